@@ -1,0 +1,189 @@
+// Package supervise runs child processes and leaves none behind.
+//
+// A child has a process group of its own, so a terminal's Ctrl-C reaches only
+// its parent, which then stops it in good order. On Linux the kernel kills the
+// child if the parent dies first, even by SIGKILL.
+package supervise
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"gopkg.in/natefinch/lumberjack.v2"
+)
+
+const (
+	// defaultGrace is how long a child has between SIGTERM and SIGKILL.
+	defaultGrace = 10 * time.Second
+
+	// Transactions wait while their application is down, so the first restart
+	// is prompt, and even one that always crashes is tried every second.
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = time.Second
+	// steadyRun is how long a child must live for its next death to count as
+	// its first.
+	steadyRun = 10 * time.Second
+
+	// A child's log is at most two files of this size.
+	maxLogMiB = 16
+)
+
+// A Process describes a child.
+type Process struct {
+	Name    string
+	Command []string // the program and its arguments
+	Env     []string // added to the parent's environment
+	Dir     string   // the working directory; empty means the parent's
+	Log     string   // the file that takes its output, rotated by size
+	// PIDFile, if set, holds the child's process ID while it runs.
+	PIDFile string
+	// Grace is how long the child has to obey SIGTERM. Zero means ten seconds.
+	Grace time.Duration
+}
+
+// Run runs the process once. When ctx ends it stops the process and returns
+// nil. Any other end, even with status 0, is an error.
+func (p Process) Run(ctx context.Context) error {
+	output := p.openLog()
+	defer output.Close()
+	return p.run(ctx, output)
+}
+
+func (p Process) openLog() *lumberjack.Logger {
+	return &lumberjack.Logger{Filename: p.Log, MaxSize: maxLogMiB, MaxBackups: 1}
+}
+
+func (p Process) run(ctx context.Context, output *lumberjack.Logger) error {
+	// The kernel ties the parent-death signal to the thread that forked, so
+	// that thread must live as long as the child.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+
+	cmd := exec.Command(p.Command[0], p.Command[1:]...)
+	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Dir = p.Dir
+	cmd.Stdout, cmd.Stderr = output, output
+	cmd.SysProcAttr = childAttributes()
+	cmd.WaitDelay = minBackoff // a grandchild may hold the output open
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	signalGroup := func(s syscall.Signal) { _ = syscall.Kill(-cmd.Process.Pid, s) }
+	defer signalGroup(syscall.SIGKILL) // whatever the child started
+	exited := make(chan error, 1)
+	go func() { exited <- cmd.Wait() }()
+
+	if p.PIDFile != "" {
+		if err := WritePID(p.PIDFile, cmd.Process.Pid); err != nil {
+			signalGroup(syscall.SIGKILL)
+			<-exited
+			return err
+		}
+		defer os.Remove(p.PIDFile)
+	}
+
+	select {
+	case err := <-exited:
+		if err == nil {
+			err = errors.New("exit status 0")
+		}
+		return fmt.Errorf("%s ended: %w", p.Name, err)
+	case <-ctx.Done():
+	}
+	signalGroup(syscall.SIGTERM)
+	signalGroup(syscall.SIGCONT) // a paused child cannot obey
+	grace := p.Grace
+	if grace == 0 {
+		grace = defaultGrace
+	}
+	force := time.AfterFunc(grace, func() { signalGroup(syscall.SIGKILL) })
+	defer force.Stop()
+	<-exited
+	return nil
+}
+
+// A Supervisor restarts processes that end.
+type Supervisor struct {
+	log      *slog.Logger
+	restarts *prometheus.CounterVec
+}
+
+// New returns a Supervisor. The registerer may be nil.
+func New(log *slog.Logger, metrics prometheus.Registerer) *Supervisor {
+	return &Supervisor{
+		log: log,
+		restarts: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "megablock_supervise_restarts_total",
+			Help: "Times that an application's process ended and was started again.",
+		}, []string{"application"}),
+	}
+}
+
+// Keep runs the process until ctx ends, restarting it whenever it dies. It
+// never gives up: an application's failure must not end the node, and mending
+// the program on disk is then all that recovery takes.
+func (s *Supervisor) Keep(ctx context.Context, p Process) {
+	output := p.openLog()
+	defer output.Close()
+	restarts := s.restarts.WithLabelValues(p.Name)
+
+	var wait time.Duration
+	for {
+		started := time.Now()
+		err := p.run(ctx, output)
+		if ctx.Err() != nil {
+			return
+		}
+		wait = backoff(wait, time.Since(started))
+		s.log.Warn("restarting an application", "application", p.Name, "error", err, "after", wait, "log", p.Log)
+		select {
+		case <-time.After(wait):
+			restarts.Inc()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// backoff returns how long to wait before restarting a process that lived so
+// long after the last wait.
+func backoff(last, lived time.Duration) time.Duration {
+	if lived >= steadyRun {
+		return minBackoff
+	}
+	return min(max(2*last, minBackoff), maxBackoff)
+}
+
+// WritePID replaces a pid file, so that a reader never sees half of one.
+func WritePID(path string, pid int) error {
+	next := path + ".next"
+	if err := os.WriteFile(next, fmt.Appendln(nil, pid), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(next, path)
+}
+
+// ReadPID returns the process ID in a pid file. The file is stale if the
+// parent was killed.
+func ReadPID(path string) (int, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil || pid <= 1 {
+		return 0, fmt.Errorf("%s holds no process ID", path)
+	}
+	return pid, nil
+}

@@ -1,0 +1,116 @@
+package supervise
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func shell(t *testing.T, script string) Process {
+	dir := t.TempDir()
+	return Process{
+		Name:    "child",
+		Command: []string{"sh", "-c", script},
+		Dir:     dir,
+		Log:     filepath.Join(dir, "child.log"),
+		PIDFile: filepath.Join(dir, "child.pid"),
+	}
+}
+
+func await(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	deadline := time.After(time.Minute)
+	for poll := time.Tick(5 * time.Millisecond); !condition(); {
+		select {
+		case <-poll:
+		case <-deadline:
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func logged(p Process, text string) int {
+	log, _ := os.ReadFile(p.Log)
+	return strings.Count(string(log), text)
+}
+
+func TestRunReportsTheEnd(t *testing.T) {
+	p := shell(t, "echo $WORD >&2; exit 3")
+	p.Env = []string{"WORD=farewell"}
+	err := p.Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "exit status 3") {
+		t.Errorf("Run() = %v, want exit status 3", err)
+	}
+	if logged(p, "farewell") != 1 {
+		t.Error("the child's output is not in its log")
+	}
+	if _, err := ReadPID(p.PIDFile); err == nil {
+		t.Error("the pid file outlived the child")
+	}
+}
+
+func TestRunKillsAChildThatIgnoresSIGTERM(t *testing.T) {
+	p := shell(t, "trap '' TERM; echo deaf; sleep 600")
+	p.Grace = time.Millisecond
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan error)
+	go func() { done <- p.Run(ctx) }()
+	await(t, "the child", func() bool { return logged(p, "deaf") == 1 })
+	stop()
+	if err := <-done; err != nil {
+		t.Errorf("Run() = %v, want nil after a requested stop", err)
+	}
+}
+
+func TestKeepRestartsAKilledChild(t *testing.T) {
+	p := shell(t, "echo started; exec sleep 600")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		New(slog.New(slog.DiscardHandler), nil).Keep(ctx, p)
+	}()
+
+	last := 0
+	awaitChild := func(life int) {
+		await(t, "a new child", func() bool {
+			pid, err := ReadPID(p.PIDFile)
+			if err != nil || pid == last || logged(p, "started") < life {
+				return false
+			}
+			last = pid
+			return true
+		})
+	}
+	for life := 1; life <= 2; life++ {
+		awaitChild(life)
+		if err := syscall.Kill(last, syscall.SIGKILL); err != nil {
+			t.Fatal(err)
+		}
+	}
+	awaitChild(3)
+	stop()
+	<-done
+	if syscall.Kill(last, 0) == nil {
+		t.Error("the child outlived Keep")
+	}
+}
+
+func TestBackoff(t *testing.T) {
+	var wait time.Duration
+	for _, want := range []time.Duration{50, 100, 200, 400, 800, 1000, 1000} {
+		if wait = backoff(wait, 0); wait != want*time.Millisecond {
+			t.Fatalf("backoff = %v, want %d ms", wait, want)
+		}
+	}
+	if wait = backoff(wait, steadyRun); wait != minBackoff {
+		t.Errorf("backoff after a steady run = %v, want %v", wait, minBackoff)
+	}
+}
