@@ -1,0 +1,193 @@
+// Package config defines a node's home directory and reads what is in it: one
+// TOML file, which rejects unknown keys, and private key files.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// The usual ports, which are CometBFT's.
+const (
+	MeshPort  = 26656
+	APIPort   = 26657
+	AdminPort = 26660
+)
+
+// A Config holds what an operator may choose without the other validators'
+// agreement. Everything else is in the genesis. Relative paths start at the home.
+type Config struct {
+	Data       string `toml:"data" comment:"Everything that the node and its applications write. If it is lost, the node fetches it again."`
+	HaltHeight uint64 `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
+
+	Log     Log     `toml:"log"`
+	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
+	API     API     `toml:"api" comment:"The public service: gRPC, JSON and the web page."`
+	Admin   Admin   `toml:"admin" comment:"Metrics and profiling."`
+	History History `toml:"history"`
+
+	Applications map[string]Application `toml:"applications,omitempty" comment:"How to reach each application of the genesis. One that is not listed runs as 'megablock app NAME'."`
+}
+
+// Log configures the node's log, which goes to standard error.
+type Log struct {
+	Level  slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR."`
+	Format string     `toml:"format" comment:"text or json."`
+}
+
+// Mesh configures connections to other nodes.
+type Mesh struct {
+	Listen    string            `toml:"listen"`
+	Followers []PublicKey       `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
+	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the genesis gives."`
+}
+
+// API configures the public service.
+type API struct {
+	Listen         string `toml:"listen"`
+	TLSCertificate string `toml:"tls_certificate" comment:"PEM files. Set both to serve TLS."`
+	TLSKey         string `toml:"tls_key"`
+}
+
+// Admin configures the operator's endpoints.
+type Admin struct {
+	Listen string `toml:"listen" comment:"A loopback address, or empty for none."`
+}
+
+// History configures how much of the past the node keeps.
+type History struct {
+	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts, blocks and old state."`
+	Archive   bool      `toml:"archive" comment:"Keep everything, and answer queries at any height."`
+	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay."`
+}
+
+// An Application is either a command that the node runs and restarts, or the
+// address of a process that the operator runs.
+type Application struct {
+	// Command may use the variables that it is started with, such as
+	// $MEGABLOCK_LISTEN, in its arguments.
+	Command []string `toml:"command,omitempty"`
+	// Address is unix:PATH, or tls:HOST:PORT for another machine.
+	Address string `toml:"address,omitempty"`
+	// Key is the public key with which a tls: application proves who it is.
+	Key PublicKey `toml:"key,omitempty"`
+}
+
+// Default returns the configuration that an empty file gives.
+func Default() Config {
+	return Config{
+		Data:    "data",
+		Log:     Log{Level: slog.LevelInfo, Format: "text"},
+		Mesh:    Mesh{Listen: fmt.Sprintf(":%d", MeshPort)},
+		API:     API{Listen: fmt.Sprintf("127.0.0.1:%d", APIPort)},
+		Admin:   Admin{Listen: fmt.Sprintf("127.0.0.1:%d", AdminPort)},
+		History: History{Retention: Retention{Bytes: 50 << 30}, Snapshots: true},
+	}
+}
+
+// Load reads and checks a configuration file.
+func Load(path string) (Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse decodes and checks a configuration. Absent keys keep their defaults.
+func Parse(text []byte) (Config, error) {
+	c := Default()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return Config{}, fmt.Errorf("line %d: unknown key %q: correct or remove it", line, strings.Join(first.Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return Config{}, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return Config{}, err
+	}
+	return c, c.check()
+}
+
+// Save checks the configuration and writes it, with a comment on each key.
+func (c Config) Save(path string) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func (c Config) check() error {
+	problems := []error{
+		checkAddress("mesh.listen", c.Mesh.Listen),
+		checkAddress("api.listen", c.API.Listen),
+	}
+	require := func(ok bool, problem string) {
+		if !ok {
+			problems = append(problems, errors.New(problem))
+		}
+	}
+	require(c.Data != "", "data must name a directory")
+	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
+	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")
+	require(c.Admin.Listen == "" || isLoopback(c.Admin.Listen),
+		"admin.listen must be a loopback address such as 127.0.0.1:26660: reach it from elsewhere through a proxy or a tunnel")
+	for _, name := range slices.Sorted(maps.Keys(c.Mesh.Dial)) {
+		problems = append(problems, checkAddress("mesh.dial."+name, c.Mesh.Dial[name]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Applications)) {
+		if err := c.Applications[name].check(); err != nil {
+			problems = append(problems, fmt.Errorf("applications.%s: %w", name, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (a Application) check() error {
+	scheme, rest, _ := strings.Cut(a.Address, ":")
+	switch {
+	case (len(a.Command) == 0) == (a.Address == ""):
+		return errors.New("set either command or address")
+	case (scheme == "tls") != (a.Key != nil):
+		return errors.New("a tls: address needs a key, and nothing else takes one")
+	case scheme == "tls":
+		return checkAddress("address", rest)
+	case a.Address != "" && (scheme != "unix" || rest == ""):
+		return errors.New("address must be unix:PATH or tls:HOST:PORT")
+	}
+	return nil
+}
+
+func checkAddress(key, address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return fmt.Errorf("%s must be HOST:PORT, not %q", key, address)
+	}
+	return nil
+}
+
+func isLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
+}

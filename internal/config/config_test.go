@@ -1,0 +1,113 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+)
+
+func TestSaveThenLoad(t *testing.T) {
+	key := PublicKey(strings.Repeat("k", ed25519.PublicKeySize))
+	full := Default()
+	full.HaltHeight = 900
+	full.Log.Level = slog.LevelWarn
+	full.Mesh.Followers = []PublicKey{key}
+	full.Mesh.Dial = map[string]string{"validator1": "10.0.0.1:1"}
+	full.History = History{Retention: Retention{Age: 72 * time.Hour}}
+	full.Applications = map[string]Application{
+		"child":  {Command: []string{"serve", "$MEGABLOCK_LISTEN"}},
+		"beside": {Address: "unix:/run/beside.sock"},
+		"remote": {Address: "tls:example.com:1", Key: key},
+	}
+	odd := Default()
+	odd.History.Retention = Retention{Bytes: 1_000_001}
+
+	for _, want := range []Config{Default(), full, odd} {
+		path := Home(t.TempDir()).ConfigFile()
+		if err := want.Save(path); err != nil {
+			t.Fatal(err)
+		}
+		got, err := Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" {
+			t.Errorf("(-saved +loaded):\n%s", diff)
+		}
+	}
+}
+
+func TestParseRejects(t *testing.T) {
+	for text, want := range map[string]string{
+		"[api]\nlisen = ':1'":                               `line 2: unknown key "api.lisen"`,
+		"[applications.a]\ncomand = ['x']":                  `unknown key "applications.a.comand"`,
+		"halt_height = 'soon'":                              "line 1",
+		"[mesh]\nlisten = '26656'":                          "mesh.listen must be HOST:PORT",
+		"[mesh]\nfollowers = ['abc']":                       "not a public key",
+		"[admin]\nlisten = '0.0.0.0:26660'":                 "loopback",
+		"[admin]\nlisten = ':26660'":                        "loopback",
+		"[api]\ntls_key = 'key.pem'":                        "set both",
+		"[history]\nretention = '50'":                       "neither a size",
+		"[applications.a]":                                  "either command or address",
+		"[applications.a]\naddress = 'example.com:1'":       "unix:PATH or tls:HOST:PORT",
+		"[applications.a]\naddress = 'tls:example.com:443'": "needs a key",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("Parse(%q) = %v, want an error with %q", text, err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte("[history]\nretention = '1GiB'\n[applications.a]\naddress = 'unix:a'"))
+	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = Parse(text) })
+}
+
+func TestKeyFilesArePrivate(t *testing.T) {
+	path := Home(t.TempDir()).NodeKeyFile()
+	_, key, _ := ed25519.GenerateKey(nil)
+	if err := SaveKey(path, key); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := LoadKey(path); err != nil || !got.Equal(key) {
+		t.Fatalf("LoadKey() gave another key, or the error %v", err)
+	}
+	if SaveKey(path, key) == nil {
+		t.Error("SaveKey replaced a key")
+	}
+	if err := os.Chmod(path, 0o640); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
+		t.Errorf("LoadKey() of a shared file = %v, want the remedy", err)
+	}
+}
+
+func TestSocketInADeepHome(t *testing.T) {
+	home := Home(filepath.Join(t.TempDir(), strings.Repeat("deep", 40)))
+	path, err := home.Socket("ledger")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(filepath.Dir(path))
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+
+	if err := os.Chmod(filepath.Dir(path), 0o777); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := home.Socket("ledger"); err == nil {
+		t.Error("Socket accepted a directory that others can write")
+	}
+}

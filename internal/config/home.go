@@ -1,0 +1,92 @@
+package config
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// A Home is the directory of one node:
+//
+//	config.toml       the operator's choices
+//	genesis.json      the network's
+//	keys/node.key     the node's identity, and its vote if it is a validator
+//	keys/accounts/    keys that sign transactions, by name
+//	data/             all that can be fetched again; config.toml may move it
+//	logs/NAME.log     each application's output
+//	run/              pid files and sockets
+//
+// Only the first three need a backup.
+type Home string
+
+// Path resolves a path from the configuration.
+func (h Home) Path(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(string(h), path)
+}
+
+// ConfigFile returns the path of the configuration.
+func (h Home) ConfigFile() string { return h.Path("config.toml") }
+
+// GenesisFile returns the path of the genesis.
+func (h Home) GenesisFile() string { return h.Path("genesis.json") }
+
+// NodeKeyFile returns the path of the node's private key.
+func (h Home) NodeKeyFile() string { return h.Path("keys/node.key") }
+
+// AccountKeyFile returns the path of a named account's private key.
+func (h Home) AccountKeyFile(name string) string { return h.Path("keys/accounts/" + name + ".key") }
+
+// LogFile returns the path of an application's output.
+func (h Home) LogFile(name string) string { return h.Path("logs/" + name + ".log") }
+
+// RunDir returns the directory of files that matter only while the node runs.
+func (h Home) RunDir() string { return h.Path("run") }
+
+// NodePIDFile returns the path of the node's pid file.
+func (h Home) NodePIDFile() string { return h.Path("run/node.pid") }
+
+// ApplicationPIDFile returns the path of a supervised application's pid file.
+func (h Home) ApplicationPIDFile(name string) string { return h.Path("run/app." + name + ".pid") }
+
+// maxSocketPath is the longest Unix socket path on macOS. Linux allows 107 bytes.
+const maxSocketPath = 103
+
+// Socket returns the path at which a supervised application listens, and
+// creates its directory, which only this user can enter. If the home's path is
+// too long for a socket, the directory is in /tmp.
+func (h Home) Socket(name string) (string, error) {
+	dir, err := filepath.Abs(h.RunDir())
+	if err != nil {
+		return "", err
+	}
+	file := name + ".sock"
+	if len(filepath.Join(dir, file)) > maxSocketPath {
+		digest := sha256.Sum256([]byte(dir))
+		dir = fmt.Sprintf("/tmp/megablock-%x", digest[:8])
+	}
+	return filepath.Join(dir, file), makePrivateDir(dir)
+}
+
+// makePrivateDir creates dir or checks it. Whoever can write there can pose as
+// an application.
+func makePrivateDir(dir string) error {
+	if err := os.Mkdir(dir, 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	if !ok || !info.IsDir() || info.Mode().Perm() != 0o700 || int(stat.Uid) != os.Geteuid() {
+		return fmt.Errorf("%s must be a directory that only this user can enter: remove it", dir)
+	}
+	return nil
+}
