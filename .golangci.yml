@@ -1,0 +1,62 @@
+version: "2"
+
+linters:
+  default: none
+  enable:
+    - depguard
+    - errorlint
+    - govet
+    - ineffassign
+    - staticcheck
+    - unused
+  settings:
+    depguard:
+      # Imports point down the list in docs/architecture.md, never up.
+      rules:
+        wiring:
+          files: ["!**/cmd/**", "!**/e2e/**", "!**/internal/node/**", "!**/internal/testnet/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/node, desc: only commands wire a node}
+            - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
+            - {pkg: tidewater.example/megablock/cmd, desc: commands are not libraries}
+        node-knows-no-application:
+          files: ["**/internal/**", "!**/cmd/**", "!**/apps/**", "!**/internal/testnet/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/apps, desc: the node knows nothing of any particular application}
+        applications:
+          files: ["**/apps/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal, desc: applications are written on appkit alone}
+        below-the-api:
+          files:
+            - "**/internal/catchup/**"
+            - "**/internal/engine/**"
+            - "**/internal/execute/**"
+            - "**/internal/history/**"
+            - "**/internal/lane/**"
+            - "!$test"
+          deny:
+            - {pkg: tidewater.example/megablock/internal/api, desc: the API sits above the core}
+            - {pkg: tidewater.example/megablock/client, desc: the client sits above the core}
+        pure:
+          files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/format/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/execute, desc: pure packages sit below the shell}
+            - {pkg: tidewater.example/megablock/internal/mesh, desc: pure packages do no I/O}
+            - {pkg: os$, desc: pure packages do no I/O}
+            - {pkg: net$, desc: pure packages do no I/O}
+            - {pkg: math/rand, desc: results must be the same on every validator}
+        engine-is-hidden:
+          files: ["!**/internal/engine/**", "!**/internal/signer/**", "!**/internal/certificate/**", "!**/internal/abci/**", "!**/cmd/trial/**", "!$test"]
+          deny:
+            - {pkg: github.com/cometbft/cometbft/consensus, desc: only the engine knows CometBFT}
+            - {pkg: github.com/cometbft/cometbft/node, desc: only the engine knows CometBFT}
+            - {pkg: github.com/cometbft/cometbft/p2p, desc: only the engine knows CometBFT}
+
+formatters:
+  enable:
+    - gofmt
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
