@@ -1,0 +1,52 @@
+package format
+
+// A tree is a binary Merkle tree, as its levels from the leaves up. Neighbours
+// are paired from the left, and a node without a partner moves up unchanged.
+type tree [][]Hash
+
+func newTree(leaves []Hash) tree {
+	t := tree{leaves}
+	for level := leaves; len(level) > 1; t = append(t, level) {
+		below := level
+		level = make([]Hash, (len(below)+1)/2)
+		level[len(level)-1] = below[len(below)-1]
+		for i := range len(below) / 2 {
+			level[i] = inner(below[2*i], below[2*i+1])
+		}
+	}
+	return t
+}
+
+func inner(left, right Hash) Hash {
+	b := [1 + 2*len(Hash{})]byte{tagInner}
+	copy(b[1:], left[:])
+	copy(b[1+len(left):], right[:])
+	return Sum(b[:])
+}
+
+func (t tree) root() Hash {
+	if top := t[len(t)-1]; len(top) == 1 {
+		return top[0]
+	}
+	return Hash{}
+}
+
+// appendPath appends the way from leaf i to the root.
+func (t tree) appendPath(path []Sibling, i int) []Sibling {
+	for _, level := range t {
+		if i^1 < len(level) {
+			path = append(path, Sibling{Hash: level[i^1], Left: i&1 == 1})
+		}
+		i /= 2
+	}
+	return path
+}
+
+// Fold returns the root of the Merkle tree over hashes, or zero if there are none.
+func Fold(hashes []Hash) Hash { return newTree(hashes).root() }
+
+// A Sibling is one step on the way from a leaf to a Merkle root.
+type Sibling struct {
+	Hash Hash
+	Left bool
+}

@@ -1,0 +1,167 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"tidewater.example/megablock/internal/codec"
+)
+
+// maxPath bounds a receipt's proof: two trees of at most 2^32 leaves.
+const maxPath = 64
+
+// A Result is how one transaction ended.
+type Result struct {
+	ID      ID
+	Outcome Outcome
+}
+
+func (r Result) append(b []byte) []byte { return r.Outcome.Append(append(b, r.ID[:]...)) }
+
+func readResult(r *codec.Reader) Result {
+	return Result{ID: ID(readHash(r)), Outcome: readOutcome(r)}
+}
+
+// leaf hashes a result with its position, using scratch as a buffer.
+func (r Result) leaf(scratch []byte, at Position) Hash {
+	return Sum(r.append(at.append(append(scratch[:0], tagLeaf))))
+}
+
+// SegmentResults are the results of one segment, in the order of execution.
+// They must not change once a method has been called.
+type SegmentResults struct {
+	Ordered Height // the height that ordered the segment
+	List    []Result
+
+	once sync.Once
+	tree tree
+}
+
+// Root returns the Merkle root of the results.
+func (s *SegmentResults) Root() Hash { return s.merkle().root() }
+
+func (s *SegmentResults) merkle() tree {
+	s.once.Do(func() {
+		leaves, scratch := make([]Hash, len(s.List)), make([]byte, 0, 256)
+		for i, result := range s.List {
+			leaves[i] = result.leaf(scratch, Position{s.Ordered, i})
+		}
+		s.tree = newTree(leaves)
+	})
+	return s.tree
+}
+
+// Results are a sub-block's results, segment by segment. No segment is empty.
+//
+// [NodePart] has at most one segment, with the megablock's own height. It lists
+// what ordering turned away, then the bundles that expired, then the bundles of
+// the transcript.
+type Results []*SegmentResults
+
+// Root returns the results root: the [Fold] of the segments' roots.
+func (rs Results) Root() Hash { return rs.merkle().root() }
+
+func (rs Results) merkle() tree {
+	roots := make([]Hash, len(rs))
+	for i, segment := range rs {
+		roots[i] = segment.Root()
+	}
+	return newTree(roots)
+}
+
+// Receipt returns the receipt, with its path, of one result in the sub-block
+// that settled part at height.
+func (rs Results) Receipt(height Height, part Part, segment, index int) Receipt {
+	s := rs[segment]
+	path := s.merkle().appendPath(make([]Sibling, 0, len(s.merkle())), index)
+	if len(rs) > 1 {
+		path = rs.merkle().appendPath(path, segment)
+	}
+	return Receipt{
+		ID: s.List[index].ID, Outcome: s.List[index].Outcome,
+		Height: height, Part: part, Ordered: s.Ordered, Index: index, Path: path,
+	}
+}
+
+// Append appends the results' encoding to b.
+func (rs Results) Append(b []byte) []byte {
+	return codec.AppendList(b, rs, func(s *SegmentResults, b []byte) []byte {
+		return codec.AppendList(codec.AppendUint(b, s.Ordered), s.List, Result.append)
+	})
+}
+
+// ParseResults decodes a sub-block's results.
+func ParseResults(b []byte) (Results, error) {
+	const resultBytes = len(ID{}) + 1
+	return codec.Parse(b, func(r *codec.Reader) Results {
+		return codec.List(r, math.MaxInt32, resultBytes, "segments", func(r *codec.Reader) *SegmentResults {
+			s := &SegmentResults{Ordered: Height(r.Uint()), List: codec.List(r, math.MaxInt32, resultBytes, "results", readResult)}
+			if len(s.List) == 0 {
+				r.Fail("empty segment")
+			}
+			return s
+		})
+	})
+}
+
+// A Receipt says how and where a transaction ended. It is final once
+// [Receipt.Verify] accepts it against a manifest that consensus decided.
+type Receipt struct {
+	ID      ID
+	Outcome Outcome
+	Height  Height    // the megablock that settled it
+	Part    Part      // the sub-block
+	Ordered Height    // the segment, see [Results]
+	Index   int       // its place in the segment's results
+	Path    []Sibling // the way to the sub-block's results root
+}
+
+// Verify checks that the manifest includes the receipt.
+func (r Receipt) Verify(m *Manifest) error {
+	sub, ok := m.SubBlock(r.Part)
+	if !ok || m.Height != r.Height {
+		return fmt.Errorf("receipt for part %d of height %d does not match the manifest of height %d", r.Part, r.Height, m.Height)
+	}
+	var scratch [256]byte
+	hash := Result{r.ID, r.Outcome}.leaf(scratch[:], Position{r.Ordered, r.Index})
+	for _, sibling := range r.Path {
+		if sibling.Left {
+			hash = inner(sibling.Hash, hash)
+		} else {
+			hash = inner(hash, sibling.Hash)
+		}
+	}
+	if hash != sub.Results || !r.Outcome.Valid() {
+		return errors.New("receipt does not lead to the manifest's results root")
+	}
+	return nil
+}
+
+// Append appends the receipt's encoding to b.
+func (r Receipt) Append(b []byte) []byte {
+	b = Result{r.ID, r.Outcome}.append(b)
+	b = Position{r.Ordered, r.Index}.append(append(codec.AppendUint(b, r.Height), byte(r.Part)))
+	return codec.AppendList(b, r.Path, func(s Sibling, b []byte) []byte {
+		var side byte
+		if s.Left {
+			side = 1
+		}
+		return append(append(b, side), s.Hash[:]...)
+	})
+}
+
+// ParseReceipt decodes a receipt.
+func ParseReceipt(b []byte) (Receipt, error) {
+	return codec.Parse(b, func(r *codec.Reader) Receipt {
+		result, height, part, at := readResult(r), Height(r.Uint()), Part(r.Byte()), readPosition(r)
+		path := codec.List(r, maxPath, 1+len(Hash{}), "path", func(r *codec.Reader) Sibling {
+			return Sibling{Left: r.Int(1, "side") == 1, Hash: readHash(r)}
+		})
+		return Receipt{
+			ID: result.ID, Outcome: result.Outcome,
+			Height: height, Part: part, Ordered: at.Ordered, Index: at.Index, Path: path,
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package format
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"tidewater.example/megablock/internal/codec"
+)
+
+// Limits on a transcript.
+const (
+	MaxTranscriptBundles = 1 << 16
+	MaxTranscriptBytes   = 8 << 20
+)
+
+// A Position finds a transaction in the committed order: the height whose cut
+// ordered it, and its index among all the transactions of that cut.
+type Position struct {
+	Ordered Height
+	Index   int
+}
+
+// Compare orders positions, oldest first.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Ordered, q.Ordered), cmp.Compare(p.Index, q.Index))
+}
+
+func (p Position) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(b, p.Ordered), p.Index)
+}
+
+func readPosition(r *codec.Reader) Position {
+	return Position{Ordered: Height(r.Uint()), Index: r.Int(math.MaxInt32, "index")}
+}
+
+// A Transcript lists the bundles that a megablock runs, in the order that it
+// runs them. It lets every application run its legs without hearing from the
+// others.
+type Transcript []Entry
+
+// An Entry is one bundle's run.
+type Entry struct {
+	Bundle Position
+	// Purses holds the purse after each leg that its application accepted, from
+	// the first leg on. The first leg starts with an empty purse.
+	Purses  []Purse
+	Outcome Outcome // Applied or Rejected
+}
+
+// Encode returns the transcript's encoding.
+func (t Transcript) Encode() []byte { return codec.AppendList([]byte{tagTranscript}, t, Entry.Append) }
+
+// Append appends the entry's encoding to b.
+func (e Entry) Append(b []byte) []byte {
+	return e.Outcome.Append(codec.AppendList(e.Bundle.append(b), e.Purses, Purse.Append))
+}
+
+// Digest returns the hash of the encoding, or zero for an empty transcript,
+// which is neither sent nor stored.
+func (t Transcript) Digest() Hash {
+	if len(t) == 0 {
+		return Hash{}
+	}
+	return Sum(t.Encode())
+}
+
+// ParseTranscript decodes a transcript.
+func ParseTranscript(b []byte) (Transcript, error) {
+	if len(b) > MaxTranscriptBytes {
+		return nil, fmt.Errorf("%w: a transcript of %d bytes", ErrMalformed, len(b))
+	}
+	return codec.Parse(b, func(r *codec.Reader) Transcript {
+		r.Tag(tagTranscript, "a transcript")
+		return codec.List(r, MaxTranscriptBundles, 4, "bundles", func(r *codec.Reader) Entry {
+			return Entry{
+				Bundle:  readPosition(r),
+				Purses:  codec.List(r, MaxLegs, 2, "purses", readPurse),
+				Outcome: readOutcome(r),
+			}
+		})
+	})
+}

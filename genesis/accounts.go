@@ -1,0 +1,52 @@
+package genesis
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"tidewater.example/megablock/format"
+)
+
+// Accounts names the file that lists the accounts which exist at genesis, as
+// one 32-byte address after another. Millions of them would make the genesis
+// file too large for a client, which has no use for them. Each application
+// decides what such an account starts with.
+type Accounts struct {
+	File  string      `json:"file"` // relative to the genesis file
+	Count int         `json:"count"`
+	Hash  format.Hash `json:"hash"`
+}
+
+// SaveAccounts writes addresses to path, which must lie beside the genesis file.
+func SaveAccounts(path string, addresses []format.Address) (Accounts, error) {
+	data := addressBytes(addresses)
+	accounts := Accounts{File: filepath.Base(path), Count: len(addresses), Hash: format.Sum(data)}
+	return accounts, os.WriteFile(path, data, 0o644)
+}
+
+// LoadAccounts reads and checks the accounts of a genesis that came from [Load].
+func (g *Genesis) LoadAccounts() ([]format.Address, error) {
+	if g.Accounts.Count == 0 {
+		return nil, nil
+	}
+	path := filepath.Join(g.dir, g.Accounts.File)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the genesis accounts: %w", err)
+	}
+	if len(data)/len(format.Address{}) != g.Accounts.Count || format.Sum(data) != g.Accounts.Hash {
+		return nil, fmt.Errorf("%s is not the file that the genesis names: copy it from another node", path)
+	}
+	return unsafe.Slice((*format.Address)(data), g.Accounts.Count), nil
+}
+
+// addressBytes and LoadAccounts convert in place, since the list may run to
+// hundreds of megabytes.
+func addressBytes(addresses []format.Address) []byte {
+	if len(addresses) == 0 {
+		return nil
+	}
+	return unsafe.Slice(&addresses[0][0], len(addresses)*len(format.Address{}))
+}

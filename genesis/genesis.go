@@ -1,0 +1,221 @@
+// Package genesis describes a network's starting point: its validators, its
+// applications and its settings. The genesis file is all that a client must
+// trust.
+package genesis
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// Limits on a genesis.
+const (
+	MinBlockInterval = 50 * time.Millisecond
+	MaxWindow        = 10_000
+	MaxTotalPower    = 1 << 56
+)
+
+// A Genesis is the content of a genesis file. It must not change once in use.
+type Genesis struct {
+	Network string    `json:"network"`
+	Time    time.Time `json:"time"` // the time of the first megablock
+	// BlockInterval is the least time from one proposal to the next.
+	BlockInterval Duration `json:"block_interval"`
+	// Window is how many heights ahead a transaction's expiry may lie.
+	Window format.Height `json:"window"`
+	// Quarantine lets the other applications go on while one is disputed.
+	Quarantine   bool          `json:"quarantine"`
+	Validators   []Validator   `json:"validators"`
+	Applications []Application `json:"applications"`
+	Accounts     Accounts      `json:"accounts,omitzero"`
+
+	dir string // where the file was read from
+}
+
+// A Validator is a node with voting power.
+type Validator struct {
+	Name         string         `json:"name"`
+	Power        int64          `json:"power"`
+	ConsensusKey format.Address `json:"consensus_key"` // signs proposals and votes
+	NodeKey      format.Address `json:"node_key"`      // authenticates its connections
+	// Mesh is its host and port for peers, and API its URL for clients. They are
+	// only directions: they may differ between copies of one genesis.
+	Mesh string `json:"mesh"`
+	API  string `json:"api,omitempty"`
+}
+
+// An Application is one of the state machines that share the network.
+type Application struct {
+	Name string `json:"name"`
+	// SinglesOnly marks an application that cannot undo work. It runs only
+	// segments whose order is committed, and takes no part in bundles.
+	SinglesOnly bool `json:"singles_only,omitempty"`
+	// Issues lists the assets that it may pay out without limit.
+	Issues []string `json:"issues,omitempty"`
+	// Holdings is what it holds at first of assets that others issue.
+	Holdings map[string]uint64 `json:"holdings,omitempty"`
+	// Config is for the application alone.
+	Config json.RawMessage `json:"config,omitempty"`
+}
+
+// A Duration is written as in "250ms".
+type Duration struct{ time.Duration }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// DefaultWindow returns the heights that pass in a minute.
+func DefaultWindow(blockInterval time.Duration) format.Height {
+	return format.Height(max(time.Minute/blockInterval, 20))
+}
+
+// Load reads and checks a genesis file.
+func Load(path string) (*Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis: %w", err)
+	}
+	g, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	g.dir = filepath.Dir(path)
+	return g, nil
+}
+
+// Parse decodes and checks a genesis. Unknown fields are an error.
+func Parse(data []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	g := new(Genesis)
+	if err := decoder.Decode(g); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if err := g.Validate(); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return g, nil
+}
+
+// Save checks the genesis and writes it to a file.
+func (g *Genesis) Save(path string) error {
+	if err := g.Validate(); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	data, err := json.MarshalIndent(g, "", "  ")
+	if err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+// Validate returns what is wrong with the genesis, if anything.
+func (g *Genesis) Validate() error {
+	switch {
+	case !format.ValidName(g.Network):
+		return fmt.Errorf("network name %q: use 1 to %d letters, digits, '_' or '-'", g.Network, format.MaxNameBytes)
+	case g.Time.UnixMilli() <= 0:
+		return errors.New("time must be after 1970")
+	case g.BlockInterval.Duration < MinBlockInterval:
+		return fmt.Errorf("block_interval must be at least %v", MinBlockInterval)
+	case g.Window < 2 || g.Window > MaxWindow:
+		return fmt.Errorf("window must be 2 to %d heights", MaxWindow)
+	}
+	return errors.Join(g.validateValidators(), g.validateApplications())
+}
+
+func (g *Genesis) validateValidators() error {
+	if len(g.Validators) == 0 || len(g.Validators) > format.MaxValidators {
+		return fmt.Errorf("a network has 1 to %d validators", format.MaxValidators)
+	}
+	var total int64
+	consensusKeys, nodeKeys := map[format.Address]bool{{}: true}, map[format.Address]bool{{}: true}
+	for i, v := range g.Validators {
+		if v.Power <= 0 || v.Power > MaxTotalPower-total {
+			return fmt.Errorf("validator %d: powers must be positive, and at most %d together", i, int64(MaxTotalPower))
+		}
+		if consensusKeys[v.ConsensusKey] || nodeKeys[v.NodeKey] {
+			return fmt.Errorf("validator %d: a key is missing, or belongs to another validator", i)
+		}
+		total, consensusKeys[v.ConsensusKey], nodeKeys[v.NodeKey] = total+v.Power, true, true
+	}
+	return nil
+}
+
+func (g *Genesis) validateApplications() error {
+	if len(g.Applications) == 0 || len(g.Applications) > format.MaxApps {
+		return fmt.Errorf("a network has 1 to %d applications", format.MaxApps)
+	}
+	issuers := map[string]string{}
+	for i, app := range g.Applications {
+		if first, _ := g.Part(app.Name); !format.ValidName(app.Name) || int(first) != i {
+			return fmt.Errorf("application %d: the name %q is taken or not valid", i, app.Name)
+		}
+		if len(app.Config) > 0 && !json.Valid(app.Config) {
+			return fmt.Errorf("application %s: config is not JSON", app.Name)
+		}
+		for _, asset := range app.Issues {
+			if !format.ValidName(asset) || issuers[asset] != "" {
+				return fmt.Errorf("application %s: the asset name %q is taken or not valid", app.Name, asset)
+			}
+			issuers[asset] = app.Name
+		}
+	}
+	for _, app := range g.Applications {
+		for asset := range app.Holdings {
+			if issuers[asset] == "" || issuers[asset] == app.Name {
+				return fmt.Errorf("application %s holds %s, which no other application issues", app.Name, asset)
+			}
+		}
+	}
+	return nil
+}
+
+// Part returns the index of the application called name, and whether there is one.
+func (g *Genesis) Part(name string) (format.Part, bool) {
+	for i := range g.Applications {
+		if g.Applications[i].Name == name {
+			return format.Part(i), true
+		}
+	}
+	return 0, false
+}
+
+// TotalPower returns the voting power of all validators together.
+func (g *Genesis) TotalPower() (total int64) {
+	for i := range g.Validators {
+		total += g.Validators[i].Power
+	}
+	return total
+}
+
+// Quorum returns the least power that is more than two thirds of the total.
+func (g *Genesis) Quorum() int64 { return 2*g.TotalPower()/3 + 1 }
+
+// Hash identifies the genesis. It covers everything but the validators' directions.
+func (g *Genesis) Hash() format.Hash {
+	bare := *g
+	bare.Time, bare.Validators = g.Time.UTC(), slices.Clone(g.Validators)
+	for i := range bare.Validators {
+		bare.Validators[i].Mesh, bare.Validators[i].API = "", ""
+	}
+	data, err := json.Marshal(&bare)
+	if err != nil {
+		panic(fmt.Sprintf("genesis: hash of an unchecked genesis: %v", err))
+	}
+	return format.Sum(data)
+}

@@ -1,0 +1,164 @@
+// Package codec reads and writes the few primitives that every canonical
+// encoding is made of. Each value has exactly one encoding, and a [Reader]
+// refuses any other.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unsafe"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends n as a shortest-form unsigned LEB128 integer.
+func AppendUint[N ~uint8 | ~uint32 | ~uint64 | ~int](b []byte, n N) []byte {
+	return binary.AppendUvarint(b, uint64(n))
+}
+
+// AppendBytes appends s after its length.
+func AppendBytes[S ~string | ~[]byte](b []byte, s S) []byte {
+	return append(AppendUint(b, len(s)), s...)
+}
+
+// A Reader decodes a buffer from front to back. After its first error every
+// method returns a zero value, so a decoder checks once, with [Reader.Close].
+//
+// What it returns shares memory with the buffer, which must never change again.
+type Reader struct {
+	rest []byte
+	err  error
+}
+
+// NewReader returns a Reader of b.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Fail records an error, unless there already is one.
+func (r *Reader) Fail(format string, args ...any) {
+	if r.err == nil {
+		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+	}
+}
+
+// Len returns the number of bytes left, which is zero after an error.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Err returns the first error.
+func (r *Reader) Err() error { return r.err }
+
+// Close returns the first error. Bytes left over are one.
+func (r *Reader) Close() error {
+	if len(r.rest) > 0 {
+		r.Fail("%d bytes left over", len(r.rest))
+	}
+	return r.err
+}
+
+// Take reads n bytes, or returns nil.
+func (r *Reader) Take(n int) []byte {
+	if n > len(r.rest) {
+		r.Fail("cut short")
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Fill reads len(b) bytes into b.
+func (r *Reader) Fill(b []byte) { copy(b, r.Take(len(b))) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Tag reads the byte that opens an encoding of what.
+func (r *Reader) Tag(want byte, what string) {
+	if r.Byte() != want {
+		r.Fail("not %s", what)
+	}
+}
+
+// Uint reads what [AppendUint] wrote.
+func (r *Reader) Uint() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+		r.Fail("bad integer")
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// Int reads an integer that may not exceed limit.
+func (r *Reader) Int(limit int, what string) int {
+	n := r.Uint()
+	if n > uint64(limit) {
+		r.Fail("%s: %d is over the limit of %d", what, n, limit)
+		return 0
+	}
+	return int(n)
+}
+
+// Count reads the length of a list whose elements take at least elementBytes
+// each, so that a short input cannot ask for a large allocation.
+func (r *Reader) Count(limit, elementBytes int, what string) int {
+	n := r.Int(limit, what)
+	if n > len(r.rest)/elementBytes {
+		r.Fail("%s: cut short", what)
+		return 0
+	}
+	return n
+}
+
+// Bytes reads what [AppendBytes] wrote, up to limit bytes.
+func (r *Reader) Bytes(limit int, what string) []byte { return r.Take(r.Int(limit, what)) }
+
+// View is [Reader.Bytes] as a string, without a copy.
+func (r *Reader) View(limit int, what string) string { return String(r.Bytes(limit, what)) }
+
+// String returns b as a string without a copy. b must never change again.
+func String(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// Text is [Reader.Bytes] as a string that does not keep the buffer alive.
+func (r *Reader) Text(limit int, what string) string { return string(r.Bytes(limit, what)) }
+
+// List reads a count and then that many elements. An empty list is nil.
+func List[T any](r *Reader, limit, elementBytes int, what string, read func(*Reader) T) []T {
+	n := r.Count(limit, elementBytes, what)
+	if n == 0 {
+		return nil
+	}
+	list := make([]T, n)
+	for i := 0; i < n && r.err == nil; i++ {
+		list[i] = read(r)
+	}
+	return list
+}
+
+// AppendList appends what [List] reads. Its last argument is usually a method
+// expression such as Coin.append.
+func AppendList[T any](b []byte, list []T, write func(T, []byte) []byte) []byte {
+	b = AppendUint(b, len(list))
+	for _, element := range list {
+		b = write(element, b)
+	}
+	return b
+}
+
+// Parse decodes all of b with read.
+func Parse[T any](b []byte, read func(*Reader) T) (T, error) {
+	r := NewReader(b)
+	value := read(r)
+	if err := r.Close(); err != nil {
+		var zero T
+		return zero, err
+	}
+	return value, nil
+}

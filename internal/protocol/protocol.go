@@ -1,0 +1,186 @@
+// Package protocol is how a node talks to an application: the [Application]
+// interface, and its transport as a protobuf service.
+//
+// An application keeps a tree of versions. Its root is the committed state, and
+// every Execute grows a branch. The node decides which branch becomes the next
+// committed state, so an application's store is only a cache of the committed
+// log, and may lose its newest heights in a crash.
+package protocol
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// An Application is one application, wherever it runs. All methods may be called
+// concurrently, and none waits for an Execute of another version.
+//
+// An error is a fault: local, and never part of a result.
+type Application interface {
+	// Info describes the application and its committed state. It changes nothing.
+	Info(ctx context.Context) (Info, error)
+
+	// Execute runs items in order and returns the resulting version. If ctx ends
+	// first, the application discards the version.
+	Execute(ctx context.Context, request ExecuteRequest) (ExecuteResponse, error)
+
+	// Seal returns a version's root.
+	Seal(ctx context.Context, version Version) (format.Hash, error)
+
+	// Commit makes version the state at height, and drops every version but it
+	// and its descendants. The version may be the committed one again. Heights
+	// rise, and during a replay they may skip: a skipped height cannot be queried.
+	// It returns the newest height that would survive a power loss.
+	Commit(ctx context.Context, version Version, height format.Height) (durable format.Height, err error)
+
+	// Query reads at a committed height.
+	Query(ctx context.Context, request QueryRequest) (QueryResponse, error)
+
+	// Export returns one chunk of the state at a committed height, and keeps
+	// that height for a while, for the calls to come. Every application with the
+	// same state returns the same chunks.
+	Export(ctx context.Context, height format.Height, index int) (Chunk, error)
+
+	// Import takes one chunk of the state whose root is root, in any order. With
+	// a nil chunk it only reports progress, which survives a crash. When nothing
+	// is missing, that state has durably replaced all others, as the committed
+	// state at height.
+	Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (ImportProgress, error)
+}
+
+// Errors that keep their identity across the transport.
+var (
+	ErrUnknownVersion = errors.New("unknown version")
+	ErrHeightNotKept  = errors.New("height not kept")
+	ErrBadChunk       = errors.New("chunk does not verify against the root")
+	ErrBadQuery       = errors.New("bad query")
+)
+
+// A Version names a state that the application holds. The application picks the
+// numbers, never zero, and never uses one twice, even across restarts.
+type Version uint64
+
+// Info is the reply of [Application.Info].
+type Info struct {
+	Name, Release string
+	// Bundles, Proofs and Snapshots are its abilities: to undo work, to prove a
+	// read, and to export and import.
+	Bundles, Proofs, Snapshots bool
+
+	Version Version       // the committed state
+	Height  format.Height // its height
+	Root    format.Hash   // its root
+	Durable format.Height // the newest height that would survive a power loss
+	Oldest  format.Height // the oldest height that can be queried
+}
+
+// An ExecuteRequest asks for a new version.
+type ExecuteRequest struct {
+	// Parent is the version to start from, without the effects of the last
+	// Rewind items of the Execute that made it. With a Rewind the new version
+	// descends from the parent's parent.
+	Parent Version
+	Rewind int
+
+	// Height and Time, in Unix milliseconds, are what the items see.
+	Height format.Height
+	Time   int64
+	Items  []Item
+
+	// Release lists versions that the node will never name again. It may include
+	// Parent, and versions that are already gone. Descendants stay usable.
+	Release []Version
+
+	// Budget, unless zero, makes the call return after that long with the items
+	// finished so far, even if one is still running.
+	Budget time.Duration
+	// Seal asks for the new version's root, which spares a call.
+	Seal bool
+	// Trace asks for every leg's writes.
+	Trace bool
+}
+
+// An Item is one transaction's legs in this application. They run in order, up
+// to the first that is rejected, and a rejection undoes them all.
+type Item struct {
+	Sender format.Address
+	Legs   []Leg
+	// Single marks the only leg of a single. The application itself must reject
+	// it, with [format.CodeUnpaidObligation] or else [format.CodePurseNotEmpty],
+	// if it leaves anything in the purse. Its Purses in the result are nil.
+	Single bool
+	// Undo marks a bundle that aborts elsewhere: its legs run, and are undone.
+	Undo bool
+}
+
+// A Leg is a call with the purse that it starts from.
+type Leg struct {
+	Call  []byte
+	Purse format.Purse
+}
+
+// An ExecuteResponse is the reply of [Application.Execute].
+type ExecuteResponse struct {
+	Version Version
+	// Results has one entry an item, or fewer if the budget ran out. The version
+	// holds exactly those items.
+	Results []Result
+	Root    format.Hash // if Seal was set
+}
+
+// A Result is what an item really produced.
+type Result struct {
+	// Purses holds the purse after each accepted leg. Each is valid.
+	Purses []format.Purse
+	// Code and Reason, if Code is not empty, reject the leg after those. They
+	// make a valid [format.Outcome].
+	Code, Reason string
+	// Effects is a checksum of the item's writes, or zero. It is in no root, and
+	// only helps to find the transaction on which two validators part.
+	Effects uint32
+	// Writes holds each leg's writes, if Trace was set.
+	Writes [][]Write
+}
+
+// A Write sets a key, or deletes it if Value is nil.
+type Write struct{ Key, Value []byte }
+
+// A QueryRequest reads Key, or if that is empty runs the named query Call.
+type QueryRequest struct {
+	Height format.Height
+	Time   int64 // the time of that height's megablock, for named queries
+	Key    []byte
+	Call   []byte
+	Prove  bool
+}
+
+// A QueryResponse is the reply of [Application.Query].
+type QueryResponse struct {
+	// Value is the key's value, nil if it is absent, or the named query's answer.
+	Value []byte
+	// Reads proves every key that was read, if Prove was set.
+	Reads []Read
+}
+
+// A Read is a key's value at a height, with an encoded ICS-23 commitment proof
+// of its presence, or of its absence if Value is nil.
+type Read struct{ Key, Value, Proof []byte }
+
+// A Chunk is one of Count pieces of a snapshot.
+type Chunk struct {
+	Data  []byte
+	Count int
+}
+
+// MaxChunkBytes bounds a chunk's data.
+const MaxChunkBytes = 16 << 20
+
+// ImportProgress is the reply of [Application.Import].
+type ImportProgress struct {
+	Done bool
+	// Missing lists chunks still needed. Before the first chunk it is just 0.
+	Missing []int
+}
