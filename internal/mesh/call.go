@@ -1,0 +1,176 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+const (
+	// maxCalls bounds our calls in progress to one peer in one class. More wait.
+	maxCalls = 16
+	// maxAnswers bounds a peer's calls in progress here in one class. More are
+	// refused. It exceeds maxCalls because cancelled calls take a while to end.
+	maxAnswers = 2 * maxCalls
+	// maxFailureBytes bounds the text of a remote error.
+	maxFailureBytes = 512
+)
+
+// ErrDown means that a call found its link down or its queue full, or that the
+// link failed before the reply came. The peer may have acted on the request.
+var ErrDown = errors.New("the link to the peer is down")
+
+// A RemoteError is the text of the error with which a peer answered a call.
+// It is as trustworthy as that peer.
+type RemoteError string
+
+func (e RemoteError) Error() string { return fmt.Sprintf("the peer answered %q", string(e)) }
+
+type service struct {
+	topic  Topic
+	answer func(context.Context, Peer, []byte) ([]byte, error)
+}
+
+// A call is a request of ours that waits for its reply.
+type call struct {
+	maxBytes int
+	done     chan callResult // holds one; sent to by whoever removes the call from its link
+}
+
+type callResult struct {
+	reply []byte
+	err   error
+}
+
+// Serve implements [Network].
+func (m *Mesh) Serve(topic Topic, answer func(ctx context.Context, from Peer, request []byte) ([]byte, error)) {
+	m.services[topic.ID].Store(&service{topic, answer})
+}
+
+// Call implements [Network]. A peer may never answer, so ctx should have a deadline.
+func (m *Mesh) Call(ctx context.Context, to Peer, topic Topic, request []byte) ([]byte, error) {
+	if len(request) > topic.MaxBytes {
+		return nil, fmt.Errorf("request of %d bytes on topic %#x, which allows %d", len(request), topic.ID, topic.MaxBytes)
+	}
+	p := m.peer(to)
+	if p == nil || !p.up() || !p.mayUse(topic) {
+		return nil, ErrDown
+	}
+	l := p.links[topic.Class]
+	select {
+	case l.calling <- struct{}{}:
+		defer func() { <-l.calling }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+
+	c := &call{maxBytes: topic.MaxBytes, done: make(chan callResult, 1)}
+	number := l.addCall(c)
+	defer l.removeCall(number)
+	if !l.push(frame{kind: kindRequest, topic: topic.ID, call: number, body: request}, true) {
+		return nil, ErrDown
+	}
+	select {
+	case result := <-c.done:
+		return result.reply, result.err
+	case <-ctx.Done():
+		l.push(frame{kind: kindCancel, call: number}, true)
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) addCall(c *call) uint32 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastCall++
+	l.calls[l.lastCall] = c
+	return l.lastCall
+}
+
+// removeCall returns the call of that number, or nil if it is no longer waiting.
+func (l *link) removeCall(number uint32) *call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.calls[number]
+	delete(l.calls, number)
+	return c
+}
+
+// failCalls ends every waiting call. The caller holds l.mu.
+func (l *link) failCalls() {
+	for _, c := range l.calls {
+		c.done <- callResult{err: ErrDown}
+	}
+	clear(l.calls)
+}
+
+func (c *conn) readReply(h header) error {
+	waiting := c.link.removeCall(h.call)
+	if waiting == nil {
+		return h.skipBody(c.stream)
+	}
+	limit := waiting.maxBytes
+	if h.kind == kindFailure {
+		limit = maxFailureBytes
+	}
+	body, err := h.readBody(c.stream, limit)
+	switch {
+	case err != nil:
+		waiting.done <- callResult{err: fmt.Errorf("%w: %w", ErrDown, err)}
+	case h.kind == kindFailure:
+		waiting.done <- callResult{err: RemoteError(body)}
+	default:
+		waiting.done <- callResult{reply: body}
+	}
+	return err
+}
+
+func (c *conn) readRequest(ctx context.Context, h header) error {
+	m := c.link.peer.mesh
+	service := m.services[h.topic].Load()
+	if service == nil || !c.offers(service.topic) {
+		return c.refuse(h, "the topic is not served to this peer")
+	}
+	select {
+	case c.link.answering <- struct{}{}:
+	default:
+		return c.refuse(h, "too many calls in progress")
+	}
+	request, err := h.readBody(c.stream, service.topic.MaxBytes)
+	if err != nil {
+		<-c.link.answering
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	c.answers.Store(h.call, cancel)
+	m.tasks.Go(func() {
+		// The token is held until the reply is written, which bounds what a
+		// caller that never reads can make us keep.
+		defer func() { <-c.link.answering }()
+		defer c.answers.Delete(h.call)
+		defer cancel()
+		reply, err := service.answer(ctx, c.link.peer.id, request)
+		switch {
+		case err != nil:
+			c.fail(h, err.Error())
+		case !m.fits(service.topic, reply):
+			c.fail(h, "the reply is too large")
+		default:
+			c.write(frame{kind: kindReply, topic: h.topic, call: h.call, body: reply})
+		}
+	})
+	return nil
+}
+
+func (c *conn) refuse(request header, reason string) error {
+	if err := request.skipBody(c.stream); err != nil {
+		return err
+	}
+	c.fail(request, reason)
+	return nil
+}
+
+func (c *conn) fail(request header, reason string) {
+	text := []byte(reason[:min(len(reason), maxFailureBytes)])
+	c.write(frame{kind: kindFailure, topic: request.topic, call: request.call, body: text})
+}

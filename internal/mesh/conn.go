@@ -1,0 +1,137 @@
+package mesh
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// chunkBytes is the most that is written at once: four full TLS records.
+	chunkBytes = 64 << 10
+	// writeTimeout ends a connection that takes no chunk for this long.
+	writeTimeout = 10 * time.Second
+)
+
+// chunks are lent for the length of a write, so idle connections hold none.
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+// A conn is one authenticated connection of a link.
+type conn struct {
+	link   *link
+	socket io.Closer // closing this, unlike the stream, never waits for the peer
+	stream net.Conn
+
+	writing sync.Mutex
+	answers sync.Map // call number to context.CancelFunc
+}
+
+func (c *conn) close() { _ = c.socket.Close() }
+
+// write sends frames in as few writes as it can. If it fails it closes the
+// connection, and the reader reports why.
+func (c *conn) write(frames ...frame) bool {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	storage := chunks.Get().(*[chunkBytes]byte)
+	defer chunks.Put(storage)
+
+	chunk, silence := storage[:0], c.link.peer.silence()
+	for _, f := range frames {
+		if len(chunk)+headerBytes > chunkBytes && !c.emit(&chunk) {
+			return false
+		}
+		chunk = f.appendHeader(chunk, silence)
+		for body := f.body; len(body) > 0; {
+			if len(chunk) == chunkBytes && !c.emit(&chunk) {
+				return false
+			}
+			n := min(len(body), chunkBytes-len(chunk))
+			chunk, body = append(chunk, body[:n]...), body[n:]
+		}
+	}
+	return c.emit(&chunk)
+}
+
+// emit writes a chunk and empties it.
+func (c *conn) emit(chunk *[]byte) bool {
+	_ = c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does Write
+	n, err := c.stream.Write(*chunk)
+	if err != nil {
+		c.close()
+		return false
+	}
+	metrics := c.link.peer.mesh.metrics
+	metrics.writes[c.link.class].Inc()
+	metrics.sentBytes[c.link.class].Add(float64(n))
+	*chunk = (*chunk)[:0]
+	return true
+}
+
+// read hands on frames until the connection fails or ctx ends, and then closes it.
+func (c *conn) read(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.close()
+	context.AfterFunc(ctx, c.close)
+
+	p := c.link.peer
+	var raw [headerBytes]byte
+	for {
+		if _, err := io.ReadFull(c.stream, raw[:]); err != nil {
+			return err
+		}
+		h := parseHeader(&raw)
+		p.hear(h.silence)
+		p.mesh.metrics.receivedBytes[c.link.class].Add(float64(headerBytes + h.size))
+		if err := c.readFrame(ctx, h); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) readFrame(ctx context.Context, h header) error {
+	switch h.kind {
+	case kindHeartbeat:
+		_, err := h.readBody(c.stream, 0)
+		return err
+	case kindMessage:
+		return c.readMessage(h)
+	case kindRequest:
+		return c.readRequest(ctx, h)
+	case kindReply, kindFailure:
+		return c.readReply(h)
+	case kindCancel:
+		if cancel, ok := c.answers.Load(h.call); ok {
+			cancel.(context.CancelFunc)()
+		}
+		_, err := h.readBody(c.stream, 0)
+		return err
+	default:
+		return fmt.Errorf("%w: frame of kind %d", errViolation, h.kind)
+	}
+}
+
+// offers reports whether the peer may use topic on this connection.
+func (c *conn) offers(topic Topic) bool {
+	return topic.Class == c.link.class && c.link.peer.mayUse(topic)
+}
+
+func (c *conn) readMessage(h header) error {
+	handler := c.link.peer.mesh.handlers[h.topic].Load()
+	if handler == nil || !c.offers(handler.topic) {
+		// Newer software may know topics that we do not.
+		return h.skipBody(c.stream)
+	}
+	message, err := h.readBody(c.stream, handler.topic.MaxBytes)
+	if err != nil {
+		return err
+	}
+	c.link.handling.Lock()
+	defer c.link.handling.Unlock()
+	handler.handle(c.link.peer.id, message)
+	return nil
+}

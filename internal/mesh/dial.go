@@ -1,0 +1,134 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// handshakeTimeout is generous, for the sake of busy machines. It does not
+	// delay recovery, because attempts overlap.
+	handshakeTimeout = 5 * time.Second
+	// dialPeriod is the time between the starts of attempts to reach a peer.
+	dialPeriod = 750 * time.Millisecond
+	// minDialPeriod is the least such time, when something prompts an attempt.
+	minDialPeriod = 100 * time.Millisecond
+	// complaintPeriod spaces out warnings that would otherwise repeat.
+	complaintPeriod = 30 * time.Second
+)
+
+// keepDialled gives the link a connection whenever it wants one.
+func (l *link) keepDialled(ctx context.Context) {
+	pace := rate.NewLimiter(rate.Every(minDialPeriod), 1)
+	complaints := rate.Sometimes{Interval: complaintPeriod}
+	complain := func(err error) {
+		if ctx.Err() == nil && isRefusal(err) {
+			complaints.Do(func() {
+				l.peer.mesh.log.Warn("cannot keep a connection: check both nodes' genesis, keys and addresses",
+					"peer", int(l.peer.id), "address", l.peer.address, "error", err)
+			})
+		}
+	}
+	for ctx.Err() == nil {
+		if !l.wanted() {
+			select {
+			case <-ctx.Done():
+			case <-l.redial:
+			}
+			continue
+		}
+		if c := l.connect(ctx, pace, complain); c != nil {
+			l.peer.mesh.metrics.connections.Inc()
+			complain(l.carry(ctx, c))
+		}
+	}
+}
+
+// wanted reports whether the link should have a connection. A peer that is away
+// is probed on the Votes class alone, and most validators never need Sync.
+func (l *link) wanted() bool {
+	m := l.peer.mesh
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.class == Votes:
+		return true
+	case l.class == Sync && m.isValidator(m.self):
+		return len(l.queue) > 0
+	default:
+		return l.peer.connected.Load()
+	}
+}
+
+// connect returns a connection, or nil once the link wants none. It does not
+// wait for one attempt before it starts the next: one that a partition has
+// swallowed must not hold up the link when the partition ends.
+func (l *link) connect(ctx context.Context, pace *rate.Limiter, complain func(error)) *conn {
+	ctx, cancel := context.WithCancel(ctx)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	defer cancel()
+
+	won := make(chan *conn)
+	attempt := func() {
+		c, err := l.dial(ctx)
+		if err != nil {
+			complain(err)
+			return
+		}
+		select {
+		case won <- c:
+		case <-ctx.Done():
+			c.close()
+		}
+	}
+	for l.wanted() && pace.Wait(ctx) == nil {
+		select {
+		case <-l.redial: // this attempt serves any earlier prompt
+		default:
+		}
+		attempts.Go(attempt)
+		var prompt <-chan struct{}
+		if l.class == Votes { // in other classes every queued message is a prompt
+			prompt = l.redial
+		}
+		select {
+		case c := <-won:
+			return c
+		case <-ctx.Done():
+		case <-prompt:
+		case <-time.After(dialPeriod):
+		}
+	}
+	return nil
+}
+
+func (l *link) dial(ctx context.Context) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", l.peer.address)
+	if err != nil {
+		return nil, err
+	}
+	limitRetransmission(socket)
+	stream := tls.Client(socket, l.peer.mesh.identity.dialConfig(l))
+	if err := stream.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return &conn{link: l, socket: socket, stream: stream}, nil
+}
+
+// isRefusal tells a peer that is there but at odds with us from one that is away.
+func isRefusal(err error) bool {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
+		return true
+	}
+	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
+	return notTLS || errors.Is(err, errUnknownKey) || errors.Is(err, errOtherNetwork) || errors.Is(err, errViolation)
+}

@@ -1,0 +1,121 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+)
+
+var (
+	errOtherNetwork = errors.New("the peer has another genesis or protocol version")
+	errUnknownKey   = errors.New("the peer's key is not the expected one")
+)
+
+// An identity authenticates connections. Certificates are mere envelopes for
+// node keys: TLS proves possession of the key, and the key alone is checked.
+// The negotiated protocol name binds a connection to one network and one class.
+type identity struct {
+	certificate tls.Certificate
+	protocols   []string // by class
+	known       map[string]*peer
+}
+
+func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
+	if len(key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("the node key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("certify the node key: %w", err)
+	}
+	id := &identity{
+		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
+		known:       make(map[string]*peer),
+	}
+	for _, name := range classNames {
+		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
+	}
+	return id, nil
+}
+
+// admit lets peers dial in.
+func (id *identity) admit(peers []*peer) error {
+	for _, p := range peers {
+		if p == nil {
+			continue
+		}
+		if len(p.key) != ed25519.PublicKeySize {
+			return fmt.Errorf("the key of peer %d has %d bytes, not %d", p.id, len(p.key), ed25519.PublicKeySize)
+		}
+		if other := id.known[string(p.key)]; other != nil {
+			return fmt.Errorf("peers %d and %d have the same key", other.id, p.id)
+		}
+		id.known[string(p.key)] = p
+	}
+	return nil
+}
+
+// identify returns the link to which a connection belongs.
+func (id *identity) identify(state tls.ConnectionState) (*link, error) {
+	class := slices.Index(id.protocols, state.NegotiatedProtocol)
+	if class < 0 {
+		return nil, errOtherNetwork
+	}
+	if len(state.PeerCertificates) == 0 {
+		return nil, errUnknownKey
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	p := id.known[string(key)]
+	if p == nil {
+		return nil, errUnknownKey
+	}
+	return p.links[class], nil
+}
+
+func (id *identity) baseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{id.certificate},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // small records would each cost a system call
+	}
+}
+
+func (id *identity) dialConfig(l *link) *tls.Config {
+	config := id.baseConfig()
+	config.NextProtos = []string{id.protocols[l.class]}
+	config.InsecureSkipVerify = true //nolint:gosec // There is no authority to ask; VerifyConnection pins the key.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		found, err := id.identify(state)
+		if err == nil && found != l {
+			return errUnknownKey
+		}
+		return err
+	}
+	return config
+}
+
+// acceptConfig calls pace before it spends any cryptography on a dialler, and
+// spends none on one that cannot even name the network.
+func (id *identity) acceptConfig(pace func(*tls.ClientHelloInfo) error) *tls.Config {
+	config := id.baseConfig()
+	config.NextProtos = id.protocols
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if len(hello.SupportedProtos) != 1 || !slices.Contains(id.protocols, hello.SupportedProtos[0]) {
+			return nil, errOtherNetwork
+		}
+		return nil, pace(hello)
+	}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := id.identify(state)
+		return err
+	}
+	return config
+}

@@ -1,0 +1,202 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// queueBytes bounds what waits for one peer, by class. An empty queue takes a
+// message of any size. Broadcasts share their bytes, so a hundred stalled peers
+// hold no more of them than one does.
+var queueBytes = [classCount]int{Votes: 8 << 20, Batches: 32 << 20, Sync: 32 << 20}
+
+const (
+	// queuedFrameBytes is charged for each frame, so that empty ones count too.
+	queuedFrameBytes = 256
+	// maxAccepted bounds one peer's connections to us in one class. It leaves room
+	// for a connection that died unnoticed and for a key that is run twice.
+	maxAccepted = 4
+)
+
+// A link is one class of traffic with one peer. It outlives its connections.
+type link struct {
+	peer  *peer
+	class Class
+
+	wake      chan struct{} // there is something to write
+	redial    chan struct{} // a dial is worth trying now
+	wrote     atomic.Int64  // the tick of the last write
+	calling   chan struct{} // a token for each of our calls in progress
+	answering chan struct{} // a token for each of the peer's calls in progress
+	handling  sync.Mutex    // keeps handlers serial when the peer has several connections
+
+	mu       sync.Mutex
+	route    *conn   // carries the queue; nil if there is none
+	accepted []*conn // dialled by the peer, oldest first
+	queue    []frame
+	bytes    int
+	calls    map[uint32]*call
+	lastCall uint32
+}
+
+func newLink(p *peer, class Class) *link {
+	return &link{
+		peer:      p,
+		class:     class,
+		wake:      make(chan struct{}, 1),
+		redial:    make(chan struct{}, 1),
+		calling:   make(chan struct{}, maxCalls),
+		answering: make(chan struct{}, maxAnswers),
+		calls:     make(map[uint32]*call),
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// push queues a frame, and reports whether there was a peer and room for it.
+// A frame that is not urgent waits for one that is, or for the next tick.
+func (l *link) push(f frame, urgent bool) bool {
+	size := len(f.body) + queuedFrameBytes
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.peer.connected.Load() || l.bytes > 0 && l.bytes+size > queueBytes[l.class] {
+		l.peer.mesh.metrics.dropped[l.class].Inc()
+		return false
+	}
+	l.queue = append(l.queue, f)
+	l.bytes += size
+	if l.route == nil {
+		signal(l.redial)
+	}
+	if urgent {
+		signal(l.wake)
+	}
+	return true
+}
+
+// flush starts the writing of whatever is queued.
+func (l *link) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) > 0 {
+		signal(l.wake)
+	}
+}
+
+// take empties the queue for c, leaving spare as the next one's storage.
+func (l *link) take(c *conn, spare []frame) []frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.route != c {
+		return spare
+	}
+	frames := l.queue
+	l.queue, l.bytes = spare, 0
+	return frames
+}
+
+// carry makes c the link's route and serves it until it fails.
+func (l *link) carry(ctx context.Context, c *conn) error {
+	l.attach(c)
+	ctx, cancel := context.WithCancel(ctx)
+	var writer sync.WaitGroup
+	writer.Go(func() { l.drain(ctx, c) })
+	err := c.read(ctx)
+	cancel()
+	l.detach(c)
+	writer.Wait()
+	return err
+}
+
+// drain writes the queue to c. Whatever gathers during one write shares the next.
+func (l *link) drain(ctx context.Context, c *conn) {
+	var frames []frame
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		if frames = l.take(c, frames[:0]); len(frames) == 0 {
+			continue
+		}
+		l.wrote.Store(l.peer.mesh.now.Load())
+		if !c.write(frames...) {
+			return
+		}
+		clear(frames)
+	}
+}
+
+func (l *link) attach(c *conn) {
+	p := l.peer
+	l.mu.Lock()
+	if l.route != nil {
+		l.route.close()
+		l.failCalls()
+	}
+	l.route = c
+	if l.class == Votes {
+		p.since.Store(p.mesh.now.Load())
+		p.connected.Store(true)
+	}
+	l.mu.Unlock()
+	signal(l.wake)
+	if l.class == Votes {
+		l.push(frame{kind: kindHeartbeat}, true)
+		signal(p.links[Batches].redial)
+		signal(p.links[Sync].redial)
+	}
+}
+
+func (l *link) detach(c *conn) {
+	l.mu.Lock()
+	current := l.route == c
+	if current {
+		l.route = nil
+		l.failCalls()
+	}
+	l.mu.Unlock()
+	if current && l.class == Votes {
+		l.peer.reset()
+	}
+}
+
+func (l *link) reset() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.class == Votes {
+		l.peer.connected.Store(false)
+	}
+	if l.route != nil {
+		l.route.close()
+	}
+	l.route, l.queue, l.bytes = nil, nil, 0
+	l.failCalls()
+}
+
+// listen serves a connection that a validator dialled, until it fails.
+func (l *link) listen(ctx context.Context, c *conn) error {
+	l.mu.Lock()
+	if len(l.accepted) == maxAccepted {
+		l.accepted[0].close()
+		l.accepted = slices.Delete(l.accepted, 0, 1)
+	}
+	l.accepted = append(l.accepted, c)
+	l.mu.Unlock()
+	// Whoever can reach us can probably be reached.
+	signal(l.peer.links[Votes].redial)
+
+	err := c.read(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.accepted = slices.DeleteFunc(l.accepted, func(other *conn) bool { return other == c })
+	return err
+}

@@ -1,0 +1,220 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// The mesh counts time in ticks of its own clock, which stands still while the
+// process does. A node that is starved of CPU therefore does not blame its peers.
+const (
+	tick           = 40 * time.Millisecond // also the longest that BroadcastSoon waits
+	heartbeatTicks = 6                     // an idle Votes connection carries a heartbeat this often
+	silenceTicks   = 25                    // after this long without proof of life, a peer is not up
+	resetTicks     = 75                    // after this long its connections are dialled afresh
+)
+
+const classCount = int(Sync) + 1
+
+var classNames = [classCount]string{"votes", "batches", "sync"}
+
+// String returns the class's name in logs and metrics.
+func (c Class) String() string { return classNames[c] }
+
+// A Validator is a node that every other node dials.
+type Validator struct {
+	Key ed25519.PublicKey
+	// Address is the host and port at which this node dials it.
+	Address string
+}
+
+// Config describes one node's place in the mesh.
+type Config struct {
+	// Genesis is the hash of the genesis. Nodes that differ in it do not connect.
+	Genesis [32]byte
+	// Key identifies this node. If it is no validator's, the node is a follower.
+	Key ed25519.PrivateKey
+	// Validators are in genesis order.
+	Validators []Validator
+	// Followers may dial this node. Follower i is peer len(Validators)+i.
+	Followers []ed25519.PublicKey
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Mesh is the [Network] over TCP and TLS 1.3.
+//
+// A node dials each validator once for each class, and sends its messages and
+// requests on the connections that it dialled. Replies return the way that the
+// request came. Followers cannot be dialled, so everything for a follower
+// travels on the follower's own connections.
+type Mesh struct {
+	self       Peer
+	validators int
+	peers      []*peer // by number; nil for this node
+	identity   *identity
+	log        *slog.Logger
+	metrics    *metrics
+
+	handlers [256]atomic.Pointer[handler]
+	services [256]atomic.Pointer[service]
+	now      atomic.Int64 // ticks
+	tasks    sync.WaitGroup
+}
+
+var _ Network = (*Mesh)(nil)
+
+type handler struct {
+	topic  Topic
+	handle func(Peer, []byte)
+}
+
+// New returns a mesh that connects to nothing until it runs.
+func New(config Config) (*Mesh, error) {
+	m := &Mesh{
+		self:       Peer(len(config.Validators)),
+		validators: len(config.Validators),
+		log:        config.Logger,
+		metrics:    newMetrics(config.Metrics),
+	}
+	if m.log == nil {
+		m.log = slog.New(slog.DiscardHandler)
+	}
+	var err error
+	if m.identity, err = newIdentity(config.Key, config.Genesis); err != nil {
+		return nil, err
+	}
+	for i, validator := range config.Validators {
+		if validator.Key.Equal(config.Key.Public()) {
+			m.self = Peer(i)
+			m.peers = append(m.peers, nil)
+			continue
+		}
+		if _, _, err := net.SplitHostPort(validator.Address); err != nil {
+			return nil, fmt.Errorf("address of validator %d: %w", i, err)
+		}
+		m.peers = append(m.peers, newPeer(m, Peer(i), validator.Key, validator.Address))
+	}
+	if m.isValidator(m.self) {
+		for _, key := range config.Followers {
+			m.peers = append(m.peers, newPeer(m, Peer(len(m.peers)), key, ""))
+		}
+	}
+	if err := m.identity.admit(m.peers); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Run keeps the mesh connected until ctx ends, and returns nil once every
+// handler has returned. It closes the listener. A follower needs none.
+func (m *Mesh) Run(ctx context.Context, listener net.Listener) error {
+	if listener == nil && m.isValidator(m.self) {
+		return errors.New("a validator's mesh needs a listener")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer m.tasks.Wait()
+	defer cancel()
+
+	adviseOnTCP(m.log)
+	if listener != nil {
+		m.tasks.Go(func() { m.accept(ctx, listener) })
+	}
+	for _, p := range m.peers[:m.validators] {
+		if p == nil {
+			continue
+		}
+		for _, l := range p.links {
+			m.tasks.Go(func() { l.keepDialled(ctx) })
+		}
+	}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			m.advance()
+		}
+	}
+}
+
+// advance moves the clock on by one tick.
+func (m *Mesh) advance() {
+	now, up := m.now.Add(1), 0
+	for _, p := range m.peers {
+		if p != nil && p.watch(now) {
+			up++
+		}
+	}
+	m.metrics.peersUp.Set(float64(up))
+}
+
+func (m *Mesh) isValidator(id Peer) bool { return int(id) < m.validators }
+
+// peer returns the other node of that number, or nil.
+func (m *Mesh) peer(id Peer) *peer {
+	if id < 0 || int(id) >= len(m.peers) {
+		return nil
+	}
+	return m.peers[id]
+}
+
+// Self implements [Network].
+func (m *Mesh) Self() Peer { return m.self }
+
+// Up implements [Network].
+func (m *Mesh) Up(id Peer) bool {
+	p := m.peer(id)
+	return id == m.self || p != nil && p.up()
+}
+
+// Send implements [Network]. A message to this node itself is dropped.
+func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
+	if p := m.peer(to); p != nil && p.mayUse(topic) && m.fits(topic, message) {
+		p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, true)
+	}
+}
+
+// Broadcast implements [Network].
+func (m *Mesh) Broadcast(topic Topic, message []byte) { m.broadcast(topic, message, true) }
+
+// BroadcastSoon implements [Network].
+func (m *Mesh) BroadcastSoon(topic Topic, message []byte) { m.broadcast(topic, message, false) }
+
+func (m *Mesh) broadcast(topic Topic, message []byte, urgent bool) {
+	if !m.fits(topic, message) {
+		return
+	}
+	// Each node starts at its successor, so that no validator is last for all.
+	for i := range m.validators {
+		if p := m.peers[(int(m.self)+1+i)%m.validators]; p != nil {
+			p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, urgent)
+		}
+	}
+}
+
+func (m *Mesh) fits(topic Topic, message []byte) bool {
+	if len(message) > topic.MaxBytes {
+		m.log.Error("dropped a message that is too large for its topic",
+			"topic", topic.ID, "bytes", len(message), "limit", topic.MaxBytes)
+		return false
+	}
+	return true
+}
+
+// Handle implements [Network].
+func (m *Mesh) Handle(topic Topic, handle func(from Peer, message []byte)) {
+	m.handlers[topic.ID].Store(&handler{topic, handle})
+}

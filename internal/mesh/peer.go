@@ -1,0 +1,93 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"math"
+	"sync/atomic"
+)
+
+// A peer is another node, and what is known of its health.
+//
+// Every frame says how long ago its sender last heard from its receiver. One
+// frame thus vouches for both directions, and no echo is needed.
+type peer struct {
+	mesh    *Mesh
+	id      Peer
+	key     ed25519.PublicKey
+	address string // empty for a follower
+	links   [classCount]*link
+
+	connected atomic.Bool  // whether the Votes link has a connection
+	since     atomic.Int64 // the tick at which it got one
+	heard     atomic.Int64 // the tick of the peer's last frame
+	confirmed atomic.Int64 // the last tick at which both directions worked
+	wasUp     bool         // belongs to watch
+}
+
+// longAgo is a tick before the mesh started, by more than any limit.
+const longAgo = -math.MaxUint8
+
+func newPeer(m *Mesh, id Peer, key ed25519.PublicKey, address string) *peer {
+	p := &peer{mesh: m, id: id, key: key, address: address}
+	p.heard.Store(longAgo)
+	p.confirmed.Store(longAgo)
+	for class := range p.links {
+		p.links[class] = newLink(p, Class(class))
+	}
+	return p
+}
+
+func (p *peer) mayUse(topic Topic) bool { return topic.Followers || p.mesh.isValidator(p.id) }
+
+func (p *peer) up() bool {
+	return p.connected.Load() && p.mesh.now.Load()-p.confirmed.Load() <= silenceTicks
+}
+
+// silence returns the ticks since the peer was last heard, for a frame's header.
+func (p *peer) silence() uint8 {
+	heard := p.heard.Load()
+	return uint8(min(p.mesh.now.Load()-heard, math.MaxUint8))
+}
+
+// hear notes a frame whose sender had not heard from us for that many ticks.
+// Confirmation only moves forward, so a second process with the same key, which
+// nobody dials and which hears nothing, does not spoil the first one's standing.
+func (p *peer) hear(silence uint8) {
+	now := p.mesh.now.Load()
+	p.heard.Store(now)
+	// One heartbeat's worth of silence is what a healthy idle link looks like.
+	if at := now - max(0, int64(silence)-heartbeatTicks); at > p.confirmed.Load() {
+		p.confirmed.Store(at)
+	}
+}
+
+// watch does the peer's work for one tick, and reports whether it is up.
+func (p *peer) watch(now int64) bool {
+	if p.connected.Load() {
+		// After a long partition TCP may back off for minutes. A fresh dial does not.
+		if now-max(p.confirmed.Load(), p.since.Load()) > resetTicks {
+			p.reset()
+		} else if votes := p.links[Votes]; now-votes.wrote.Load() >= heartbeatTicks {
+			votes.push(frame{kind: kindHeartbeat}, true)
+		}
+		for _, l := range p.links {
+			l.flush()
+		}
+	}
+	up := p.up()
+	if up && !p.wasUp {
+		p.mesh.log.Debug("peer is up", "peer", int(p.id))
+	} else if !up && p.wasUp {
+		p.mesh.log.Info("peer is down", "peer", int(p.id), "address", p.address)
+	}
+	p.wasUp = up
+	return up
+}
+
+// reset closes the connections that carry our traffic to the peer, and drops
+// all that waits for them.
+func (p *peer) reset() {
+	for _, l := range p.links {
+		l.reset()
+	}
+}

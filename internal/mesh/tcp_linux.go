@@ -1,0 +1,38 @@
+package mesh
+
+import (
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// limitRetransmission makes the kernel give up a connection whose bytes go
+// unacknowledged. That catches the one that dies while the peer's others work.
+// It is a refinement, so failure is ignored.
+func limitRetransmission(socket net.Conn) {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(writeTimeout.Milliseconds()))
+		})
+	}
+}
+
+// adviseOnTCP warns if the kernel shrinks the window of a connection that has
+// been idle, which no socket option prevents. BBR is exempt from that rule.
+func adviseOnTCP(log *slog.Logger) {
+	setting := func(name string) string {
+		value, _ := os.ReadFile("/proc/sys/net/ipv4/" + name)
+		return strings.TrimSpace(string(value))
+	}
+	if setting("tcp_slow_start_after_idle") == "1" && setting("tcp_congestion_control") != "bbr" {
+		log.Warn("large messages to distant peers will take extra round trips",
+			"remedy", "sysctl net.ipv4.tcp_slow_start_after_idle=0")
+	}
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package mesh
+
+import (
+	"log/slog"
+	"net"
+)
+
+// Only Linux's TCP is tuned. Elsewhere heartbeats and write deadlines must do.
+
+func limitRetransmission(net.Conn) {}
+
+func adviseOnTCP(*slog.Logger) {}
