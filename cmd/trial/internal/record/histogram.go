@@ -1,0 +1,65 @@
+package record
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// A Histogram counts latencies in the bins that occur, in ascending order.
+//
+// Bins end on round decimal numbers and a quantile is its bin's upper end. So
+// it never flatters, is at most 1 ms or 2% high, and compares exactly with a
+// limit such as 2,000 ms.
+type Histogram []Bin
+
+// A Bin counts the latencies that round up to Millis.
+type Bin struct{ Millis, Count uint32 }
+
+// roundUp returns the upper end of the bin that holds latency.
+func roundUp(latency time.Duration) uint32 {
+	millis := uint32(max(1, (latency+time.Millisecond-1)/time.Millisecond))
+	for decade := uint32(1); ; decade *= 10 {
+		for _, step := range [...]uint32{decade, 2 * decade, 5 * decade} {
+			if millis <= 250*step {
+				return (millis + step - 1) / step * step
+			}
+		}
+	}
+}
+
+// Add counts one latency.
+func (h *Histogram) Add(latency time.Duration) { h.add(Bin{roundUp(latency), 1}) }
+
+// Merge adds the counts of other.
+func (h *Histogram) Merge(other Histogram) {
+	for _, bin := range other {
+		h.add(bin)
+	}
+}
+
+func (h *Histogram) add(bin Bin) {
+	i, found := slices.BinarySearchFunc(*h, bin.Millis, func(b Bin, millis uint32) int { return cmp.Compare(b.Millis, millis) })
+	if found {
+		(*h)[i].Count += bin.Count
+	} else {
+		*h = slices.Insert(*h, i, bin)
+	}
+}
+
+// Quantile returns, in milliseconds, the least latency that a share q of total
+// requests kept to. Those of them that h does not hold took for ever.
+func (h Histogram) Quantile(q float64, total uint64) float64 {
+	if total == 0 {
+		return 0
+	}
+	rank := uint64(math.Ceil(q*float64(total) - 1e-9))
+	var seen uint64
+	for _, bin := range h {
+		if seen += uint64(bin.Count); seen >= rank {
+			return float64(bin.Millis)
+		}
+	}
+	return math.Inf(1)
+}

@@ -1,0 +1,230 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	minValidators = 4
+	maxBundleApps = 4
+)
+
+// problems collects everything that is wrong with a workload, so that its
+// author need not mend it one error at a time.
+type problems []error
+
+func (p *problems) unless(ok bool, where, format string, args ...any) {
+	if !ok {
+		*p = append(*p, fmt.Errorf("%s: %s", where, fmt.Sprintf(format, args...)))
+	}
+}
+
+func (p *problems) share(where, field string, value float64) {
+	p.unless(value >= 0 && value <= 1, where, "%s must lie in 0..1", field)
+}
+
+func (p *problems) weights(where, field string, weights []float64) {
+	ok := len(weights) > 0 && slices.Min(weights) >= 0 && slices.Max(weights) > 0
+	p.unless(ok, where, "%s needs a positive weight, and no negative one", field)
+}
+
+func (w *Workload) validate() error {
+	var p problems
+	const top = "workload"
+	p.unless(w.Schema == 1, top, "schema %d is not supported", w.Schema)
+	p.unless(w.Rate > 0, top, "rate must be positive")
+	p.unless(w.Validators >= minValidators, top, "validators must be %d or more", minValidators)
+	p.unless(w.Accounts > 0, top, "accounts must be positive")
+	p.unless(w.PowerZipf >= 0 && w.Drain >= 0, top, "power_zipf and drain_s must not be negative")
+	p.unless(w.Network.Regions > 0 && w.Network.RTT >= 0, top, "network needs a region, and no negative rtt_ms")
+	p.unless(len(w.Phases) > 0, top, "needs a phase")
+	p.unless(math.Abs(float64(w.length()-w.Duration)) < 1e-6, top,
+		"duration_s is %v, but the phases last %v", w.Duration, w.length())
+	for _, name := range w.StreamNames() {
+		p.stream("stream "+name, w.Streams[name])
+	}
+	for i, phase := range w.Phases {
+		p.unless(w.phaseIndex(phase.Name) == i, top, "two phases are named %q", phase.Name)
+		p.phase("phase "+phase.Name, phase, w)
+	}
+	for i, check := range w.Pass {
+		p.check(fmt.Sprintf("pass[%d]", i), check, w)
+	}
+	return errors.Join(p...)
+}
+
+func (p *problems) stream(where string, s Stream) {
+	if s.Bundles == nil || s.Bundles.Share < 1 || len(s.Mix) > 0 {
+		p.weights(where, "mix", slices.Collect(maps.Values(s.Mix)))
+	}
+	p.keys(where+": senders", s.Senders)
+	p.keys(where+": targets", s.Targets)
+	p.set(where+": entry", s.Entry)
+	p.share(where, "fail_share", s.FailShare)
+	p.share(where, "invalid_share", s.InvalidShare)
+	p.unless(s.Retry.After > 0 && s.Retry.Tries > 0, where, "retry needs a positive after_ms and tries")
+	p.unless(s.Depth >= 0, where, "depth must not be negative")
+	if b := s.Burst; b != nil {
+		p.unless(b.Width > 0 && b.Width <= b.Every, where, "burst needs 0 < width_ms <= every_ms")
+	}
+	if s.Bundles != nil {
+		p.bundles(where+": bundles", *s.Bundles)
+	}
+	if r := s.Races; r != nil {
+		p.share(where, "races.share", r.Share)
+		p.unless(r.Ways >= 2, where, "a race needs two ways or more")
+	}
+	if d := s.Duplicates; d != nil {
+		p.share(where, "duplicates.share", d.Share)
+		p.unless(d.Copies > 0, where, "duplicates need a copy")
+		p.unless(d.Delay[0] >= 0 && d.Delay[0] <= d.Delay[1], where, "delay_s needs 0 <= min <= max")
+	}
+	if s.Payload != nil {
+		var weights []float64
+		for _, entry := range s.Payload {
+			p.unless(entry[0] >= 0 && entry[0] == math.Trunc(entry[0]), where, "payload of %v bytes", entry[0])
+			weights = append(weights, entry[1])
+		}
+		p.weights(where, "payload", weights)
+	}
+	if s.Reads != nil {
+		p.reads(where, s)
+	}
+}
+
+func (p *problems) reads(where string, s Stream) {
+	p.weights(where, "reads", slices.Collect(maps.Values(s.Reads)))
+	for kind := range s.Reads {
+		known := []ReadKind{ReadSession, ReadAtHeight, ReadRoots, ReadReceipt}
+		p.unless(slices.Contains(known, kind), where, "unknown read %q", kind)
+	}
+	writes := s.Senders != Keys{Range: [2]float64{0, 1}} || s.Bundles != nil || s.FailShare != 0 ||
+		s.InvalidShare != 0 || s.Races != nil || s.Duplicates != nil || s.Payload != nil
+	p.unless(!writes, where, "only mix, targets, burst, entry, retry and depth apply to reads")
+}
+
+func (p *problems) bundles(where string, b Bundles) {
+	p.share(where, "share", b.Share)
+	var weights []float64
+	for _, shape := range b.Shapes {
+		weights = append(weights, shape.Weight)
+		distinct := len(slices.Collect(AppsOf(shape.Legs...).All()))
+		p.unless(distinct >= 2 && distinct <= maxBundleApps, where,
+			"legs %v must name 2 to %d distinct applications", shape.Legs, maxBundleApps)
+		total := 0.0
+		for leg, share := range shape.Fail {
+			p.unless(leg >= 0 && leg < len(shape.Legs), where, "%v has no leg %d to fail", shape.Legs, leg)
+			p.share(where, "fail", share)
+			total += share
+		}
+		p.unless(total <= 1+tolerance, where, "the shares of %v that fail exceed 1", shape.Legs)
+	}
+	p.weights(where, "shapes", weights)
+}
+
+func (p *problems) keys(where string, k Keys) {
+	p.unless(k.Range[0] >= 0 && k.Range[0] < k.Range[1] && k.Range[1] <= 1, where, "range must be a slice of 0..1")
+	p.unless(k.Zipf >= 0, where, "zipf must not be negative")
+	if h := k.Hot; h != nil {
+		p.share(where, "hot.share", h.Share)
+		p.unless(h.Count > 0 && h.MoveEvery >= 0, where, "hot needs a positive count, and no negative move_every_s")
+	}
+}
+
+func (p *problems) set(where string, s *Set) {
+	if s == nil {
+		return
+	}
+	p.unless(s.From >= 0 && s.From < 1, where, "from must be at least 0 and under 1")
+	p.unless((s.UpTo == nil) != (s.AtLeast == nil), where, "needs either upto or atleast")
+	if s.UpTo != nil {
+		p.share(where, "upto", *s.UpTo)
+	}
+	if s.AtLeast != nil {
+		p.share(where, "atleast", *s.AtLeast)
+	}
+}
+
+func (p *problems) phase(where string, phase Phase, w *Workload) {
+	p.unless(phase.Seconds > 0, where, "seconds must be positive")
+	for name, load := range phase.Load {
+		_, known := w.Streams[name]
+		p.unless(known, where, "unknown stream %q", name)
+		p.unless(load.Start >= 0 && load.End >= 0, where, "the load of %s is negative", name)
+	}
+	for _, spike := range phase.Spikes {
+		known := []SpikeKind{SpikeShared, SpikeLocal, SpikeInput, SpikeLeg}
+		p.unless(slices.Contains(known, spike.Kind), where, "unknown spike %q", spike.Kind)
+		p.share(where, "per_s", spike.PerSecond)
+		p.unless(spike.Cost > 0, where, "a spike needs a positive ms")
+	}
+	for _, fault := range phase.Faults {
+		p.fault(where+": "+string(fault.Action), fault)
+		p.unless(fault.Offset() < phase.Seconds.Duration() || phase.MinHeights > 0, where,
+			"%s begins after the phase has ended", fault)
+	}
+}
+
+func (p *problems) fault(where string, f Fault) {
+	known := []Action{Kill, Pause, PowerLoss, Wipe, Partition, Degrade, Diverge, Byzantine}
+	p.unless(slices.Contains(known, f.Action), where, "unknown action")
+	p.set(where+": who", f.Who)
+	p.unless(f.Offset() >= 0 && (f.For == nil || *f.For >= 0), where, "at_s and for_s must not be negative")
+	p.unless(f.App == nil || f.Action == Kill || f.Action == Pause || f.Action == Diverge, where, "takes no app")
+	p.unless(f.App != nil || f.Action != Diverge, where, "needs an app")
+	p.unless(!f.OneWay || f.Action == Partition, where, "takes no one_way")
+	p.unless(f.Delay == 0 && f.Loss == 0 && f.Mbit == 0 || f.Action == Degrade, where, "takes no delay_ms, loss or mbit")
+	p.unless(f.Delay >= 0 && f.Mbit >= 0, where, "delay_ms and mbit must not be negative")
+	p.share(where, "loss", f.Loss)
+	if f.Action == Byzantine {
+		p.unless(slices.Contains(Modes, f.Mode), where, "mode must be one of %v", Modes)
+	} else {
+		p.unless(f.Mode == "", where, "takes no mode")
+	}
+}
+
+func (p *problems) check(where string, c Check, w *Workload) {
+	for _, name := range c.Phases {
+		p.unless(w.phaseIndex(name) >= 0, where, "unknown phase %q", name)
+	}
+	for _, name := range c.Streams {
+		_, known := w.Streams[name]
+		p.unless(known, where, "unknown stream %q", name)
+	}
+	known := []Only{"", OnlyBundles, OnlyAnswered, OnlyExposed, OnlyBystanders}
+	p.unless(slices.Contains(known, c.Only), where, "unknown only %q", c.Only)
+	p.unless(c.Skip >= 0, where, "skip_s must not be negative")
+	p.unless(c.P99 != nil || c.Max != nil || c.MinAnswered != nil || c.MaxSilent != nil || c.MinGoodput != nil ||
+		c.MaxGap != nil || c.NoReceipts || c.Rejoin != nil || c.MaxMemoryGiB != nil, where, "needs a limit")
+	if c.MinAnswered != nil {
+		p.share(where, "min_answered", *c.MinAnswered)
+	}
+	if c.MaxSilent != nil {
+		p.share(where, "max_silent", *c.MaxSilent)
+	}
+}
+
+func (w *Workload) length() Seconds {
+	var total Seconds
+	for _, phase := range w.Phases {
+		total += phase.Seconds
+	}
+	return total
+}
+
+func (w *Workload) phaseIndex(name string) int {
+	return slices.IndexFunc(w.Phases, func(p Phase) bool { return p.Name == name })
+}
+
+// StreamNames returns the streams' names in order. Elsewhere a stream goes by
+// its position in this list.
+func (w *Workload) StreamNames() []string { return slices.Sorted(maps.Keys(w.Streams)) }
+
+// Selects reports whether the check applies to the named phase.
+func (c Check) Selects(phase string) bool {
+	return len(c.Phases) == 0 || slices.Contains(c.Phases, phase)
+}
