@@ -21,9 +21,12 @@ type Accounts struct {
 
 // SaveAccounts writes addresses to path, which must lie beside the genesis file.
 func SaveAccounts(path string, addresses []format.Address) (Accounts, error) {
-	data := addressBytes(addresses)
-	accounts := Accounts{File: filepath.Base(path), Count: len(addresses), Hash: format.Sum(data)}
-	return accounts, os.WriteFile(path, data, 0o644)
+	return DescribeAccounts(path, addresses), os.WriteFile(path, addressBytes(addresses), 0o644)
+}
+
+// DescribeAccounts returns what [SaveAccounts] would, and writes nothing.
+func DescribeAccounts(path string, addresses []format.Address) Accounts {
+	return Accounts{File: filepath.Base(path), Count: len(addresses), Hash: format.Sum(addressBytes(addresses))}
 }
 
 // LoadAccounts reads and checks the accounts of a genesis that came from [Load].

@@ -15,6 +15,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"tidewater.example/megablock/format"
 )
 
 // The usual ports, which are CometBFT's.
@@ -27,8 +29,8 @@ const (
 // A Config holds what an operator may choose without the other validators'
 // agreement. Everything else is in the genesis. Relative paths start at the home.
 type Config struct {
-	Data       string `toml:"data" comment:"Everything that the node and its applications write. If it is lost, the node fetches it again."`
-	HaltHeight uint64 `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
+	Data       string        `toml:"data" comment:"Everything that the node and its applications write. If it is lost, the node fetches it again."`
+	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
@@ -48,7 +50,7 @@ type Log struct {
 // Mesh configures connections to other nodes.
 type Mesh struct {
 	Listen    string            `toml:"listen"`
-	Followers []PublicKey       `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
+	Followers []format.Address  `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
 	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the genesis gives."`
 }
 
@@ -80,7 +82,7 @@ type Application struct {
 	// Address is unix:PATH, or tls:HOST:PORT for another machine.
 	Address string `toml:"address,omitempty"`
 	// Key is the public key with which a tls: application proves who it is.
-	Key PublicKey `toml:"key,omitempty"`
+	Key format.Address `toml:"key,omitzero"`
 }
 
 // Default returns the configuration that an empty file gives.
@@ -170,7 +172,7 @@ func (a Application) check() error {
 	switch {
 	case (len(a.Command) == 0) == (a.Address == ""):
 		return errors.New("set either command or address")
-	case (scheme == "tls") != (a.Key != nil):
+	case (scheme == "tls") != (a.Key != format.Address{}):
 		return errors.New("a tls: address needs a key, and nothing else takes one")
 	case scheme == "tls":
 		return checkAddress("address", rest)

@@ -12,14 +12,16 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"tidewater.example/megablock/format"
 )
 
 func TestSaveThenLoad(t *testing.T) {
-	key := PublicKey(strings.Repeat("k", ed25519.PublicKeySize))
+	key := format.Address{1, 2, 3}
 	full := Default()
 	full.HaltHeight = 900
 	full.Log.Level = slog.LevelWarn
-	full.Mesh.Followers = []PublicKey{key}
+	full.Mesh.Followers = []format.Address{key}
 	full.Mesh.Dial = map[string]string{"validator1": "10.0.0.1:1"}
 	full.History = History{Retention: Retention{Age: 72 * time.Hour}}
 	full.Applications = map[string]Application{
@@ -51,7 +53,7 @@ func TestParseRejects(t *testing.T) {
 		"[applications.a]\ncomand = ['x']":                  `unknown key "applications.a.comand"`,
 		"halt_height = 'soon'":                              "line 1",
 		"[mesh]\nlisten = '26656'":                          "mesh.listen must be HOST:PORT",
-		"[mesh]\nfollowers = ['abc']":                       "not a public key",
+		"[mesh]\nfollowers = ['abc']":                       "64 hexadecimal digits",
 		"[admin]\nlisten = '0.0.0.0:26660'":                 "loopback",
 		"[admin]\nlisten = ':26660'":                        "loopback",
 		"[api]\ntls_key = 'key.pem'":                        "set both",

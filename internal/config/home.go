@@ -12,15 +12,16 @@ import (
 
 // A Home is the directory of one node:
 //
-//	config.toml       the operator's choices
-//	genesis.json      the network's
-//	keys/node.key     the node's identity, and its vote if it is a validator
-//	keys/accounts/    keys that sign transactions, by name
-//	data/             all that can be fetched again; config.toml may move it
-//	logs/NAME.log     each application's output
-//	run/              pid files and sockets
+//	config.toml         the operator's choices
+//	genesis.json        the network's, with accounts.bin if it funds accounts
+//	keys/node.key       authenticates the node's connections
+//	keys/consensus.key  signs its votes; a follower has none
+//	keys/accounts/      keys that sign transactions, by name
+//	data/               all that can be fetched again; config.toml may move it
+//	logs/NAME.log       each application's output
+//	run/                pid files and sockets
 //
-// Only the first three need a backup.
+// The last three need no backup. A client's home needs only a genesis and accounts.
 type Home string
 
 // Path resolves a path from the configuration.
@@ -39,6 +40,9 @@ func (h Home) GenesisFile() string { return h.Path("genesis.json") }
 
 // NodeKeyFile returns the path of the node's private key.
 func (h Home) NodeKeyFile() string { return h.Path("keys/node.key") }
+
+// ConsensusKeyFile returns the path of the validator's voting key.
+func (h Home) ConsensusKeyFile() string { return h.Path("keys/consensus.key") }
 
 // AccountKeyFile returns the path of a named account's private key.
 func (h Home) AccountKeyFile(name string) string { return h.Path("keys/accounts/" + name + ".key") }

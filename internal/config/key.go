@@ -8,23 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"tidewater.example/megablock/format"
 )
-
-// A PublicKey is an ed25519 public key, written in hexadecimal.
-type PublicKey ed25519.PublicKey
-
-// MarshalText implements [encoding.TextMarshaler].
-func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k), nil }
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (k *PublicKey) UnmarshalText(text []byte) error {
-	key, err := hex.AppendDecode(nil, text)
-	if err != nil || len(key) != ed25519.PublicKeySize {
-		return fmt.Errorf("%q is not a public key of 64 hexadecimal digits", text)
-	}
-	*k = key
-	return nil
-}
 
 // LoadKey reads a private key: its 32-byte seed, in hexadecimal. It refuses a
 // file that other users can read.
@@ -65,4 +51,9 @@ func SaveKey(path string, key ed25519.PrivateKey) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// AddressOf returns the public half of a key.
+func AddressOf(key ed25519.PrivateKey) format.Address {
+	return format.Address(key.Public().(ed25519.PublicKey))
 }
