@@ -1,0 +1,168 @@
+// Package appkit turns a few Go functions into an application on a megablock
+// network.
+//
+// An author declares state as [Table] and [Cell] variables, writes one function
+// for each method, and lists them in an [App]. The kit does the rest: it decodes
+// arguments, meters work, undoes a leg that is rejected or whose bundle aborts,
+// and keeps versions, roots, proofs and files.
+//
+// # Determinism
+//
+// Every validator runs every leg, often more than once and sometimes on a guess
+// that is thrown away, so a method must depend on nothing but its [Leg]. It must
+// not read clocks, files or random numbers, range over a map, start goroutines,
+// or keep anything in a variable that outlives the call.
+//
+// # Money
+//
+// Assets move between applications only in a bundle's purse, by [Leg.Give] and
+// [Leg.Take]. The node counts what each application has taken, and lets it give
+// no more than that unless it issues the asset. Whose money it is, the
+// application records in its own state.
+//
+// # Records
+//
+// Arguments, keys, records and answers are plain Go types, stored as lists of
+// [format.Value] so that any tool can print them. Such a type is a uint64, a
+// string, an [Address], a byte slice or byte array, a [Portion], or a struct or
+// array of those. Fields go in the order of their declaration, exported or not.
+package appkit
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// An Address names an account. It is an ed25519 public key.
+type Address = format.Address
+
+// An App is an application's rules. Its functions may run on several goroutines
+// at once, each with its own argument.
+type App struct {
+	// Name is what the genesis and transactions call it.
+	Name string
+	// Version is shown to operators. It is in no root.
+	Version string
+
+	// Genesis writes the first state. It may be nil.
+	Genesis func(*Genesis) error
+	// Run executes one leg, and is usually [Methods.Run]. An error or a panic
+	// rejects the leg and undoes it.
+	Run func(*Leg) error
+	// Query answers a named query with encoded values, and is usually
+	// [Queries.Run]. It may be nil: any key can be read without it.
+	Query func(*Query) ([]byte, error)
+}
+
+// Methods are an application's methods by name. [Method] makes them.
+type Methods map[string]func(*Leg) error
+
+// Run executes the method that the leg names.
+func (m Methods) Run(leg *Leg) error {
+	if run, ok := m[leg.Method]; ok {
+		return run(leg)
+	}
+	return unknownMethod(leg.Method, leg.args)
+}
+
+// Method adapts a function whose arguments are the fields of A. A call that
+// does not match them is rejected with [CodeMalformed], and told what is wanted.
+// Method panics if A is not a record type.
+func Method[A any](run func(*Leg, A) error) func(*Leg) error {
+	layout := layoutOf[A]()
+	return func(leg *Leg) error {
+		args, ok := layout.decode(leg.args)
+		if !ok {
+			return Reject(CodeMalformed, "want %s%s", leg.Method, layout)
+		}
+		return run(leg, args)
+	}
+}
+
+// Queries are an application's named queries. [Answer] makes them.
+type Queries map[string]func(*Query) ([]byte, error)
+
+// Run answers the query that q names.
+func (qs Queries) Run(q *Query) ([]byte, error) {
+	if answer, ok := qs[q.Name]; ok {
+		return answer(q)
+	}
+	return nil, unknownMethod(q.Name, q.args)
+}
+
+// Answer adapts a function whose arguments are the fields of A, and whose answer
+// is those of R. It panics if either is not a record type.
+func Answer[A, R any](answer func(*Query, A) (R, error)) func(*Query) ([]byte, error) {
+	question, reply := layoutOf[A](), layoutOf[R]()
+	return func(q *Query) ([]byte, error) {
+		args, ok := question.decode(q.args)
+		if !ok {
+			return nil, Reject(CodeMalformed, "want %s%s", q.Name, question)
+		}
+		result, err := answer(q, args)
+		if err != nil {
+			return nil, err
+		}
+		return reply.append(nil, &result), nil
+	}
+}
+
+func unknownMethod(name string, args []byte) error {
+	if _, err := format.ParseValues(args); err != nil {
+		return errUndecodable
+	}
+	return Reject(CodeUnknownMethod, "nothing here is called %s", name)
+}
+
+// A Query is a named query at a committed height. It is a [Reader], metered like
+// a leg, and the caller can get a proof of everything that it reads.
+type Query struct {
+	Name   string
+	Height format.Height
+	Now    uint64 // the time of that height, in Unix seconds
+
+	args []byte
+	state
+}
+
+// A Genesis is where an application writes its first state. It is a [Writer],
+// and is not metered.
+type Genesis struct {
+	// Network is the genesis file, and Section this application's part of it.
+	Network *genesis.Genesis
+	Section genesis.Application
+	// Accounts exist at genesis. What each starts with is up to the application.
+	Accounts []Address
+
+	state
+}
+
+func (g *Genesis) writer() *state { return &g.state }
+
+// Config decodes the section's JSON configuration, if it has one, into config.
+// Unknown fields are an error.
+func (g *Genesis) Config(config any) error {
+	if len(g.Section.Config) == 0 {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(g.Section.Config))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(config); err != nil {
+		return fmt.Errorf("config: %w", err)
+	}
+	return nil
+}
+
+// CheckHoldings fails unless the genesis file gives the application exactly
+// amount of asset. Call it with what the first state owes its users: books that
+// start apart from the node's count never meet it.
+func (g *Genesis) CheckHoldings(asset string, amount uint64) error {
+	if held := g.Section.Holdings[asset]; held != amount {
+		return fmt.Errorf("its books need holdings of %d %s, but the genesis file gives it %d", amount, asset, held)
+	}
+	return nil
+}

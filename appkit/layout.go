@@ -1,0 +1,139 @@
+package appkit
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/codec"
+)
+
+// A layout lists where the values of a T lie in memory.
+//
+// Reflection runs once, when the layout is made. After that fields are reached
+// by offset, which keeps records on the stack: handing one to package reflect
+// would move it to the heap on every read and write. Each offset comes from T
+// itself and is applied only to a *T, so the conversions below are sound.
+type layout[T any] []field
+
+type field struct {
+	name   string
+	shape  shape
+	offset uintptr
+	size   int // of an address or byte array
+}
+
+type shape uint8
+
+const (
+	shapeUint shape = iota
+	shapeText
+	shapeAddress
+	shapeArray
+	shapeSlice
+	shapePortion
+)
+
+func layoutOf[T any]() layout[T] { return appendFields(nil, reflect.TypeFor[T](), "", 0) }
+
+func appendFields(fields []field, t reflect.Type, name string, offset uintptr) []field {
+	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size())}) }
+	switch kind := t.Kind(); {
+	case t == reflect.TypeFor[Address]():
+		return leaf(shapeAddress)
+	case t == reflect.TypeFor[Portion]():
+		return leaf(shapePortion)
+	case kind == reflect.Uint64:
+		return leaf(shapeUint)
+	case kind == reflect.String:
+		return leaf(shapeText)
+	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+		return leaf(shapeSlice)
+	case kind == reflect.Array && t.Elem().Kind() == reflect.Uint8:
+		return leaf(shapeArray)
+	case kind == reflect.Array:
+		for i := range uintptr(t.Len()) {
+			fields = appendFields(fields, t.Elem(), name, offset+i*t.Elem().Size())
+		}
+	case kind == reflect.Struct:
+		for f := range t.Fields() {
+			fields = appendFields(fields, f.Type, f.Name, offset+f.Offset)
+		}
+	default:
+		panic(fmt.Sprintf("appkit: a record cannot hold %s %v", cmp.Or(name, "a"), t))
+	}
+	return fields
+}
+
+// String lists the fields, each after a space, as in " to:address amount:number".
+func (l layout[T]) String() string {
+	var b strings.Builder
+	for _, f := range l {
+		kind := [...]string{"number", "text", "address", fmt.Sprint(f.size, "bytes"), "bytes", "number|all"}[f.shape]
+		b.WriteString(" " + strings.TrimPrefix(strings.ToLower(f.name)+":"+kind, ":"))
+	}
+	return b.String()
+}
+
+// append appends what [format.Values.Append] would.
+func (l layout[T]) append(b []byte, record *T) []byte {
+	for i := range l {
+		f := &l[i]
+		switch at := unsafe.Add(unsafe.Pointer(record), f.offset); f.shape {
+		case shapeUint:
+			b = codec.AppendUint(append(b, byte(format.KindUint)), *(*uint64)(at))
+		case shapeText:
+			if !utf8.ValidString(*(*string)(at)) {
+				panic("appkit: text is not UTF-8")
+			}
+			b = codec.AppendBytes(append(b, byte(format.KindText)), *(*string)(at))
+		case shapeAddress:
+			b = append(append(b, byte(format.KindAddress)), (*Address)(at)[:]...)
+		case shapeArray:
+			b = codec.AppendBytes(append(b, byte(format.KindBytes)), unsafe.Slice((*byte)(at), f.size))
+		case shapeSlice:
+			b = codec.AppendBytes(append(b, byte(format.KindBytes)), *(*[]byte)(at))
+		case shapePortion:
+			b = (*Portion)(at).Value().Append(b)
+		}
+	}
+	return b
+}
+
+// decode reports whether b holds exactly a T. Its strings share memory with b.
+func (l layout[T]) decode(b []byte) (record T, ok bool) {
+	for i := range l {
+		value, rest, err := format.CutValue(b)
+		if err != nil || !l[i].store(unsafe.Add(unsafe.Pointer(&record), l[i].offset), &value) {
+			return *new(T), false
+		}
+		b = rest
+	}
+	return record, len(b) == 0
+}
+
+// store reports whether v is of the field's kind, and if so writes it at its place.
+func (f *field) store(at unsafe.Pointer, v *format.Value) bool {
+	switch {
+	case f.shape == shapeUint && v.Kind == format.KindUint:
+		*(*uint64)(at) = v.Uint
+	case f.shape == shapeText && v.Kind == format.KindText:
+		*(*string)(at) = v.Data
+	case f.shape == shapeAddress && v.Kind == format.KindAddress,
+		f.shape == shapeArray && v.Kind == format.KindBytes && len(v.Data) == f.size:
+		copy(unsafe.Slice((*byte)(at), f.size), v.Data)
+	case f.shape == shapeSlice && v.Kind == format.KindBytes:
+		*(*[]byte)(at) = []byte(v.Data)
+	case f.shape == shapePortion && v.Kind == format.KindUint:
+		*(*Portion)(at) = Exactly(v.Uint)
+	case f.shape == shapePortion && *v == All().Value():
+		*(*Portion)(at) = All()
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package appkit
+
+import (
+	"fmt"
+	"strings"
+
+	"tidewater.example/megablock/format"
+)
+
+// A Leg is one call to the application, whether a single or part of a bundle.
+// It is a [Writer]. It must not be used after the method returns.
+type Leg struct {
+	Method string
+	Sender Address // whose signature has been checked
+	Height format.Height
+	Now    uint64 // the megablock's time, in Unix seconds
+
+	app   string
+	args  []byte
+	purse format.Purse
+	state
+}
+
+func (l *Leg) writer() *state { return &l.state }
+
+// Args returns the call's arguments, for a method that has no fixed list of
+// them. Others use [Method].
+func (l *Leg) Args() (format.Values, error) {
+	args, err := format.ParseValues(l.args)
+	if err != nil {
+		return nil, errUndecodable
+	}
+	return args, nil
+}
+
+// A Portion says how much of an asset to take from the purse. As an argument it
+// is a number or the word "all", which lets a leg spend an amount that its sender
+// could not know, such as the output of a swap.
+type Portion struct {
+	amount uint64
+	all    bool
+}
+
+const wordAll = "all"
+
+// All is whatever the purse holds.
+func All() Portion { return Portion{all: true} }
+
+// Exactly is a fixed amount.
+func Exactly(amount uint64) Portion { return Portion{amount: amount} }
+
+// Value returns the portion as an argument of a call.
+func (p Portion) Value() format.Value {
+	if p.all {
+		return format.Text(wordAll)
+	}
+	return format.Uint(p.amount)
+}
+
+// InPurse returns how much of asset the purse holds.
+func (l *Leg) InPurse(asset string) uint64 { return l.purse.Amount(asset) }
+
+// Take moves a portion of asset from the purse into the application's holdings,
+// and returns the amount. It rejects with [CodePurse] if that would be zero, or
+// more than the purse holds.
+func (l *Leg) Take(asset string, portion Portion) (uint64, error) {
+	held, amount := l.InPurse(asset), portion.amount
+	if portion.all {
+		amount = held
+	}
+	switch {
+	case amount == 0:
+		return 0, Reject(CodePurse, "there is no %s to take", asset)
+	case amount > held:
+		return 0, Reject(CodePurse, "the purse holds %d %s, not %d", held, asset, amount)
+	}
+	l.purse = l.purse.WithAmount(asset, held-amount)
+	return amount, nil
+}
+
+// Give moves amount of asset from the application's holdings into the purse. A
+// later leg must take it, or the whole transaction is rejected.
+func (l *Leg) Give(asset string, amount uint64) {
+	if amount > 0 {
+		l.purse = l.purse.WithAmount(asset, Add(l.InPurse(asset), amount))
+	}
+}
+
+// Oblige adds amount to the purse's obligation called name, which only this
+// application can discharge. Unless a later leg does, the whole transaction is
+// rejected: that is what makes a loan without collateral safe. The name must be
+// a [format.ValidName].
+func (l *Leg) Oblige(name string, amount uint64) {
+	if !format.ValidName(name) {
+		panic(fmt.Sprintf("appkit: %q cannot name an obligation", name))
+	}
+	before, _ := l.Discharge(name)
+	terms := format.EncodeCall(name, format.Uint(Add(before, amount)))
+	l.purse = l.purse.WithObligation(format.Obligation{Issuer: l.app, Terms: string(terms)})
+}
+
+// Discharge removes this application's obligation called name from the purse.
+// It returns its amount, and whether there was one.
+func (l *Leg) Discharge(name string) (amount uint64, ok bool) {
+	prefix := string(format.EncodeCall(name))
+	for _, obligation := range l.purse.Obligations {
+		if terms, named := strings.CutPrefix(obligation.Terms, prefix); named && obligation.Issuer == l.app {
+			if value, _, err := format.CutValue([]byte(terms)); err == nil {
+				l.purse = l.purse.WithoutObligation(obligation)
+				return value.Uint, true
+			}
+		}
+	}
+	return 0, false
+}
