@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"context"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A Round is one attempt to decide a height.
+type Round struct {
+	Height format.Height
+	Number int // from 0
+	// Proposer is whose turn it is. It may propose a manifest that another
+	// validator built in an earlier round.
+	Proposer mesh.Peer
+	// Time is the header time of the block before, in Unix milliseconds. At
+	// height 1 it is the time of the genesis.
+	Time int64
+}
+
+// A Chain builds and judges manifests.
+//
+// Propose and Verify are called one at a time, and consensus stands still until
+// they return, so they must bound their own waits. They may be called for a height
+// before anyone has asked for the certificate of the one below.
+type Chain interface {
+	// Propose returns an encoded manifest for the round. After an error the turn
+	// passes to the next proposer.
+	Propose(ctx context.Context, round Round) ([]byte, error)
+
+	// Verify reports whether this validator may vote for a manifest, its own
+	// included. The manifest parses, and has the round's height and time. One that
+	// was accepted is not asked about again; one that was not may be.
+	Verify(ctx context.Context, round Round, manifest []byte) bool
+
+	// Ready reports whether this validator may take part. While it may not, it
+	// signs nothing, and Propose and Verify are not called. Ready is called often,
+	// concurrently with them, and must not block.
+	Ready() bool
+}
