@@ -1,0 +1,186 @@
+// Package record holds what the parts of a trial write down: a share of the
+// clients, or the keeper of one validator. A report is made from records alone,
+// so a run on one machine and a run on a hundred are judged by the same code.
+//
+// A record grows with the length of a run and not with its rate. What must be
+// checked request by request is shown to a [Witness] as it happens, and only
+// the violations are kept. All times count from the start of the first phase.
+package record
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
+)
+
+// A Record is what one machine saw of a run.
+type Record struct {
+	Run        Run
+	Clients    []Client
+	Validators []Validator
+}
+
+// A Run is what all records of one run have in common.
+type Run struct {
+	File          []byte // the workload as it was written
+	Overrides     []byte // as JSON
+	Start         time.Time
+	Genesis       format.Hash
+	BlockInterval time.Duration
+	Shares        int // how many clients divide the load
+}
+
+// Findings are what a part has against the run.
+type Findings struct {
+	Violations []Violation
+	NotRun     []Lapse
+}
+
+// A Rule is one of the standing rules, which hold in every run.
+type Rule int
+
+// The standing rules.
+const (
+	RuleFinality  Rule = 1 + iota // a receipt has a quorum behind it, never changes and is never lost
+	RuleModel                     // outcomes and reads equal a serial replay
+	RuleAtomicity                 // bundles apply wholly or not at all, and supply is conserved
+	RuleOnce                      // nothing applies twice, and nothing invalid or unsent applies
+	RuleAgreement                 // honest validators report the same roots, and no read is stale
+	RuleSurvival                  // no process dies unless a fault caused it
+)
+
+// A Violation is a breach of a standing rule.
+type Violation struct {
+	Rule   Rule
+	At     time.Duration
+	Detail string
+}
+
+// A Lapse is a failure of the trial itself to do what the workload asks.
+type Lapse struct {
+	At     time.Duration
+	Detail string
+}
+
+// A Client is the record of one share of the load.
+type Client struct {
+	Share int
+	Edges []time.Duration // where each phase began, and last the drain
+	Cells []Cell
+	Roots []Root // of the verified megablocks that the checker replayed
+	Findings
+}
+
+// A Root is a short digest of all the roots of one height.
+type Root struct {
+	Height format.Height
+	Digest uint64
+}
+
+// A Validator is the record of one validator and its applications.
+type Validator struct {
+	Index   int
+	Samples []Sample
+	Roots   []Root // as it reported them while honest; a height recurs if its roots changed
+	Strikes []Strike
+	Spikes  []Spike
+	Stages  []Stage
+	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification on its machine.
+	VerifyMicros []float64
+	Findings
+}
+
+// SamplePeriod is the time between samples. All validators are sampled at the
+// same multiples of it, so that their heights compare.
+const SamplePeriod = 500 * time.Millisecond
+
+// A Sample is the state of a validator at Tick times [SamplePeriod].
+type Sample struct {
+	Tick      int
+	Height    format.Height
+	Serving   bool // it answered, and is ready
+	Voting    bool
+	Prompt    bool   // it answered so soon that Height was true at the tick
+	CPUMillis uint32 // spent since the last sample, applications included
+	MemoryMiB uint32 // resident, applications included
+}
+
+// At returns when the sample was taken.
+func (s Sample) At() time.Duration { return time.Duration(s.Tick) * SamplePeriod }
+
+// A Strike is what one fault really did on one validator's machine.
+type Strike struct {
+	Phase, Index int           // the fault
+	Victim       bool          // false if the machine only cut its links to the victims
+	Began        time.Duration // when it had taken hold
+	Ended        time.Duration // when its undoing started
+	Deeds        map[string]uint64
+}
+
+// A Spike is one stall of one application.
+type Spike struct {
+	Phase, Index int // the entry that caused it
+	App          workload.App
+	Began, Ended time.Duration
+}
+
+// A Stage summarises one of a node's timing histograms over one phase, in seconds.
+type Stage struct {
+	Phase          int
+	Name           string
+	Count          uint64
+	Mean, P50, P99 float64
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	packed := gzip.NewWriter(file)
+	return errors.Join(gob.NewEncoder(packed).Encode(r), packed.Close(), file.Close())
+}
+
+// Load reads and merges the records of one run.
+func Load(paths ...string) (*Record, error) {
+	merged := new(Record)
+	for i, path := range paths {
+		r, err := load(path)
+		if err != nil {
+			return nil, fmt.Errorf("read record %s: %w", path, err)
+		}
+		if i > 0 && !r.Run.equal(merged.Run) {
+			return nil, fmt.Errorf("%s and %s are of different runs: give every part the same file, flags and start", paths[0], path)
+		}
+		merged.Run = r.Run
+		merged.Clients = append(merged.Clients, r.Clients...)
+		merged.Validators = append(merged.Validators, r.Validators...)
+	}
+	return merged, nil
+}
+
+func load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	packed, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Record)
+	return r, gob.NewDecoder(packed).Decode(r)
+}
+
+func (r Run) equal(other Run) bool {
+	return string(r.File) == string(other.File) && string(r.Overrides) == string(other.Overrides) &&
+		r.Start.Equal(other.Start) && r.Genesis == other.Genesis && r.Shares == other.Shares
+}

@@ -1,0 +1,101 @@
+package record
+
+import (
+	"context"
+	"encoding/binary"
+
+	"tidewater.example/megablock/format"
+)
+
+// A Witness is shown everything that one share of the clients sends and gets
+// back, and checks it against the chain as the run goes.
+//
+// Sent, Received and Read are called from many goroutines, on the path whose
+// latency is measured, and must not block. What they are given never changes.
+type Witness interface {
+	// Sent is called once for each distinct byte string, before it first leaves.
+	Sent(Sent)
+	// Received is called for each receipt that the client accepted as final,
+	// whatever its status. Duplicates and lookups may bring one receipt many times.
+	Received(Received)
+	// Read is called for each answer that the client accepted.
+	Read(Read)
+
+	// Run follows the chain until ctx ends.
+	Run(ctx context.Context) error
+	// Audit is called once, while Run goes on, after the last call to the
+	// methods above and with no fault in force. It catches up with the chain,
+	// makes the final checks and returns all that it found.
+	Audit(ctx context.Context) Testimony
+}
+
+// A Testimony is what a witness has to say at the end.
+type Testimony struct {
+	Findings
+	Roots []Root
+}
+
+// Sent is a transaction on its way out.
+type Sent struct {
+	// ID is zero if the encoding is broken. A transaction with a bad signature
+	// has an ID that no valid one shares.
+	ID      format.ID
+	Bytes   []byte
+	Invalid bool // it has a bad signature or a broken encoding, and must never be ordered
+	FailLeg int  // the leg at which it was built to be rejected, or -1
+	// Race, unless zero, is common to a group of which at most one may apply.
+	Race uint64
+}
+
+// Received is a final receipt with its evidence.
+type Received struct {
+	Receipt format.Receipt
+	// Certificate is the encoded certificate of the receipt's height. Receipts
+	// that the client verified against one certificate share its memory.
+	Certificate []byte
+}
+
+// A Read is a question and its verified answer. Exactly one of Key, Manifest
+// and ID is set.
+type Read struct {
+	MinHeight format.Height // passed with the question, or 0
+	AtHeight  format.Height // the exact height that was asked for, or 0
+	Height    format.Height // stated in the answer
+
+	App   string
+	Key   []byte
+	Value []byte // empty if the key is absent
+
+	Manifest *format.Manifest // the answer to a read of roots
+
+	ID    format.ID
+	Final bool // the lookup of ID found a receipt, which went to Received
+}
+
+// Owner returns which of so many shares of the clients answers for a
+// transaction. Each share salts its transactions to be their owner, so one on
+// the chain that its owner never sent is unsent.
+func Owner(tx *format.Tx, shares int) int {
+	const saltAt = 1 + len(format.Address{})
+	return int(binary.BigEndian.Uint64(tx.Bytes[saltAt:]) % uint64(shares))
+}
+
+// NewRoot digests the roots of a height: the combined root, then the state root
+// and results root of each application and of the node.
+func NewRoot(height format.Height, roots ...format.Hash) Root {
+	var all []byte
+	for _, root := range roots {
+		all = append(all, root[:]...)
+	}
+	sum := format.Sum(all)
+	return Root{height, binary.BigEndian.Uint64(sum[:])}
+}
+
+// RootOf digests the roots in a manifest.
+func RootOf(m *format.Manifest) Root {
+	roots := []format.Hash{m.Root}
+	for _, sub := range m.Apps {
+		roots = append(roots, sub.Root, sub.Results)
+	}
+	return NewRoot(m.Height, append(roots, m.Node.Root, m.Node.Results)...)
+}
