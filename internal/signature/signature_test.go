@@ -1,0 +1,177 @@
+package signature_test
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/signature"
+)
+
+func sign(t testing.TB, sender, salt int) *format.Tx {
+	t.Helper()
+	seed := format.Sum(fmt.Append(nil, sender))
+	draft := format.Draft{Network: "test", Salt: uint64(salt), Expiry: 1, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
+	tx, err := draft.Sign(ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:])))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+// rewrite returns tx with another sender and signature.
+func rewrite(t testing.TB, tx *format.Tx, sender format.Address, sig []byte) *format.Tx {
+	t.Helper()
+	b := slices.Concat(tx.Signed(), sig)
+	copy(b[1:], sender[:])
+	tx, err := format.ParseTx(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+func flip(t testing.TB, tx *format.Tx, bit int) *format.Tx {
+	sig := slices.Clone(tx.Signature())
+	sig[bit/8] ^= 1 << (bit % 8)
+	return rewrite(t, tx, tx.Sender(), sig)
+}
+
+// agree checks both methods against the definition.
+func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx) {
+	t.Helper()
+	all := true
+	for i, got := range v.Each(txs) {
+		want := txs[i].Verify()
+		if all = all && want; got != want {
+			t.Fatalf("Each says %v of transaction %d of %d: %x", got, i, len(txs), txs[i].Bytes)
+		}
+	}
+	if v.All(txs) != all {
+		t.Fatalf("All says %v of %d transactions", !all, len(txs))
+	}
+}
+
+func TestAgreesWithVerify(t *testing.T) {
+	random, v := rand.New(rand.NewPCG(1, 1)), signature.NewVerifier()
+	for _, badShare := range []float64{0, 0.002, 0.05, 1, 0} {
+		for _, n := range []int{0, 1, 2, 9, 100, signature.MaxGroup + 1} {
+			txs := make([]*format.Tx, n)
+			for i := range txs {
+				if txs[i] = sign(t, random.IntN(50), i); random.Float64() < badShare {
+					txs[i] = flip(t, txs[i], random.IntN(512))
+				}
+			}
+			agree(t, v, txs)
+		}
+	}
+}
+
+// ZIP-215 accepts points of small order and encodings that are not canonical,
+// where other rules differ from it and from each other.
+func TestEdgesOfZIP215(t *testing.T) {
+	var points []format.Address
+	for _, point := range curve.EIGHT_TORSION {
+		var compressed curve.CompressedEdwardsY
+		points = append(points, format.Address(*compressed.SetEdwardsPoint(point)))
+	}
+	ones, zeros := strings.Repeat("ff", 30), strings.Repeat("00", 30)
+	for _, text := range []string{"01" + zeros + "80", "ec" + ones + "ff", "ed" + ones + "7f", "ed" + ones + "ff", "ee" + ones + "7f", "ee" + ones + "ff"} {
+		b, _ := hex.DecodeString(text)
+		points = append(points, format.Address(b))
+	}
+	var txs []*format.Tx
+	for _, sender := range points {
+		for _, r := range points {
+			txs = append(txs, rewrite(t, sign(t, 0, 0), sender, append(r[:], make([]byte, 32)...)))
+		}
+	}
+	v := signature.NewVerifier()
+	if !v.All(txs) {
+		t.Error("refused signatures that ZIP-215 accepts")
+	}
+	order := make([]byte, scalar.ScalarSize)
+	if err := scalar.BASEPOINT_ORDER.ToBytes(order); err != nil {
+		t.Fatal(err)
+	}
+	unreduced := rewrite(t, txs[0], points[0], append(points[0][:], order...))
+	agree(t, v, append(txs, unreduced, rewrite(t, txs[0], format.Address{2}, txs[0].Signature())))
+}
+
+// Two errors that cancel pass an unweighted sum, most easily under one key.
+func TestErrorsDoNotCancel(t *testing.T) {
+	shift := func(tx *format.Tx, by *scalar.Scalar) *format.Tx {
+		sig := slices.Clone(tx.Signature())
+		s, _ := scalar.NewFromCanonicalBytes(sig[32:])
+		_ = s.Add(s, by).ToBytes(sig[32:])
+		return rewrite(t, tx, tx.Sender(), sig)
+	}
+	agree(t, signature.NewVerifier(), []*format.Tx{shift(sign(t, 1, 1), scalar.One()), shift(sign(t, 1, 2), scalar.New().Neg(scalar.One()))})
+}
+
+func FuzzAgreesWithVerify(f *testing.F) {
+	good, v := sign(f, 1, 1), signature.NewVerifier()
+	f.Add(good.Bytes)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if tx, err := format.ParseTx(b); err == nil {
+			agree(t, v, []*format.Tx{tx})
+			agree(t, v, []*format.Tx{good, tx, good})
+		}
+	})
+}
+
+// BenchmarkVerify reports the time for one signature. Skewed senders follow
+// Zipf's law over a million accounts, as Tidewater's do.
+func BenchmarkVerify(b *testing.B) {
+	const count = 1 << 17
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, senders := range []string{"distinct", "skewed"} {
+		txs, mixed := make([]*format.Tx, count), make([]*format.Tx, count)
+		for i := range txs {
+			sender := i
+			if senders == "skewed" {
+				sender = int(math.Pow(2e6, random.Float64())/2 + 0.5)
+			}
+			if txs[i] = sign(b, sender, i); random.IntN(20) == 0 {
+				mixed[i] = flip(b, txs[i], 256)
+			} else {
+				mixed[i] = txs[i]
+			}
+		}
+		run := func(name string, txs []*format.Tx, size int, verify func([]*format.Tx)) {
+			b.Run(fmt.Sprintf("%s/%s/%d", senders, name, size), func(b *testing.B) {
+				b.ReportAllocs()
+				for at := 0; at < b.N; at += size {
+					verify(txs[at%count:][:size])
+				}
+			})
+		}
+		library, v := voi.NewBatchVerifier(), signature.NewVerifier()
+		options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+		viaLibrary := func(txs []*format.Tx) {
+			library.Reset().ForceNoPublicKeyExpansion()
+			for _, tx := range txs {
+				sender := tx.Sender()
+				library.AddWithOptions(sender[:], tx.Signed(), tx.Signature(), options)
+			}
+			library.Verify(nil)
+		}
+		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
+		for _, size := range []int{16, 64, 128, 256, 1024} {
+			run("library", txs, size, viaLibrary)
+			run("ours", txs, size, func(txs []*format.Tx) { v.All(txs) })
+		}
+		run("library-5%-bad", mixed, 256, viaLibrary)
+		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(txs) })
+	}
+}
