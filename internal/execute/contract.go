@@ -1,0 +1,128 @@
+// Package execute drives the application processes. It builds megablocks for
+// the engine to propose, verifies those of others, and applies the decided ones.
+//
+// The node's own state follows the chain without waiting for any application.
+// Each application has a driver that follows behind at its own pace, so one that
+// is slow, dead or wrong holds up nothing but its own work.
+package execute
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// Config is what an [Executor] works with.
+type Config struct {
+	Genesis      *genesis.Genesis
+	Applications []protocol.Application // in genesis order
+	History      History
+	Source       Source
+
+	// Network, Lanes and Proposes are nil on a follower.
+	Network mesh.Network
+	Lanes   Lanes
+	// Proposes reports whether a validator is the proposer of a round that is
+	// under way or about to be. Only its cuts are worth running ahead.
+	Proposes func(validator mesh.Peer, height format.Height, round int) bool
+
+	EvidenceDir string // where disagreements are written down
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer // may be nil
+}
+
+// Lanes holds the data of megablocks that are not decided yet.
+type Lanes interface {
+	// Cut names batches that this node holds verified and that are not ordered
+	// yet, [format.MaxCutBytes] at most. Rounds after the first should keep to
+	// batches that others are known to hold.
+	Cut(round int) format.Cut
+
+	// Batches returns the batches of a cut in order, once every signature in them
+	// is verified and they are synced to disk. It fetches what is missing, from
+	// the proposer first. It fails if a batch is invalid or the cut is over
+	// [format.MaxCutBytes].
+	Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
+
+	// Publish sends an encoded transcript to every validator. It does not wait.
+	Publish(transcript []byte)
+
+	// Transcript returns the encoded transcript with that digest, once it is
+	// synced to disk. It fetches one that does not arrive.
+	Transcript(ctx context.Context, digest format.Hash, proposer mesh.Peer) ([]byte, error)
+
+	// Ordered says that height ordered these batches. Heights come in rising
+	// order, and skip after a snapshot.
+	Ordered(height format.Height, batches []*format.Batch)
+}
+
+// A Megablock is a decided manifest with the data that it names.
+type Megablock struct {
+	Certificate []byte
+	// HeaderTime is the time in the certificate's header, in Unix milliseconds,
+	// and so the time of the next megablock.
+	HeaderTime int64
+	Manifest   *format.Manifest
+	Batches    []*format.Batch
+	Transcript []byte // encoded; nil if the manifest's digest is zero
+}
+
+// ErrRestored is how a [Source] says that it has moved history to a snapshot.
+var ErrRestored = errors.New("history was restored from a snapshot")
+
+// A Source supplies what the network has decided, however it comes by it.
+// Whatever it returns is verified. It waits and retries for as long as ctx allows.
+type Source interface {
+	// Next returns the megablock at height, with its data synced to disk. The
+	// executor asks for each height in turn, once the one before is in history.
+	// After [ErrRestored] it goes on from [History.Last].
+	Next(ctx context.Context, height format.Height) (*Megablock, error)
+
+	// Newest returns the highest height known to be decided.
+	Newest() format.Height
+
+	// RestoreApplication is told of an application that is behind, and stands at
+	// height. It imports a snapshot into it, at a height that is in history or
+	// soon will be, if history cannot bring it up or that is the faster way.
+	// Otherwise it returns at once.
+	RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error)
+
+	// Results fetches a sub-block's results from a peer.
+	Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error)
+}
+
+// History is the executor's durable state. A failed write is fatal.
+type History interface {
+	order.Archive
+
+	// Transcript returns the encoded transcript of a height, or nil if it has none.
+	Transcript(height format.Height) ([]byte, error)
+
+	// Last returns the newest height held, and its [Megablock.HeaderTime]. At
+	// genesis both are zero.
+	Last() (height format.Height, headerTime int64)
+
+	// Append adds the next height, with the results of [format.NodePart]. It does
+	// not wait for the disk.
+	Append(block *Megablock, record *order.Record, results format.Results) error
+
+	// AddResults adds the results of an application's sub-block, which may be
+	// empty or there already. They match the manifest.
+	AddResults(height format.Height, part format.Part, results format.Results) error
+
+	// Sync returns once everything added so far would survive a power loss.
+	// Concurrent calls share the work.
+	Sync() error
+
+	// Retain says that every application is durable at height. Pruning must keep
+	// all from that height's [order.Record.Oldest] on.
+	Retain(height format.Height)
+}
