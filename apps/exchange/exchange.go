@@ -1,0 +1,225 @@
+// Package exchange trades assets in constant-product pools.
+//
+// A single cannot bring money with it, so it trades from a balance that its
+// sender has deposited. A bundle can swap straight from the purse and back.
+package exchange
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/asset"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+)
+
+// App is the exchange.
+var App = appkit.App{
+	Name: "exchange", Version: "1", Genesis: genesis,
+	Run: appkit.Methods{
+		"trade":   appkit.Method(trade),
+		"swap":    appkit.Method(swap),
+		"route":   appkit.Method(route),
+		"add":     appkit.Method(add),
+		"remove":  appkit.Method(remove),
+		"deposit": appkit.Method(deposit),
+		"payout":  appkit.Method(payout),
+	}.Run,
+	Query: appkit.Queries{"quote": appkit.Answer(quote)}.Run,
+}
+
+type account struct {
+	balances asset.Amounts
+	shares   [Pools]uint64
+}
+
+var (
+	accounts = appkit.NewTable[appkit.Address, account]("account")
+	pools    = registry.New[pool]("pool")
+)
+
+func genesis(g *appkit.Genesis) error {
+	funded := account{balances: asset.Each(asset.Funding)}
+	for i, p := range genesisPools(len(g.Accounts)) {
+		pools.Set(g, uint64(i), p)
+		funded.shares[i] = genesisShares
+	}
+	for _, address := range g.Accounts {
+		accounts.Set(g, address, funded)
+	}
+	return Holdings(len(g.Accounts)).CheckHoldings(g)
+}
+
+type order struct {
+	pool uint64
+	asset.Sum
+}
+
+func trade(leg *appkit.Leg, a struct {
+	order
+	least uint64
+}) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	trader := accounts.Get(leg, leg.Sender)
+	if err := rule.Debit(&trader.balances[id], a.Amount); err != nil {
+		return err
+	}
+	out, err := exchange(leg, a.Sum, a.least, a.pool)
+	if err != nil {
+		return err
+	}
+	if id, err = out.Check(); err != nil {
+		return err
+	}
+	rule.Credit(&trader.balances[id], out.Amount)
+	accounts.Set(leg, leg.Sender, trader)
+	return nil
+}
+
+// An offer is what to swap from the purse, and the least to get for it.
+type offer struct {
+	asset.Draw
+	least uint64
+}
+
+func (o offer) swap(leg *appkit.Leg, path ...uint64) error {
+	_, amount, err := o.Take(leg)
+	if err != nil {
+		return err
+	}
+	out, err := exchange(leg, asset.Sum{Asset: o.Asset, Amount: amount}, o.least, path...)
+	if err != nil {
+		return err
+	}
+	leg.Give(out.Asset, out.Amount)
+	return nil
+}
+
+func swap(leg *appkit.Leg, a struct {
+	pool uint64
+	offer
+}) error {
+	return a.swap(leg, a.pool)
+}
+
+func route(leg *appkit.Leg, a struct {
+	first, second uint64
+	offer
+}) error {
+	return a.swap(leg, a.first, a.second)
+}
+
+// exchange passes a sum through each pool of path in turn.
+func exchange(leg *appkit.Leg, sum asset.Sum, least uint64, path ...uint64) (asset.Sum, error) {
+	for _, id := range path {
+		p, err := pools.Find(leg, id)
+		if err != nil {
+			return sum, err
+		}
+		if sum, err = p.exchange(sum); err != nil {
+			return sum, err
+		}
+		pools.Set(leg, id, p)
+	}
+	if least = max(least, 1); sum.Amount < least {
+		return sum, appkit.Reject(rule.Limit, "it yields %d %s, less than %d", sum.Amount, sum.Asset, least)
+	}
+	return sum, nil
+}
+
+// A stake is shares of a pool, and a bound on what they are worth on each side.
+type stake struct {
+	pool, shares uint64
+	bound        [2]uint64
+}
+
+func (s stake) find(leg *appkit.Leg) (pool, error) {
+	p, err := pools.Find(leg, s.pool)
+	if err != nil {
+		return p, err
+	}
+	return p, rule.Positive("the shares", s.shares)
+}
+
+func add(leg *appkit.Leg, a stake) error {
+	p, err := a.find(leg)
+	if err != nil {
+		return err
+	}
+	provider := accounts.Get(leg, leg.Sender)
+	for side, most := range a.bound {
+		cost := appkit.MulDivUp(a.shares, p.reserves[side], p.shares)
+		if cost > most {
+			return appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
+		}
+		if err := rule.Debit(&provider.balances[p.asset(side)], cost); err != nil {
+			return err
+		}
+		rule.Credit(&p.reserves[side], cost)
+	}
+	rule.Credit(&p.shares, a.shares)
+	rule.Credit(&provider.shares[a.pool], a.shares)
+	pools.Set(leg, a.pool, p)
+	accounts.Set(leg, leg.Sender, provider)
+	return nil
+}
+
+func remove(leg *appkit.Leg, a stake) error {
+	p, err := a.find(leg)
+	if err != nil {
+		return err
+	}
+	provider := accounts.Get(leg, leg.Sender)
+	if err := rule.Debit(&provider.shares[a.pool], a.shares); err != nil {
+		return err
+	}
+	for side, least := range a.bound {
+		out := appkit.MulDiv(a.shares, p.reserves[side], p.shares)
+		if out < least {
+			return appkit.Reject(rule.Limit, "it yields %d %s, less than %d", out, p.assets[side], least)
+		}
+		p.reserves[side] = appkit.Sub(p.reserves[side], out)
+		rule.Credit(&provider.balances[p.asset(side)], out)
+	}
+	p.shares = appkit.Sub(p.shares, a.shares)
+	pools.Set(leg, a.pool, p)
+	accounts.Set(leg, leg.Sender, provider)
+	return nil
+}
+
+func deposit(leg *appkit.Leg, a struct {
+	to appkit.Address
+	asset.Draw
+}) error {
+	id, amount, err := a.Take(leg)
+	if err != nil {
+		return err
+	}
+	recipient := accounts.Get(leg, a.to)
+	rule.Credit(&recipient.balances[id], amount)
+	accounts.Set(leg, a.to, recipient)
+	return nil
+}
+
+func payout(leg *appkit.Leg, a asset.Sum) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	owner := accounts.Get(leg, leg.Sender)
+	if err := rule.Debit(&owner.balances[id], a.Amount); err != nil {
+		return err
+	}
+	accounts.Set(leg, leg.Sender, owner)
+	leg.Give(a.Asset, a.Amount)
+	return nil
+}
+
+func quote(q *appkit.Query, a order) (asset.Sum, error) {
+	p, err := pools.Find(q, a.pool)
+	if err != nil {
+		return asset.Sum{}, err
+	}
+	return p.exchange(a.Sum)
+}

@@ -1,0 +1,73 @@
+package exchange
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/asset"
+	"tidewater.example/megablock/apps/internal/rule"
+)
+
+const basisPoints = 10_000
+
+// A pool trades two assets so that the product of its reserves never falls.
+// Every rounding favours the pool.
+type pool struct {
+	assets   [2]string
+	fee      uint64 // in basis points of the input
+	reserves [2]uint64
+	shares   uint64
+}
+
+// exchange puts a sum into the pool and returns what comes out.
+func (p *pool) exchange(in asset.Sum) (asset.Sum, error) {
+	from := slices.Index(p.assets[:], in.Asset)
+	if from < 0 {
+		return asset.Sum{}, appkit.Reject(rule.Invalid, "the pool trades %s and %s", p.assets[0], p.assets[1])
+	}
+	to := 1 - from
+	net := appkit.MulDiv(in.Amount, basisPoints-p.fee, basisPoints)
+	out := appkit.MulDiv(net, p.reserves[to], appkit.Add(p.reserves[from], net))
+	rule.Credit(&p.reserves[from], in.Amount)
+	p.reserves[to] -= out
+	return asset.Sum{Asset: p.assets[to], Amount: out}, nil
+}
+
+// asset returns the ID of one side's asset.
+func (p *pool) asset(side int) asset.ID {
+	return asset.ID(slices.Index(asset.Names[:], p.assets[side]))
+}
+
+// Pools is the number of pools. Each asset but USD has two against USD, so that
+// a route can leave USD through one and return through the other.
+const Pools = 2 * (int(asset.Count) - 1)
+
+const (
+	genesisShares = asset.Funding / 100 // of each pool, for each genesis account
+	// lockedShares belong to nobody, so no pool is ever empty, and its shares
+	// cannot be made so dear that rounding robs the next provider.
+	lockedShares = 1_000_000_000_000
+)
+
+// genesisPools prices each pair's pools 1% apart, which leaves a first
+// borrow-swap-repay something to earn.
+func genesisPools(accounts int) (pools [Pools]pool) {
+	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), genesisShares))
+	for i := 0; i < Pools; i += 2 {
+		pair := [2]string{asset.USD.String(), asset.Names[1+i/2]}
+		pools[i] = pool{pair, 5, [2]uint64{shares, shares}, shares}
+		pools[i+1] = pool{pair, 30, [2]uint64{shares, shares + shares/100}, shares}
+	}
+	return pools
+}
+
+// Holdings returns what the exchange holds at a genesis with that many accounts.
+func Holdings(accounts int) asset.Amounts {
+	held := asset.Each(appkit.Mul(uint64(accounts), asset.Funding))
+	for _, p := range genesisPools(accounts) {
+		for side, reserve := range p.reserves {
+			rule.Credit(&held[p.asset(side)], reserve)
+		}
+	}
+	return held
+}

@@ -1,0 +1,65 @@
+// Package rule holds the rejection codes and the small checks that Tidewater's
+// applications have in common.
+package rule
+
+import (
+	"errors"
+	"slices"
+
+	"tidewater.example/megablock/appkit"
+)
+
+// The rejection codes. Clients act on them, so they never change.
+const (
+	Invalid  = "invalid"   // an argument could never be right
+	NotFound = "not_found" // the object does not exist
+	Denied   = "denied"    // the sender may not do this
+	Funds    = "funds"     // a balance is too small
+	Limit    = "limit"     // an amount is beyond a bound
+	Closed   = "closed"    // it is too late
+	Early    = "early"     // it is too soon
+)
+
+// Positive rejects zero.
+func Positive(what string, n uint64) error {
+	if n == 0 {
+		return appkit.Reject(Invalid, "%s must not be 0", what)
+	}
+	return nil
+}
+
+// Debit lowers a balance by amount, or rejects.
+func Debit(balance *uint64, amount uint64) error {
+	if amount > *balance {
+		return appkit.Reject(Funds, "%d is needed, and there is %d", amount, *balance)
+	}
+	*balance -= amount
+	return nil
+}
+
+// Credit raises a balance by amount.
+func Credit(balance *uint64, amount uint64) { *balance = appkit.Add(*balance, amount) }
+
+// Only rejects a leg unless one of allowed sent it.
+func Only(leg *appkit.Leg, role string, allowed ...appkit.Address) error {
+	if !slices.Contains(allowed, leg.Sender) {
+		return appkit.Reject(Denied, "only the %s may %s", role, leg.Method)
+	}
+	return nil
+}
+
+// Before rejects a leg whose time is end or later.
+func Before(leg *appkit.Leg, end uint64) error {
+	if leg.Now >= end {
+		return appkit.Reject(Closed, "it ended at %d", end)
+	}
+	return nil
+}
+
+// Operator returns the account that starts with every privilege: the first.
+func Operator(g *appkit.Genesis) (appkit.Address, error) {
+	if len(g.Accounts) == 0 {
+		return appkit.Address{}, errors.New("it needs at least one genesis account, to be its operator")
+	}
+	return g.Accounts[0], nil
+}

@@ -1,0 +1,96 @@
+// Package till is the cash box of an application that keeps no balance for each
+// account. The till receives fees, and pays tips: a reward, put up by sponsors,
+// for an operation that is open to anyone. It deals in [Asset] alone.
+package till
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/rule"
+)
+
+const (
+	// Asset is what a till holds.
+	Asset = "USD"
+	// Opening is what it holds at genesis.
+	Opening = 1_000_000_000_000_000
+	// MaxTip is the most that one leg may draw from it.
+	MaxTip = 1000
+)
+
+type box struct {
+	operator appkit.Address
+	balance  uint64
+}
+
+var cell = appkit.NewCell[box]("till")
+
+// Genesis returns a genesis function that opens the till and then calls rest.
+func Genesis(rest func(g *appkit.Genesis, operator appkit.Address)) func(*appkit.Genesis) error {
+	return func(g *appkit.Genesis) error {
+		operator, err := rule.Operator(g)
+		if err != nil {
+			return err
+		}
+		cell.Set(g, box{operator, Opening})
+		rest(g, operator)
+		return g.CheckHoldings(Asset, Opening)
+	}
+}
+
+// With adds the till's own methods, sponsor and sweep, to an application's.
+func With(methods appkit.Methods) appkit.Methods {
+	methods["sponsor"], methods["sweep"] = appkit.Method(sponsor), appkit.Method(sweep)
+	return methods
+}
+
+// Credit adds to the till an amount that the leg has taken from the purse.
+func Credit(leg *appkit.Leg, amount uint64) {
+	b := cell.Get(leg)
+	rule.Credit(&b.balance, amount)
+	cell.Set(leg, b)
+}
+
+// Collect moves a portion from the purse into the till, and returns the amount.
+func Collect(leg *appkit.Leg, portion appkit.Portion) (uint64, error) {
+	amount, err := leg.Take(Asset, portion)
+	if err == nil {
+		Credit(leg, amount)
+	}
+	return amount, err
+}
+
+// Tip moves a tip, which may be zero, from the till into the purse.
+func Tip(leg *appkit.Leg, tip uint64) error {
+	switch {
+	case tip > MaxTip:
+		return appkit.Reject(rule.Limit, "a tip is at most %d", MaxTip)
+	case tip == 0:
+		return nil
+	}
+	return payOut(leg, tip)
+}
+
+func payOut(leg *appkit.Leg, amount uint64) error {
+	b := cell.Get(leg)
+	if err := rule.Debit(&b.balance, amount); err != nil {
+		return err
+	}
+	cell.Set(leg, b)
+	leg.Give(Asset, amount)
+	return nil
+}
+
+func sponsor(leg *appkit.Leg, portion appkit.Portion) error {
+	_, err := Collect(leg, portion)
+	return err
+}
+
+func sweep(leg *appkit.Leg, amount uint64) error {
+	if err := rule.Positive("the amount", amount); err != nil {
+		return err
+	}
+	if err := rule.Only(leg, "operator", cell.Get(leg).operator); err != nil {
+		return err
+	}
+	return payOut(leg, amount)
+}

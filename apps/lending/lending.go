@@ -1,0 +1,271 @@
+// Package lending lends assets against collateral, at interest, and without
+// collateral for the length of one bundle.
+//
+// A single cannot bring money with it, so it works on a balance that its sender
+// has deposited.
+package lending
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/asset"
+	"tidewater.example/megablock/apps/internal/rule"
+)
+
+// App is lending.
+var App = appkit.App{
+	Name: "lending", Version: "1", Genesis: genesis,
+	Run: appkit.Methods{
+		"supply":    inMarket(supply),
+		"withdraw":  inMarket(withdraw),
+		"borrow":    inMarket(borrow),
+		"repay":     inMarket(repay),
+		"liquidate": appkit.Method(liquidate),
+		"price":     appkit.Method(setPrice),
+		"deposit":   appkit.Method(deposit),
+		"payout":    appkit.Method(payout),
+		"flash":     appkit.Method(flash),
+		"settle":    appkit.Method(settle),
+	}.Run,
+	Query: appkit.Queries{"position": appkit.Answer(showPosition), "market": appkit.Answer(showMarket)}.Run,
+}
+
+const (
+	codeLiquidity = "liquidity" // the market has lent too much to pay this
+	codeUnhealthy = "unhealthy" // the sender's collateral would not cover its debts
+	codeHealthy   = "healthy"   // the borrower cannot be liquidated
+)
+
+type account struct {
+	balances asset.Amounts // idle
+	shares   asset.Amounts // supplied, and serving as collateral
+	scaled   asset.Amounts // borrowed
+}
+
+var (
+	accounts = appkit.NewTable[appkit.Address, account]("account")
+	books    = appkit.NewCell[book]("markets")
+	operator = appkit.NewCell[appkit.Address]("operator")
+)
+
+func genesis(g *appkit.Genesis) error {
+	first, err := rule.Operator(g)
+	if err != nil {
+		return err
+	}
+	operator.Set(g, first)
+	m := genesisMarket(len(g.Accounts))
+	books.Set(g, book{markets: [...]market{m, m, m, m}})
+	for _, address := range g.Accounts {
+		accounts.Set(g, address, account{asset.Each(asset.Funding), asset.Each(genesisSupply), asset.Each(genesisDebt)})
+	}
+	return Holdings(len(g.Accounts)).CheckHoldings(g)
+}
+
+// inMarket returns a method with the arguments "asset amount", which changes the
+// sender's account and the accrued book.
+func inMarket(change func(b *book, a *account, id asset.ID, amount uint64) error) func(*appkit.Leg) error {
+	return appkit.Method(func(leg *appkit.Leg, sum asset.Sum) error {
+		id, err := sum.Check()
+		if err != nil {
+			return err
+		}
+		b, a := accrued(leg, leg.Now), accounts.Get(leg, leg.Sender)
+		if err := change(&b, &a, id, sum.Amount); err != nil {
+			return err
+		}
+		books.Set(leg, b)
+		accounts.Set(leg, leg.Sender, a)
+		return nil
+	})
+}
+
+func supply(b *book, a *account, id asset.ID, amount uint64) error {
+	if err := rule.Debit(&a.balances[id], amount); err != nil {
+		return err
+	}
+	m := &b.markets[id]
+	shares := appkit.MulDiv(amount, m.shares, m.value())
+	if err := rule.Positive("the shares that it buys", shares); err != nil {
+		return err
+	}
+	rule.Credit(&a.shares[id], shares)
+	rule.Credit(&m.shares, shares)
+	rule.Credit(&m.cash, amount)
+	return nil
+}
+
+func withdraw(b *book, a *account, id asset.ID, amount uint64) error {
+	m := &b.markets[id]
+	shares := appkit.MulDivUp(amount, m.shares, m.value())
+	if err := rule.Debit(&a.shares[id], shares); err != nil {
+		return err
+	}
+	m.shares = appkit.Sub(m.shares, shares)
+	if err := m.release(&a.balances[id], amount); err != nil {
+		return err
+	}
+	return b.position(a).healthy()
+}
+
+func borrow(b *book, a *account, id asset.ID, amount uint64) error {
+	m := &b.markets[id]
+	if err := m.release(&a.balances[id], amount); err != nil {
+		return err
+	}
+	scaled := appkit.MulDivUp(amount, indexUnit, m.index)
+	rule.Credit(&a.scaled[id], scaled)
+	rule.Credit(&m.scaled, scaled)
+	return b.position(a).healthy()
+}
+
+func repay(b *book, a *account, id asset.ID, amount uint64) error {
+	return b.markets[id].payOff(&a.scaled[id], &a.balances[id], amount)
+}
+
+// liquidate pays up to half of an unhealthy borrower's debt in one asset, for
+// collateral that is worth a little more.
+func liquidate(leg *appkit.Leg, a struct {
+	borrower appkit.Address
+	asset.Sum
+	seized string
+}) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	b := accrued(leg, leg.Now)
+	seizedID, err := asset.Parse(a.seized)
+	if err != nil {
+		return err
+	}
+	borrower, sender := accounts.Get(leg, a.borrower), accounts.Get(leg, leg.Sender)
+	m, seized := &b.markets[id], &b.markets[seizedID]
+	switch {
+	case a.borrower == leg.Sender:
+		return appkit.Reject(rule.Invalid, "the sender is the borrower")
+	case b.position(&borrower).within(liquidationLimit):
+		return appkit.Reject(codeHealthy, "its debts are within %d%% of its collateral", liquidationLimit)
+	case a.Amount > appkit.MulDivUp(m.owed(borrower.scaled[id]), 1, 2):
+		return appkit.Reject(rule.Limit, "that is more than half of the debt")
+	}
+	if err := m.payOff(&borrower.scaled[id], &sender.balances[id], a.Amount); err != nil {
+		return err
+	}
+	worth := appkit.MulDiv(appkit.MulDiv(a.Amount, m.price, seized.price), liquidationBonus, 100)
+	shares := min(borrower.shares[seizedID], appkit.MulDiv(worth, seized.shares, seized.value()))
+	borrower.shares[seizedID] -= shares
+	rule.Credit(&sender.shares[seizedID], shares)
+	books.Set(leg, b)
+	accounts.Set(leg, a.borrower, borrower)
+	accounts.Set(leg, leg.Sender, sender)
+	return nil
+}
+
+func setPrice(leg *appkit.Leg, a asset.Sum) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	if err := rule.Only(leg, "operator", operator.Get(leg)); err != nil {
+		return err
+	}
+	b := accrued(leg, leg.Now)
+	b.markets[id].price = a.Amount
+	books.Set(leg, b)
+	return nil
+}
+
+func deposit(leg *appkit.Leg, a struct {
+	to appkit.Address
+	asset.Draw
+}) error {
+	id, amount, err := a.Take(leg)
+	if err != nil {
+		return err
+	}
+	recipient := accounts.Get(leg, a.to)
+	rule.Credit(&recipient.balances[id], amount)
+	accounts.Set(leg, a.to, recipient)
+	return nil
+}
+
+func payout(leg *appkit.Leg, a asset.Sum) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	owner := accounts.Get(leg, leg.Sender)
+	if err := rule.Debit(&owner.balances[id], a.Amount); err != nil {
+		return err
+	}
+	accounts.Set(leg, leg.Sender, owner)
+	leg.Give(a.Asset, a.Amount)
+	return nil
+}
+
+// flash lends against an obligation. It leaves the market's cash alone: either
+// the money is back by the end of the bundle or none of it happened, and lowering
+// the cash meanwhile would let the legs between buy shares below their worth.
+func flash(leg *appkit.Leg, a asset.Sum) error {
+	id, err := a.Check()
+	if err != nil {
+		return err
+	}
+	b := books.Get(leg)
+	if err := b.markets[id].covers(a.Amount); err != nil {
+		return err
+	}
+	leg.Give(a.Asset, a.Amount)
+	leg.Oblige(a.Asset, a.Amount)
+	return nil
+}
+
+// settle repays a flash loan with all that the purse holds of its asset. The
+// sender's balance gets what is left over, or makes up what is short.
+func settle(leg *appkit.Leg, a struct {
+	asset string
+	least uint64
+}) error {
+	id, err := asset.Parse(a.asset)
+	if err != nil {
+		return err
+	}
+	loan, ok := leg.Discharge(a.asset)
+	if !ok {
+		return appkit.Reject(rule.NotFound, "the purse has no flash loan of %s", a.asset)
+	}
+	amount, err := leg.Take(a.asset, appkit.All())
+	if err != nil {
+		return err
+	}
+	if amount < a.least {
+		return appkit.Reject(rule.Limit, "the purse holds %d %s, less than %d", amount, a.asset, a.least)
+	}
+	fee := appkit.MulDivUp(loan, flashFee, basisPoints)
+	sender := accounts.Get(leg, leg.Sender)
+	rule.Credit(&sender.balances[id], amount)
+	if err := rule.Debit(&sender.balances[id], appkit.Add(loan, fee)); err != nil {
+		return err
+	}
+	b := accrued(leg, leg.Now)
+	rule.Credit(&b.markets[id].cash, fee)
+	books.Set(leg, b)
+	accounts.Set(leg, leg.Sender, sender)
+	return nil
+}
+
+func showPosition(q *appkit.Query, address appkit.Address) (position, error) {
+	b, a := accrued(q, q.Now), accounts.Get(q, address)
+	return b.position(&a), nil
+}
+
+type summary struct{ price, cash, debt, rate uint64 }
+
+func showMarket(q *appkit.Query, name string) (summary, error) {
+	id, err := asset.Parse(name)
+	if err != nil {
+		return summary{}, err
+	}
+	m := accrued(q, q.Now).markets[id]
+	return summary{m.price, m.cash, m.debt(), m.rate()}, nil
+}

@@ -1,0 +1,77 @@
+// Package loyalty gives cash back on purchases, as points on a card. Every point
+// is backed by money that the application holds.
+package loyalty
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the loyalty scheme.
+var App = appkit.App{
+	Name: "loyalty", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"visit":    registry.Method(cards, visit),
+		"purchase": registry.Method(cards, purchase),
+		"redeem":   registry.Method(cards, redeem),
+		"assign":   registry.Method(cards, assign),
+	}).Run,
+}
+
+const (
+	regularAfter   = 100 // visits
+	percent        = 5
+	regularPercent = 10
+)
+
+type card struct {
+	owner          appkit.Address
+	visits, points uint64
+}
+
+var cards = registry.New[card]("card")
+
+func genesis(g *appkit.Genesis, operator appkit.Address) { cards.Fill(g, card{owner: operator}) }
+
+func visit(leg *appkit.Leg, c *card, a struct{ tip uint64 }) error {
+	c.visits++
+	return till.Tip(leg, a.tip)
+}
+
+func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) error {
+	amount, err := leg.Take(till.Asset, portion)
+	if err != nil {
+		return err
+	}
+	back := appkit.MulDiv(amount, percent, 100)
+	if c.visits >= regularAfter {
+		back = appkit.MulDiv(amount, regularPercent, 100)
+	}
+	rule.Credit(&c.points, back)
+	till.Credit(leg, amount-back)
+	return nil
+}
+
+func redeem(leg *appkit.Leg, c *card, a struct{ amount uint64 }) error {
+	if err := rule.Only(leg, "owner", c.owner); err != nil {
+		return err
+	}
+	if err := rule.Positive("the amount", a.amount); err != nil {
+		return err
+	}
+	if err := rule.Debit(&c.points, a.amount); err != nil {
+		return err
+	}
+	leg.Give(till.Asset, a.amount)
+	return nil
+}
+
+func assign(leg *appkit.Leg, c *card, a struct{ to appkit.Address }) error {
+	if err := rule.Only(leg, "owner", c.owner); err != nil {
+		return err
+	}
+	c.owner = a.to
+	return nil
+}

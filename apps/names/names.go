@@ -1,0 +1,167 @@
+// Package names leases names to accounts. A lease of up to a day is free and can
+// be renewed; a longer one is paid for by the second.
+package names
+
+import (
+	"fmt"
+	"strings"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the name service.
+var App = appkit.App{
+	Name: "names", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"register": appkit.Method(register),
+		"renew":    appkit.Method(renew),
+		"extend":   appkit.Method(extend),
+		"transfer": appkit.Method(transfer),
+	}).Run,
+	Query: appkit.Queries{"resolve": appkit.Answer(resolve)}.Run,
+}
+
+const (
+	codeTaken = "taken"
+
+	alphabet     = "abcdefghijklmnopqrstuvwxyz0123456789-"
+	maxNameBytes = 32
+	maxFreeTerm  = 24 * 60 * 60
+)
+
+type lease struct {
+	owner    appkit.Address
+	expiry   uint64
+	renewals uint64
+}
+
+var (
+	leases = appkit.NewTable[string, lease]("name")
+	// State cannot be iterated, so registered names also go round a queue, where
+	// the expired ones are found.
+	queue  = appkit.NewCell[struct{ head, tail uint64 }]("queue")
+	queued = appkit.NewTable[uint64, string]("queued")
+)
+
+func genesis(g *appkit.Genesis, operator appkit.Address) {
+	for i := range registry.Standing {
+		leases.Set(g, fmt.Sprint("name-", i), lease{owner: operator, expiry: registry.Far})
+	}
+}
+
+type term struct {
+	name    string
+	seconds uint64
+}
+
+func (t term) check() error {
+	if t.seconds == 0 || t.seconds > maxFreeTerm {
+		return appkit.Reject(rule.Invalid, "a free term is 1 to %d seconds", maxFreeTerm)
+	}
+	return nil
+}
+
+func register(leg *appkit.Leg, a struct {
+	term
+	tip uint64
+}) error {
+	if a.name == "" || len(a.name) > maxNameBytes || strings.Trim(a.name, alphabet) != "" {
+		return appkit.Reject(rule.Invalid, "a name is 1 to %d of a-z, 0-9 and -", maxNameBytes)
+	}
+	if err := a.check(); err != nil {
+		return err
+	}
+	old, known := leases.Lookup(leg, a.name)
+	if leg.Now < old.expiry {
+		return appkit.Reject(codeTaken, "%s is taken until %d", a.name, old.expiry)
+	}
+	leases.Set(leg, a.name, lease{owner: leg.Sender, expiry: appkit.Add(leg.Now, a.seconds)})
+	if !known {
+		enqueue(leg, a.name)
+	}
+	return till.Tip(leg, a.tip)
+}
+
+// enqueue adds a name and examines two, so expired names leave faster than new
+// ones arrive, and the state stays in proportion to the live ones.
+func enqueue(leg *appkit.Leg, name string) {
+	q := queue.Get(leg)
+	push := func(name string) {
+		queued.Set(leg, q.tail, name)
+		q.tail++
+	}
+	push(name)
+	for range 2 {
+		oldest := queued.Get(leg, q.head)
+		queued.Delete(leg, q.head)
+		q.head++
+		if leg.Now < leases.Get(leg, oldest).expiry {
+			push(oldest)
+		} else {
+			leases.Delete(leg, oldest)
+		}
+	}
+	queue.Set(leg, q)
+}
+
+func renew(leg *appkit.Leg, a term) error {
+	if err := a.check(); err != nil {
+		return err
+	}
+	l, err := live(leg, leg.Now, a.name)
+	if err != nil {
+		return err
+	}
+	l.expiry = max(l.expiry, appkit.Add(leg.Now, a.seconds))
+	l.renewals++
+	leases.Set(leg, a.name, l)
+	return nil
+}
+
+func extend(leg *appkit.Leg, a struct {
+	name    string
+	portion appkit.Portion
+}) error {
+	l, err := live(leg, leg.Now, a.name)
+	if err != nil {
+		return err
+	}
+	seconds, err := till.Collect(leg, a.portion)
+	if err != nil {
+		return err
+	}
+	l.expiry = appkit.Add(l.expiry, seconds)
+	leases.Set(leg, a.name, l)
+	return nil
+}
+
+func transfer(leg *appkit.Leg, a struct {
+	name string
+	to   appkit.Address
+}) error {
+	l, err := live(leg, leg.Now, a.name)
+	if err != nil {
+		return err
+	}
+	if err := rule.Only(leg, "owner", l.owner); err != nil {
+		return err
+	}
+	l.owner = a.to
+	leases.Set(leg, a.name, l)
+	return nil
+}
+
+func resolve(q *appkit.Query, name string) (appkit.Address, error) {
+	l, err := live(q, q.Now, name)
+	return l.owner, err
+}
+
+func live(state appkit.Reader, now uint64, name string) (lease, error) {
+	if l := leases.Get(state, name); now < l.expiry {
+		return l, nil
+	}
+	return lease{}, appkit.Reject(rule.NotFound, "nobody holds %.32q", name)
+}

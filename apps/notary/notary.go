@@ -1,0 +1,62 @@
+// Package notary timestamps documents in hash-chained books. A book keeps only
+// its head; whoever has the entries can prove from it who stamped what, and when.
+package notary
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the notary.
+var App = appkit.App{
+	Name: "notary", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"stamp":   registry.Method(books, stamp),
+		"certify": registry.Method(books, certify),
+	}).Run,
+}
+
+type hash = [sha256.Size]byte
+
+type book struct {
+	entries uint64
+	head    hash
+	fees    uint64
+}
+
+func (b *book) append(leg *appkit.Leg, digest hash) {
+	entry := slices.Concat(b.head[:], leg.Sender[:], digest[:], binary.BigEndian.AppendUint64(nil, leg.Now))
+	b.head = sha256.Sum256(entry)
+	b.entries++
+}
+
+var books = registry.New[book]("book")
+
+func genesis(g *appkit.Genesis, _ appkit.Address) { books.Fill(g, book{}) }
+
+func stamp(leg *appkit.Leg, b *book, a struct {
+	digest hash
+	tip    uint64
+}) error {
+	b.append(leg, a.digest)
+	return till.Tip(leg, a.tip)
+}
+
+func certify(leg *appkit.Leg, b *book, a struct {
+	digest  hash
+	portion appkit.Portion
+}) error {
+	fee, err := till.Collect(leg, a.portion)
+	if err != nil {
+		return err
+	}
+	b.append(leg, a.digest)
+	rule.Credit(&b.fees, fee)
+	return nil
+}

@@ -1,0 +1,76 @@
+// Package oracle keeps open price feeds. A feed's price is the median of its
+// last five reports. Anyone may report, so that outvotes a mistake but not an
+// attacker, which is why lending takes its prices from its operator instead.
+package oracle
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the oracle.
+var App = appkit.App{
+	Name: "oracle", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"report":  registry.Method(feeds, report),
+		"fund":    registry.Method(feeds, fund),
+		"require": appkit.Method(require),
+	}).Run,
+	Query: appkit.Queries{
+		"price": appkit.Answer(func(q *appkit.Query, id uint64) (uint64, error) { return price(q, id) }),
+	}.Run,
+}
+
+const (
+	window = 5
+	par    = 1_000_000
+)
+
+type feed struct {
+	reports uint64
+	samples [window]uint64
+	funded  uint64
+}
+
+var feeds = registry.New[feed]("feed")
+
+func genesis(g *appkit.Genesis, _ appkit.Address) {
+	feeds.Fill(g, feed{samples: [window]uint64{par, par, par, par, par}})
+}
+
+func report(leg *appkit.Leg, f *feed, a struct{ price, tip uint64 }) error {
+	if err := rule.Positive("the price", a.price); err != nil {
+		return err
+	}
+	f.samples[f.reports%window] = a.price
+	f.reports++
+	return till.Tip(leg, a.tip)
+}
+
+func fund(leg *appkit.Leg, f *feed, portion appkit.Portion) error {
+	amount, err := till.Collect(leg, portion)
+	rule.Credit(&f.funded, amount)
+	return err
+}
+
+// require makes the rest of a bundle conditional on a price.
+func require(leg *appkit.Leg, a struct{ id, low, high uint64 }) error {
+	median, err := price(leg, a.id)
+	if err != nil {
+		return err
+	}
+	if median < a.low || median > a.high {
+		return appkit.Reject(rule.Limit, "the price is %d", median)
+	}
+	return nil
+}
+
+func price(state appkit.Reader, id uint64) (uint64, error) {
+	f, err := feeds.Find(state, id)
+	slices.Sort(f.samples[:])
+	return f.samples[window/2], err
+}

@@ -1,0 +1,87 @@
+// Package vesting unlocks grants evenly over time. Anyone may release what has
+// vested; only the beneficiary may claim it.
+package vesting
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the vesting service.
+var App = appkit.App{
+	Name: "vesting", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"grant":   appkit.Method(create),
+		"fund":    registry.Method(grants, fund),
+		"release": registry.Method(grants, release),
+		"claim":   registry.Method(grants, claim),
+	}).Run,
+	Query: appkit.Queries{"vested": appkit.Answer(vested)}.Run,
+}
+
+type grant struct {
+	beneficiary              appkit.Address
+	start, seconds           uint64
+	total, released, claimed uint64 // each at least the next
+	releases                 uint64
+}
+
+func (g *grant) vested(now uint64) uint64 {
+	return appkit.MulDiv(g.total, min(g.seconds, max(now, g.start)-g.start), g.seconds)
+}
+
+var grants = registry.New[grant]("grant")
+
+func genesis(g *appkit.Genesis, operator appkit.Address) {
+	grants.Open(g, grant{beneficiary: operator, seconds: registry.Far})
+}
+
+func create(leg *appkit.Leg, a struct {
+	beneficiary appkit.Address
+	seconds     uint64
+	portion     appkit.Portion
+}) error {
+	if err := rule.Positive("the duration", a.seconds); err != nil {
+		return err
+	}
+	amount, err := leg.Take(till.Asset, a.portion)
+	if err != nil {
+		return err
+	}
+	grants.Create(leg, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
+	return nil
+}
+
+func fund(leg *appkit.Leg, g *grant, portion appkit.Portion) error {
+	amount, err := leg.Take(till.Asset, portion)
+	rule.Credit(&g.total, amount)
+	return err
+}
+
+func release(leg *appkit.Leg, g *grant, a struct{ tip uint64 }) error {
+	g.released = max(g.released, g.vested(leg.Now))
+	g.releases++
+	return till.Tip(leg, a.tip)
+}
+
+func claim(leg *appkit.Leg, g *grant, _ struct{}) error {
+	if err := rule.Only(leg, "beneficiary", g.beneficiary); err != nil {
+		return err
+	}
+	if g.released == g.claimed {
+		return appkit.Reject(rule.Funds, "nothing more has been released")
+	}
+	leg.Give(till.Asset, appkit.Sub(g.released, g.claimed))
+	g.claimed = g.released
+	return nil
+}
+
+func vested(q *appkit.Query, id uint64) (uint64, error) {
+	g, err := grants.Find(q, id)
+	if err != nil {
+		return 0, err
+	}
+	return g.vested(q.Now), nil
+}

@@ -1,0 +1,83 @@
+// Package voting runs polls of four choices. Accounts are free to make, so heads
+// cannot be counted: free signals are only advisory, and paid votes decide.
+package voting
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/apps/internal/till"
+)
+
+// App is the voting service.
+var App = appkit.App{
+	Name: "voting", Version: "1", Genesis: till.Genesis(genesis),
+	Run: till.With(appkit.Methods{
+		"signal":  registry.Method(polls, signal),
+		"vote":    registry.Method(polls, vote),
+		"restart": registry.Method(polls, restart),
+	}).Run,
+	Query: appkit.Queries{"winner": appkit.Answer(winner)}.Run,
+}
+
+const choices = 4
+
+type poll struct {
+	chair          appkit.Address
+	end            uint64
+	signals, votes [choices]uint64
+}
+
+func (p *poll) accepts(leg *appkit.Leg, choice uint64) error {
+	if err := rule.Before(leg, p.end); err != nil {
+		return err
+	}
+	if choice >= choices {
+		return appkit.Reject(rule.Invalid, "the choices are 0 to %d", choices-1)
+	}
+	return nil
+}
+
+var polls = registry.New[poll]("poll")
+
+func genesis(g *appkit.Genesis, operator appkit.Address) {
+	polls.Fill(g, poll{chair: operator, end: registry.Far})
+}
+
+func signal(leg *appkit.Leg, p *poll, a struct{ choice, tip uint64 }) error {
+	if err := p.accepts(leg, a.choice); err != nil {
+		return err
+	}
+	p.signals[a.choice]++
+	return till.Tip(leg, a.tip)
+}
+
+func vote(leg *appkit.Leg, p *poll, a struct {
+	choice  uint64
+	portion appkit.Portion
+}) error {
+	if err := p.accepts(leg, a.choice); err != nil {
+		return err
+	}
+	weight, err := till.Collect(leg, a.portion)
+	rule.Credit(&p.votes[a.choice], weight)
+	return err
+}
+
+func restart(leg *appkit.Leg, p *poll, a struct{ seconds uint64 }) error {
+	if err := rule.Only(leg, "chair", p.chair); err != nil {
+		return err
+	}
+	if err := rule.Positive("the duration", a.seconds); err != nil {
+		return err
+	}
+	*p = poll{chair: p.chair, end: appkit.Add(leg.Now, a.seconds)}
+	return nil
+}
+
+func winner(q *appkit.Query, id uint64) (uint64, error) {
+	p, err := polls.Find(q, id)
+	return uint64(slices.Index(p.votes[:], slices.Max(p.votes[:]))), err
+}
