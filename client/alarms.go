@@ -1,0 +1,36 @@
+package client
+
+import "time"
+
+// alarmGrain is how late an alarm may ring.
+const alarmGrain = 20 * time.Millisecond
+
+// alarms holds the deadlines of submissions in buckets of [alarmGrain]. It
+// stands in for a runtime timer for each of them, of which half a million can
+// be in flight. An alarm is never removed; one that rings for an earlier
+// attempt is ignored.
+type alarms struct {
+	epoch   time.Time
+	rung    int64 // every bucket up to this one is empty
+	buckets map[int64][]alarm
+}
+
+type alarm struct {
+	flight *flight
+	serial int
+}
+
+func (a *alarms) set(at time.Time, entry alarm) {
+	bucket := max(int64(at.Sub(a.epoch)/alarmGrain)+1, a.rung+1)
+	a.buckets[bucket] = append(a.buckets[bucket], entry)
+}
+
+// due removes the alarms whose time has come, and appends them to into.
+func (a *alarms) due(now time.Time, into []alarm) []alarm {
+	for last := int64(now.Sub(a.epoch) / alarmGrain); a.rung < last; {
+		a.rung++
+		into = append(into, a.buckets[a.rung]...)
+		delete(a.buckets, a.rung)
+	}
+	return into
+}

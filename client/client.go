@@ -1,0 +1,298 @@
+// Package client submits transactions to a network and reads its state,
+// trusting nothing but the genesis.
+//
+// A receipt, a root, a megablock or a key's value is returned only once it has
+// been verified up to precommits of more than two thirds of the voting power.
+// What cannot be proven, such as that a transaction was never ordered, is
+// believed only from more than a third of the power. The client remembers the
+// highest height that it has verified, and accepts no read from below it.
+//
+// A transaction takes effect at most once. Retries send the same bytes, and the
+// client signs anew only when the earlier signing can never run.
+//
+// [Client.Submit] blocks until the receipt. [Client.Start] does the same work
+// without a goroutine or a timer for each transaction, for programs that have
+// many thousands in flight.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+const (
+	// maxReplyBytes bounds every reply but a megablock.
+	maxReplyBytes = 16 << 20
+	// maxMegablockBytes is room for several full cuts settled at one height.
+	maxMegablockBytes = 8 * format.MaxCutBytes
+	// A connection that is silent this long is pinged, and dropped after as long
+	// again. It also bounds dialling.
+	connectionTimeout = 5 * time.Second
+
+	// The default linger is lingerPerEndpoint for each endpoint, which holds the
+	// whole client to 10,000 messages a second, and at least minLinger.
+	lingerPerEndpoint = 100 * time.Microsecond
+	minLinger         = 2 * time.Millisecond
+)
+
+// A Config describes a client. Only Genesis is required.
+type Config struct {
+	Genesis *genesis.Genesis
+	// Endpoints are the nodes to talk to. The default is every validator that
+	// has an API in the genesis, in that order.
+	Endpoints []Endpoint
+	// TLS configures https endpoints.
+	TLS *tls.Config
+	// Retry applies wherever a [Route] has none.
+	Retry Retry
+	// Linger is the least time between two batches to one endpoint. A submission
+	// after a quiet spell leaves at once.
+	Linger time.Duration
+}
+
+// An Endpoint is one node's API.
+type Endpoint struct {
+	URL string
+	// Validator is the name of the validator behind the URL, whose power gives
+	// weight to the endpoint's word. If empty, it is found by the URL in the
+	// genesis. Failing that, the endpoint's word weighs nothing.
+	Validator string
+}
+
+// A Route says where a request goes, and how hard to try. The zero value uses
+// any endpoint and the client's policy.
+type Route struct {
+	// Entry lists indices of endpoints, one of which takes the first attempt.
+	// If it is empty, or all of them are being avoided, any other does.
+	Entry []int
+	Retry Retry
+}
+
+// Retry is a retry policy. Zero fields take their defaults.
+//
+// A request without an answer is sent again, through another endpoint, After
+// the attempt. It is sent again at once if the connection fails, the reply does
+// not verify, or the node is catching up or dissenting. Such an endpoint, or
+// one that does not reply at all, is avoided for 10 seconds. While all are
+// avoided the request waits, and uses up no tries.
+type Retry struct {
+	After time.Duration // default 3 s
+	Tries int           // attempts in all; default 20
+}
+
+func (r Retry) or(fallback Retry) Retry {
+	if r.After <= 0 {
+		r.After = fallback.After
+	}
+	if r.Tries <= 0 {
+		r.Tries = fallback.Tries
+	}
+	return r
+}
+
+// A Client talks to one network. It is safe for concurrent use.
+type Client struct {
+	genesis   *genesis.Genesis
+	verifier  *Verifier
+	retry     Retry
+	linger    time.Duration
+	roster    roster
+	links     []*link
+	shards    [shardCount]shard
+	transport *http.Transport
+	// stale wakes keepFresh.
+	stale chan struct{}
+
+	// life ends with Close. mu orders that against the start of a goroutine.
+	life    context.Context
+	end     context.CancelFunc
+	mu      sync.Mutex
+	running sync.WaitGroup
+}
+
+// New returns a client, which connects when first used and must be closed.
+func New(config Config) (*Client, error) {
+	if config.Genesis == nil {
+		return nil, errors.New("client: no genesis")
+	}
+	endpoints := config.endpoints()
+	if len(endpoints) == 0 {
+		return nil, errors.New("client: the genesis lists no API, so name an endpoint")
+	}
+	now := time.Now()
+	c := &Client{
+		genesis:   config.Genesis,
+		verifier:  NewVerifier(config.Genesis),
+		retry:     config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
+		linger:    config.Linger,
+		roster:    roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
+		transport: newTransport(config.TLS),
+		stale:     make(chan struct{}, 1),
+	}
+	if c.linger <= 0 {
+		c.linger = max(minLinger, time.Duration(len(endpoints))*lingerPerEndpoint)
+	}
+	for i, endpoint := range endpoints {
+		if err := c.enrol(i, endpoint); err != nil {
+			return nil, fmt.Errorf("client: endpoint %s: %w", endpoint.URL, err)
+		}
+	}
+	for i := range c.shards {
+		c.shards[i].init(now)
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.spawn(c.ringAlarms)
+	c.spawn(c.keepFresh)
+	return c, nil
+}
+
+func (config Config) endpoints() []Endpoint {
+	if len(config.Endpoints) > 0 {
+		return config.Endpoints
+	}
+	var endpoints []Endpoint
+	for _, v := range config.Genesis.Validators {
+		if v.API != "" {
+			endpoints = append(endpoints, Endpoint{URL: v.API, Validator: v.Name})
+		}
+	}
+	return endpoints
+}
+
+func (c *Client) enrol(index int, endpoint Endpoint) error {
+	if u, err := url.Parse(endpoint.URL); err != nil || (u.Scheme != "http" && u.Scheme != "https") {
+		return errors.New("want a URL that starts with http:// or https://")
+	}
+	m := &c.roster.members[index]
+	m.validator = slices.IndexFunc(c.genesis.Validators, func(v genesis.Validator) bool {
+		if endpoint.Validator != "" {
+			return v.Name == endpoint.Validator
+		}
+		return v.API == endpoint.URL
+	})
+	if m.validator != none {
+		m.power = c.genesis.Validators[m.validator].Power
+	} else if endpoint.Validator != "" {
+		return fmt.Errorf("the genesis has no validator %q", endpoint.Validator)
+	}
+	service := func(limit int) apiv1connect.NodeServiceClient {
+		return apiv1connect.NewNodeServiceClient(&http.Client{Transport: c.transport}, endpoint.URL,
+			connect.WithReadMaxBytes(limit),
+			// Hashes and signatures do not compress.
+			connect.WithAcceptCompression("gzip", nil, nil))
+	}
+	c.roster.everyone = append(c.roster.everyone, index)
+	c.links = append(c.links, &link{index: index, service: service(maxReplyBytes), bulk: service(maxMegablockBytes)})
+	return nil
+}
+
+func newTransport(config *tls.Config) *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Transport{
+		Protocols:           &protocols,
+		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		TLSClientConfig:     config.Clone(),
+		TLSHandshakeTimeout: connectionTimeout,
+		DisableCompression:  true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+	}
+}
+
+// spawn runs f on a goroutine that Close waits for, unless the client is closed.
+func (c *Client) spawn(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() == nil {
+		c.running.Go(f)
+	}
+}
+
+// Close ends every submission in flight with [ErrClosed]. Their transactions
+// may still settle.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	c.running.Wait()
+	c.everyFlight(func(t *turn, f *flight) { t.finish(f, nil, ErrClosed) })
+	c.transport.CloseIdleConnections()
+}
+
+// Height returns the highest height that the client has verified.
+func (c *Client) Height() format.Height { return c.verifier.Height() }
+
+// Sync learns the network's height, and returns it. It waits if the network has
+// committed nothing yet. From then on the client keeps its height recent enough
+// to sign by.
+func (c *Client) Sync(ctx context.Context) (format.Height, error) {
+	_, err := c.Roots(ctx, ReadOptions{})
+	return c.Height(), err
+}
+
+// keepFresh asks for the newest height whenever receipts and reads have brought
+// none for an eighth of the window, so that expiries lie well ahead.
+func (c *Client) keepFresh() {
+	ticker := time.NewTicker(c.genesis.BlockInterval.Duration * time.Duration(c.genesis.Window) / 8)
+	defer ticker.Stop()
+	for last := format.Height(0); ; last = c.Height() {
+		select {
+		case <-c.life.Done():
+			return
+		case <-ticker.C:
+			if last == 0 || c.Height() > last {
+				continue
+			}
+		case <-c.stale:
+		}
+		// A failure here shows in the next request, which has someone to tell.
+		_, _ = c.Sync(c.life)
+		if !sleep(c.life, c.genesis.BlockInterval.Duration) {
+			return
+		}
+	}
+}
+
+// suspectStale makes keepFresh ask now.
+func (c *Client) suspectStale() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
+	}
+}
+
+// Status returns one endpoint's account of itself, which nothing proves. It
+// makes a single attempt.
+func (c *Client) Status(ctx context.Context, endpoint int) (*apiv1.GetStatusResponse, error) {
+	response, err := c.links[endpoint].service.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+	if err != nil {
+		return nil, callError(err)
+	}
+	return response.Msg, nil
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+var (
+	// ErrSilent means that an endpoint gave no reply at all in time.
+	ErrSilent = errors.New("no reply in time")
+	// ErrLate means that an endpoint admitted a transaction, and its receipt did
+	// not come in time.
+	ErrLate = errors.New("admitted, but no receipt in time")
+	// ErrUnverifiable is wrapped by every error about evidence that does not
+	// prove what it should.
+	ErrUnverifiable = errors.New("reply does not verify")
+	// ErrGaveUp means that the tries ran out, and wraps the last setback. A
+	// transaction may still settle: look it up before signing it anew.
+	ErrGaveUp = errors.New("gave up")
+	// ErrLapsed means that a transaction's expiry passed before any height
+	// ordered it. It can never run, so it is safe to sign anew.
+	ErrLapsed = errors.New("the transaction expired without being ordered")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("client closed")
+)
+
+// An Error is a node's refusal of a request.
+type Error struct {
+	Code       apiv1.ErrorCode
+	Message    string
+	Retry      apiv1.Retry
+	RetryAfter time.Duration
+	Height     format.Height // the node's height, by its own account
+	Oldest     format.Height // with ERROR_CODE_PRUNED, the oldest that it keeps
+}
+
+func (e *Error) Error() string {
+	return strings.ToLower(strings.TrimPrefix(e.Code.String(), "ERROR_CODE_")) + ": " + e.Message
+}
+
+// A Setback is an attempt that brought no answer.
+type Setback struct {
+	Endpoint int
+	// Err is an [*Error] if the node refused. Otherwise it wraps [ErrSilent],
+	// [ErrLate], [ErrUnverifiable], [ErrLapsed] or a failure of the connection.
+	// It is nil if Receipt is set.
+	Err error
+	// Receipt is the refused or expired receipt after which the transaction is
+	// signed anew.
+	Receipt *Receipt
+}
+
+func refusalError(e *apiv1.Error) *Error {
+	return &Error{
+		Code:       e.GetCode(),
+		Message:    e.GetMessage(),
+		Retry:      e.GetRetry(),
+		RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond,
+		Height:     format.Height(e.GetHeight()),
+		Oldest:     format.Height(e.GetOldestHeight()),
+	}
+}
+
+// callError returns the refusal in a failed call, or else err itself.
+func callError(err error) error {
+	if failed, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failed.Details() {
+			value, _ := detail.Value()
+			if refusal, ok := value.(*apiv1.Error); ok {
+				return refusalError(refusal)
+			}
+		}
+	}
+	return err
+}
+
+func unverifiable(message string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrUnverifiable, fmt.Errorf(message, args...))
+}
+
+// A blame says whose fault a setback is, which decides what happens next.
+type blame int
+
+const (
+	// blameEndpoint: avoid it, and try another at once.
+	blameEndpoint blame = iota
+	// blameData: the endpoint is sound, but lacks what another may have.
+	blameData
+	// blameLoad: wait before the next attempt.
+	blameLoad
+	// blameRequest: no honest node will serve it, if this one is honest.
+	blameRequest
+)
+
+// blameFor goes by an error's code alone, since the hints are a liar's to choose.
+func blameFor(err error) blame {
+	refusal, ok := errors.AsType[*Error](err)
+	if !ok {
+		return blameEndpoint
+	}
+	switch refusal.Code {
+	case apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, apiv1.ErrorCode_ERROR_CODE_DISSENTING, apiv1.ErrorCode_ERROR_CODE_INTERNAL:
+		return blameEndpoint
+	case apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE:
+		return blameData
+	case apiv1.ErrorCode_ERROR_CODE_MALFORMED, apiv1.ErrorCode_ERROR_CODE_TOO_LARGE,
+		apiv1.ErrorCode_ERROR_CODE_WRONG_NETWORK, apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION,
+		apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, apiv1.ErrorCode_ERROR_CODE_EXPIRED,
+		apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, apiv1.ErrorCode_ERROR_CODE_PRUNED:
+		return blameRequest
+	default:
+		return blameLoad
+	}
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// A State is how far a transaction has come.
+type State int
+
+// The states of a transaction, in the order that it passes through them.
+const (
+	Unknown State = iota // no height has ordered it
+	Pending              // it is ordered, and its receipt will follow
+	Final                // it has a receipt
+	Pruned               // the nodes no longer keep the heights that would tell
+)
+
+func (s State) String() string { return [...]string{"unknown", "pending", "final", "pruned"}[s] }
+
+// A Fate is what has become of a transaction.
+type Fate struct {
+	State State
+	// Receipt is set, and verified, when the state is [Final].
+	Receipt *Receipt
+	// Height is the receipt's, or else one up to which there is none.
+	Height format.Height
+	// Certain means that the state is proven, or that more than a third of the
+	// power reports it. It is false only if the endpoints could not supply that.
+	Certain bool
+}
+
+// Lapsed reports whether the transaction can never be ordered, so that it is
+// safe to sign anew.
+func (f *Fate) Lapsed(id format.ID) bool {
+	return f.Certain && f.State == Unknown && f.Height >= id.Expiry()
+}
+
+// Lookup finds out what has become of a transaction. A receipt proves itself.
+// Any other state does not, so the client asks on until more than a third of the
+// power agrees. It ignores [ReadOptions.Height].
+func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
+	o.Height = 0
+	r := c.newReading(o)
+	request := &apiv1.GetReceiptsRequest{Ids: []string{id.String()}, MinHeight: uint64(r.least), Proof: r.proof()}
+	call := func(ctx context.Context, l *link) (account, error) {
+		response, err := l.service.GetReceipts(ctx, connect.NewRequest(request))
+		if err != nil {
+			return account{}, err
+		}
+		fate, err := r.fate(id, response.Msg)
+		return account{endpoint: l.index, fate: fate}, err
+	}
+	first, err := ask(ctx, c, o, call)
+	if err != nil || first.fate.Certain {
+		return first.fate, err
+	}
+	retry := o.Route.Retry.or(c.retry)
+	q := inquiry{roster: &c.roster}
+	q.hear(first)
+	for round := 1; ; round++ {
+		next := time.Now().Add(retry.After)
+		if fate := c.canvass(ctx, &q, o, call); fate != nil {
+			return fate, nil
+		}
+		if round >= retry.Tries {
+			return nil, fmt.Errorf("%w: too few validators agree on what became of %s", ErrGaveUp, id)
+		}
+		if !sleep(ctx, time.Until(next)) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, error) {
+	if len(reply.GetFates()) != 1 {
+		return nil, unverifiable("%d fates for one ID", len(reply.GetFates()))
+	}
+	told := reply.GetFates()[0]
+	fate := &Fate{Height: format.Height(reply.GetHeight())}
+	switch told.GetState() {
+	case apiv1.Fate_STATE_UNKNOWN:
+		fate.State = Unknown
+	case apiv1.Fate_STATE_PENDING:
+		fate.State = Pending
+	case apiv1.Fate_STATE_PRUNED:
+		fate.State = Pruned
+	case apiv1.Fate_STATE_FINAL:
+		receipt, err := r.receipt(id, told.GetReceipt().GetProof(), reply.GetCertificates())
+		if err != nil {
+			return nil, err
+		}
+		return &Fate{State: Final, Receipt: receipt, Height: receipt.Height, Certain: true}, nil
+	default:
+		return nil, unverifiable("a fate without a state")
+	}
+	return fate, r.check(reply.GetHeight())
+}
+
+func (r reading) receipt(id format.ID, encoded []byte, certificates []*apiv1.Certificate) (*Receipt, error) {
+	parsed, err := format.ParseReceipt(encoded)
+	if err != nil {
+		return nil, unverifiable("receipt: %w", err)
+	}
+	if parsed.ID != id {
+		return nil, unverifiable("a receipt for another transaction")
+	}
+	var evidence []byte
+	if len(certificates) > 0 {
+		evidence = certificates[0].GetEncoding()
+	}
+	certificate, err := r.certificate(uint64(parsed.Height), evidence)
+	if err != nil {
+		return nil, err
+	}
+	return certificate.receipt(parsed)
+}
+
+// An account is one endpoint's reply to a lookup.
+type account struct {
+	endpoint int
+	fate     *Fate
+	err      error
+}
+
+// An inquiry tallies accounts of a transaction that is not known to be final.
+type inquiry struct {
+	roster *roster
+	heard  testimony
+	// For each state, who reports it, and the lowest of their heights.
+	claims  [Pruned + 1]testimony
+	heights [Pruned + 1]format.Height
+}
+
+func (q *inquiry) hear(a account) {
+	state := a.fate.State
+	if len(q.claims[state].witnesses) == 0 || a.fate.Height < q.heights[state] {
+		q.heights[state] = a.fate.Height
+	}
+	q.claims[state].add(q.roster, a.endpoint)
+	q.heard.add(q.roster, a.endpoint)
+}
+
+// leading returns the state with the most power behind it.
+func (q *inquiry) leading() (best State) {
+	for state := range q.claims {
+		if claim := q.claims[state]; len(claim.witnesses) > 0 && claim.power >= q.claims[best].power {
+			best = State(state)
+		}
+	}
+	return best
+}
+
+// verdict returns the fate, or nil while more endpoints should be heard.
+func (q *inquiry) verdict() *Fate {
+	state := q.leading()
+	certain := q.claims[state].convincing(q.roster)
+	if !certain && !q.heard.unanimous(q.roster) {
+		return nil
+	}
+	return &Fate{State: state, Height: q.heights[state], Certain: certain}
+}
+
+// canvass asks endpoints that have not been heard, each once, and only as many
+// at a time as could settle the inquiry. It returns nil if it runs out of them.
+func (c *Client) canvass(ctx context.Context, q *inquiry, o ReadOptions, call func(context.Context, *link) (account, error)) *Fate {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		accounts     = make(chan account, len(c.links))
+		asked        = make([]bool, len(c.links))
+		skip         = func(endpoint int) bool { return asked[endpoint] || q.heard.includes(endpoint) }
+		awaited      int
+		awaitedPower int64
+	)
+	for q.verdict() == nil {
+		for q.claims[q.leading()].power+awaitedPower <= c.roster.totalPower/3 {
+			endpoint := c.roster.draw(c.roster.everyone, time.Now(), skip)
+			if endpoint == none {
+				break
+			}
+			asked[endpoint] = true
+			awaited, awaitedPower = awaited+1, awaitedPower+c.roster.members[endpoint].power
+			go func() {
+				a, err := callOnce(ctx, c.links[endpoint], time.Now().Add(o.Route.Retry.or(c.retry).After), call)
+				accounts <- account{endpoint, a.fate, err}
+			}()
+		}
+		if awaited == 0 {
+			return nil
+		}
+		a := <-accounts
+		awaited, awaitedPower = awaited-1, awaitedPower-c.roster.members[a.endpoint].power
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case a.err != nil:
+			c.noteSetback(o, a.endpoint, a.err)
+		case a.fate.State == Final:
+			return a.fate
+		default:
+			q.hear(a)
+		}
+	}
+	return q.verdict()
+}

@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// A Megablock is what one height settled, verified against its certificate.
+//
+// Running each application's singles in order, and then the Bundles, reproduces
+// the height.
+type Megablock struct {
+	Height      format.Height
+	Certificate *Certificate
+	// Singles holds what each application ran, in genesis order.
+	Singles [][]Settled
+	// Bundles ran after all singles. Transcript has an entry for each.
+	Bundles    []Settled
+	Transcript format.Transcript
+	// Unrun is what ordering turned away, and the bundles that expired.
+	Unrun []Settled
+}
+
+// A Settled is one transaction of a megablock.
+type Settled struct {
+	format.Result
+	// Height and Time, in Unix milliseconds, are what it saw when it ran. Time
+	// and Tx are set only if transactions were asked for and this one ran.
+	Height format.Height
+	Time   int64
+	// Tx has the result's ID. Its signature is not checked again.
+	Tx *format.Tx
+}
+
+// Megablock returns a height's megablock, if asked with its transactions.
+func (c *Client) Megablock(ctx context.Context, transactions bool, o ReadOptions) (*Megablock, error) {
+	r := c.newReading(o)
+	request := &apiv1.GetMegablockRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), WithTransactions: transactions}
+	block, err := ask(ctx, c, o, func(ctx context.Context, l *link) (*Megablock, error) {
+		response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return r.megablock(response.Msg.GetHeight(), response.Msg.GetMegablock(), transactions)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return block, c.date(ctx, block, o.Route)
+}
+
+// Megablocks yields every megablock from [ReadOptions.Height] on, or from the
+// newest, in order and without gaps. It moves to another endpoint whenever one
+// fails, lies or stalls. It ends with an error when ctx does, or when the tries
+// run out between one megablock and the next.
+func (c *Client) Megablocks(ctx context.Context, transactions bool, o ReadOptions) iter.Seq2[*Megablock, error] {
+	return func(yield func(*Megablock, error) bool) {
+		f := follower{client: c, options: o, transactions: transactions}
+		defer f.hangUp()
+		for {
+			block, err := f.next(ctx)
+			if err == nil {
+				err = c.date(ctx, block, o.Route)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(block, nil) {
+				return
+			}
+		}
+	}
+}
+
+// A follower reads megablocks from one stream for as long as that serves.
+type follower struct {
+	client       *Client
+	options      ReadOptions // Height is the next to read
+	transactions bool
+
+	stream *connect.ServerStreamForClient[apiv1.StreamMegablocksResponse]
+	cancel context.CancelFunc
+}
+
+func (f *follower) next(ctx context.Context) (*Megablock, error) {
+	if f.stream != nil {
+		if block, err := f.receive(); err == nil {
+			return block, nil
+		}
+	}
+	// A stream that stalls may have met a chain that stalls, so nobody is blamed
+	// for it. A plain call finds a node that has the height, or says why none has.
+	f.hangUp()
+	r := f.client.newReading(f.options)
+	request := &apiv1.GetMegablockRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), WithTransactions: f.transactions}
+	var source *link
+	block, err := ask(ctx, f.client, f.options, func(ctx context.Context, l *link) (*Megablock, error) {
+		response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		source = l
+		return r.megablock(response.Msg.GetHeight(), response.Msg.GetMegablock(), f.transactions)
+	})
+	if err != nil {
+		return nil, err
+	}
+	f.options.Height = block.Height + 1
+	f.dial(ctx, source)
+	return block, nil
+}
+
+// dial opens a stream. If that fails, the next megablock is asked for plainly.
+func (f *follower) dial(ctx context.Context, l *link) {
+	ctx, f.cancel = context.WithCancel(ctx)
+	defer f.watch().Stop()
+	request := &apiv1.StreamMegablocksRequest{FromHeight: uint64(f.options.Height), WithTransactions: f.transactions}
+	f.stream, _ = l.bulk.StreamMegablocks(ctx, connect.NewRequest(request))
+}
+
+// watch ends the stream unless it is stopped within a block interval and the
+// time allowed for a reply.
+func (f *follower) watch() *time.Timer {
+	return time.AfterFunc(f.client.genesis.BlockInterval.Duration+f.options.Route.Retry.or(f.client.retry).After, f.cancel)
+}
+
+func (f *follower) receive() (*Megablock, error) {
+	defer f.watch().Stop()
+	if !f.stream.Receive() {
+		return nil, fmt.Errorf("the stream ended: %w", f.stream.Err())
+	}
+	reply := f.stream.Msg()
+	block, err := f.client.newReading(f.options).megablock(reply.GetHeight(), reply.GetMegablock(), f.transactions)
+	if err == nil {
+		f.options.Height++
+	}
+	return block, err
+}
+
+func (f *follower) hangUp() {
+	if f.cancel != nil {
+		f.cancel()
+	}
+	if f.stream != nil {
+		_ = f.stream.Close() // it was cancelled
+	}
+	f.stream, f.cancel = nil, nil
+}
+
+// megablock verifies a reply. It leaves the times to [Client.date].
+func (r reading) megablock(height uint64, reply *apiv1.Megablock, transactions bool) (*Megablock, error) {
+	certificate, err := r.verify(height, reply.GetCertificate())
+	if err != nil {
+		return nil, err
+	}
+	manifest, parts := certificate.Manifest, reply.GetParts()
+	block := &Megablock{Height: manifest.Height, Certificate: certificate}
+	if len(reply.GetTranscript()) > 0 {
+		if block.Transcript, err = format.ParseTranscript(reply.GetTranscript()); err != nil {
+			return nil, unverifiable("transcript: %w", err)
+		}
+	}
+	if block.Transcript.Digest() != manifest.Transcript || len(parts) != len(manifest.Apps)+1 {
+		return nil, unverifiable("the transcript or the parts of height %d are not the certified ones", height)
+	}
+	for i, sub := range manifest.Apps {
+		singles, err := verifySubBlock(sub, parts[i], transactions, func(int) int { return 0 })
+		if err != nil {
+			return nil, unverifiable("part %d of height %d: %w", i, height, err)
+		}
+		block.Singles = append(block.Singles, singles)
+	}
+	unrun := func(results int) int { return max(results-len(block.Transcript), 0) }
+	rest, err := verifySubBlock(manifest.Node, parts[len(manifest.Apps)], transactions, unrun)
+	if err != nil {
+		return nil, unverifiable("the node's part of height %d: %w", height, err)
+	}
+	block.Unrun, block.Bundles = rest[:unrun(len(rest))], rest[unrun(len(rest)):]
+	return block, nil
+}
+
+// verifySubBlock checks a part's results and transactions. Given the length of
+// a segment, unrun says how many results at its front have no transaction.
+func verifySubBlock(sub format.SubBlock, reply *apiv1.SubBlock, transactions bool, unrun func(int) int) ([]Settled, error) {
+	results, err := format.ParseResults(reply.GetResults())
+	if err != nil {
+		return nil, err
+	}
+	if results.Root() != sub.Results {
+		return nil, fmt.Errorf("the results do not lead to the root %s", sub.Results)
+	}
+	if transactions && len(reply.GetSegments()) != len(results) {
+		return nil, fmt.Errorf("%d segments of transactions for %d of results", len(reply.GetSegments()), len(results))
+	}
+	var settled []Settled
+	for i, segment := range results {
+		first := len(settled)
+		for _, result := range segment.List {
+			settled = append(settled, Settled{Result: result, Height: segment.Ordered})
+		}
+		if !transactions {
+			continue
+		}
+		encoded := reply.GetSegments()[i].GetTransactions()
+		if len(encoded) != len(segment.List) {
+			return nil, fmt.Errorf("%d transactions for %d results", len(encoded), len(segment.List))
+		}
+		for j := unrun(len(encoded)); j < len(encoded); j++ {
+			tx, err := format.ParseTx(encoded[j])
+			if err != nil || tx.ID != segment.List[j].ID {
+				return nil, fmt.Errorf("the bytes of transaction %s are not its own", segment.List[j].ID)
+			}
+			settled[first+j].Tx = tx
+		}
+	}
+	return settled, nil
+}
+
+// date gives each transaction the certified time of the height that it saw,
+// which for a late segment is an earlier one.
+func (c *Client) date(ctx context.Context, block *Megablock, route Route) error {
+	seen := block.Certificate
+	for _, list := range append(block.Singles[:len(block.Singles):len(block.Singles)], block.Bundles) {
+		for i := range list {
+			s := &list[i]
+			if s.Tx == nil {
+				continue
+			}
+			if seen.Manifest.Height != s.Height {
+				seen = c.verifier.known(s.Height)
+			}
+			if seen == nil {
+				var err error
+				if seen, err = c.Roots(ctx, ReadOptions{Height: s.Height, Route: route}); err != nil {
+					return fmt.Errorf("the time of height %d: %w", s.Height, err)
+				}
+			}
+			s.Time = seen.Manifest.Time
+		}
+	}
+	return nil
+}

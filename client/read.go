@@ -1,0 +1,303 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/proof"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxHops bounds how many endpoints in a row a read tries, without waiting,
+	// when they lack a height or an application.
+	maxHops = 3
+	// heldHeights is how many recent certificates a read asks not to be sent.
+	heldHeights = 4
+)
+
+// ReadOptions say at which height to read, and how. The zero value reads the
+// newest state, and never one older than the client has seen.
+type ReadOptions struct {
+	// Height, unless zero, reads at exactly that height. The genesis has no
+	// certificate, so the oldest height that can be read is 1.
+	Height format.Height
+	// MinHeight adds to what the client has seen a height learnt elsewhere.
+	MinHeight format.Height
+
+	Route Route
+	// Setback, unless nil, hears of each attempt that fails.
+	Setback func(Setback)
+}
+
+// A reading is the heights that one read may be answered from.
+type reading struct {
+	exact, least format.Height
+	holding
+}
+
+func (c *Client) newReading(o ReadOptions) reading {
+	if o.Height != 0 {
+		return reading{exact: o.Height, holding: c.verifier.hold(o.Height, 1)}
+	}
+	return reading{least: max(o.MinHeight, c.Height()), holding: c.verifier.hold(c.Height(), heldHeights)}
+}
+
+func (r reading) proof() *apiv1.Proof { return &apiv1.Proof{HeldHeights: r.heights()} }
+
+// check rejects a reply from a height that was not asked for.
+func (r reading) check(height uint64) error {
+	switch h := format.Height(height); {
+	case r.exact != 0 && h != r.exact:
+		return unverifiable("a reply at height %d, not %d", h, r.exact)
+	case h < r.least:
+		return unverifiable("a reply at height %d, below %d", h, r.least)
+	}
+	return nil
+}
+
+// verify returns the certificate of a reply's height, if that was asked for.
+func (r reading) verify(height uint64, evidence []byte) (*Certificate, error) {
+	if err := r.check(height); err != nil {
+		return nil, err
+	}
+	return r.certificate(height, evidence)
+}
+
+// ask makes attempts until call succeeds, as [Retry] describes. A refusal that
+// blames the request is returned once enough power, or every endpoint, or the
+// last try has repeated it.
+func ask[T any](ctx context.Context, c *Client, o ReadOptions, call func(context.Context, *link) (T, error)) (T, error) {
+	var (
+		zero     T
+		retry    = o.Route.Retry.or(c.retry)
+		endpoint = none
+		accusers testimony
+		hops     int
+		err      error
+	)
+	for tries := 0; c.life.Err() == nil; {
+		next := time.Now().Add(retry.After)
+		if chosen := c.roster.choose(o.Route.Entry, endpoint, &accusers, time.Now()); chosen != none {
+			var result T
+			if result, err = callOnce(ctx, c.links[chosen], next, call); err == nil {
+				return result, nil
+			}
+			if ctx.Err() != nil {
+				return zero, context.Cause(ctx)
+			}
+			endpoint, tries = chosen, tries+1
+			blame := c.noteSetback(o, endpoint, err)
+			if blame == blameRequest {
+				accusers.add(&c.roster, endpoint)
+				if accusers.convincing(&c.roster) || accusers.unanimous(&c.roster) || tries >= retry.Tries {
+					return zero, err
+				}
+			}
+			if tries >= retry.Tries {
+				return zero, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, tries, err)
+			}
+			if blame == blameData {
+				hops++
+			}
+			if blame != blameLoad && hops < maxHops {
+				continue
+			}
+		}
+		if hops = 0; !sleep(ctx, time.Until(next)) {
+			return zero, errors.Join(context.Cause(ctx), err)
+		}
+	}
+	return zero, ErrClosed
+}
+
+func callOnce[T any](ctx context.Context, l *link, deadline time.Time, call func(context.Context, *link) (T, error)) (T, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	result, err := call(ctx, l)
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		return result, ErrSilent
+	}
+	return result, callError(err)
+}
+
+func (c *Client) noteSetback(o ReadOptions, endpoint int, err error) blame {
+	if o.Setback != nil {
+		o.Setback(Setback{Endpoint: endpoint, Err: err})
+	}
+	blame := blameFor(err)
+	if blame == blameEndpoint {
+		c.roster.avoid(endpoint, time.Now())
+	}
+	return blame
+}
+
+// Roots returns the certificate of a height. Its manifest holds the combined
+// root and the root of every application.
+func (c *Client) Roots(ctx context.Context, o ReadOptions) (*Certificate, error) {
+	r := c.newReading(o)
+	request := &apiv1.GetRootsRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Certificate, error) {
+		response, err := l.service.GetRoots(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		reply := response.Msg
+		certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate().GetEncoding())
+		if err != nil {
+			return nil, err
+		}
+		if reply.GetCombinedRoot() != certificate.Manifest.Root.String() {
+			return nil, unverifiable("the combined root of height %d is not the certified one", reply.GetHeight())
+		}
+		return certificate, nil
+	})
+}
+
+// A Query asks an application for the value of Key or, if that is empty, for
+// the answer of the named query Call. Applications written on appkit take a
+// [format.EncodeCall] for either.
+type Query struct {
+	Application string
+	Key, Call   []byte
+	// Unproven takes one node's word, for applications that give no proofs.
+	Unproven bool
+}
+
+// An Answer is the reply to a [Query].
+type Answer struct {
+	Height format.Height
+	// Value is a key's proven value, or nil if it is proven absent. For a named
+	// query it is the node's own computation, and only the Reads behind it are
+	// proven.
+	Value []byte
+	Reads []Read
+	// Certificate is nil if the query was Unproven.
+	Certificate *Certificate
+}
+
+// A Read is a key's value, or nil for its absence, with the ICS-23 proof.
+type Read struct{ Key, Value, Proof []byte }
+
+// Query reads an application's state.
+func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, error) {
+	part, ok := c.genesis.Part(q.Application)
+	if !ok {
+		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, q.Application)
+	}
+	r := c.newReading(o)
+	request := &apiv1.QueryRequest{Application: q.Application, Height: uint64(r.exact), MinHeight: uint64(r.least)}
+	if request.Question = (&apiv1.QueryRequest_Key{Key: q.Key}); len(q.Key) == 0 {
+		request.Question = &apiv1.QueryRequest_Call{Call: q.Call}
+	}
+	if !q.Unproven {
+		request.Proof = r.proof()
+	}
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Answer, error) {
+		response, err := l.service.Query(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return r.answer(q, part, response.Msg)
+	})
+}
+
+func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse) (*Answer, error) {
+	a := &Answer{Height: format.Height(reply.GetHeight()), Value: nilIfEmpty(reply.GetValue())}
+	if err := r.check(reply.GetHeight()); err != nil {
+		return nil, err
+	}
+	if q.Unproven {
+		return a, nil
+	}
+	var err error
+	if a.Certificate, err = r.certificate(reply.GetHeight(), reply.GetCertificate().GetEncoding()); err != nil {
+		return nil, err
+	}
+	sub, _ := a.Certificate.Manifest.SubBlock(part)
+	for _, read := range reply.GetReads() {
+		if err := proof.Verify(sub.Root, read.GetKey(), read.GetValue(), read.GetProof()); err != nil {
+			return nil, unverifiable("%s at height %d: %w", q.Application, a.Height, err)
+		}
+		a.Reads = append(a.Reads, Read{Key: read.GetKey(), Value: nilIfEmpty(read.GetValue()), Proof: read.GetProof()})
+	}
+	if len(q.Key) > 0 && (len(a.Reads) != 1 || !bytes.Equal(a.Reads[0].Key, q.Key) || !bytes.Equal(a.Reads[0].Value, a.Value)) {
+		return nil, unverifiable("the proof is not for the key that was asked and the value that was given")
+	}
+	return a, nil
+}
+
+func nilIfEmpty(b []byte) []byte {
+	if len(b) == 0 {
+		return nil
+	}
+	return b
+}
+
+// A Trace is what a transaction would do, by one node's word.
+type Trace struct {
+	Height  format.Height // the state that it ran on
+	Outcome format.Outcome
+	Legs    []LegTrace // the legs that were accepted, in order
+}
+
+// A LegTrace is what one leg did.
+type LegTrace struct {
+	Application string
+	Purse       format.Purse // after the leg
+	Writes      []Write
+}
+
+// A Write sets a key, or deletes it if Value is nil.
+type Write struct{ Key, Value []byte }
+
+// DryRun runs a transaction on the newest state, and keeps nothing. The node is
+// sent no signature, so it cannot submit what it was only asked to try.
+func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Trace, error) {
+	tx, err := c.Sign(t)
+	if err != nil {
+		return nil, err
+	}
+	clear(tx.Signature())
+	r := reading{least: max(o.MinHeight, c.Height())}
+	request := &apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: uint64(r.least)}
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Trace, error) {
+		response, err := l.service.DryRun(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return r.trace(response.Msg)
+	})
+}
+
+func (r reading) trace(reply *apiv1.DryRunResponse) (*Trace, error) {
+	if err := r.check(reply.GetHeight()); err != nil {
+		return nil, err
+	}
+	o := reply.GetOutcome()
+	trace := &Trace{Height: format.Height(reply.GetHeight()), Outcome: format.Outcome{
+		Status: format.Status(o.GetStatus() - apiv1.Outcome_STATUS_APPLIED),
+		Leg:    uint8(o.GetLeg()), Code: o.GetCode(), Reason: o.GetReason(),
+	}}
+	if !trace.Outcome.Valid() {
+		return nil, unverifiable("a malformed outcome")
+	}
+	for _, leg := range reply.GetLegs() {
+		purse, err := format.ParsePurse(leg.GetPurse())
+		if err != nil {
+			return nil, unverifiable("purse: %w", err)
+		}
+		traced := LegTrace{Application: leg.GetApplication(), Purse: purse}
+		for _, write := range leg.GetWrites() {
+			traced.Writes = append(traced.Writes, Write{Key: write.GetKey(), Value: nilIfEmpty(write.GetValue())})
+		}
+		trace.Legs = append(trace.Legs, traced)
+	}
+	return trace, nil
+}

@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+const (
+	// maxBatchBytes and maxBatchTransactions keep a message well inside what a
+	// node accepts.
+	maxBatchBytes        = 256 << 10
+	maxBatchTransactions = 1024
+	// maxQueuedBytes and maxUnanswered bound what waits for one endpoint: about
+	// two seconds of the most that a validator can admit.
+	maxQueuedBytes = 32 << 20
+	maxUnanswered  = 1 << 17
+	// streamCertificates is the modulus by which a stream leaves certificates out.
+	streamCertificates = 256
+)
+
+var errQueueFull = errors.New("the endpoint is not keeping up with what it is sent")
+
+type submitStream = connect.BidiStreamForClient[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]
+
+// A link is the way to one endpoint.
+type link struct {
+	index   int
+	service apiv1connect.NodeServiceClient
+	bulk    apiv1connect.NodeServiceClient // the same, with room for megablocks
+
+	// mu guards session and its queues. A shard's lock may be held already.
+	mu      sync.Mutex
+	session *session // nil until needed, and after a failure
+}
+
+// A session is the life of one submit stream.
+type session struct {
+	link *link
+	wake chan struct{}
+
+	queue       [][]byte // not yet written
+	queuedBytes int
+	// unanswered holds the sendings from the ordinal answered on. A refused one
+	// is zero.
+	unanswered []sending
+	answered   uint64
+
+	certificates [streamCertificates]*Certificate // the reader's alone
+}
+
+type sending struct {
+	flight *flight
+	serial int
+}
+
+// send queues a transaction for an endpoint. It returns the session that will
+// carry it, or nil if there is no room.
+func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
+	l := c.links[endpoint]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.session
+	if s == nil {
+		s = &session{link: l, wake: make(chan struct{}, 1)}
+		l.session = s
+		c.spawn(func() { c.runSession(s) })
+	}
+	if s.queuedBytes >= maxQueuedBytes || len(s.unanswered) >= maxUnanswered {
+		return nil
+	}
+	// One byte too many earns the same refusal, and spares the stream a message
+	// that would end it.
+	encoded = encoded[:min(len(encoded), format.MaxTxBytes+1)]
+	s.queue, s.queuedBytes = append(s.queue, encoded), s.queuedBytes+len(encoded)
+	s.unanswered = append(s.unanswered, sent)
+	if len(s.queue) == 1 {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	return s
+}
+
+// runSession serves a stream until it fails, and then moves its flights on.
+func (c *Client) runSession(s *session) {
+	ctx, cancel := context.WithCancel(c.life)
+	stream := s.link.service.SubmitStream(ctx)
+	var writer sync.WaitGroup
+	writer.Go(func() { s.write(ctx, stream, c.linger) })
+	err := c.read(s, stream)
+	cancel()
+	writer.Wait()
+	_ = stream.CloseResponse() // the stream has failed already
+	if c.life.Err() != nil {
+		return
+	}
+
+	c.roster.avoid(s.link.index, time.Now())
+	s.link.mu.Lock()
+	s.link.session, s.queue, s.unanswered = nil, nil, nil
+	s.link.mu.Unlock()
+	c.everyFlight(func(t *turn, f *flight) { t.disconnect(f, s, err) })
+}
+
+// write sends what is queued, at most once a linger unless batches are full.
+func (s *session) write(ctx context.Context, stream *submitStream, linger time.Duration) {
+	// Closing also starts a stream that never sent, for which the reader waits.
+	defer func() { _ = stream.CloseRequest() }()
+	pause := time.NewTimer(linger)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wake:
+		}
+		pause.Reset(linger)
+		for more := true; more; {
+			var batch [][]byte
+			if batch, more = s.nextBatch(); len(batch) == 0 {
+				break
+			}
+			if stream.Send(&apiv1.SubmitStreamRequest{Transactions: batch}) != nil {
+				return // the reader learns why
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-pause.C:
+		}
+	}
+}
+
+func (s *session) nextBatch() (batch [][]byte, more bool) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	n, size := 0, 0
+	for ; n < min(len(s.queue), maxBatchTransactions) && size < maxBatchBytes; n++ {
+		size += len(s.queue[n])
+	}
+	batch, s.queue, s.queuedBytes = s.queue[:n], s.queue[n:], s.queuedBytes-size
+	return batch, len(s.queue) > 0
+}
+
+// read handles replies until the stream fails or one does not verify.
+func (c *Client) read(s *session, stream *submitStream) error {
+	for {
+		reply, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("the node closed the stream: %w", io.ErrUnexpectedEOF)
+		}
+		if err != nil {
+			return callError(err)
+		}
+		if err := c.handle(s, reply); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
+	for _, settlement := range reply.GetSettlements() {
+		if err := c.handleSettlement(s, settlement); err != nil {
+			return err
+		}
+	}
+	for _, refusal := range reply.GetRefusals() {
+		reason := refusalError(refusal.GetError())
+		for _, ordinal := range refusal.GetOrdinals() {
+			sent := s.takeRefused(ordinal)
+			if sent.flight == nil {
+				return unverifiable("a refusal of transaction %d, which awaits no answer", ordinal)
+			}
+			t := c.begin(sent.flight.id)
+			if !sent.flight.over {
+				t.refuse(sent, s, reason)
+			}
+			t.end()
+		}
+	}
+	admitted, ok := s.takeAnswered(reply.GetAnswered())
+	if !ok {
+		return unverifiable("%d transactions answered, which is not what was sent", reply.GetAnswered())
+	}
+	for _, sent := range admitted {
+		if f := sent.flight; f != nil {
+			t := c.begin(f.id)
+			f.admitted = f.admitted || f.serial == sent.serial
+			t.end()
+		}
+	}
+	clear(admitted)
+	return c.handleLapsed(s, reply.GetLapsed())
+}
+
+func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) error {
+	height := format.Height(settlement.GetHeight())
+	slot := &s.certificates[height%streamCertificates]
+	if *slot == nil || (*slot).Manifest.Height != height {
+		certificate, err := c.verifier.Certificate(height, settlement.GetCertificate())
+		if err != nil {
+			return err
+		}
+		*slot = certificate
+	}
+	for _, encoded := range settlement.GetReceipts() {
+		parsed, err := format.ParseReceipt(encoded)
+		if err != nil {
+			return unverifiable("receipt: %w", err)
+		}
+		receipt, err := (*slot).receipt(parsed)
+		if err != nil {
+			return err
+		}
+		t := c.begin(receipt.ID)
+		for f := t.shard.flights[receipt.ID]; f != nil; f = f.twin {
+			t.settle(f, s.link.index, receipt)
+		}
+		t.end()
+	}
+	return nil
+}
+
+func (c *Client) handleLapsed(s *session, lapsed [][]byte) error {
+	for _, raw := range lapsed {
+		if len(raw) != len(format.ID{}) {
+			return unverifiable("an ID of %d bytes", len(raw))
+		}
+		id := format.ID(raw)
+		t := c.begin(id)
+		for f := t.shard.flights[id]; f != nil; f = f.twin {
+			t.lapse(f, s)
+		}
+		t.end()
+	}
+	return nil
+}
+
+func (s *session) takeRefused(ordinal uint64) (sent sending) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	if i := ordinal - s.answered; i < uint64(len(s.unanswered)) {
+		sent, s.unanswered[i] = s.unanswered[i], sending{}
+	}
+	return sent
+}
+
+func (s *session) takeAnswered(answered uint64) (taken []sending, ok bool) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	n := answered - s.answered
+	if n > uint64(len(s.unanswered)) {
+		return nil, false
+	}
+	taken, s.unanswered, s.answered = s.unanswered[:n], s.unanswered[n:], answered
+	return taken, true
+}

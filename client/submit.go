@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"tidewater.example/megablock/format"
+)
+
+// A Transaction is what a sender wants done: one leg for a single, several for
+// a bundle.
+type Transaction struct {
+	Key  ed25519.PrivateKey
+	Legs []format.Leg
+	// Memo is signed and stored, and no application sees it.
+	Memo []byte
+}
+
+// Leg returns a call to an application written on appkit.
+func Leg(application, method string, args ...format.Value) format.Leg {
+	return format.Leg{App: application, Call: format.EncodeCall(method, args...)}
+}
+
+// Sign signs a transaction with a random salt, to expire half a window after
+// the client's height. That leaves equal room for a client that is behind the
+// network and for a validator that is behind the client. See [Client.Sync].
+func (c *Client) Sign(t Transaction) (*format.Tx, error) {
+	if len(t.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("the transaction has no valid key")
+	}
+	return format.Draft{
+		Network: c.genesis.Network,
+		Salt:    rand.Uint64(),
+		Expiry:  c.Height() + (c.genesis.Window+1)/2,
+		Legs:    t.Legs,
+		Memo:    t.Memo,
+	}.Sign(t.Key)
+}
+
+// A Submission is a transaction for [Client.Start] to see through.
+type Submission struct {
+	// Bytes is sent first, whatever it holds. If it is nil, Sign is called.
+	Bytes []byte
+	// Sign signs the transaction anew, usually with [Client.Sign]. It is called
+	// only when no earlier signing can ever run. If it is nil, a refused or
+	// expired receipt, or [ErrLapsed], ends the submission.
+	Sign func() (*format.Tx, error)
+
+	Route Route
+
+	// Setback, unless nil, hears of each attempt that fails, before Done. It runs
+	// under a lock: it must be quick, and must not start a submission.
+	Setback func(Setback)
+	// Done is called exactly once, with a verified receipt or an error. It runs
+	// on a goroutine that other submissions share, possibly before Start
+	// returns, and must not block.
+	Done func(*Receipt, error)
+}
+
+// Start sends a submission and returns without waiting. It follows the
+// submission's [Route] until there is a receipt, and after the last try waits
+// on for as long as one may still come. It notices the end of ctx when the next
+// attempt is due.
+//
+// A refusal that blames the transaction is checked here. If it is right it ends
+// the submission as an [*Error]; otherwise the node has lied.
+func (c *Client) Start(ctx context.Context, s Submission) {
+	s.Route.Retry = s.Route.Retry.or(c.retry)
+	c.launch(&flight{ctx: ctx, Submission: s, endpoint: none})
+}
+
+// Submit signs a transaction, sends it, and returns its verified receipt. A
+// receipt is no error, whatever its outcome.
+//
+// An error is a [*SubmitError] once anything has been sent.
+func (c *Client) Submit(ctx context.Context, t Transaction) (*Receipt, error) {
+	if c.Height() == 0 {
+		if _, err := c.Sync(ctx); err != nil {
+			return nil, fmt.Errorf("learn the network's height: %w", err)
+		}
+	}
+	first, err := c.Sign(t)
+	if err != nil {
+		return nil, err
+	}
+	return c.await(ctx, first, func() (*format.Tx, error) { return c.Sign(t) })
+}
+
+// SubmitSigned is like [Client.Submit] for a transaction that is already
+// signed, and which the client therefore cannot sign anew.
+func (c *Client) SubmitSigned(ctx context.Context, tx *format.Tx) (*Receipt, error) {
+	return c.await(ctx, tx, nil)
+}
+
+// A SubmitError is a submission that ended without a receipt. Unless it wraps
+// [ErrLapsed] or an [*Error] that blames the transaction, that may yet settle:
+// [Client.Lookup] tells.
+type SubmitError struct {
+	ID  format.ID // the last signing
+	Err error
+}
+
+func (e *SubmitError) Error() string { return fmt.Sprintf("transaction %s: %v", e.ID, e.Err) }
+
+func (e *SubmitError) Unwrap() error { return e.Err }
+
+func (c *Client) await(ctx context.Context, first *format.Tx, sign func() (*format.Tx, error)) (*Receipt, error) {
+	var (
+		receipt *Receipt
+		failure error
+		done    = make(chan struct{})
+		// newest is the signing that the caller must be told of. Giving up swaps in
+		// nil, after which no other is sent.
+		newest  atomic.Pointer[format.Tx]
+		setback atomic.Pointer[Setback]
+	)
+	newest.Store(first)
+	s := Submission{
+		Bytes:   first.Bytes,
+		Setback: func(s Setback) { setback.Store(&s) },
+		Done:    func(r *Receipt, err error) { receipt, failure = r, err; close(done) },
+	}
+	if sign != nil {
+		s.Sign = func() (*format.Tx, error) {
+			tx, err := sign()
+			if err == nil && newest.Swap(tx) == nil {
+				return nil, context.Cause(ctx)
+			}
+			return tx, err
+		}
+	}
+	c.Start(ctx, s)
+	select {
+	case <-done:
+		if failure != nil {
+			return nil, &SubmitError{ID: newest.Load().ID, Err: failure}
+		}
+		return receipt, nil
+	case <-ctx.Done():
+		err := context.Cause(ctx)
+		if last := setback.Load(); last != nil && last.Err != nil {
+			err = fmt.Errorf("%w (last attempt: %s)", err, last.Err.Error())
+		}
+		return nil, &SubmitError{ID: newest.Swap(nil).ID, Err: err}
+	}
+}
+
+// admissible reports whether an honest validator could find no fault with the
+// transaction itself.
+func (c *Client) admissible(encoded []byte) bool {
+	tx, err := format.ParseTx(encoded)
+	if err != nil || tx.Network() != c.genesis.Network {
+		return false
+	}
+	for _, leg := range tx.Legs {
+		part, ok := c.genesis.Part(leg.App)
+		if !ok || (tx.IsBundle() && c.genesis.Applications[part].SinglesOnly) {
+			return false
+		}
+	}
+	return tx.Verify()
+}

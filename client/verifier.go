@@ -1,0 +1,138 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/certificate"
+)
+
+// keptCertificates bounds a verifier's memory: about 15 MB with 100 validators.
+const keptCertificates = 1024
+
+// A Certificate is a manifest that more than two thirds of the power
+// precommitted. It is shared, and must not be changed.
+type Certificate struct {
+	Manifest *format.Manifest
+	// Signers lists whose precommits it holds, by index in the genesis.
+	Signers []int
+	// Bytes is the evidence: the manifest with its header and signatures.
+	Bytes []byte
+}
+
+// A Receipt is a verified receipt. Its evidence is its own encoding, and the
+// certificate's bytes.
+type Receipt struct {
+	format.Receipt
+	Certificate *Certificate
+}
+
+// A Verifier checks evidence against a genesis, without a network. It verifies
+// the signatures of each recent height once, and is safe for concurrent use.
+type Verifier struct {
+	signatures *certificate.Verifier
+	highest    atomic.Uint64
+	// kept has a slot for each height modulo its length.
+	kept [keptCertificates]atomic.Pointer[Certificate]
+	// verifying makes the hundred streams that bring a new height at the same
+	// moment share one verification.
+	verifying sync.Mutex
+}
+
+// NewVerifier returns a verifier for a network.
+func NewVerifier(g *genesis.Genesis) *Verifier {
+	return &Verifier{signatures: certificate.NewVerifier(g)}
+}
+
+// Height returns the highest height whose certificate has been verified.
+func (v *Verifier) Height() format.Height { return format.Height(v.highest.Load()) }
+
+// Certificate returns the verified certificate of a height. It looks at
+// evidence only if it does not have one already.
+func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certificate, error) {
+	if known := v.known(height); known != nil {
+		return known, nil
+	}
+	v.verifying.Lock()
+	defer v.verifying.Unlock()
+	if known := v.known(height); known != nil {
+		return known, nil
+	}
+	decided, err := v.signatures.Verify(evidence)
+	if err != nil {
+		return nil, unverifiable("certificate of height %d: %w", height, err)
+	}
+	if decided.Height != height {
+		return nil, unverifiable("the certificate is for height %d, not %d", decided.Height, height)
+	}
+	verified := &Certificate{Manifest: decided.Manifest, Signers: decided.Signers, Bytes: evidence}
+	v.kept[height%keptCertificates].Store(verified)
+	if height > v.Height() {
+		v.highest.Store(uint64(height))
+	}
+	return verified, nil
+}
+
+// Receipt verifies an encoded receipt with the certificate of its height.
+func (v *Verifier) Receipt(receipt, evidence []byte) (*Receipt, error) {
+	parsed, err := format.ParseReceipt(receipt)
+	if err != nil {
+		return nil, unverifiable("receipt: %w", err)
+	}
+	verified, err := v.Certificate(parsed.Height, evidence)
+	if err != nil {
+		return nil, err
+	}
+	return verified.receipt(parsed)
+}
+
+func (c *Certificate) receipt(r format.Receipt) (*Receipt, error) {
+	if err := r.Verify(c.Manifest); err != nil {
+		return nil, unverifiable("%w", err)
+	}
+	return &Receipt{Receipt: r, Certificate: c}, nil
+}
+
+func (v *Verifier) known(height format.Height) *Certificate {
+	if c := v.kept[height%keptCertificates].Load(); c != nil && c.Manifest.Height == height {
+		return c
+	}
+	return nil
+}
+
+// A holding is the certificates that a request tells a node to leave out. It
+// pins them, since the verifier may drop one before the reply arrives.
+type holding struct {
+	verifier     *Verifier
+	certificates map[format.Height]*Certificate
+}
+
+// hold returns the known certificates among the count heights up to top.
+func (v *Verifier) hold(top format.Height, count int) holding {
+	h := holding{verifier: v, certificates: map[format.Height]*Certificate{}}
+	for height := top; height > 0 && count > 0; height, count = height-1, count-1 {
+		if c := v.known(height); c != nil {
+			h.certificates[height] = c
+		}
+	}
+	return h
+}
+
+func (h holding) heights() []uint64 {
+	heights := make([]uint64, 0, len(h.certificates))
+	for _, height := range slices.Sorted(maps.Keys(h.certificates)) {
+		heights = append(heights, uint64(height))
+	}
+	return heights
+}
+
+func (h holding) certificate(height uint64, evidence []byte) (*Certificate, error) {
+	if c := h.certificates[format.Height(height)]; c != nil {
+		return c, nil
+	}
+	return h.verifier.Certificate(format.Height(height), evidence)
+}
