@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/signer"
 )
 
 const accountsFile = "accounts.bin"
@@ -66,19 +67,7 @@ type Node struct {
 
 // New lays out a network, and writes nothing.
 func New(spec Spec) (*Network, error) {
-	spec = spec.withDefaults()
-	g := &genesis.Genesis{
-		Network:       spec.Name,
-		Time:          spec.Time,
-		BlockInterval: genesis.Duration{Duration: spec.BlockInterval},
-		Window:        genesis.DefaultWindow(spec.BlockInterval),
-		Quarantine:    spec.Quarantine,
-		Applications:  spec.Applications,
-	}
-	if len(spec.Accounts) > 0 {
-		g.Accounts = genesis.DescribeAccounts(accountsFile, spec.Accounts)
-	}
-
+	g := spec.Genesis()
 	n := &Network{Genesis: g, accounts: spec.Accounts}
 	var followers []format.Address
 	for i, s := range spec.Nodes {
@@ -105,17 +94,28 @@ func New(spec Spec) (*Network, error) {
 	return n, g.Validate()
 }
 
-func (s Spec) withDefaults() Spec {
-	s.Name = cmp.Or(s.Name, "testnet")
-	s.BlockInterval = cmp.Or(s.BlockInterval, time.Second)
+// Genesis returns the spec's genesis, as yet without validators.
+func (s Spec) Genesis() *genesis.Genesis {
+	interval := cmp.Or(s.BlockInterval, time.Second)
+	g := &genesis.Genesis{
+		Network:       cmp.Or(s.Name, "testnet"),
+		Time:          s.Time,
+		BlockInterval: genesis.Duration{Duration: interval},
+		Window:        genesis.DefaultWindow(interval),
+		Quarantine:    s.Quarantine,
+		Applications:  s.Applications,
+	}
 	switch {
 	case !s.Time.IsZero():
 	case s.Seed != "":
-		s.Time = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+		g.Time = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 	default:
-		s.Time = time.Now().UTC().Truncate(time.Second)
+		g.Time = time.Now().UTC().Truncate(time.Second)
 	}
-	return s
+	if len(s.Accounts) > 0 {
+		g.Accounts = genesis.DescribeAccounts(accountsFile, s.Accounts)
+	}
+	return g
 }
 
 // Key derives the key that a seed gives to label, or makes a random one if the
@@ -149,7 +149,8 @@ func (n Node) Write(home config.Home) error {
 	if _, err := os.Stat(home.NodeKeyFile()); err == nil {
 		return fmt.Errorf("%s already holds a node: choose another directory, or remove this one if its keys are of no value", home)
 	}
-	if err := os.MkdirAll(home.Path(n.Config.Data), 0o700); err != nil {
+	data := home.Data(n.Config)
+	if err := os.MkdirAll(string(data), 0o700); err != nil {
 		return err
 	}
 	if err := config.SaveKey(home.NodeKeyFile(), n.NodeKey); err != nil {
@@ -157,6 +158,9 @@ func (n Node) Write(home config.Home) error {
 	}
 	if n.ConsensusKey != nil {
 		if err := config.SaveKey(home.ConsensusKeyFile(), n.ConsensusKey); err != nil {
+			return err
+		}
+		if err := signer.Create(data.SignerFile()); err != nil {
 			return err
 		}
 	}

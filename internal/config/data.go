@@ -1,0 +1,35 @@
+package config
+
+import "path/filepath"
+
+// Data is a node's data directory. A node that starts on an empty one fetches
+// everything from its peers, and does not vote where it may have voted before.
+type Data string
+
+// Data returns the data directory that a configuration names.
+func (h Home) Data(c Config) Data { return Data(h.Path(c.Data)) }
+
+func (d Data) path(name string) string { return filepath.Join(string(d), name) }
+
+// SignerFile returns the path of the record of what the consensus key has signed.
+func (d Data) SignerFile() string { return d.path("signer") }
+
+// Engine returns the directory of the consensus engine's blocks and log.
+func (d Data) Engine() string { return d.path("engine") }
+
+// Batches returns the directory of the batch log.
+func (d Data) Batches() string { return d.path("batches") }
+
+// History returns the directory of results, receipts and certificates.
+func (d Data) History() string { return d.path("history") }
+
+// Evidence returns the directory in which disagreements are written down.
+func (d Data) Evidence() string { return d.path("evidence") }
+
+// Application returns the directory of a supervised application's store.
+func (d Data) Application(name string) string { return d.path("applications/" + name) }
+
+// Dirs returns the directories that lie directly in d.
+func (d Data) Dirs() []string {
+	return []string{d.Engine(), d.Batches(), d.History(), d.Evidence(), d.Application("")}
+}
