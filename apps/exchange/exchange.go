@@ -17,6 +17,7 @@ var App = appkit.App{
 	Run: appkit.Methods{
 		"trade":   appkit.Method(trade),
 		"swap":    appkit.Method(swap),
+		"sell":    appkit.Method(sell),
 		"route":   appkit.Method(route),
 		"add":     appkit.Method(add),
 		"remove":  appkit.Method(remove),
@@ -69,26 +70,32 @@ func trade(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
-	if id, err = out.Check(); err != nil {
-		return err
-	}
-	rule.Credit(&trader.balances[id], out.Amount)
+	rule.Credit(&trader.balances[asset.Known(out.Asset)], out.Amount)
 	accounts.Set(leg, leg.Sender, trader)
 	return nil
 }
 
-// An offer is what to swap from the purse, and the least to get for it.
+// An offer is what to exchange from the purse, and the least to get for it.
 type offer struct {
 	asset.Draw
 	least uint64
 }
 
-func (o offer) swap(leg *appkit.Leg, path ...uint64) error {
+func (o offer) through(leg *appkit.Leg, path ...uint64) (asset.Sum, error) {
 	_, amount, err := o.Take(leg)
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
-	out, err := exchange(leg, asset.Sum{Asset: o.Asset, Amount: amount}, o.least, path...)
+	return exchange(leg, asset.Sum{Asset: o.Asset, Amount: amount}, o.least, path...)
+}
+
+type poolOffer struct {
+	pool uint64
+	offer
+}
+
+func swap(leg *appkit.Leg, a poolOffer) error {
+	out, err := a.through(leg, a.pool)
 	if err != nil {
 		return err
 	}
@@ -96,18 +103,25 @@ func (o offer) swap(leg *appkit.Leg, path ...uint64) error {
 	return nil
 }
 
-func swap(leg *appkit.Leg, a struct {
-	pool uint64
-	offer
-}) error {
-	return a.swap(leg, a.pool)
+func sell(leg *appkit.Leg, a poolOffer) error {
+	out, err := a.through(leg, a.pool)
+	if err != nil {
+		return err
+	}
+	credit(leg, leg.Sender, asset.Known(out.Asset), out.Amount)
+	return nil
 }
 
 func route(leg *appkit.Leg, a struct {
 	first, second uint64
 	offer
 }) error {
-	return a.swap(leg, a.first, a.second)
+	out, err := a.through(leg, a.first, a.second)
+	if err != nil {
+		return err
+	}
+	leg.Give(out.Asset, out.Amount)
+	return nil
 }
 
 // exchange passes a sum through each pool of path in turn.
@@ -153,7 +167,7 @@ func add(leg *appkit.Leg, a stake) error {
 		if cost > most {
 			return appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
 		}
-		if err := rule.Debit(&provider.balances[p.asset(side)], cost); err != nil {
+		if err := rule.Debit(&provider.balances[asset.Known(p.assets[side])], cost); err != nil {
 			return err
 		}
 		rule.Credit(&p.reserves[side], cost)
@@ -180,7 +194,7 @@ func remove(leg *appkit.Leg, a stake) error {
 			return appkit.Reject(rule.Limit, "it yields %d %s, less than %d", out, p.assets[side], least)
 		}
 		p.reserves[side] = appkit.Sub(p.reserves[side], out)
-		rule.Credit(&provider.balances[p.asset(side)], out)
+		rule.Credit(&provider.balances[asset.Known(p.assets[side])], out)
 	}
 	p.shares = appkit.Sub(p.shares, a.shares)
 	pools.Set(leg, a.pool, p)
@@ -196,10 +210,14 @@ func deposit(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
-	recipient := accounts.Get(leg, a.to)
-	rule.Credit(&recipient.balances[id], amount)
-	accounts.Set(leg, a.to, recipient)
+	credit(leg, a.to, id, amount)
 	return nil
+}
+
+func credit(leg *appkit.Leg, to appkit.Address, id asset.ID, amount uint64) {
+	recipient := accounts.Get(leg, to)
+	rule.Credit(&recipient.balances[id], amount)
+	accounts.Set(leg, to, recipient)
 }
 
 func payout(leg *appkit.Leg, a asset.Sum) error {

@@ -33,11 +33,6 @@ func (p *pool) exchange(in asset.Sum) (asset.Sum, error) {
 	return asset.Sum{Asset: p.assets[to], Amount: out}, nil
 }
 
-// asset returns the ID of one side's asset.
-func (p *pool) asset(side int) asset.ID {
-	return asset.ID(slices.Index(asset.Names[:], p.assets[side]))
-}
-
 // Pools is the number of pools. Each asset but USD has two against USD, so that
 // a route can leave USD through one and return through the other.
 const Pools = 2 * (int(asset.Count) - 1)
@@ -66,7 +61,7 @@ func Holdings(accounts int) asset.Amounts {
 	held := asset.Each(appkit.Mul(uint64(accounts), asset.Funding))
 	for _, p := range genesisPools(accounts) {
 		for side, reserve := range p.reserves {
-			rule.Credit(&held[p.asset(side)], reserve)
+			rule.Credit(&held[asset.Known(p.assets[side])], reserve)
 		}
 	}
 	return held

@@ -44,6 +44,9 @@ func Parse(name string) (ID, error) {
 	return 0, appkit.Reject(rule.Invalid, "there is no asset %.32q", name)
 }
 
+// Known returns the asset called name, which must exist.
+func Known(name string) ID { return ID(slices.Index(Names[:], name)) }
+
 // A Sum is the arguments "asset amount".
 type Sum struct {
 	Asset  string
