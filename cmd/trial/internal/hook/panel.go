@@ -41,7 +41,6 @@ type modePanel struct {
 type appPanel struct {
 	diverge atomic.Bool
 	wrong   atomic.Uint64 // results computed wrongly
-	owed    atomic.Int32  // the sum over entries
 	count   uint32        // of entries
 	entries [MaxEntries]entry
 }
@@ -112,8 +111,5 @@ func (p *Panel) AddCost(app workload.App, cost Cost) (start func(), err error) {
 	e := &a.entries[a.count]
 	e.Cost = cost
 	a.count++
-	return func() {
-		e.owed.Add(1)
-		a.owed.Add(1)
-	}, nil
+	return func() { e.owed.Add(1) }, nil
 }

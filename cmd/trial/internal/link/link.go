@@ -10,6 +10,7 @@ package link
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,36 +66,57 @@ func (p *Path) Set(c Conditions) {
 // Writes returns how many writes have entered the path.
 func (p *Path) Writes() uint64 { return p.touched.Load() }
 
-// cut returns a channel that is closed when the path is mended, or nil if it is whole.
-func (p *Path) cut() <-chan struct{} {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.mended
+// A Route is some paths in a row. They may be shared with other routes.
+type Route []*Path
+
+// cut returns a channel that is closed when the first cut on the route is
+// mended, or nil if there is none.
+func (r Route) cut() <-chan struct{} {
+	for _, p := range r {
+		if _, mended := p.state(); mended != nil {
+			return mended
+		}
+	}
+	return nil
 }
 
-// capped reports whether the path has a bandwidth cap.
-func (p *Path) capped() bool {
+func (r Route) capped() bool {
+	return slices.ContainsFunc(r, func(p *Path) bool {
+		conditions, _ := p.state()
+		return conditions.Mbit > 0
+	})
+}
+
+func (p *Path) state() (Conditions, <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.conditions.Mbit > 0
+	return p.conditions, p.mended
 }
 
 // admit returns when the last of so many bytes, offered now, leaves the sender
 // and when it arrives.
-func (p *Path) admit(bytes int, now time.Time) (leaves, arrives time.Time) {
+func (r Route) admit(bytes int, now time.Time) (leaves, arrives time.Time) {
+	var sending, travel time.Duration
+	for _, p := range r {
+		s, t := p.admit(bytes, now)
+		sending, travel = max(sending, s), travel+t
+	}
+	return now.Add(sending), now.Add(sending + travel)
+}
+
+func (p *Path) admit(bytes int, now time.Time) (sending, travel time.Duration) {
 	p.touched.Add(1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.conditions
-	leaves = now
 	if c.Mbit > 0 {
 		if p.busyUntil.Before(now) {
 			p.busyUntil = now
 		}
 		p.busyUntil = p.busyUntil.Add(time.Duration(float64(bytes) * 8e3 / c.Mbit))
-		leaves = p.busyUntil
+		sending = p.busyUntil.Sub(now)
 	}
-	return leaves, leaves.Add(c.Delay + c.stall(bytes, rand.Float64))
+	return sending, c.Delay + c.stall(bytes, rand.Float64)
 }
 
 // stall draws how long retransmissions hold up one write.

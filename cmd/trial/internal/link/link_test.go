@@ -17,7 +17,7 @@ import (
 func pipeThrough(t *testing.T, path *Path) (in io.WriteCloser, out io.Reader) {
 	sender, from := net.Pipe()
 	to, receiver := net.Pipe()
-	p := newPipe(from, to, path)
+	p := newPipe(from, to, Route{path})
 	go p.fill(t.Context())
 	go func() {
 		p.drain(t.Context())
@@ -78,8 +78,8 @@ func TestAOneWayCutStopsOneDirection(t *testing.T) {
 		return l
 	}
 	server := listen()
-	relay := Relay{Listener: listen(), Target: server.Addr().String(), Forth: &Path{}, Back: &Path{}}
-	relay.Forth.Set(Conditions{Cut: true})
+	relay := Relay{Listener: listen(), Target: server.Addr().String(), Forth: Route{{}}}
+	relay.Forth[0].Set(Conditions{Cut: true})
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
 	go func() { done <- relay.Run(ctx) }()
@@ -90,7 +90,7 @@ func TestAOneWayCutStopsOneDirection(t *testing.T) {
 	_, _ = far.Write([]byte("b"))
 	got := make([]byte, 2)
 	_, _ = near.Read(got[1:])
-	relay.Forth.Set(Conditions{})
+	relay.Forth[0].Set(Conditions{})
 	_, _ = far.Read(got[:1])
 	stop()
 	if err := <-done; err != nil || string(got) != "ab" {

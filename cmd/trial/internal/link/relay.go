@@ -23,8 +23,8 @@ const (
 type Relay struct {
 	Listener net.Listener
 	Target   string
-	Forth    *Path // toward the target
-	Back     *Path
+	Forth    Route // toward the target
+	Back     Route
 }
 
 // Run relays until ctx ends, and then closes the listener and every connection.
@@ -77,7 +77,7 @@ type chunk struct {
 // A pipe is one direction of one connection.
 type pipe struct {
 	from, to        net.Conn
-	path            *Path
+	route           Route
 	filled, drained chan struct{} // each holds one wake-up
 
 	mu     sync.Mutex
@@ -85,19 +85,19 @@ type pipe struct {
 	queued int // bytes
 }
 
-func newPipe(from, to net.Conn, path *Path) *pipe {
-	return &pipe{from: from, to: to, path: path, filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+func newPipe(from, to net.Conn, route Route) *pipe {
+	return &pipe{from: from, to: to, route: route, filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
 }
 
 func (p *pipe) fill(ctx context.Context) {
 	buffer := make([]byte, minReadBytes)
 	for {
 		limit := len(buffer)
-		if p.path.capped() {
+		if p.route.capped() {
 			limit = minReadBytes
 		}
 		n, _ := p.from.Read(buffer[:limit]) // an error comes again with n == 0
-		leaves, arrives := p.path.admit(n, time.Now())
+		leaves, arrives := p.route.admit(n, time.Now())
 		p.mu.Lock()
 		p.queue = append(p.queue, chunk{bytes.Clone(buffer[:n]), arrives})
 		p.queued += n
@@ -125,8 +125,10 @@ func (p *pipe) full() bool {
 
 func (p *pipe) drain(ctx context.Context) {
 	for {
-		if mended := p.path.cut(); mended != nil && !await(ctx, mended) {
-			return
+		for mended := p.route.cut(); mended != nil; mended = p.route.cut() {
+			if !await(ctx, mended) {
+				return
+			}
 		}
 		ready, next, ended := p.take(time.Now())
 		switch {

@@ -24,6 +24,9 @@ type Record struct {
 	Run        Run
 	Clients    []Client
 	Validators []Validator
+	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification
+	// wherever validators ran.
+	VerifyMicros []float64
 }
 
 // A Run is what all records of one run have in common.
@@ -91,8 +94,6 @@ type Validator struct {
 	Strikes []Strike
 	Spikes  []Spike
 	Stages  []Stage
-	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification on its machine.
-	VerifyMicros []float64
 	Findings
 }
 
@@ -102,13 +103,14 @@ const SamplePeriod = 500 * time.Millisecond
 
 // A Sample is the state of a validator at Tick times [SamplePeriod].
 type Sample struct {
-	Tick      int
-	Height    format.Height
-	Serving   bool // it answered, and is ready
-	Voting    bool
-	Prompt    bool   // it answered so soon that Height was true at the tick
-	CPUMillis uint32 // spent since the last sample, applications included
-	MemoryMiB uint32 // resident, applications included
+	Tick       int
+	Height     format.Height
+	Serving    bool // it answered, and is ready
+	Voting     bool
+	Prompt     bool   // it answered so soon that Height was true at the tick
+	NodeMillis uint32 // CPU time since the last sample
+	AppsMillis uint32
+	MemoryMiB  uint32 // resident, applications included
 }
 
 // At returns when the sample was taken.
@@ -162,6 +164,7 @@ func Load(paths ...string) (*Record, error) {
 		merged.Run = r.Run
 		merged.Clients = append(merged.Clients, r.Clients...)
 		merged.Validators = append(merged.Validators, r.Validators...)
+		merged.VerifyMicros = append(merged.VerifyMicros, r.VerifyMicros...)
 	}
 	return merged, nil
 }

@@ -1,0 +1,89 @@
+// Package machine is what a trial needs of the operating system: cores, the
+// accounts of processes, and a disk that can lose power. All of it is Linux's;
+// elsewhere it fails with [errors.ErrUnsupported].
+package machine
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+)
+
+// A Process is a process's account of itself.
+type Process struct {
+	Parent   int
+	CPU      time.Duration // user and system
+	Resident int64         // bytes
+}
+
+// Inspect returns a process's account, or false once all its threads have ended.
+func Inspect(pid int) (Process, bool) {
+	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	if err != nil {
+		return Process{}, false
+	}
+	// Fields are numbered as in proc(5). The second, the name, may hold anything.
+	const state, parent, user, system, threads, resident = 3, 4, 14, 15, 20, 24
+	const tick = 10 * time.Millisecond // USER_HZ
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= resident-state {
+		return Process{}, false
+	}
+	number := func(field int) int64 {
+		n, _ := strconv.ParseInt(string(fields[field-state]), 10, 64)
+		return n
+	}
+	dead := (string(fields[0]) == "Z" || string(fields[0]) == "X") && number(threads) <= 1
+	return Process{
+		Parent:   int(number(parent)),
+		CPU:      time.Duration(number(user)+number(system)) * tick,
+		Resident: number(resident) * int64(os.Getpagesize()),
+	}, !dead
+}
+
+// Divide gives each of so many validators cores of its own, and returns the
+// rest, of which there is at least one.
+func Divide(validators, each int) (theirs [][]int, rest []int, err error) {
+	rest, err = Cores()
+	if err != nil {
+		return nil, nil, err
+	}
+	if validators*each >= len(rest) {
+		return nil, nil, fmt.Errorf("%d validators with %d cores each, and the generator, need more than this machine's %d",
+			validators, each, len(rest))
+	}
+	for range validators {
+		theirs, rest = append(theirs, rest[:each]), rest[each:]
+	}
+	return theirs, rest, nil
+}
+
+// SampleVerify measures the CPU time of one crypto/ed25519 verification, in
+// microseconds, every other second until ctx ends. Machines differ, and drift
+// while they run, so this is the yardstick for every other cost.
+func SampleVerify(ctx context.Context) []float64 {
+	const period, rounds = 2 * time.Second, 32
+	key, message := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), make([]byte, 200)
+	public, signature := ed25519.PublicKey(key[ed25519.SeedSize:]), ed25519.Sign(key, message)
+	ed25519.Verify(public, message, signature) // the first builds tables
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var samples []float64
+	for {
+		before := threadCPU()
+		for range rounds {
+			ed25519.Verify(public, message, signature)
+		}
+		samples = append(samples, float64(threadCPU()-before)/1e3/rounds)
+		select {
+		case <-time.After(period):
+		case <-ctx.Done():
+			return samples
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Cores returns the cores on which this process may run.
+func Cores() ([]int, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	var cores []int
+	for core := range 8 * int(unsafe.Sizeof(set)) {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, nil
+}
+
+func confineThread(thread int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(thread, &set)
+}
+
+// Confine keeps this process to the given cores.
+func Confine(cores []int) error {
+	runtime.GOMAXPROCS(len(cores))
+	// The second pass catches a thread that an unconfined one started meanwhile.
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, entry := range threads {
+			thread, _ := strconv.Atoi(entry.Name())
+			if err := confineThread(thread, cores); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Start starts a command, and with it all that it starts, on the given cores or
+// on any. The kernel kills it if this process dies. The channel yields its end.
+func Start(cmd *exec.Cmd, cores []int) (<-chan error, error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	started, ended := make(chan error), make(chan error, 1)
+	go func() {
+		// A child inherits the cores of the thread that forks it, and is killed
+		// when that thread ends. Never unlocked, this one ends with the goroutine.
+		runtime.LockOSThread()
+		var err error
+		if len(cores) > 0 {
+			err = confineThread(0, cores)
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
+		if started <- err; err == nil {
+			ended <- cmd.Wait()
+		}
+	}()
+	return ended, <-started
+}
+
+func threadCPU() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // fails only for an unknown clock
+	return time.Duration(t.Nano())
+}
+
+// shutDown makes an ext4 file system stop writing at once, journal included.
+func shutDown(dir *os.File) error {
+	const ext4Shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	return unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, noLogFlush)
+}

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"time"
+)
+
+var errNotLinux = fmt.Errorf("validators can be tried only on Linux: %w", errors.ErrUnsupported)
+
+// Cores needs Linux.
+func Cores() ([]int, error) { return nil, errNotLinux }
+
+// Confine needs Linux.
+func Confine([]int) error { return errNotLinux }
+
+// Start needs Linux.
+func Start(*exec.Cmd, []int) (<-chan error, error) { return nil, errNotLinux }
+
+func threadCPU() time.Duration { return 0 }
+
+func shutDown(*os.File) error { return errNotLinux }

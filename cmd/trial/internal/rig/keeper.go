@@ -1,0 +1,263 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/cmd/trial/internal/hook"
+	"tidewater.example/megablock/cmd/trial/internal/machine"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/schedule"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// The commands by which the trial binary stands in for the product.
+const (
+	NodeCommand = "byzantine-node"
+	AppCommand  = "hooked-app"
+)
+
+// A Keeper runs one validator through a workload. Call [Keeper.AwaitReady],
+// [Keeper.Run] and [Keeper.Close] in that order.
+type Keeper struct {
+	plan   *Plan
+	index  int
+	home   config.Home
+	data   string
+	log    *slog.Logger
+	faults faults
+	http   *http.Client
+	api    apiv1connect.NodeServiceClient // direct, whatever is done to the network
+
+	panel      *hook.Panel
+	cues       map[cue]func() // each starts one spike
+	links      *links
+	stopRelays func() error
+	disk       *machine.Disk // nil unless it ever loses power
+
+	mu     sync.Mutex
+	family family
+	active faults
+	starts int // of the node
+	deeds  map[*fault]uint64
+	record record.Validator
+}
+
+// A cue is one spike entry in one application.
+type cue struct {
+	schedule.Entry
+	app workload.App
+}
+
+// Start writes a validator's home and starts it, on the given cores or on any.
+// Calls for one plan must not overlap.
+func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error) {
+	k := &Keeper{
+		plan: plan, index: index, home: home,
+		log:    plan.Log.With("validator", index),
+		faults: faultsOf(plan.Workload),
+		http:   &http.Client{Transport: &http.Transport{}},
+		cues:   map[cue]func(){},
+		deeds:  map[*fault]uint64{},
+		family: family{home: home, cores: cores, command: []string{plan.Product, "start"}},
+		record: record.Validator{Index: index},
+	}
+	if err := k.setUp(); err != nil {
+		_, closeErr := k.Close()
+		return nil, fmt.Errorf("validator %d: %w", index, errors.Join(err, closeErr))
+	}
+	return k, nil
+}
+
+func (k *Keeper) setUp() (err error) {
+	c := &k.plan.Network.Nodes[k.index].Config
+	k.data = k.home.Path(c.Data)
+	if len(k.faults.on(k.index, workload.PowerLoss)) > 0 {
+		if k.disk, err = machine.NewDisk(k.home.Path("disk.img"), k.data); err != nil {
+			return err
+		}
+	}
+	if k.links, err = newLinks(k.plan, k.index, k.faults, c); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	relayed := make(chan error, 1)
+	go func() { relayed <- k.links.relays.Run(ctx) }()
+	k.stopRelays = func() error {
+		cancel()
+		return <-relayed
+	}
+	address := c.API.Listen
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	k.api = apiv1connect.NewNodeServiceClient(k.http, "http://"+address)
+
+	k.chooseBinaries(c)
+	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
+		return err
+	}
+	if k.disk != nil {
+		// An operator's first start comes long after init; nothing of init is in flight.
+		if err := k.disk.Restore(); err != nil {
+			return err
+		}
+	}
+	if err := k.wirePanel(); err != nil {
+		return err
+	}
+	return k.settle()
+}
+
+// chooseBinaries leaves the product in every place that needs no hook.
+func (k *Keeper) chooseBinaries(c *config.Config) {
+	if len(k.faults.on(k.index, workload.Byzantine)) > 0 {
+		k.family.command = []string{k.plan.StandIn, NodeCommand}
+	}
+	hooked := k.faults.on(k.index, workload.Diverge).apps()
+	for _, phase := range k.plan.Workload.Phases {
+		for _, spike := range phase.Spikes {
+			hooked |= spike.Apps
+		}
+	}
+	c.Applications = map[string]config.Application{}
+	for app := range workload.AllApps.All() {
+		name := k.plan.Network.Genesis.Applications[app].Name
+		command := []string{k.plan.Product, "app", name}
+		if hooked.Has(app) {
+			command = []string{k.plan.StandIn, AppCommand, name}
+		}
+		c.Applications[name] = config.Application{Command: command}
+		k.family.appNames = append(k.family.appNames, name)
+	}
+}
+
+func (k *Keeper) wirePanel() (err error) {
+	if k.panel, err = hook.OpenPanel(k.home); err != nil {
+		return err
+	}
+	k.panel.Validator = uint32(k.index)
+	carriers := map[cue]int{}
+	for _, carrier := range schedule.Carriers(k.plan.Workload) {
+		carriers[cue{carrier.Entry, carrier.App}] = carrier.Account
+	}
+	for p, phase := range k.plan.Workload.Phases {
+		for i, spike := range phase.Spikes {
+			for app := range spike.Apps.All() {
+				c := cue{schedule.Entry{Phase: p, Index: i}, app}
+				cost := hook.Cost{Phase: p, Index: i, Millis: spike.Cost, CPU: spike.CPU}
+				if spike.Kind.Carried() {
+					cost.Carrier = k.plan.Accounts[carriers[c]]
+				}
+				if k.cues[c], err = k.panel.AddCost(app, cost); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// AwaitReady waits until the validator serves, votes and has committed a height.
+func (k *Keeper) AwaitReady(ctx context.Context) error {
+	const poll = 100 * time.Millisecond
+	for state := "it does not answer"; ; {
+		k.mu.Lock()
+		k.family.survey()
+		deaths := k.family.deaths
+		k.mu.Unlock()
+		if len(deaths) > 0 {
+			return fmt.Errorf("validator %d: %w: %s", k.index, ErrDied, deaths[0])
+		}
+		if status, err := k.status(ctx); err == nil {
+			if status.Ready && status.Voting && status.Height > 0 && appsConnected(status) {
+				return nil
+			}
+			state = fmt.Sprintf("%v at height %d with %d peers: %s", status.Phase, status.Height, status.Peers, status.Detail)
+		}
+		select {
+		case <-time.After(poll):
+		case <-ctx.Done():
+			return fmt.Errorf("validator %d was not ready in time: %s", k.index, state)
+		}
+	}
+}
+
+// ErrDied marks the death of a process before the run began.
+var ErrDied = errors.New("a process died")
+
+// Run stages the validator's faults and spikes, and watches it until ctx ends.
+// An error means that the rig has failed, and not the validator.
+func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
+	group, running := errgroup.WithContext(ctx)
+	for _, f := range k.faults {
+		if f.strikes(k.index) || f.Action == workload.Partition {
+			group.Go(func() error { return k.stage(running, timeline, f) })
+		}
+	}
+	for p, phase := range k.plan.Workload.Phases {
+		for i, spike := range phase.Spikes {
+			if !spike.Kind.Carried() {
+				group.Go(func() error { return k.cueSpikes(running, timeline, schedule.Entry{Phase: p, Index: i}) })
+			}
+		}
+	}
+	group.Go(func() error { return k.sample(running, timeline) })
+	group.Go(func() error { return k.collectRoots(running) })
+	group.Go(func() error { return k.collectStages(running, timeline) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("validator %d: %w", k.index, err)
+	}
+	return k.collectSpikes(timeline)
+}
+
+func (k *Keeper) cueSpikes(ctx context.Context, timeline *schedule.Timeline, entry schedule.Entry) error {
+	begin, err := timeline.Edge(ctx, entry.Phase)
+	if err != nil {
+		return err
+	}
+	for offset, app := range schedule.Spikes(k.plan.Workload, entry, k.index) {
+		if err := timeline.Sleep(ctx, begin+offset); err != nil || timeline.Ended(entry.Phase, begin+offset) {
+			return err
+		}
+		k.cues[cue{entry, app}]()
+	}
+	return nil
+}
+
+func (k *Keeper) collectSpikes(timeline *schedule.Timeline) error {
+	stalls, err := hook.Stalls(k.home)
+	for _, s := range stalls {
+		began, cost := timeline.At(s.Began), k.plan.Workload.Phases[s.Phase].Spikes[s.Index].Cost.Duration()
+		k.record.Spikes = append(k.record.Spikes, record.Spike{Phase: s.Phase, Index: s.Index, App: s.App, Began: began, Ended: began + cost})
+	}
+	return err
+}
+
+// Close kills the validator, frees all but its home, and returns its record.
+func (k *Keeper) Close() (record.Validator, error) {
+	k.family.survey()
+	kill(k.family.all()...)
+	k.http.CloseIdleConnections()
+	var errs []error
+	if k.stopRelays != nil {
+		errs = append(errs, k.stopRelays())
+	}
+	if k.links != nil {
+		k.links.relays.Close()
+	}
+	if k.disk != nil {
+		errs = append(errs, k.disk.Close())
+	}
+	return k.record, errors.Join(errs...)
+}

@@ -1,0 +1,179 @@
+package rig
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"tidewater.example/megablock/cmd/trial/internal/machine"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/supervise"
+)
+
+const (
+	// dyingTime bounds the wait for a killed process, which must give back its memory.
+	dyingTime = 30 * time.Second
+	nodeLog   = "node"
+)
+
+// A process is one that the rig has seen alive.
+type process struct {
+	pid    int // 0 if there is none
+	cpu    time.Duration
+	paused bool
+}
+
+func (p *process) signal(s syscall.Signal) {
+	if p.pid != 0 {
+		_ = syscall.Kill(p.pid, s) // a death is noticed by the next survey
+	}
+}
+
+// pause stops or continues the process, and reports whether it stopped one.
+func (p *process) pause(on bool) bool {
+	if p.pid == 0 || p.paused == on {
+		return false
+	}
+	if p.paused = on; on {
+		p.signal(syscall.SIGSTOP)
+	} else {
+		p.signal(syscall.SIGCONT)
+	}
+	return on
+}
+
+// kill ends the processes together, waits for that, and returns how many there were.
+func kill(processes ...*process) (killed uint64) {
+	for _, p := range processes {
+		p.signal(syscall.SIGKILL)
+	}
+	began := time.Now()
+	for _, p := range processes {
+		if p.pid == 0 {
+			continue
+		}
+		for _, alive := machine.Inspect(p.pid); alive && time.Since(began) < dyingTime; _, alive = machine.Inspect(p.pid) {
+			time.Sleep(time.Millisecond)
+		}
+		*p = process{}
+		killed++
+	}
+	return killed
+}
+
+// A family is a node and the applications that it supervises. It is not safe
+// for concurrent use.
+type family struct {
+	home     config.Home
+	command  []string
+	cores    []int
+	appNames []string
+
+	node  process
+	ended <-chan error // the node's
+	apps  [workload.AppCount]process
+
+	// Since the last sample:
+	nodeCPU, appsCPU time.Duration
+	resident         int64
+	deaths           []string // that the rig did not cause
+}
+
+func (f *family) running() bool { return f.node.pid != 0 }
+
+func (f *family) start() error {
+	if err := os.MkdirAll(f.home.Path("logs"), 0o755); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(f.home.LogFile(nodeLog), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(f.command[0], f.command[1:]...)
+	cmd.Env = append(os.Environ(), "MEGABLOCK_HOME="+string(f.home))
+	cmd.Stdout, cmd.Stderr = log, log
+	if f.ended, err = machine.Start(cmd, f.cores); err != nil {
+		return fmt.Errorf("start a validator: %w", err)
+	}
+	f.node = process{pid: cmd.Process.Pid}
+	return nil
+}
+
+func (f *family) all() []*process {
+	all := []*process{&f.node}
+	for i := range f.apps {
+		all = append(all, &f.apps[i])
+	}
+	return all
+}
+
+// survey reads the processes' accounts, and notes which have come and gone.
+func (f *family) survey() {
+	f.resident = 0
+	if !f.running() {
+		return
+	}
+	if !f.account(&f.node, &f.nodeCPU) {
+		f.deaths = append(f.deaths, fmt.Sprintf("the node ended (%v): %s", <-f.ended, lastWords(f.home.LogFile(nodeLog))))
+		f.node = process{}
+		kill(f.all()...)
+		return
+	}
+	for app := range workload.AllApps.All() {
+		p, name := &f.apps[app], f.appNames[app]
+		if p.pid != 0 && !f.account(p, &f.appsCPU) {
+			*p = process{}
+			if _, alive := machine.Inspect(f.node.pid); alive { // or else it only followed its node
+				f.deaths = append(f.deaths, fmt.Sprintf("%s ended: %s", name, lastWords(f.home.LogFile(name))))
+			}
+		}
+		f.find(app)
+	}
+}
+
+// find looks for an application's process, if none is known.
+func (f *family) find(app workload.App) {
+	if f.apps[app].pid != 0 {
+		return
+	}
+	// A pid file may be stale, and its number somebody else's by now.
+	if pid, err := supervise.ReadPID(f.home.ApplicationPIDFile(f.appNames[app])); err == nil {
+		if found, alive := machine.Inspect(pid); alive && f.running() && found.Parent == f.node.pid {
+			f.apps[app].pid = pid
+		}
+	}
+}
+
+func (f *family) account(p *process, cpu *time.Duration) bool {
+	now, alive := machine.Inspect(p.pid)
+	if alive {
+		*cpu += now.CPU - p.cpu
+		p.cpu = now.CPU
+		f.resident += now.Resident
+	}
+	return alive
+}
+
+// lastWords returns the part of a log that best explains a death: the head of
+// a Go crash report, or else the end.
+func lastWords(path string) string {
+	const tailBytes, quoteBytes = 1 << 20, 1200
+	file, err := os.Open(path)
+	if err != nil {
+		return "no log"
+	}
+	defer file.Close()
+	_, _ = file.Seek(-tailBytes, io.SeekEnd) // fails, and stays at the start, in a short log
+	tail, _ := io.ReadAll(file)
+	from := max(0, len(tail)-quoteBytes)
+	if crash := max(bytes.LastIndex(tail, []byte("panic: ")), bytes.LastIndex(tail, []byte("fatal error: "))); crash >= 0 {
+		from = crash
+	}
+	return string(bytes.TrimSpace(tail[from:min(len(tail), from+quoteBytes)]))
+}
