@@ -77,6 +77,9 @@ type Client struct {
 	Edges []time.Duration // where each phase began, and last the drain
 	Cells []Cell
 	Roots []Root // of the verified megablocks that the checker replayed
+	// Setbacks counts, for each phase and by reason, the attempts that brought no
+	// answer and the rejections that nobody intended. It explains, and judges nothing.
+	Setbacks []map[string]uint64
 	Findings
 }
 

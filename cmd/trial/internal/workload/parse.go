@@ -79,11 +79,16 @@ func conformStruct(path string, object map[string]any, t reflect.Type) error {
 	return errors.Join(errs...)
 }
 
+// DefaultStream returns a stream that has only its defaults.
+func DefaultStream() Stream {
+	uniform := Keys{Range: [2]float64{0, 1}}
+	return Stream{Senders: uniform, Targets: uniform, Retry: Retry{After: 3000, Tries: 20}, Depth: 10}
+}
+
 // UnmarshalJSON fills in a stream's defaults.
 func (s *Stream) UnmarshalJSON(data []byte) error {
 	type plain Stream
-	uniform := Keys{Range: [2]float64{0, 1}}
-	*s = Stream{Senders: uniform, Targets: uniform, Retry: Retry{After: 3000, Tries: 20}, Depth: 10}
+	*s = DefaultStream()
 	return json.Unmarshal(data, (*plain)(s))
 }
 

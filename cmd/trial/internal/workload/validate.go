@@ -102,7 +102,7 @@ func (p *problems) reads(where string, s Stream) {
 		known := []ReadKind{ReadSession, ReadAtHeight, ReadRoots, ReadReceipt}
 		p.unless(slices.Contains(known, kind), where, "unknown read %q", kind)
 	}
-	writes := s.Senders != Keys{Range: [2]float64{0, 1}} || s.Bundles != nil || s.FailShare != 0 ||
+	writes := s.Senders != DefaultStream().Senders || s.Bundles != nil || s.FailShare != 0 ||
 		s.InvalidShare != 0 || s.Races != nil || s.Duplicates != nil || s.Payload != nil
 	p.unless(!writes, where, "only mix, targets, burst, entry, retry and depth apply to reads")
 }

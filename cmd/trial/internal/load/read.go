@@ -1,0 +1,121 @@
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
+)
+
+func (r *request) startRead(ctx context.Context) {
+	w := r.worker
+	if w.reads.Load() >= maxReads {
+		w.book.lapse(r.due, fmt.Sprintf("more than %d reads were in flight", maxReads))
+		w.pending.Add(-1)
+		return
+	}
+	w.reads.Add(1)
+	seen := w.height()
+	w.following.Go(func() {
+		defer w.pending.Add(-1)
+		defer w.reads.Add(-1)
+		read, err := r.ask(ctx, seen)
+		if err != nil {
+			w.book.setback(r, "ended without an answer", false)
+			return
+		}
+		w.book.answered(r, format.Outcome{}, w.Timeline.Now())
+		w.Witness.Read(read)
+	})
+}
+
+// ask makes the read, for a generator that has seen the given height.
+func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read, err error) {
+	w := r.worker
+	past := seen - min(r.back, seen-1) // the genesis has no certificate
+	if r.read == workload.ReadAtHeight || r.read == workload.ReadRoots {
+		read.AtHeight = past
+	} else {
+		read.MinHeight = seen
+	}
+	options := client.ReadOptions{Height: read.AtHeight, MinHeight: read.MinHeight, Route: r.route(), Setback: r.setback}
+	switch r.read {
+	case workload.ReadRoots:
+		certificate, err := w.client.Roots(ctx, options)
+		if err != nil {
+			return read, err
+		}
+		read.Height, read.Manifest = certificate.Manifest.Height, certificate.Manifest
+	case workload.ReadReceipt:
+		read.ID = w.earlier.pick(past, r.salt)
+		fate, err := w.client.Lookup(ctx, read.ID, options)
+		if err != nil {
+			return read, err
+		}
+		read.Height, read.Final = fate.Height, fate.Receipt != nil
+		if read.Final {
+			read.MinHeight = 0 // a receipt holds at every later height, so it cannot be stale
+			w.receive(fate.Receipt)
+		}
+	default:
+		read.App, read.Key = w.Genesis.Applications[r.app].Name, r.key
+		answer, err := w.client.Query(ctx, client.Query{Application: read.App, Key: read.Key}, options)
+		if err != nil {
+			return read, err
+		}
+		read.Height, read.Value = answer.Height, answer.Value
+	}
+	return read, nil
+}
+
+// samplesPerHeight is how many of the requests sent at one height can be looked up.
+const samplesPerHeight = 64
+
+// earlier remembers some of the transactions sent at each of the last heights,
+// for reads of receipts. It is safe for concurrent use.
+type earlier struct {
+	depth format.Height
+
+	mu      sync.Mutex
+	heights []sentAt // ascending
+}
+
+type sentAt struct {
+	height format.Height
+	ids    []format.ID
+}
+
+func (e *earlier) add(height format.Height, id format.ID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if n := len(e.heights); n == 0 || e.heights[n-1].height < height {
+		e.heights = append(e.heights[max(0, n-int(e.depth)):], sentAt{height: height})
+	}
+	if last := &e.heights[len(e.heights)-1]; len(last.ids) < samplesPerHeight {
+		last.ids = append(last.ids, id)
+	}
+}
+
+// pick returns a transaction that was sent at about the given height, or if
+// nothing has been sent yet, an ID that nobody has.
+func (e *earlier) pick(height format.Height, chance uint64) (id format.ID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.heights) == 0 {
+		binary.BigEndian.PutUint64(id[:], uint64(height))
+		binary.BigEndian.PutUint64(id[8:], chance)
+		return id
+	}
+	i := slices.IndexFunc(e.heights, func(s sentAt) bool { return s.height >= height })
+	if i < 0 {
+		i = len(e.heights) - 1
+	}
+	ids := e.heights[i].ids
+	return ids[chance%uint64(len(ids))]
+}

@@ -1,0 +1,172 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/traffic"
+	"tidewater.example/megablock/format"
+)
+
+// A request is an intent with a time, on its way to an answer.
+type request struct {
+	intent
+	worker    *worker
+	due, slot time.Duration
+	exempt    bool // left out of every limit, and never signed anew
+
+	id    format.ID // of the first signing
+	bytes []byte
+
+	// The book's lock guards these.
+	cell    *record.Cell // nil if exempt
+	refused bool
+}
+
+func (w *worker) newRequest(t intent, begin, offset time.Duration) (*request, error) {
+	r := &request{intent: t, worker: w, due: begin + offset, slot: begin + w.slots.Start(offset), exempt: t.flaw != sound}
+	if t.read != "" {
+		return r, nil
+	}
+	tx, err := r.sign()
+	if err != nil {
+		return nil, fmt.Errorf("stream %s asks for a transaction that cannot be made: %w", w.streams[w.stream], err)
+	}
+	r.id, r.bytes = tx.ID, t.flaw.spoil(tx.Bytes)
+	if t.flaw != sound && t.flaw != badSignature {
+		r.id = format.ID{}
+	}
+	return r, nil
+}
+
+// sign makes a transaction that differs from every earlier signing, and that
+// [record.Owner] gives to this share.
+func (r *request) sign() (*format.Tx, error) {
+	g := r.worker.Generator
+	r.salt++
+	shares := uint64(g.Shares)
+	return format.Draft{
+		Network: g.Genesis.Network,
+		Salt:    r.salt%(math.MaxUint64/shares)*shares + uint64(g.Share),
+		Expiry:  g.height() + (g.Genesis.Window+1)/2,
+		Legs:    r.legs,
+		Memo:    r.memo,
+	}.Sign(g.Accounts.key(r.sender))
+}
+
+func (r *request) route() client.Route {
+	retry := r.worker.draw.Retry
+	return client.Route{Entry: r.entry, Retry: client.Retry{After: retry.After.Duration(), Tries: retry.Tries}}
+}
+
+func (r *request) start(ctx context.Context) {
+	w := r.worker
+	w.book.sent(r, w.Timeline.Now())
+	if !r.exempt {
+		w.pending.Add(1)
+	}
+	if r.read != "" {
+		r.startRead(ctx)
+		return
+	}
+	r.announce(r.id, r.bytes)
+	submission := client.Submission{Bytes: r.bytes, Route: r.route(), Setback: r.setback, Done: r.done}
+	if !r.exempt {
+		submission.Sign = r.signAnew
+	}
+	w.following.Add(1)
+	w.client.Start(ctx, submission)
+	for _, c := range r.copies {
+		w.duplicate(ctx, r.bytes, r.due+c.delay, c.validator)
+	}
+}
+
+func (r *request) announce(id format.ID, bytes []byte) {
+	r.worker.Witness.Sent(record.Sent{ID: id, Bytes: bytes, Invalid: r.flaw != sound, FailLeg: r.failLeg, Race: r.race})
+}
+
+func (r *request) signAnew() (*format.Tx, error) {
+	tx, err := r.sign()
+	if err == nil {
+		r.announce(tx.ID, tx.Bytes)
+	}
+	return tx, err
+}
+
+func (r *request) setback(s client.Setback) {
+	reason, refusal := explain(s.Err)
+	if s.Receipt != nil {
+		r.worker.receive(s.Receipt)
+		reason, refusal = "committed as "+s.Receipt.Outcome.Status.String(), true
+	}
+	r.worker.book.setback(r, reason, refusal)
+}
+
+func (r *request) done(receipt *client.Receipt, err error) {
+	w := r.worker
+	defer w.following.Done()
+	switch {
+	case err != nil:
+		w.book.setback(r, "ended without an answer", false)
+	case receipt.Outcome.Status == format.Applied || receipt.Outcome.Status == format.Rejected:
+		w.book.answered(r, receipt.Outcome, w.Timeline.Now())
+		w.receive(receipt)
+	default:
+		r.setback(client.Setback{Receipt: receipt})
+	}
+	if !r.exempt {
+		w.pending.Add(-1)
+	}
+}
+
+// builtToSucceed reports whether a rejection would be a surprise.
+func (r *request) builtToSucceed() bool {
+	return r.read == "" && r.failLeg == traffic.NoFailure && r.race == 0
+}
+
+func (g *Generator) receive(receipt *client.Receipt) {
+	g.Witness.Received(record.Received{Receipt: receipt.Receipt, Certificate: receipt.Certificate.Bytes})
+}
+
+// duplicate sends bytes again at due, unless the last phase is over by then.
+func (w *worker) duplicate(ctx context.Context, bytes []byte, due time.Duration, validator int) {
+	last := len(w.Workload.Phases) - 1
+	if w.Timeline.Ended(last, due) {
+		return
+	}
+	w.following.Go(func() {
+		if w.Timeline.Sleep(ctx, due) != nil || w.Timeline.Ended(last, due) {
+			return
+		}
+		w.following.Add(1)
+		w.client.Start(ctx, client.Submission{
+			Bytes: bytes,
+			Route: client.Route{Entry: []int{validator}, Retry: client.Retry{Tries: 1}},
+			Done: func(receipt *client.Receipt, _ error) {
+				defer w.following.Done()
+				if receipt != nil {
+					w.receive(receipt)
+				}
+			},
+		})
+	})
+}
+
+// explain names the reason for a failed attempt, and says whether it was a refusal.
+func explain(err error) (reason string, refusal bool) {
+	if refused, ok := errors.AsType[*client.Error](err); ok {
+		return "refused: " + strings.ToLower(strings.TrimPrefix(refused.Code.String(), "ERROR_CODE_")), true
+	}
+	for _, known := range []error{client.ErrLate, client.ErrSilent, client.ErrUnverifiable, client.ErrLapsed} {
+		if errors.Is(err, known) {
+			return known.Error(), false
+		}
+	}
+	return "connection failed", false
+}
