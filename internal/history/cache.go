@@ -1,0 +1,120 @@
+package history
+
+import (
+	"container/list"
+	"sync"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/order"
+)
+
+// Bounds on the caches. The seconds are at Tidewater's 30,000 transactions a second.
+const (
+	cachedHeights     = 64
+	cachedSmallBytes  = 4 << 20  // certificates, and again summaries
+	cachedRecordBytes = 16 << 20 // 17 s
+	cachedBatchBytes  = 64 << 20 // 7 s; lets the applications of a replay share one parse
+	cachedResultBytes = 64 << 20 // 15 s, with their Merkle trees
+)
+
+type subBlockKey struct {
+	height format.Height
+	part   format.Part
+}
+
+func certificateBytes(c *certificate.Certificate) int { return 2 * len(c.Bytes) }
+
+func recordBytes(r *order.Record) int {
+	ids := len(r.Placement.Node)
+	for _, segment := range r.Placement.Segments {
+		ids += len(segment)
+	}
+	return ids*len(format.ID{}) + 8*len(r.Placement.Skipped)
+}
+
+func batchBytes(batches []*format.Batch) (bytes int) {
+	const parsedTxBytes = 128
+	for _, batch := range batches {
+		bytes += len(batch.Bytes) + len(batch.Txs)*parsedTxBytes
+	}
+	return bytes
+}
+
+func resultBytes(results format.Results) int {
+	const resultAndTreeBytes = 72 + 64
+	return countResults(results) * resultAndTreeBytes
+}
+
+func countResults(results format.Results) (count int) {
+	for _, segment := range results {
+		count += len(segment.List)
+	}
+	return count
+}
+
+// A cache keeps the values that were used last, and loads each only once however
+// many ask. Values never change, so none goes stale. It always has room for one.
+type cache[K comparable, V any] struct {
+	maxCount, maxBytes int
+	measure            func(V) int
+
+	mu      sync.Mutex
+	byKey   map[K]*list.Element
+	byUse   list.List // of cached[K, V], the last used first
+	bytes   int
+	loading map[K]func() (V, error)
+}
+
+type cached[K comparable, V any] struct {
+	key   K
+	value V
+	bytes int
+}
+
+func newCache[K comparable, V any](maxCount, maxBytes int, measure func(V) int) *cache[K, V] {
+	return &cache[K, V]{
+		maxCount: maxCount, maxBytes: maxBytes, measure: measure,
+		byKey: map[K]*list.Element{}, loading: map[K]func() (V, error){},
+	}
+}
+
+func (c *cache[K, V]) get(key K, load func() (V, error)) (V, error) {
+	c.mu.Lock()
+	if element, ok := c.byKey[key]; ok {
+		defer c.mu.Unlock()
+		c.byUse.MoveToFront(element)
+		return element.Value.(cached[K, V]).value, nil
+	}
+	shared, ok := c.loading[key]
+	if !ok {
+		shared = sync.OnceValues(func() (V, error) {
+			value, err := load()
+			if err == nil {
+				c.put(key, value)
+			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.loading, key)
+			return value, err
+		})
+		c.loading[key] = shared
+	}
+	c.mu.Unlock()
+	return shared()
+}
+
+func (c *cache[K, V]) put(key K, value V) {
+	entry := cached[K, V]{key, value, c.measure(value)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, ok := c.byKey[key]; ok {
+		return
+	}
+	c.byKey[key], c.bytes = c.byUse.PushFront(entry), c.bytes+entry.bytes
+	for c.byUse.Len() > c.maxCount || c.bytes > c.maxBytes && c.byUse.Len() > 1 {
+		evicted := c.byUse.Remove(c.byUse.Back()).(cached[K, V])
+		delete(c.byKey, evicted.key)
+		c.bytes -= evicted.bytes
+	}
+}

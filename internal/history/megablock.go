@@ -1,0 +1,94 @@
+package history
+
+import (
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/order"
+)
+
+// A Megablock is what one height settled.
+type Megablock struct {
+	Certificate *certificate.Certificate
+	Transcript  []byte     // encoded; nil if no bundle ran
+	Parts       []SubBlock // the applications in genesis order, then the node's own
+}
+
+// A SubBlock is what one part settled.
+type SubBlock struct {
+	Part    format.Part
+	Results format.Results
+	// Segments, if transactions were asked for, has one for each of the results'.
+	Segments []Segment
+}
+
+// A Segment is the transactions behind a segment's results.
+type Segment struct {
+	Ordered format.Height // the height that they saw
+	Time    int64         // and its time, in Unix milliseconds
+	Txs     [][]byte      // one for each result; nil for a transaction that never ran
+}
+
+// Megablock returns what a height settled. It fails with [ErrNotYet] until the
+// results of every application are in.
+func (s *Store) Megablock(height format.Height, withTransactions bool) (*Megablock, error) {
+	if held := s.held(); height <= held.base {
+		return nil, held.pruned(height)
+	}
+	c, err := s.Certificate(height)
+	if err != nil {
+		return nil, err
+	}
+	m := &Megablock{Certificate: c, Parts: make([]SubBlock, len(c.Manifest.Apps)+1)}
+	for i := range m.Parts {
+		sub := &m.Parts[i]
+		if sub.Part = format.Part(i); i == len(c.Manifest.Apps) {
+			sub.Part = format.NodePart
+		}
+		if sub.Results, err = s.Results(height, sub.Part); err != nil {
+			return nil, err
+		}
+	}
+	if m.Transcript, err = s.Transcript(height); err != nil {
+		return nil, err
+	}
+	if withTransactions {
+		if err := s.addTransactions(m); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (s *Store) addTransactions(m *Megablock) (err error) {
+	manifest := m.Certificate.Manifest
+	var transcript format.Transcript
+	if m.Transcript != nil {
+		if transcript, err = format.ParseTranscript(m.Transcript); err != nil {
+			return fmt.Errorf("the transcript of height %d: %w", manifest.Height, err)
+		}
+	}
+	work, bundles, err := order.Recall(s.genesis, s, manifest.Height, transcript)
+	if err != nil {
+		return err
+	}
+	for part := range work {
+		for _, segment := range work[part].Segments {
+			txs := make([][]byte, len(segment.Txs))
+			for i, tx := range segment.Txs {
+				txs[i] = tx.Bytes
+			}
+			m.Parts[part].Segments = append(m.Parts[part].Segments, Segment{segment.Ordered, segment.Time, txs})
+		}
+	}
+	if node := &m.Parts[len(work)]; len(node.Results) > 0 {
+		// The bundles that ran come last.
+		txs := make([][]byte, len(node.Results[0].List)-len(bundles), len(node.Results[0].List))
+		for _, b := range bundles {
+			txs = append(txs, b.Tx.Bytes)
+		}
+		node.Segments = []Segment{{manifest.Height, manifest.Time, txs}}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/order"
+)
+
+// A summary is what pruning and serving need of a height, without its record.
+type summary struct {
+	time   int64         // of the header, in Unix milliseconds
+	oldest format.Height // see [order.Record.Oldest]
+	// volume is a running total of the bytes that heights have brought. Only
+	// differences at or above the base mean anything.
+	volume int64
+	// batches lists the cut's. It is empty at a restored height whose work is done.
+	batches []format.Hash
+}
+
+func newSummary(c *certificate.Certificate, record *order.Record, batches []*format.Batch) *summary {
+	s := &summary{time: c.Time, oldest: record.Oldest, batches: make([]format.Hash, len(batches))}
+	for i, batch := range batches {
+		s.batches[i] = batch.Digest
+	}
+	return s
+}
+
+func (s *summary) bytes() int { return 32 + len(s.batches)*len(format.Hash{}) }
+
+func (s *summary) encode() []byte {
+	b := codec.AppendUint(make([]byte, 0, s.bytes()), uint64(s.time))
+	b = codec.AppendUint(codec.AppendUint(b, s.oldest), uint64(s.volume))
+	return codec.AppendList(b, s.batches, func(digest format.Hash, b []byte) []byte { return append(b, digest[:]...) })
+}
+
+func parseSummary(b []byte) (*summary, error) {
+	return codec.Parse(b, func(r *codec.Reader) *summary {
+		s := &summary{time: int64(r.Uint()), oldest: format.Height(r.Uint()), volume: int64(r.Uint())}
+		s.batches = codec.List(r, math.MaxInt32, len(format.Hash{}), "batches", func(r *codec.Reader) (digest format.Hash) {
+			r.Fill(digest[:])
+			return digest
+		})
+		return s
+	})
+}
+
+// check returns why a height cannot be read, if it lies outside the extent.
+func (e extent) check(height format.Height) error {
+	switch {
+	case height > e.last:
+		return fmt.Errorf("height %d is %w", height, ErrNotYet)
+	case height < max(e.floor, 1):
+		return e.pruned(height)
+	}
+	return nil
+}
+
+func (e extent) pruned(height format.Height) error {
+	return &PrunedError{Height: height, Oldest: e.base + 1}
+}
+
+// explain says what an error in reading a height means. Up to the base there may
+// be gaps, and the base may have moved during the read.
+func (s *Store) explain(height format.Height, err error) error {
+	if held := s.held(); height <= held.base {
+		return held.pruned(height)
+	}
+	return fmt.Errorf("read height %d from history: %w", height, err)
+}
+
+// read returns one of the values that every height has.
+func read[V any](s *Store, c *cache[format.Height, V], height format.Height, kind byte, parse func([]byte) (V, error)) (V, error) {
+	var none V
+	if err := s.held().check(height); err != nil {
+		return none, err
+	}
+	return c.get(height, func() (V, error) {
+		b, err := s.db.get(key(height, kind))
+		if err != nil {
+			return none, s.explain(height, err)
+		}
+		return parse(b)
+	})
+}
+
+func (s *Store) summary(height format.Height) (*summary, error) {
+	return read(s, s.summaries, height, kindSummary, parseSummary)
+}
+
+// Certificate returns a height's certificate, and with it the manifest. Like
+// every read of a height, it may fail with [ErrNotYet] or a [*PrunedError].
+func (s *Store) Certificate(height format.Height) (*certificate.Certificate, error) {
+	return read(s, s.certificates, height, kindCertificate, certificate.Parse)
+}
+
+// Record implements [order.Archive].
+func (s *Store) Record(height format.Height) (*order.Record, error) {
+	return read(s, s.records, height, kindRecord, order.ParseRecord)
+}
+
+// Digests returns the digests of a height's batches, in order. The batch log has them.
+func (s *Store) Digests(height format.Height) ([]format.Hash, error) {
+	c, err := s.Certificate(height)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := s.summary(height)
+	if err != nil {
+		return nil, err
+	}
+	if len(summary.batches) == 0 && len(c.Manifest.Cut) > 0 {
+		return nil, s.held().pruned(height)
+	}
+	return summary.batches, nil
+}
+
+// Batches implements [order.Archive].
+func (s *Store) Batches(height format.Height) ([]*format.Batch, error) {
+	digests, err := s.Digests(height)
+	if err != nil {
+		return nil, err
+	}
+	return s.batches.get(height, func() ([]*format.Batch, error) {
+		batches := make([]*format.Batch, len(digests))
+		for i, digest := range digests {
+			entry, err := s.log.Get(digest)
+			if err == nil {
+				batches[i], err = format.ParseBatch(entry.Bytes)
+			}
+			if err != nil {
+				return nil, s.explain(height, fmt.Errorf("batch %s: %w", digest, err))
+			}
+		}
+		return batches, nil
+	})
+}
+
+// Transcript implements [execute.History].
+func (s *Store) Transcript(height format.Height) ([]byte, error) {
+	c, err := s.Certificate(height)
+	if err != nil || c.Manifest.Transcript == (format.Hash{}) {
+		return nil, err
+	}
+	entry, err := s.log.Get(c.Manifest.Transcript)
+	if err != nil {
+		return nil, s.explain(height, fmt.Errorf("transcript: %w", err))
+	}
+	return entry.Bytes, nil
+}
+
+// Results returns a sub-block's results. It fails with [ErrNotYet] while this
+// node's copy of the application has yet to run it.
+func (s *Store) Results(height format.Height, part format.Part) (format.Results, error) {
+	c, err := s.Certificate(height)
+	if err != nil {
+		return nil, err
+	}
+	sub, ok := c.Manifest.SubBlock(part)
+	if !ok {
+		return nil, fmt.Errorf("a megablock has no part %d", part)
+	}
+	if sub.Results == (format.Hash{}) {
+		return nil, nil
+	}
+	// Read first, so that results which arrive meanwhile are not taken for skipped.
+	complete := s.complete(part)
+	results, err := s.results.get(subBlockKey{height, part}, func() (format.Results, error) {
+		b, err := s.db.get(key(height, kindResults, byte(part)))
+		if err != nil {
+			return nil, err
+		}
+		return format.ParseResults(b)
+	})
+	switch {
+	case err == nil:
+		return results, nil
+	case !errors.Is(err, pebble.ErrNotFound):
+		return nil, s.explain(height, err)
+	case height <= complete:
+		return nil, &PrunedError{Height: height, Oldest: complete + 1}
+	}
+	return nil, fmt.Errorf("the results of part %d at height %d are %w", part, height, ErrNotYet)
+}
+
+// complete returns the height up to which no more results of a part are to come.
+func (s *Store) complete(part format.Part) format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if part == format.NodePart {
+		return s.base
+	}
+	return max(s.base, s.retained, s.skipped[part])
+}
+
+// Volume returns about how many bytes the heights after height have brought, as
+// far as they are held. It measures the work of replaying them.
+func (s *Store) Volume(height format.Height) (int64, error) {
+	held := s.held()
+	if height = max(height, held.base); height >= held.last {
+		return 0, nil
+	} else if height == 0 {
+		return held.tip.volume, nil
+	}
+	from, err := s.summary(height)
+	if err != nil {
+		return 0, err
+	}
+	return held.tip.volume - from.volume, nil
+}

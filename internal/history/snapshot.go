@@ -1,0 +1,142 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/order"
+)
+
+// A Snapshot is the node's own state at its highest height: that height, the
+// window of heights before it, and those whose work still waits.
+type Snapshot map[format.Height]Past
+
+// A Past is one height of a [Snapshot]. Its record and batches must be the ones
+// that its certificate names.
+type Past struct {
+	Certificate *certificate.Certificate
+	Record      *order.Record
+	Batches     []*format.Batch // needed only if work that they brought still waits
+}
+
+// Record implements [order.Archive].
+func (s Snapshot) Record(height format.Height) (*order.Record, error) {
+	if s[height].Record == nil {
+		return nil, fmt.Errorf("the snapshot lacks height %d", height)
+	}
+	return s[height].Record, nil
+}
+
+// Batches implements [order.Archive].
+func (s Snapshot) Batches(height format.Height) ([]*format.Batch, error) {
+	if len(s[height].Batches) == 0 {
+		return nil, fmt.Errorf("the snapshot lacks the batches of height %d", height)
+	}
+	return s[height].Batches, nil
+}
+
+// Install replaces all of history with a snapshot that is ahead of it, once that
+// has been checked against its certified root. A crash leaves either the old
+// history or the new. It must not run beside Append.
+func (s *Store) Install(snapshot Snapshot) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	heights, held := slices.Sorted(maps.Keys(snapshot)), s.held()
+	if len(heights) == 0 || heights[len(heights)-1] <= held.last {
+		return fmt.Errorf("install a snapshot that is not ahead of history, which ends at %d", held.last)
+	}
+	top := snapshot[heights[len(heights)-1]]
+	state, err := order.Restore(s.genesis, top.Certificate.Manifest, snapshot)
+	if err != nil {
+		return fmt.Errorf("install a snapshot: %w", err)
+	}
+	if err := s.logBatches(snapshot); err != nil {
+		return err
+	}
+
+	open, base := openIDs(state.Backlog()), state.Height()
+	next := extent{floor: heights[0], base: base, last: base, tip: *newSummary(top.Certificate, top.Record, top.Batches)}
+	fill := func(b *pebble.Batch) {
+		_ = b.DeleteRange(key(0), key(held.last+s.genesis.Window+1), nil)
+		for _, height := range heights {
+			past, e := snapshot[height], entries{}
+			set(b, key(height, kindCertificate), past.Certificate.Bytes)
+			set(b, key(height, kindRecord), past.Record.Encode())
+			set(b, key(height, kindSummary), newSummary(past.Certificate, past.Record, past.Batches).encode())
+			e.addPlacement(past.Record.Placement, func(id *format.ID) bool { return open[*id] })
+			e.write(b, height)
+		}
+		set(b, lastKey, codec.AppendUint(nil, base))
+		set(b, baseKey, next.encodeBase())
+	}
+	// Readers wait, so that none sees the new index with the old extent.
+	s.mu.Lock()
+	if err = s.db.commit(fill); err == nil {
+		s.extent = next
+		s.wake()
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.drop(next.floor)
+}
+
+func (e extent) encodeBase() []byte { return codec.AppendUint(codec.AppendUint(nil, e.base), e.floor) }
+
+func (s *Store) logBatches(snapshot Snapshot) error {
+	for height, past := range snapshot {
+		for _, batch := range past.Batches {
+			if err := s.log.Put(batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: height}); err != nil {
+				return err
+			}
+		}
+	}
+	return s.log.Sync()
+}
+
+// openIDs returns the transactions that are ordered and not settled.
+func openIDs(backlog order.Backlog) map[format.ID]bool {
+	open := map[format.ID]bool{}
+	for _, segment := range slices.Concat(backlog.Queues...) {
+		for _, tx := range segment.Txs {
+			open[tx.ID] = true
+		}
+	}
+	for _, b := range backlog.Waiting {
+		open[b.Tx.ID] = true
+	}
+	return open
+}
+
+// Skip durably notes that an application is about to jump to height. Results
+// that it has not produced by then read as pruned, instead of pending for ever.
+func (s *Store) Skip(part format.Part, height format.Height) error {
+	s.adding[part].Lock()
+	height = max(height, s.Skipped(part))
+	err := s.db.commit(func(b *pebble.Batch) { set(b, skippedKey(part), codec.AppendUint(nil, height)) })
+	s.mu.Lock()
+	s.skipped[part] = height
+	s.wake()
+	s.mu.Unlock()
+	s.adding[part].Unlock()
+	if err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// Skipped returns the highest height that was given to [Store.Skip] for an
+// application, which is where an interrupted import was heading.
+func (s *Store) Skipped(part format.Part) format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.skipped[part]
+}

@@ -1,0 +1,334 @@
+// Package history keeps what the network has decided: for each height its
+// certificate, its record and the results of its sub-blocks, and an index from a
+// transaction's ID to its receipt. Batches and transcripts lie in the batch log,
+// and history decides when they go.
+//
+// A store holds every height above its base, and whatever the state at the base
+// still needs. Pruning moves the base up, and so does a snapshot.
+//
+// A write can be read at once, before it is synced. That is safe because nothing
+// here decides anything: whatever a crash takes was certified, and comes back the
+// same. A crash loses only the newest writes, never one in between.
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/order"
+)
+
+// ErrNotYet means that a height is not in history yet, or that this node has yet
+// to learn the results of one of its sub-blocks.
+var ErrNotYet = errors.New("not in history yet")
+
+// A PrunedError means that a height was pruned, or skipped by a snapshot.
+type PrunedError struct {
+	Height format.Height // the one asked for
+	Oldest format.Height // the oldest one kept
+}
+
+func (e *PrunedError) Error() string {
+	return fmt.Sprintf("height %d is pruned: the oldest kept is %d", e.Height, e.Oldest)
+}
+
+// A Retention bounds history by size, by age, or by both. The zero value keeps
+// everything. Either bound yields to what the node itself still needs.
+type Retention struct {
+	Bytes int64 // of the store and the batch log together
+	Age   time.Duration
+}
+
+// Config is what a [Store] works with.
+type Config struct {
+	Genesis   *genesis.Genesis
+	Dir       string
+	Log       *batchlog.Log // pruned by the store, and run and closed by the caller
+	Retention Retention
+	FS        vfs.FS                // the operating system's by default
+	Logger    *slog.Logger          // may be nil
+	Metrics   prometheus.Registerer // may be nil
+}
+
+// A Store is a node's history. It is safe for concurrent use. What it returns is
+// shared, and must not be changed.
+type Store struct {
+	genesis   *genesis.Genesis
+	log       *batchlog.Log
+	retention Retention
+	logger    *slog.Logger
+	metrics   *metrics
+	db        *database
+
+	summaries    *cache[format.Height, *summary]
+	certificates *cache[format.Height, *certificate.Certificate]
+	records      *cache[format.Height, *order.Record]
+	batches      *cache[format.Height, []*format.Batch]
+	results      *cache[subBlockKey, format.Results]
+
+	// Locks are taken in this order.
+	moving sync.Mutex   // held while the base moves
+	adding []sync.Mutex // by application; held while its results are added
+	mu     sync.RWMutex
+	extent
+	durable     format.Height   // the newest height that would survive a power loss
+	retained    format.Height   // every application is durable here
+	skipped     []format.Height // by application; see Skip
+	grown       chan struct{}   // closed and replaced when a height or results are added
+	subscribers []*func(Settled)
+}
+
+var _ execute.History = (*Store)(nil)
+
+// An extent is the heights that a store holds: floor <= base <= last.
+type extent struct {
+	floor format.Height // the oldest height that the state at the base needs
+	base  format.Height
+	last  format.Height
+	tip   summary // of the last height
+}
+
+// Open opens the store in the configured directory, creating it if need be.
+func Open(config Config) (*Store, error) {
+	logger, apps := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), len(config.Genesis.Applications)
+	db, err := openDatabase(config.Dir, config.FS, logger)
+	if err != nil {
+		return nil, fmt.Errorf("open history in %s: %w", config.Dir, err)
+	}
+	s := &Store{
+		genesis: config.Genesis, log: config.Log, retention: config.Retention, logger: logger, db: db,
+		summaries:    newCache[format.Height](cachedHeights, cachedSmallBytes, (*summary).bytes),
+		certificates: newCache[format.Height](cachedHeights, cachedSmallBytes, certificateBytes),
+		records:      newCache[format.Height](cachedHeights, cachedRecordBytes, recordBytes),
+		batches:      newCache[format.Height](cachedHeights, cachedBatchBytes, batchBytes),
+		results:      newCache[subBlockKey](cachedHeights*(apps+1), cachedResultBytes, resultBytes),
+		adding:       make([]sync.Mutex, apps),
+		skipped:      make([]format.Height, apps),
+		grown:        make(chan struct{}),
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open history in %s: %w", config.Dir, err), db.close())
+	}
+	s.metrics = newMetrics(config.Metrics, s)
+	return s, nil
+}
+
+// load reads the store's extent, or claims an empty store for the genesis.
+func (s *Store) load() error {
+	want := s.genesis.Hash()
+	switch got, err := s.db.get(genesisKey); {
+	case errors.Is(err, pebble.ErrNotFound):
+		return s.db.commit(func(b *pebble.Batch) { set(b, genesisKey, want[:]) })
+	case err != nil:
+		return err
+	case !bytes.Equal(got, want[:]):
+		return fmt.Errorf("it belongs to the genesis %x, not %s: use that genesis, or an empty data directory", got, want)
+	}
+	err := errors.Join(s.db.getHeights(lastKey, &s.last), s.db.getHeights(baseKey, &s.base, &s.floor))
+	for part := range s.skipped {
+		err = errors.Join(err, s.db.getHeights(skippedKey(format.Part(part)), &s.skipped[part]))
+	}
+	if err != nil || s.last == 0 {
+		return err
+	}
+	tip, err := s.summary(s.last)
+	if err != nil {
+		return err
+	}
+	s.tip, s.durable = *tip, s.last
+	return nil
+}
+
+// Close syncs the store and releases it. No other call may be in progress.
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.db.close()) }
+
+func (s *Store) held() extent {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.extent
+}
+
+// Last implements [execute.History].
+func (s *Store) Last() (height format.Height, headerTime int64) {
+	held := s.held()
+	return held.last, held.tip.time
+}
+
+// Oldest returns the oldest height that is held whole. It is one more than the
+// last in a store that is new, or was just restored from a snapshot.
+func (s *Store) Oldest() format.Height { return s.held().base + 1 }
+
+// Durable returns the newest height that would survive a power loss.
+func (s *Store) Durable() format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.durable
+}
+
+// Grown returns a channel that is closed when next a height or results are added.
+// To miss nothing, call it before reading.
+func (s *Store) Grown() <-chan struct{} {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.grown
+}
+
+// Settled announces the results of one sub-block.
+type Settled struct {
+	Certificate *certificate.Certificate
+	Part        format.Part
+	Results     format.Results
+}
+
+// Subscribe calls announce for each sub-block as soon as its results can be
+// read, until cancel is called. Each height is announced first with
+// [format.NodePart], even if that has no results. Applications follow in their
+// own time, and only if they have results. A height that a snapshot skips is not
+// announced.
+//
+// The calls are concurrent and hold up the writer, so they must not block.
+func (s *Store) Subscribe(announce func(Settled)) (cancel func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.subscribers = append(slices.Clip(s.subscribers), &announce)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.subscribers = slices.DeleteFunc(slices.Clone(s.subscribers), func(f *func(Settled)) bool { return f == &announce })
+	}
+}
+
+// wake tells those who wait on Grown. The caller holds s.mu.
+func (s *Store) wake() {
+	close(s.grown)
+	s.grown = make(chan struct{})
+}
+
+func (s *Store) announce(settled Settled) {
+	s.mu.Lock()
+	s.wake()
+	subscribers := s.subscribers
+	s.mu.Unlock()
+	for _, announce := range subscribers {
+		(*announce)(settled)
+	}
+}
+
+// Append implements [execute.History]. The megablock's data must be synced in
+// the batch log.
+func (s *Store) Append(block *execute.Megablock, record *order.Record, results format.Results) error {
+	c, err := certificate.Parse(block.Certificate)
+	if err != nil {
+		return fmt.Errorf("append to history: %w", err)
+	}
+	height, held := c.Height, s.held()
+	if height != held.last+1 {
+		return fmt.Errorf("append height %d to history, which ends at %d", height, held.last)
+	}
+	encoded := record.Encode()
+	tip := newSummary(c, record, block.Batches)
+	tip.volume = held.tip.volume + int64(len(c.Bytes)+len(encoded)+len(block.Transcript))
+	for _, batch := range block.Batches {
+		tip.volume += int64(len(batch.Bytes))
+	}
+
+	err = s.db.commit(func(b *pebble.Batch) {
+		set(b, key(height, kindCertificate), c.Bytes)
+		set(b, key(height, kindRecord), encoded)
+		set(b, key(height, kindSummary), tip.encode())
+		if len(results) > 0 {
+			set(b, key(height, kindResults, byte(format.NodePart)), encodeResults(results))
+		}
+		writeIndex(b, record, results)
+		set(b, lastKey, codec.AppendUint(nil, height))
+	})
+	if err != nil {
+		return err
+	}
+	s.summaries.put(height, tip)
+	s.certificates.put(height, c)
+	s.records.put(height, record)
+	s.batches.put(height, block.Batches)
+	s.results.put(subBlockKey{height, format.NodePart}, results)
+
+	// An application's results must not be announced ahead of their height.
+	for i := range s.adding {
+		s.adding[i].Lock()
+		defer s.adding[i].Unlock()
+	}
+	s.mu.Lock()
+	s.last, s.tip = height, *tip
+	s.mu.Unlock()
+	s.announce(Settled{c, format.NodePart, results})
+	return nil
+}
+
+// AddResults implements [execute.History]. It ignores a height that is pruned.
+func (s *Store) AddResults(height format.Height, part format.Part, results format.Results) error {
+	if len(results) == 0 {
+		return nil
+	}
+	s.adding[part].Lock()
+	defer s.adding[part].Unlock()
+	c, err := s.Certificate(height)
+	if _, pruned := errors.AsType[*PrunedError](err); pruned {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("add results to history: %w", err)
+	}
+	if results.Root() != c.Manifest.Apps[part].Results {
+		panic(fmt.Sprintf("history: results of part %d that the manifest of height %d does not name", part, height))
+	}
+	at := key(height, kindResults, byte(part))
+	if err := s.db.view(at, func([]byte) {}); !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	if err := s.db.commit(func(b *pebble.Batch) { set(b, at, encodeResults(results)) }); err != nil {
+		return err
+	}
+	s.results.put(subBlockKey{height, part}, results)
+	s.announce(Settled{c, part, results})
+	return nil
+}
+
+func encodeResults(results format.Results) []byte {
+	const typicalBytes = len(format.ID{}) + 4
+	return results.Append(make([]byte, 0, 16+countResults(results)*typicalBytes))
+}
+
+// Sync implements [execute.History].
+func (s *Store) Sync() error {
+	covered, began := s.held().last, time.Now()
+	if err := s.db.sync(); err != nil {
+		return err
+	}
+	s.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.durable = max(s.durable, covered)
+	return nil
+}
+
+// Retain implements [execute.History]. Nothing is pruned before the first call.
+// The height may fall, as when an application loses its data.
+func (s *Store) Retain(height format.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retained = height
+}
