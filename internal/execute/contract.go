@@ -34,6 +34,8 @@ type Config struct {
 	// under way or about to be. Only its cuts are worth running ahead.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
 
+	// Archive makes every height queryable, at the price of a slower replay.
+	Archive     bool
 	EvidenceDir string // where disagreements are written down
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer // may be nil

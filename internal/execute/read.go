@@ -1,7 +1,9 @@
 package execute
 
 import (
+	"context"
 	"errors"
+	"fmt"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/protocol"
@@ -24,51 +26,60 @@ type TurnedAwayError struct{ Outcome format.Outcome }
 
 func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
 
-// A Trace is what a transaction would do on top of a height.
-type Trace struct {
-	Height  format.Height
-	Outcome format.Outcome
-	Legs    []LegTrace // the legs that ran
+// Admit says for each transaction why it should not go into the lane, or nil.
+// It checks no signature.
+func (x *Executor) Admit(txs []*format.Tx) []error {
+	errs, unready := make([]error, len(txs)), x.unready()
+	x.stateMu.RLock()
+	defer x.stateMu.RUnlock()
+	for i, tx := range txs {
+		switch expiry := tx.ID.Expiry(); {
+		case tx.Network() != x.genesis.Network:
+			errs[i] = ErrWrongNetwork
+		case unready != nil:
+			errs[i] = unready
+		case expiry <= x.state.Height():
+			errs[i] = ErrExpired
+		case !x.state.Timely(expiry):
+			errs[i] = ErrTooEarly
+		case x.state.Has(tx.ID):
+			errs[i] = ErrOrdered
+		default:
+			if outcome := x.state.Admit(tx); outcome.Status != format.Applied {
+				errs[i] = &TurnedAwayError{outcome}
+			}
+		}
+	}
+	return errs
 }
 
-// A LegTrace is what one leg did. A rejected leg has no Out.
-type LegTrace struct {
-	App     string
-	In, Out format.Purse
-	Writes  []protocol.Write
+// QueryHeight returns the newest height at which this node's copy of an
+// application answers queries. It waits, as long as ctx allows, until that is at
+// least the given height.
+func (x *Executor) QueryHeight(ctx context.Context, part format.Part, least format.Height) (height format.Height, err error) {
+	a := x.apps[part]
+	a.changed.await(ctx, &a.mu, func() bool {
+		switch height = a.committed; {
+		case a.dissent != 0:
+			err = fmt.Errorf("%s: %w", a.Name, ErrDissenting)
+		case a.session == nil:
+			err = fmt.Errorf("%s: %w", a.Name, ErrUnavailable)
+		case height < least:
+			err = fmt.Errorf("%s is at height %d: %w", a.Name, height, ErrCatchingUp)
+			return false
+		default:
+			err = nil
+		}
+		return true
+	})
+	return height, err
 }
 
-// Status is a view of the executor for operators.
-type Status struct {
-	Height       format.Height // of the node's own state
-	Newest       format.Height // the highest known to be decided
-	Ready        bool          // see [Executor.Ready]
-	Applications []ApplicationStatus
-}
-
-// ApplicationStatus is a view of one application.
-type ApplicationStatus struct {
-	Name    string
-	Running bool
-	// Height is the newest that this node's copy answers queries at, and Durable
-	// the newest that it would come back with.
-	Height, Durable format.Height
-	// Segments, Singles and Bundles count what is ordered for it and not settled,
-	// which is the same on every node.
-	Segments, Singles, Bundles int
-	Holdings                   map[string]uint64
-
-	// Dissenting says that this node's result differs from a committed one, and
-	// Disputed that no result can reach a quorum.
-	Dissenting, Disputed bool
-	Alarm                *Alarm // the details, if this node has them
-}
-
-// An Alarm tells the operator where validators parted.
-type Alarm struct {
-	Height format.Height
-	// Transaction is the first on which this node differs from a peer, or zero if
-	// no peer could say.
-	Transaction format.ID
-	Evidence    string // the file that [Replay] takes
+// Query reads an application's state at a committed height, and waits like
+// [Executor.QueryHeight] for this node's copy to reach it.
+func (x *Executor) Query(ctx context.Context, part format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
+	if _, err := x.QueryHeight(ctx, part, request.Height); err != nil {
+		return protocol.QueryResponse{}, err
+	}
+	return x.apps[part].process.Query(ctx, request)
 }

@@ -1,0 +1,120 @@
+package execute
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/order"
+)
+
+// Bounds on the decided megablocks held in memory for drivers that lag.
+// A transaction takes about 400 bytes there.
+const (
+	maxHeldBlocks = 128
+	maxHeldItems  = 400_000
+)
+
+// A decidedBlock is a decided megablock, as the drivers need it.
+type decidedBlock struct {
+	manifest *format.Manifest
+	tasks    [][]*task // by application
+}
+
+func (b *decidedBlock) items() (n int) {
+	for _, tasks := range b.tasks {
+		for _, t := range tasks {
+			n += t.size()
+		}
+	}
+	return n
+}
+
+// decidedBlocks hands decided megablocks to the drivers: from memory, and from
+// history when one is far behind. Drivers that replay together share the reading.
+type decidedBlocks struct {
+	genesis *genesis.Genesis
+	history History
+
+	reading sync.Mutex // held while a megablock is read from history
+
+	mu   sync.Mutex
+	held []*decidedBlock // in the order of arrival
+}
+
+func (d *decidedBlocks) find(height format.Height) *decidedBlock {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.IndexFunc(d.held, func(b *decidedBlock) bool { return b.manifest.Height == height }); i >= 0 {
+		return d.held[i]
+	}
+	return nil
+}
+
+func (d *decidedBlocks) add(block *decidedBlock) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held = append(d.held, block)
+	items := 0
+	for i, b := range slices.Backward(d.held) {
+		if items += b.items(); b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
+			d.held = slices.Delete(d.held, 0, i+1)
+			break
+		}
+	}
+}
+
+// forget drops the megablocks up to height.
+func (d *decidedBlocks) forget(height format.Height) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held = slices.DeleteFunc(d.held, func(b *decidedBlock) bool { return b.manifest.Height <= height })
+}
+
+// get returns a megablock that the node has applied.
+func (d *decidedBlocks) get(height format.Height) (*decidedBlock, error) {
+	if block := d.find(height); block != nil {
+		return block, nil
+	}
+	d.reading.Lock()
+	defer d.reading.Unlock()
+	if block := d.find(height); block != nil {
+		return block, nil
+	}
+	block, err := d.read(height)
+	if err != nil {
+		return nil, fmt.Errorf("read height %d from history: %w", height, err)
+	}
+	d.add(block)
+	return block, nil
+}
+
+func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {
+	record, err := d.history.Record(height)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := d.history.Transcript(height)
+	if err != nil {
+		return nil, err
+	}
+	transcript, err := parseTranscript(encoded)
+	if err != nil {
+		return nil, err
+	}
+	work, _, err := order.Recall(d.genesis, d.history, height, transcript)
+	if err != nil {
+		return nil, err
+	}
+	return &decidedBlock{record.Manifest, subBlockTasks(record.Manifest, work)}, nil
+}
+
+// parseTranscript decodes a transcript, which is nil if it is empty.
+func parseTranscript(encoded []byte) (format.Transcript, error) {
+	if encoded == nil {
+		return nil, nil
+	}
+	return format.ParseTranscript(encoded)
+}

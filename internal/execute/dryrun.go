@@ -1,0 +1,103 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+const (
+	// dryRunBudget bounds each call of a dry run.
+	dryRunBudget = 250 * time.Millisecond
+	// dryRunTries bounds the attempts, since a commit may take the state away.
+	dryRunTries = 3
+)
+
+// A Trace is what a transaction would do on top of a height.
+type Trace struct {
+	Height  format.Height
+	Outcome format.Outcome
+	Legs    []LegTrace // the legs that ran
+}
+
+// A LegTrace is what one leg did. A rejected leg has no Out.
+type LegTrace struct {
+	App     string
+	In, Out format.Purse
+	Writes  []protocol.Write
+}
+
+// DryRun returns what a transaction would do if it came first after the newest
+// height. It changes nothing, and checks neither signature nor expiry.
+func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err error) {
+	b, outcome := bundle.New(x.genesis, format.Position{}, tx)
+	if b == nil {
+		return Trace{Height: x.Height(), Outcome: outcome}, nil
+	}
+	if a := x.apps[b.Parts[0]]; a.SinglesOnly {
+		return Trace{}, &TurnedAwayError{format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
+	}
+	for range dryRunTries {
+		if trace, err = x.dryRun(ctx, b); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return trace, err
+}
+
+// dryRun treats a single as a bundle of one leg, which the same rules judge.
+func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) {
+	h := x.current()
+	x.stateMu.RLock()
+	height, holdings := x.state.Height(), x.state.Backlog().Holdings
+	x.stateMu.RUnlock()
+
+	wait, cancel := context.WithTimeout(ctx, dryRunBudget)
+	defer cancel()
+	branches := make([]branch, len(x.apps))
+	for _, part := range b.Parts {
+		s, version := x.apps[part].version(wait, base{height: height}, nil)
+		if s == nil {
+			return Trace{}, fmt.Errorf("%s: %w", x.apps[part].Name, ErrCatchingUp)
+		}
+		branches[part] = branch{session: s, version: version}
+	}
+
+	p := newPasses(height+1, h.time, holdings, branches)
+	p.trace = true
+	defer p.release()
+	p.resolve(ctx, []*bundle.Bundle{b}, time.Time{}, func(int) time.Duration { return dryRunBudget })
+	if !p.resolver.Done() {
+		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))
+	}
+	return traceOf(height, b, p.resolver.Transcript()[0], p.branches), nil
+}
+
+func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, branches []branch) Trace {
+	trace := Trace{Height: height, Outcome: entry.Outcome}
+	ran := len(b.Parts)
+	if entry.Outcome.Status != format.Applied {
+		ran = int(entry.Outcome.Leg) + 1
+	}
+	var (
+		purse format.Purse
+		next  = make([]int, len(branches)) // by application: its next leg
+	)
+	for i, part := range b.Parts[:ran] {
+		leg := LegTrace{App: b.Tx.Legs[i].App, In: purse}
+		if i < len(entry.Purses) {
+			leg.Out = entry.Purses[i]
+		}
+		if writes := branches[part].results[0].Writes; next[part] < len(writes) {
+			leg.Writes = writes[next[part]]
+		}
+		next[part]++
+		trace.Legs, purse = append(trace.Legs, leg), leg.Out
+	}
+	return trace
+}

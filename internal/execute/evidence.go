@@ -1,0 +1,209 @@
+package execute
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// evidence is the file that an alarm leaves: all that the application was given
+// since the last state that it agreed on, and all that it returned.
+type evidence struct {
+	Application   string        `json:"application"`
+	Height        format.Height `json:"height"`
+	Transaction   format.ID     `json:"first_differing_transaction,omitzero"`
+	BaseHeight    format.Height `json:"base_height"`
+	BaseRoot      format.Hash   `json:"base_root"`
+	CommittedRoot format.Hash   `json:"committed_root,omitzero"`
+	Steps         []stepRecord  `json:"steps"`
+}
+
+type stepRecord struct {
+	Height format.Height `json:"height"`
+	Time   int64         `json:"time"`
+	Items  []itemRecord  `json:"items"`
+	Root   format.Hash   `json:"root"`
+}
+
+// Purses are kept in their own encoding, since an obligation's terms need not be text.
+type itemRecord struct {
+	ID      format.ID      `json:"id"`
+	Sender  format.Address `json:"sender"`
+	Calls   [][]byte       `json:"calls"`
+	Purses  [][]byte       `json:"purses"`
+	Single  bool           `json:"single,omitempty"`
+	Undo    bool           `json:"undo,omitempty"`
+	Result  string         `json:"result"`
+	Outputs format.Hash    `json:"outputs"`
+	Effects uint32         `json:"effects"`
+}
+
+func (e *evidence) addStep(t *task, results []protocol.Result, root format.Hash) {
+	record := stepRecord{Height: t.height, Time: t.time, Root: root}
+	for i, item := range t.request(0).Items {
+		r := itemRecord{
+			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo,
+			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,
+		}
+		for _, leg := range item.Legs {
+			r.Calls, r.Purses = append(r.Calls, leg.Call), append(r.Purses, leg.Purse.Append(nil))
+		}
+		record.Items = append(record.Items, r)
+	}
+	e.Steps = append(e.Steps, record)
+}
+
+func describe(result protocol.Result) string {
+	words := "accepted"
+	if result.Code != "" {
+		words = "rejected: " + result.Code + ": " + result.Reason
+	}
+	for _, purse := range result.Purses {
+		words += " [" + purse.String() + "]"
+	}
+	return fmt.Sprintf("%s; checksum of writes %08x", words, result.Effects)
+}
+
+func (e *evidence) save(dir string) (string, error) {
+	data, err := json.Marshal(e)
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, fmt.Sprintf("%s-%d.json", e.Application, e.Height))
+	return path, os.WriteFile(path, data, 0o644)
+}
+
+func (s stepRecord) request(parent protocol.Version) (protocol.ExecuteRequest, error) {
+	request := protocol.ExecuteRequest{Parent: parent, Height: s.Height, Time: s.Time, Seal: true, Trace: true}
+	for _, r := range s.Items {
+		if len(r.Purses) != len(r.Calls) {
+			return request, fmt.Errorf("%w: transaction %s", format.ErrMalformed, r.ID)
+		}
+		item := protocol.Item{Sender: r.Sender, Single: r.Single, Undo: r.Undo}
+		for i, call := range r.Calls {
+			purse, err := format.ParsePurse(r.Purses[i])
+			if err != nil {
+				return request, fmt.Errorf("transaction %s: %w", r.ID, err)
+			}
+			item.Legs = append(item.Legs, protocol.Leg{Call: call, Purse: purse})
+		}
+		request.Items = append(request.Items, item)
+	}
+	return request, nil
+}
+
+// A Comparison sets a replay beside the run that raised an alarm.
+type Comparison struct {
+	Application string        `json:"application"`
+	Height      format.Height `json:"height"`
+	// Recorded is the root that the alarm's run reached, and Replayed the one
+	// reached now. Committed is the network's, if it decided one.
+	Recorded    format.Hash  `json:"recorded_root"`
+	Replayed    format.Hash  `json:"replayed_root"`
+	Committed   format.Hash  `json:"committed_root,omitzero"`
+	Suspect     format.ID    `json:"first_transaction_differing_from_peers,omitzero"`
+	Differences []Difference `json:"differences"`
+}
+
+// A Difference is a transaction whose replay is not as recorded.
+type Difference struct {
+	ID       format.ID `json:"id"`
+	Calls    []string  `json:"calls"`
+	Recorded string    `json:"recorded"`
+	Replayed string    `json:"replayed"`
+	Writes   []string  `json:"replayed_writes"`
+}
+
+// Replay runs the work in an evidence file on an application, and commits
+// nothing. The application must stand at the state that the work started from,
+// as the one that raised the alarm does.
+func Replay(ctx context.Context, path string, app protocol.Application) (Comparison, error) {
+	var e evidence
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &e)
+	}
+	if err != nil {
+		return Comparison{}, fmt.Errorf("read evidence: %w", err)
+	}
+	info, err := app.Info(ctx)
+	if err != nil {
+		return Comparison{}, err
+	}
+	if info.Root != e.BaseRoot {
+		return Comparison{}, fmt.Errorf("the evidence starts from %s at height %d, and the application is at height %d with another root: "+
+			"use the data of the node that saved it, stopped cleanly", e.Application, e.BaseHeight, info.Height)
+	}
+
+	c := Comparison{Application: e.Application, Height: e.Height, Recorded: e.BaseRoot, Replayed: info.Root, Committed: e.CommittedRoot, Suspect: e.Transaction}
+	version := info.Version
+	for _, s := range e.Steps {
+		request, err := s.request(version)
+		if err != nil {
+			return Comparison{}, err
+		}
+		response, err := app.Execute(ctx, request)
+		if err != nil {
+			return Comparison{}, err
+		}
+		version, c.Recorded, c.Replayed = response.Version, s.Root, response.Root
+		for i, result := range response.Results {
+			if r := s.Items[i]; r.Effects != result.Effects || r.Outputs != bundle.Digest(response.Results[i:i+1]) {
+				c.Differences = append(c.Differences, difference(r, result))
+			}
+		}
+	}
+	return c, nil
+}
+
+func difference(r itemRecord, result protocol.Result) Difference {
+	d := Difference{ID: r.ID, Recorded: r.Result, Replayed: describe(result)}
+	for _, call := range r.Calls {
+		d.Calls = append(d.Calls, readable(call, format.ParseCall))
+	}
+	for _, writes := range result.Writes {
+		for _, w := range writes {
+			d.Writes = append(d.Writes, readable(w.Key, format.ParseCall)+" = "+readable(w.Value, format.ParseValues))
+		}
+	}
+	return d
+}
+
+// readable prints bytes as the kit means them, or else in hexadecimal.
+func readable[T fmt.Stringer](b []byte, parse func([]byte) (T, error)) string {
+	if value, err := parse(b); err == nil {
+		return value.String()
+	}
+	return fmt.Sprintf("0x%x", b)
+}
+
+func (c Comparison) String() string {
+	const shown = 5 // later differences mostly follow from the first
+
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s at height %d\n  recorded root   %s\n  replayed root   %s\n", c.Application, c.Height, c.Recorded, c.Replayed)
+	if c.Committed != (format.Hash{}) {
+		fmt.Fprintf(&b, "  committed root  %s (the replay reaches it: %t)\n", c.Committed, c.Committed == c.Replayed)
+	}
+	if c.Suspect != (format.ID{}) {
+		fmt.Fprintf(&b, "The recorded run first differed from a peer's on transaction %s.\n", c.Suspect)
+	}
+	fmt.Fprintf(&b, "%d transactions replay differently from the record.\n", len(c.Differences))
+	for _, d := range c.Differences[:min(len(c.Differences), shown)] {
+		fmt.Fprintf(&b, "\n%s\n  %s\n  recorded  %s\n  replayed  %s\n", d.ID, strings.Join(d.Calls, "; "), d.Recorded, d.Replayed)
+		for _, write := range d.Writes {
+			fmt.Fprintf(&b, "    %s\n", write)
+		}
+	}
+	return b.String()
+}

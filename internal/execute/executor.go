@@ -1,0 +1,269 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/report"
+)
+
+// While the node catches up it stays within leadHeights of each driver, so that
+// they all share its one reading of each megablock. It waits leadPatience a
+// height at most.
+const (
+	leadHeights  = 6
+	leadPatience = time.Second
+)
+
+// An Executor is the execution half of a node. It is safe for concurrent use.
+type Executor struct {
+	genesis     *genesis.Genesis
+	history     History
+	source      Source
+	network     mesh.Network
+	lanes       Lanes
+	proposes    func(mesh.Peer, format.Height, int) bool
+	archive     bool
+	evidenceDir string
+	log         *slog.Logger
+	metrics     *metrics
+
+	apps       []*application
+	decided    decidedBlocks
+	overruns   overruns
+	notices    []atomic.Int32 // by validator: its notices in progress
+	reportable chan struct{}
+	dissenters atomic.Int32 // applications whose copy dissents
+
+	stateMu sync.RWMutex
+	state   *order.State
+
+	mu      sync.Mutex
+	changed signal
+	open    *openHeight // the height before it is in history
+}
+
+// New returns an executor at the last height of history. It sets its handlers on
+// the network, which must not be running yet.
+func New(c Config) (*Executor, error) {
+	if len(c.Applications) != len(c.Genesis.Applications) {
+		return nil, fmt.Errorf("%d applications for a genesis with %d", len(c.Applications), len(c.Genesis.Applications))
+	}
+	x := &Executor{
+		genesis: c.Genesis, history: c.History, source: c.Source, network: c.Network, lanes: c.Lanes, proposes: c.Proposes,
+		archive: c.Archive, evidenceDir: c.EvidenceDir, log: c.Logger,
+		decided:    decidedBlocks{genesis: c.Genesis, history: c.History},
+		notices:    make([]atomic.Int32, len(c.Genesis.Validators)),
+		reportable: make(chan struct{}, 1),
+	}
+	for part, spec := range c.Genesis.Applications {
+		x.apps = append(x.apps, &application{
+			Application: spec, part: format.Part(part), process: c.Applications[part],
+			x: x, log: c.Logger.With("application", spec.Name), tally: report.NewTally(c.Genesis),
+		})
+	}
+	x.metrics = newMetrics(c.Metrics, x)
+	if err := x.load(); err != nil {
+		return nil, err
+	}
+	if x.network != nil {
+		x.network.Handle(noticeTopic, x.handleNotice)
+		x.network.Handle(reportTopic, x.handleReports)
+		x.network.Serve(fingerprintTopic, x.serveFingerprints)
+	}
+	return x, nil
+}
+
+// load takes the node's state from history.
+func (x *Executor) load() error {
+	state, headerTime := order.New(x.genesis), x.genesis.Time.UnixMilli()
+	var last *format.Manifest
+	if height, at := x.history.Last(); height > 0 {
+		record, err := x.history.Record(height)
+		if err == nil {
+			last, headerTime = record.Manifest, at
+			state, err = order.Restore(x.genesis, last, x.history)
+		}
+		if err != nil {
+			return fmt.Errorf("restore the node's state at height %d: %w", height, err)
+		}
+	}
+	x.stateMu.Lock()
+	x.state = state
+	x.stateMu.Unlock()
+	x.openAfter(last, headerTime)
+	return nil
+}
+
+// openAfter opens the height that follows the state, and lets the drivers at
+// those before it.
+func (x *Executor) openAfter(last *format.Manifest, headerTime int64) {
+	h := &openHeight{x: x, height: x.state.Height() + 1, time: headerTime, before: last, heeded: map[int]int{}}
+	h.ctx, h.close = context.WithCancel(context.Background())
+	for part, queue := range x.state.Backlog().Queues {
+		x.apps[part].setBacklog(x.state.Height(), segmentTasks(queue))
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.open != nil {
+		x.open.close()
+	}
+	x.open = h
+	x.changed.fire()
+}
+
+// Run follows the chain until ctx ends. An error is fatal to the node, and is
+// never an application's.
+func (x *Executor) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, a := range x.apps {
+		group.Go(func() error { return a.drive(ctx) })
+	}
+	if x.network != nil {
+		group.Go(func() error { return x.sendReports(ctx) })
+	}
+	group.Go(func() error { return x.follow(ctx, group) })
+	defer func() { x.current().close() }()
+	return group.Wait()
+}
+
+// follow applies one decided megablock after another. Only this goroutine
+// changes the state, so it may read it without the lock.
+func (x *Executor) follow(ctx context.Context, group *errgroup.Group) error {
+	for {
+		block, err := x.source.Next(ctx, x.state.Height()+1)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, ErrRestored):
+			err = x.load()
+		case err == nil:
+			if err = x.apply(block); err == nil {
+				x.tend(ctx, group, block.Manifest)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// apply moves the node's own state over a decided megablock. It waits for no
+// application.
+func (x *Executor) apply(block *Megablock) error {
+	defer x.metrics.time(stageApply)()
+	m, h := block.Manifest, x.current()
+	p, err := h.plan(m, block.Batches, block.Transcript)
+	if err == nil && (m.Time != h.time || p.settlement.Node != m.Node) {
+		err = errors.New("the node's own sub-block comes out differently")
+	}
+	if err != nil {
+		return fmt.Errorf("the network decided height %d, which this node cannot follow; check that it runs the same release and genesis: %w", m.Height, err)
+	}
+	if err := x.history.Append(block, p.settlement.Record(m, x.genesis.Window), p.settlement.Results); err != nil {
+		return err
+	}
+	x.decided.add(&decidedBlock{m, p.tasks})
+	if x.lanes != nil {
+		x.lanes.Ordered(m.Height, block.Batches)
+	}
+	x.overruns.note(m.Height, x.genesis.Window, m.Overruns...)
+	x.stateMu.Lock()
+	x.state.Advance(p.settlement)
+	x.stateMu.Unlock()
+	x.openAfter(m, block.HeaderTime)
+	x.metrics.count(x.apps, p)
+	return nil
+}
+
+// tend looks after the drivers once a height is applied.
+func (x *Executor) tend(ctx context.Context, group *errgroup.Group, m *format.Manifest) {
+	live := x.source.Newest() <= m.Height+leadHeights
+	lead, cancel := context.WithTimeout(ctx, leadPatience)
+	defer cancel()
+	answered, durable := format.Height(math.MaxUint64), format.Height(math.MaxUint64)
+	for part, a := range x.apps {
+		var skips bool // its store is ahead of history, so it will not run this height
+		a.changed.await(lead, &a.mu, func() bool {
+			at := max(a.answered, a.committed)
+			skips, answered, durable = a.committed >= m.Height && a.answered < m.Height, min(answered, at), min(durable, a.durable)
+			return live || a.session == nil || a.dissent != 0 || at+leadHeights >= m.Height || x.decided.find(at+1) == nil
+		})
+		if m.Apps[part].Segments > 0 && (live || skips) {
+			group.Go(func() error { return a.relay(ctx, m) })
+		}
+	}
+	x.decided.forget(answered)
+	x.history.Retain(min(durable, m.Height))
+}
+
+func (x *Executor) current() *openHeight {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.open
+}
+
+// awaitOpen returns a height once it is open.
+func (x *Executor) awaitOpen(ctx context.Context, height format.Height) (*openHeight, error) {
+	if err := x.Await(ctx, height-1); err != nil {
+		return nil, fmt.Errorf("height %d is not applied yet: %w", height-1, err)
+	}
+	if h := x.current(); h.height == height {
+		return h, nil
+	}
+	return nil, errDecided
+}
+
+// Height returns the newest height that the node's own state has reached. It is
+// in history.
+func (x *Executor) Height() format.Height { return x.current().height - 1 }
+
+// Await waits until [Executor.Height] has reached height.
+func (x *Executor) Await(ctx context.Context, height format.Height) error {
+	if !x.changed.await(ctx, &x.mu, func() bool { return x.open.height > height }) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// Ready reports whether the node should vote: it is near the tip, and none of
+// its applications dissents.
+func (x *Executor) Ready() bool { return x.unready() == nil }
+
+func (x *Executor) unready() error {
+	h := x.current()
+	// A node that is a moment behind is not catching up, however short the blocks.
+	moment := format.Height(max(3, 2*time.Second/x.genesis.BlockInterval.Duration))
+	switch {
+	case x.dissenters.Load() > 0:
+		return ErrDissenting
+	case x.source.Newest() >= h.height+moment:
+		return ErrCatchingUp
+	case h.before == nil:
+		if _, err := h.bases(); err != nil {
+			return fmt.Errorf("%w: %w", ErrCatchingUp, err)
+		}
+	}
+	return nil
+}
+
+// each calls f for every application at once, and waits for all.
+func (x *Executor) each(f func(a *application)) {
+	var wg sync.WaitGroup
+	for _, a := range x.apps {
+		wg.Go(func() { f(a) })
+	}
+	wg.Wait()
+}

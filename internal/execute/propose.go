@@ -1,0 +1,209 @@
+package execute
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/order"
+)
+
+const (
+	// grace is how long to wait for a copy that is expected at any moment.
+	grace = 50 * time.Millisecond
+
+	// maxBundles bounds the bundles that a proposer takes on at one height.
+	maxBundles = 20_000
+)
+
+// patience is how long a proposer waits for one call of so many items before it
+// takes the application to be slow. It is several times the usual cost, and at
+// least the time in which reports of the cut come back.
+func patience(round, items int) time.Duration {
+	return 200*time.Millisecond + time.Duration(items)*8*time.Microsecond + time.Duration(round)*100*time.Millisecond
+}
+
+// Propose builds a megablock and returns its manifest. An application that is
+// slow is left out, together with the bundles that touch it.
+func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
+	defer x.metrics.time(stagePropose)()
+	p, err := x.beginProposal(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	p.runSegments(ctx)
+	for {
+		m, stalled, err := p.finish(ctx, p.resolveBundles(ctx))
+		if err != nil {
+			return nil, err
+		}
+		if stalled == 0 {
+			return m.Encode(), nil
+		}
+		p.forLegs &^= stalled
+	}
+}
+
+// A proposal is a megablock in the making.
+type proposal struct {
+	x        *Executor
+	open     *openHeight
+	round    int
+	bases    []base
+	cut      format.Cut
+	batches  []*format.Batch
+	ordering *order.Ordering
+
+	segments [][]product // by application: those that the megablock settles
+	branches []branch    // by application: the version that its legs start from
+	forLegs  bundle.Set  // the applications that can run legs
+	overruns []format.Position
+}
+
+func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *proposal, err error) {
+	defer x.metrics.time(stageOrder)()
+	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
+	defer cancel()
+	p = &proposal{x: x, round: round.Number}
+	if p.open, err = x.awaitOpen(ctx, round.Height); err != nil {
+		return nil, err
+	}
+	if p.bases, err = p.open.bases(); err != nil {
+		return nil, err
+	}
+	p.cut = x.lanes.Cut(round.Number)
+	x.sendNotice(p.round, p.draft())
+	if p.batches, err = x.lanes.Batches(ctx, p.cut, x.network.Self()); err != nil {
+		return nil, fmt.Errorf("own cut: %w", err)
+	}
+	p.ordering, err = p.open.order(p.cut, p.batches)
+	return p, err
+}
+
+func (p *proposal) draft() format.Manifest {
+	return format.Manifest{Height: p.open.height, Time: p.open.time, Cut: p.cut}
+}
+
+// runSegments decides how many segments each application settles, and which
+// applications are then caught up on this node and can run legs.
+func (p *proposal) runSegments(ctx context.Context) {
+	defer p.x.metrics.time(stageSegments)()
+	p.segments, p.branches = make([][]product, len(p.x.apps)), make([]branch, len(p.x.apps))
+	p.x.each(func(a *application) {
+		tasks := p.worthWaitingFor(a)
+		items := 0
+		for _, t := range tasks {
+			items += t.size()
+		}
+		wait, cancel := context.WithTimeout(ctx, patience(p.round, items))
+		defer cancel()
+		p.segments[a.part] = a.await(wait, p.bases[a.part], tasks)
+		if len(p.segments[a.part]) < len(p.ordering.Queues[a.part]) || a.SinglesOnly {
+			return
+		}
+		wait, cancel = context.WithTimeout(ctx, grace)
+		defer cancel()
+		s, version := a.version(wait, p.bases[a.part], tasks)
+		p.branches[a.part] = branch{session: s, version: version}
+	})
+	for part, b := range p.branches {
+		if b.session != nil {
+			p.forLegs = p.forLegs.With(format.Part(part))
+		}
+		if len(p.segments[part]) < len(p.ordering.Runnable(format.Part(part))) {
+			p.x.metrics.leftOut.WithLabelValues(p.x.apps[part].Name).Inc()
+		}
+	}
+}
+
+// worthWaitingFor returns the segments that an application may settle. One that
+// is known to be behind is not waited for: it settles only what is ripe.
+func (p *proposal) worthWaitingFor(a *application) []*task {
+	tasks := segmentTasks(p.ordering.Runnable(a.part))
+	backlog := tasks
+	if i := slices.IndexFunc(tasks, func(t *task) bool { return t.height == p.open.height }); i >= 0 {
+		backlog = tasks[:i]
+	}
+	if ripe := a.ripe(p.bases[a.part], backlog, patience(p.round, 0)); ripe < len(backlog) {
+		return tasks[:ripe]
+	}
+	return tasks
+}
+
+// resolveBundles returns the transcript of as many waiting bundles as there is
+// time for. If an application stalls, it starts again without that one.
+func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
+	defer p.x.metrics.time(stageBundles)()
+	for {
+		turns := p.ordering.Turns(p.forLegs)
+		usual, suspects := p.x.overruns.sort(p.open.height, turns[:min(len(turns), maxBundles)])
+		passes := newPasses(p.open.height, p.open.time, p.ordering.Holdings, p.branches)
+
+		limit := min(max(p.x.genesis.BlockInterval.Duration/2, 150*time.Millisecond), 400*time.Millisecond)
+		stalled, culprits := passes.resolve(ctx, usual, time.Now().Add(limit), func(items int) time.Duration {
+			return patience(p.round, items)
+		})
+		if stalled == 0 && passes.resolver.Done() {
+			// What is settled stands whether or not a suspect stalls again.
+			passes.resolve(ctx, suspects, time.Now().Add(grace), func(int) time.Duration { return grace })
+		}
+		passes.release()
+		p.x.metrics.passes.Observe(float64(passes.count))
+		if stalled == 0 {
+			return passes.resolver.Transcript()
+		}
+		p.forLegs &^= stalled
+		p.overruns = append(p.overruns, culprits...)
+		p.x.overruns.note(p.open.height, p.x.genesis.Window, culprits...)
+	}
+}
+
+// finish runs the legs once more, exactly as a verifier will, and returns the
+// manifest. If some applications fail to confirm them, it returns those instead.
+func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ *format.Manifest, stalled bundle.Set, _ error) {
+	defer p.x.metrics.time(stageLegs)()
+	m := p.draft()
+	var encoded []byte
+	for ; len(transcript) > 0; transcript = transcript[:len(transcript)/2] {
+		if b := transcript.Encode(); len(b) <= format.MaxTranscriptBytes {
+			encoded, m.Transcript = b, format.Sum(b)
+			p.x.lanes.Publish(encoded)
+			break
+		}
+	}
+	for _, products := range p.segments {
+		m.Apps = append(m.Apps, format.SubBlock{Segments: len(products)})
+	}
+	if encoded != nil {
+		p.x.sendNotice(p.round, m)
+	}
+	plan, err := p.open.plan(&m, p.batches, encoded)
+	if err != nil {
+		return nil, 0, fmt.Errorf("own megablock: %w", err)
+	}
+
+	confirmed := make([]bool, len(p.x.apps))
+	p.x.each(func(a *application) {
+		b, tasks, products := p.bases[a.part], plan.tasks[a.part], p.segments[a.part]
+		if len(tasks) > len(products) {
+			wait, cancel := context.WithTimeout(ctx, patience(p.round, tasks[len(products)].size()))
+			defer cancel()
+			products = a.await(wait, b, tasks)
+		}
+		if len(products) == len(tasks) {
+			m.Apps[a.part], confirmed[a.part] = summarize(b.root, tasks, products)
+		}
+	})
+	for part, ok := range confirmed {
+		if !ok {
+			stalled = stalled.With(format.Part(part))
+		}
+	}
+	m.Node, m.Overruns = plan.settlement.Node, p.overruns[:min(len(p.overruns), format.MaxOverruns)]
+	m.Root = m.CombinedRoot()
+	return &m, stalled, ctx.Err()
+}

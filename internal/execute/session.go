@@ -1,0 +1,214 @@
+package execute
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/report"
+)
+
+// maxRivals bounds the steps of one height that grow from one parent, and so
+// the versions that failed rounds can leave in an application.
+const maxRivals = 4
+
+// A session is one run of an application's process. It mirrors the process's
+// tree of versions, and ends at the first fault, since that tree is then unknown.
+//
+// Whoever needs a task run asks for a step, and gets the existing one if
+// somebody asked before. So a segment that is sent ahead, verified, left out for
+// being slow, and at last settled, is executed once.
+//
+// The application's lock guards sessions and steps.
+type session struct {
+	app  *application
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	head    *step         // the state after height
+	height  format.Height // a decided one
+	release []protocol.Version
+}
+
+// A step is a task run on the version of its parent.
+type step struct {
+	task     *task
+	children []*step
+	ctx      context.Context // ends when the step is dropped
+	drop     context.CancelFunc
+	done     chan struct{} // closed when the fields below are set; never, if the step is dropped first
+
+	input   format.Hash
+	version protocol.Version
+	results []protocol.Result
+	took    time.Duration
+	product
+}
+
+func newSession(ctx context.Context, app *application, info protocol.Info) *session {
+	s := &session{app: app, height: info.Height}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	s.head = s.given(info.Version, info.Root)
+	return s
+}
+
+func (s *session) newStep(t *task) *step {
+	st := &step{task: t, done: make(chan struct{})}
+	st.ctx, st.drop = context.WithCancel(s.ctx)
+	return st
+}
+
+// given returns a finished step for a version that the application already has.
+func (s *session) given(version protocol.Version, root format.Hash) *step {
+	st := s.newStep(nil)
+	st.version, st.Root = version, root
+	close(st.done)
+	return st
+}
+
+func (st *step) finished() bool { return st.version != 0 }
+
+// chain returns the steps that run tasks one after another on the head, and
+// starts those that are new.
+func (s *session) chain(tasks []*task) []*step {
+	steps, parent := make([]*step, len(tasks)), s.head
+	for i, t := range tasks {
+		steps[i] = s.child(parent, t)
+		parent = steps[i]
+	}
+	return steps
+}
+
+func (s *session) child(parent *step, t *task) *step {
+	var rivals []*step
+	for _, child := range parent.children {
+		if child.task.digest == t.digest {
+			return child
+		}
+		if child.task.height == t.height {
+			rivals = append(rivals, child)
+		}
+	}
+	if len(rivals) == maxRivals {
+		s.prune(rivals[0], nil)
+		parent.children = slices.DeleteFunc(parent.children, func(child *step) bool { return child == rivals[0] })
+	}
+	child := s.newStep(t)
+	parent.children = append(parent.children, child)
+	go s.run(parent, child)
+	return child
+}
+
+// run executes a step once its parent is done.
+func (s *session) run(parent, st *step) {
+	select {
+	case <-parent.done:
+	case <-st.ctx.Done():
+		return
+	}
+	began := time.Now()
+	request := st.task.request(parent.version)
+	request.Seal = true
+	response, err := s.execute(st.ctx, request)
+	if err != nil {
+		if st.ctx.Err() == nil {
+			s.fail(err)
+		}
+		return
+	}
+	product, prints := st.task.product(response), fingerprints(response.Results)
+
+	a := s.app
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if st.ctx.Err() != nil {
+		s.release = append(s.release, response.Version)
+		return
+	}
+	st.input, st.version, st.results = st.task.input(parent.Root), response.Version, response.Results
+	st.product, st.took = product, time.Since(began)
+	close(st.done)
+	a.ran(st, prints)
+}
+
+// execute calls the application, and on the way releases what has been dropped.
+// It takes the lock itself.
+func (s *session) execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
+	s.app.mu.Lock()
+	request.Release, s.release = append(request.Release, s.release...), nil
+	s.app.mu.Unlock()
+	response, err := s.app.process.Execute(ctx, request)
+	if err != nil {
+		return response, fmt.Errorf("execute: %w", err)
+	}
+	if request.Budget == 0 && len(response.Results) != len(request.Items) {
+		return response, fmt.Errorf("execute: %d results for %d items", len(response.Results), len(request.Items))
+	}
+	return response, nil
+}
+
+// advance makes head the state after height, and drops every step that does not
+// descend from it, as the application will at the commit that follows.
+func (s *session) advance(head *step, height format.Height) {
+	unreleased := len(s.release)
+	s.prune(s.head, head)
+	s.head, s.height, s.release = head, height, s.release[:unreleased]
+	head.task, head.results, head.segment = nil, nil, nil
+}
+
+// keep drops the steps of decided heights that are not in the backlog, which is
+// the chain that the head will follow.
+func (s *session) keep(backlog []*step) {
+	for i, parent := range append([]*step{s.head}, backlog...) {
+		parent.children = slices.DeleteFunc(parent.children, func(child *step) bool {
+			dead := child.task.height <= s.height && (i == len(backlog) || child != backlog[i])
+			if dead {
+				s.prune(child, nil)
+			}
+			return dead
+		})
+	}
+}
+
+// prune drops a step and its descendants, but for spare and its own.
+func (s *session) prune(st, spare *step) {
+	if st == spare {
+		return
+	}
+	if st.drop(); st.finished() {
+		s.release = append(s.release, st.version)
+	}
+	for _, child := range st.children {
+		s.prune(child, spare)
+	}
+}
+
+// reports returns the finished steps that are nearest to the head.
+func (s *session) reports() (reports []report.Report) {
+	for level := s.head.children; len(level) > 0; {
+		var next []*step
+		for _, st := range level {
+			if st.finished() && len(reports) < report.MaxReports {
+				reports, next = append(reports, report.Report{Input: st.input, Result: st.Result}), append(next, st.children...)
+			}
+		}
+		level = next
+	}
+	return reports
+}
+
+// path returns the steps from below st down to the finished one with that input.
+func (st *step) path(input format.Hash) []*step {
+	for _, child := range st.children {
+		if child.finished() && child.input == input {
+			return []*step{child}
+		}
+		if rest := child.path(input); rest != nil {
+			return append([]*step{child}, rest...)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package execute
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// verifyWait bounds a verifier's wait for data and results. It grows with the
+// round, so that a network which is merely slow decides in the end.
+func verifyWait(round int) time.Duration {
+	return 600*time.Millisecond + time.Duration(round)*400*time.Millisecond
+}
+
+// Verify reports whether this node may vote for a proposed manifest: its data
+// is valid and on disk, and each result is the one that this node computed or,
+// where its own copy is late, the one that a quorum has reported to it.
+func (x *Executor) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
+	defer x.metrics.time(stageVerify)()
+	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
+	defer cancel()
+	err := x.verify(ctx, round, manifest)
+	if err != nil && !errors.Is(err, errDecided) {
+		x.metrics.refused.Inc()
+		x.log.Warn("proposal not accepted", "height", round.Height, "round", round.Number, "proposer", round.Proposer, "reason", err)
+	}
+	return err == nil
+}
+
+func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []byte) error {
+	m, err := format.ParseManifest(manifest)
+	if err != nil {
+		return err
+	}
+	if m.Height != round.Height || m.Time != round.Time {
+		return fmt.Errorf("it is for height %d at time %d", m.Height, m.Time)
+	}
+	h, err := x.awaitOpen(ctx, m.Height)
+	if err != nil {
+		return err
+	}
+	bases, err := h.bases()
+	if err != nil {
+		return err
+	}
+	p, err := x.fetchPlan(ctx, h, m, round.Proposer)
+	if err != nil {
+		return err
+	}
+	if p.settlement.Node != m.Node {
+		return errors.New("the node's own sub-block comes out differently")
+	}
+
+	// The first objection ends the wait for the others.
+	group, ctx := errgroup.WithContext(ctx)
+	for part, a := range x.apps {
+		group.Go(func() error {
+			if err := a.verify(ctx, bases[part], p.tasks[part], m.Apps[part]); err != nil {
+				return fmt.Errorf("%s: %w", a.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// verify checks one sub-block.
+func (a *application) verify(ctx context.Context, b base, tasks []*task, want format.SubBlock) error {
+	products := a.await(ctx, b, tasks)
+	// A disputed application stops every megablock, even one that leaves it out.
+	if !a.x.genesis.Quarantine && a.disputed() {
+		return errors.New("validators disagree on its results")
+	}
+	if len(products) < len(tasks) {
+		return errors.New("its result is late")
+	}
+	got, truthful := summarize(b.root, tasks, products)
+	if !truthful {
+		return errors.New("its legs do not return what the transcript claims")
+	}
+	if got != want {
+		return fmt.Errorf("its sub-block comes out as %+v, not %+v", got, want)
+	}
+	return nil
+}
+
+// fetchPlan waits for a proposal's data, and checks all that needs no application.
+func (x *Executor) fetchPlan(ctx context.Context, h *openHeight, m *format.Manifest, proposer mesh.Peer) (*plan, error) {
+	batches, err := x.lanes.Batches(ctx, m.Cut, proposer)
+	if err != nil {
+		return nil, fmt.Errorf("batches: %w", err)
+	}
+	var transcript []byte
+	if m.Transcript != (format.Hash{}) {
+		if transcript, err = x.lanes.Transcript(ctx, m.Transcript, proposer); err != nil {
+			return nil, fmt.Errorf("transcript: %w", err)
+		}
+	}
+	return h.plan(m, batches, transcript)
+}
+
+// A notice lets validators work on a proposal while the proposer still does. It
+// is a round number and a manifest without roots. The first of a round has only
+// the cut; the second adds the sub-blocks' extents and the transcript. A notice
+// promises nothing: it only starts steps that verification may find done.
+var noticeTopic = mesh.Topic{ID: 0x30, Class: mesh.Batches, MaxBytes: 4 + format.MaxManifestBytes}
+
+// maxNotices bounds the notices of one validator that are worked on at once.
+const maxNotices = 2
+
+func (x *Executor) sendNotice(round int, m format.Manifest) {
+	m.Root = m.CombinedRoot()
+	x.network.Broadcast(noticeTopic, append(binary.BigEndian.AppendUint32(nil, uint32(round)), m.Encode()...))
+}
+
+func (x *Executor) handleNotice(from mesh.Peer, message []byte) {
+	if len(message) < 4 {
+		return
+	}
+	round := int(binary.BigEndian.Uint32(message))
+	m, err := format.ParseManifest(message[4:])
+	if err != nil || m.Height == 0 {
+		return
+	}
+	if x.notices[from].Add(1) > maxNotices {
+		x.notices[from].Add(-1)
+		return
+	}
+	go func() {
+		defer x.notices[from].Add(-1)
+		if err := x.runAhead(from, round, m); err != nil {
+			x.log.Debug("notice not followed", "height", m.Height, "round", round, "from", from, "reason", err)
+		}
+	}()
+}
+
+func (x *Executor) runAhead(from mesh.Peer, round int, m *format.Manifest) error {
+	ctx, cancel := context.WithTimeout(context.Background(), verifyWait(1))
+	defer cancel()
+	h, err := x.awaitOpen(ctx, m.Height)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(h.ctx, cancel)()
+	if m.Time != h.time || !x.proposes(from, m.Height, round) || !h.heed(round) {
+		return errors.New("it is not the sender's turn")
+	}
+	bases, err := h.bases()
+	if err != nil {
+		return err
+	}
+	tasks, err := x.noticedTasks(ctx, h, m, from)
+	if err != nil {
+		return err
+	}
+	// A copy that is not at the base within a moment is left to the verification.
+	ctx, cancel = context.WithTimeout(ctx, grace)
+	defer cancel()
+	x.each(func(a *application) { a.start(ctx, bases[a.part], tasks[a.part]) })
+	return nil
+}
+
+func (x *Executor) noticedTasks(ctx context.Context, h *openHeight, m *format.Manifest, from mesh.Peer) ([][]*task, error) {
+	if len(m.Apps) > 0 {
+		p, err := x.fetchPlan(ctx, h, m, from)
+		if err != nil {
+			return nil, err
+		}
+		return p.tasks, nil
+	}
+	defer x.metrics.time(stageData)()
+	batches, err := x.lanes.Batches(ctx, m.Cut, from)
+	if err != nil {
+		return nil, err
+	}
+	ordering, err := h.order(m.Cut, batches)
+	if err != nil {
+		return nil, err
+	}
+	tasks := make([][]*task, len(x.apps))
+	for part := range tasks {
+		tasks[part] = segmentTasks(ordering.Runnable(format.Part(part)))
+	}
+	return tasks, nil
+}

@@ -1,0 +1,78 @@
+// Package report counts what validators say they computed.
+//
+// A validator reports each step of execution that it ran itself. From the
+// reports that it receives directly, another can learn two things without
+// running the step: that more than two thirds of the power agree on a result,
+// or that no result can get that far. The package is pure.
+package report
+
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/codec"
+)
+
+// MaxReports bounds the reports in one [Standing].
+const MaxReports = 32
+
+// MaxMessageBytes bounds the encoding of one standing for every application.
+const MaxMessageBytes = 1 + format.MaxApps*(16+MaxReports*3*len(format.Hash{}))
+
+// A Result is what a step produced.
+type Result struct {
+	Root format.Hash // the state after it
+	// Outputs is the results root of a segment, or the digest of what legs returned.
+	Outputs format.Hash
+}
+
+// A Report says that the sender ran a step.
+type Report struct {
+	Input format.Hash // covers the state before the step and all that it ran
+	Result
+}
+
+// A Standing is what one validator has to say about one application.
+type Standing struct {
+	Part format.Part
+	// Epoch changes when the validator's copy of the application restarts, and
+	// withdraws all that it reported before.
+	Epoch uint64
+	// Dissenting says that the copy has left the committed state, and so will
+	// join no result.
+	Dissenting bool
+	Reports    []Report
+}
+
+// Encode returns the message that carries standings.
+func Encode(standings []Standing) []byte {
+	return codec.AppendList(nil, standings, func(s Standing, b []byte) []byte {
+		var dissenting byte
+		if s.Dissenting {
+			dissenting = 1
+		}
+		b = append(codec.AppendUint(append(b, byte(s.Part)), s.Epoch), dissenting)
+		return codec.AppendList(b, s.Reports, func(r Report, b []byte) []byte {
+			return append(append(append(b, r.Input[:]...), r.Root[:]...), r.Outputs[:]...)
+		})
+	})
+}
+
+// Parse decodes a message.
+func Parse(b []byte) ([]Standing, error) {
+	return codec.Parse(b, func(r *codec.Reader) []Standing {
+		return codec.List(r, format.MaxApps, 4, "standings", func(r *codec.Reader) Standing {
+			return Standing{
+				Part:       format.Part(r.Byte()),
+				Epoch:      r.Uint(),
+				Dissenting: r.Int(1, "dissenting") == 1,
+				Reports:    codec.List(r, MaxReports, 3*len(format.Hash{}), "reports", readReport),
+			}
+		})
+	})
+}
+
+func readReport(r *codec.Reader) (report Report) {
+	r.Fill(report.Input[:])
+	r.Fill(report.Root[:])
+	r.Fill(report.Outputs[:])
+	return report
+}

@@ -1,0 +1,165 @@
+package report
+
+import (
+	"bytes"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// remembered bounds the reports kept of each validator, so that one which lies
+// can push out only its own. Validators repeat those that still matter.
+const remembered = 2 * MaxReports
+
+// A Tally counts the reports about one application.
+type Tally struct {
+	quorum  int64
+	senders []sender
+	polls   map[format.Hash]*poll
+}
+
+type sender struct {
+	power      int64
+	epoch      uint64
+	dissenting bool
+	polls      []*poll // those it is in, oldest first
+}
+
+// A poll is the reports on one input.
+type poll struct {
+	input   format.Hash
+	options []option
+	choices []uint16 // by validator: 1 + its index in options, or 0
+	voters  int
+}
+
+type option struct {
+	Result
+	power int64
+}
+
+// NewTally returns an empty tally.
+func NewTally(g *genesis.Genesis) *Tally {
+	t := &Tally{quorum: g.Quorum(), senders: make([]sender, len(g.Validators)), polls: map[format.Hash]*poll{}}
+	for i, v := range g.Validators {
+		t.senders[i].power = v.Power
+	}
+	return t
+}
+
+// Add counts a validator's standing, and reports whether it gave some result a
+// quorum. Within an epoch, only its first report on an input counts.
+func (t *Tally) Add(validator int, standing Standing) (agreed bool) {
+	s := &t.senders[validator]
+	if s.epoch != standing.Epoch {
+		for len(s.polls) > 0 {
+			t.forgetOldest(validator)
+		}
+	}
+	s.epoch, s.dissenting = standing.Epoch, standing.Dissenting
+	for _, report := range standing.Reports {
+		p := t.polls[report.Input]
+		if p == nil {
+			p = &poll{input: report.Input, choices: make([]uint16, len(t.senders))}
+			t.polls[report.Input] = p
+		}
+		if p.choices[validator] != 0 {
+			continue
+		}
+		power := p.join(validator, s.power, report.Result)
+		agreed = agreed || power >= t.quorum && power-s.power < t.quorum
+		if s.polls = append(s.polls, p); len(s.polls) > remembered {
+			t.forgetOldest(validator)
+		}
+	}
+	return agreed
+}
+
+// join adds a validator to a result, and returns that result's power.
+func (p *poll) join(validator int, power int64, result Result) int64 {
+	i := slices.IndexFunc(p.options, func(o option) bool { return o.Result == result })
+	if i < 0 {
+		// An abandoned option is used again, so there are never more options than validators.
+		if i = slices.IndexFunc(p.options, func(o option) bool { return o.power == 0 }); i < 0 {
+			i, p.options = len(p.options), append(p.options, option{})
+		}
+		p.options[i].Result = result
+	}
+	p.options[i].power += power
+	p.choices[validator] = uint16(i + 1)
+	p.voters++
+	return p.options[i].power
+}
+
+func (t *Tally) forgetOldest(validator int) {
+	s := &t.senders[validator]
+	p := s.polls[0]
+	s.polls = s.polls[1:]
+	p.options[p.choices[validator]-1].power -= s.power
+	p.choices[validator] = 0
+	if p.voters--; p.voters == 0 {
+		delete(t.polls, p.input)
+	}
+}
+
+// Agreed returns the result that more than two thirds of the power report for
+// an input, if there is one.
+func (t *Tally) Agreed(input format.Hash) (Result, bool) {
+	if p := t.polls[input]; p != nil {
+		for _, o := range p.options {
+			if o.power >= t.quorum {
+				return o.Result, true
+			}
+		}
+	}
+	return Result{}, false
+}
+
+// Disputed returns, sorted, the inputs on which no result could reach a quorum
+// even if all who may yet report joined the strongest. Validators with under a
+// third of the power cannot bring that about.
+func (t *Tally) Disputed() []format.Hash {
+	dissent := slices.ContainsFunc(t.senders, func(s sender) bool { return s.dissenting })
+	var inputs []format.Hash
+	for input, p := range t.polls {
+		if len(p.options) == 1 && !dissent {
+			continue
+		}
+		var reach int64
+		for _, o := range p.options {
+			reach = max(reach, o.power)
+		}
+		for i, s := range t.senders {
+			if p.choices[i] == 0 && !s.dissenting {
+				reach += s.power
+			}
+		}
+		if reach < t.quorum {
+			inputs = append(inputs, input)
+		}
+	}
+	slices.SortFunc(inputs, func(a, b format.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return inputs
+}
+
+// Opponents returns the validators behind the strongest result for an input
+// other than the given one.
+func (t *Tally) Opponents(input format.Hash, result Result) (validators []int) {
+	p := t.polls[input]
+	if p == nil {
+		return nil
+	}
+	strongest := -1
+	for i, o := range p.options {
+		if o.Result != result && (strongest < 0 || o.power > p.options[strongest].power) {
+			strongest = i
+		}
+	}
+	for validator, choice := range p.choices {
+		if choice != 0 && int(choice)-1 == strongest {
+			validators = append(validators, validator)
+		}
+	}
+	return validators
+}
