@@ -1,0 +1,89 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// pieces sorts batches of one lane into chains, each oldest first. It leaves
+// out those that would make more than maxRuns. It reorders its argument.
+func pieces(batches []*held) [][]*held {
+	slices.SortStableFunc(batches, func(a, b *held) int { return cmp.Compare(a.Seq, b.Seq) })
+	var chains [][]*held
+	for _, h := range batches {
+		i := slices.IndexFunc(chains, func(chain []*held) bool { return chain[len(chain)-1].Digest == h.Prev })
+		if i >= 0 {
+			chains[i] = append(chains[i], h)
+		} else if len(chains) < maxRuns {
+			chains = append(chains, []*held{h})
+		}
+	}
+	return chains
+}
+
+// pieces returns the chains of a lane's valid, unordered batches that pass a test.
+func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
+	var batches []*held
+	for _, h := range p.lanes[lane].unordered {
+		if h.status == valid && test(h) {
+			batches = append(batches, h)
+		}
+	}
+	return pieces(batches)
+}
+
+// cut returns what to propose in a round.
+//
+// A round that failed may have failed for its data. So each later one keeps to
+// batches that have had time to reach everyone, and takes half as much.
+func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
+	doubted, common := reports.assess(p, now)
+	var offers [][][]*held
+	for lane := range p.lanes {
+		offers = append(offers, p.pieces(lane, func(h *held) bool {
+			return (!doubted[lane] || common[h]) && (round == 0 || now.Sub(h.arrived) >= flight)
+		}))
+	}
+	return fairCut(offers, p.limits.cut>>min(round, 4))
+}
+
+// fairCut takes batches from the lanes' chains until the cut has the given
+// weight. It fills like water: no lane gets less than it offers while another
+// gets more than that, give or take a batch.
+func fairCut(offers [][][]*held, weight int) format.Cut {
+	type step struct {
+		level int // the weight that the lane has got before it
+		batch *held
+		run   int
+	}
+	var (
+		steps []step
+		cut   format.Cut
+	)
+	for lane, chains := range offers {
+		level := 0
+		for _, chain := range chains[:min(len(chains), format.MaxCutRuns/len(offers))] {
+			for _, h := range chain {
+				steps, level = append(steps, step{level, h, len(cut)}), level+h.weight
+			}
+			cut = append(cut, format.Run{Lane: lane})
+		}
+	}
+	// Among equals the oldest goes first, so that a lane's number is no advantage.
+	slices.SortFunc(steps, func(a, b step) int {
+		return cmp.Or(cmp.Compare(a.level, b.level), a.batch.arrived.Compare(b.batch.arrived))
+	})
+	taken := 0
+	for _, s := range steps[:min(len(steps), format.MaxCutBatches)] {
+		if taken >= weight || taken+s.batch.weight > format.MaxCutBytes {
+			break
+		}
+		taken += s.batch.weight
+		cut[s.run].Tip = s.batch.Digest
+		cut[s.run].Count++
+	}
+	return slices.DeleteFunc(cut, func(run format.Run) bool { return run.Count == 0 })
+}

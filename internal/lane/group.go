@@ -1,0 +1,95 @@
+package lane
+
+import (
+	"slices"
+	"time"
+)
+
+// groupTxs is how many signatures are worth verifying without waiting for more.
+// Four times as many would save an eighth of the CPU, and add the time to gather them.
+const groupTxs = 384
+
+// schedule queues a batch of a lane for verification. It reports whether that
+// brings the next group forward.
+func (p *pool) schedule(h *held, now time.Time) bool {
+	lane, before := &p.lanes[h.Lane], p.backlogTxs
+	lane.backlog = append(lane.backlog, h)
+	if p.backlogTxs += len(h.Txs); before == 0 {
+		p.backlogAt = now
+	}
+	return before == 0 || p.backlogTxs >= groupTxs
+}
+
+// want puts batches ahead of every lane's, until unwant.
+func (p *pool) want(batches []*held) {
+	for _, h := range batches {
+		if h.wanted++; h.wanted == 1 && h.status == unchecked {
+			p.urgent = append(p.urgent, h)
+		}
+	}
+}
+
+func (p *pool) unwant(batches []*held) {
+	for _, h := range batches {
+		h.wanted--
+	}
+	p.urgent = slices.DeleteFunc(p.urgent, func(h *held) bool { return h.wanted == 0 })
+}
+
+// nextGroup returns batches to verify together, which are then checking. If none
+// are due it returns when some will be, or the zero time.
+//
+// Lanes take turns, so that one with a large backlog delays only itself. A
+// tainted lane's batches go alone, so that it cannot spoil the others' group.
+func (p *pool) nextGroup(now time.Time) (group []*held, due time.Time) {
+	txs := 0
+	claim := func(h *held) {
+		if h.status == unchecked {
+			h.status, group, txs = checking, append(group, h), txs+len(h.Txs)
+		}
+	}
+	for len(p.urgent) > 0 && txs < groupTxs {
+		claim(shift(&p.urgent))
+	}
+	if len(group) > 0 || p.backlogTxs == 0 {
+		return group, time.Time{}
+	}
+	if due = p.backlogAt.Add(p.limits.linger); p.backlogTxs < groupTxs && now.Before(due) {
+		return nil, due
+	}
+	for p.backlogTxs > 0 && txs < groupTxs {
+		if lane := &p.lanes[p.turn]; len(lane.backlog) > 0 {
+			if lane.tainted && len(group) > 0 {
+				break
+			}
+			h := shift(&lane.backlog)
+			p.backlogTxs -= len(h.Txs)
+			if claim(h); lane.tainted && len(group) > 0 {
+				txs = groupTxs
+			}
+		}
+		p.turn = (p.turn + 1) % len(p.lanes)
+	}
+	if p.backlogTxs < groupTxs && !now.Before(due) {
+		return group, time.Time{} // what is left is overdue, and goes next
+	}
+	p.backlogAt = now
+	return group, time.Time{}
+}
+
+// judge records a batch's status. An invalid batch stays in its lane until it
+// is stale, and uses up the credit with which its owner could send more.
+func (p *pool) judge(h *held, ok bool) {
+	switch {
+	case h.status == valid: // it was ordered meanwhile
+	case ok:
+		h.status = valid
+	default:
+		h.status = invalid
+		// Anyone can forge a batch and name it in a cut. Only one that came down
+		// the lane says anything of the owner.
+		if h.unordered {
+			p.lanes[h.Lane].tainted = true
+		}
+	}
+}

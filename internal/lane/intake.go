@@ -1,0 +1,168 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+const (
+	// maxChecking bounds the submissions that wait for their signature check, and
+	// so how long a verdict takes: a fifth of a second on two cores, at worst.
+	maxChecking = 16384 * txWeight
+	// batchWeight is where a batch ends, so that a burst is verified on several cores.
+	batchWeight = groupTxs * txWeight
+	// handOffWeight is how much goes to one other lane at a time.
+	handOffWeight = 64 * txWeight
+	// burst is for how long a lane can save up its share.
+	burst = 250 * time.Millisecond
+)
+
+// An intake is what this validator has admitted and not yet seen ordered. Like
+// the pool it is pure.
+//
+// A transaction is checking, then waiting, and then in a batch of ours or handed
+// off. One that is in a stale batch, or that another lane has not got ordered in
+// time, waits again.
+type intake struct {
+	limits   limits
+	inFlight map[format.ID]struct{}
+
+	checking int          // weight
+	fresh    []*format.Tx // waiting, and may be handed off
+	bound    []*format.Tx // waiting for our own lane
+	waiting  int          // weight of both, and of the batch being made
+
+	allowance   int // weight that our lane may carry before it exceeds its share
+	allowanceAt time.Time
+
+	handOffs     []*handOff // oldest first
+	handed       map[format.ID]struct{}
+	handedWeight int
+}
+
+type handOff struct {
+	to     int
+	txs    []*format.Tx
+	height format.Height
+}
+
+func newIntake(limits limits) *intake {
+	return &intake{limits: limits, inFlight: make(map[format.ID]struct{}), handed: make(map[format.ID]struct{})}
+}
+
+// reserve returns the front of txs for which there is credit, given the unordered
+// weight of our lane and of the others. Each is checking until admit.
+func (in *intake) reserve(txs []*format.Tx, own, others int) []*format.Tx {
+	credit := in.limits.credit(others) - own - in.waiting
+	txs, _ = split(txs, min(credit, maxChecking)-in.checking)
+	in.checking += weighAll(txs)
+	return txs
+}
+
+// admit ends the checking of txs. Those without a fault wait, unless they are in flight.
+func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool) {
+	in.checking -= weighAll(txs)
+	for i, tx := range txs {
+		if _, known := in.inFlight[tx.ID]; known || faults[i] != nil {
+			continue
+		}
+		in.inFlight[tx.ID] = struct{}{}
+		in.waiting += weigh(tx)
+		if mayHandOff {
+			in.fresh = append(in.fresh, tx)
+		} else {
+			in.bound = append(in.bound, tx)
+		}
+	}
+}
+
+// divide binds the fresh transactions to our lane as far as its share goes, and
+// returns the rest as hand-offs to the validators that next names. Whatever
+// finds no taker, which next says with a negative number, stays with us.
+func (in *intake) divide(now time.Time, height format.Height, next func() int) (handOffs []*handOff) {
+	earned := func(d time.Duration) int { return int(int64(in.limits.shareRate) * d.Microseconds() / 1e6) }
+	in.allowance = min(in.allowance+earned(min(now.Sub(in.allowanceAt), burst)), earned(burst))
+	in.allowanceAt = now
+	ours, excess := split(in.fresh, in.allowance)
+	in.allowance -= weighAll(ours)
+
+	for len(excess) > 0 && in.handedWeight < 2*in.limits.total {
+		h := &handOff{to: next(), height: height}
+		if h.to < 0 {
+			break
+		}
+		h.txs, excess = split(excess, handOffWeight)
+		for _, tx := range h.txs {
+			in.handed[tx.ID] = struct{}{}
+			in.waiting -= weigh(tx)
+			in.handedWeight += weigh(tx)
+		}
+		handOffs = append(handOffs, h)
+	}
+	in.handOffs = append(in.handOffs, handOffs...)
+	in.bound, in.fresh = append(append(in.bound, ours...), excess...), nil
+	return handOffs
+}
+
+// nextBatch returns the transactions of the next batch, if the lane has room for
+// one. They count as waiting until batched.
+func (in *intake) nextBatch(lane *laneState) (txs []*format.Tx) {
+	if len(lane.unordered) >= maxUnordered {
+		return nil
+	}
+	if txs, in.bound = split(in.bound, min(batchWeight, in.limits.most-lane.weight)); len(in.bound) == 0 {
+		in.bound = nil
+	}
+	return txs
+}
+
+func (in *intake) batched(txs []*format.Tx) { in.waiting -= weighAll(txs) }
+
+// order moves on to a height that ordered these batches, and took from our lane
+// the transactions in ordered and stale. It returns the validators that have let
+// a hand-off down.
+func (in *intake) order(height format.Height, batches []*format.Batch, ordered, stale []*format.Tx) (failed []int) {
+	for _, tx := range ordered {
+		delete(in.inFlight, tx.ID)
+	}
+	in.retry(height, stale)
+	if len(in.handOffs) == 0 {
+		return nil
+	}
+	for _, b := range batches {
+		for _, tx := range b.Txs {
+			if _, handed := in.handed[tx.ID]; handed {
+				delete(in.handed, tx.ID)
+				delete(in.inFlight, tx.ID)
+			}
+		}
+	}
+	for len(in.handOffs) > 0 && height >= in.handOffs[0].height+in.limits.patience {
+		h := shift(&in.handOffs)
+		in.handedWeight -= weighAll(h.txs)
+		lost := slices.DeleteFunc(slices.Clone(h.txs), func(tx *format.Tx) bool {
+			_, handed := in.handed[tx.ID]
+			delete(in.handed, tx.ID)
+			return !handed
+		})
+		if len(lost) > 0 {
+			in.retry(height, lost)
+			failed = append(failed, h.to)
+		}
+	}
+	return failed
+}
+
+// retry makes transactions wait again, unless no later height can order them.
+func (in *intake) retry(height format.Height, txs []*format.Tx) {
+	for _, tx := range txs {
+		if tx.ID.Expiry() <= height {
+			delete(in.inFlight, tx.ID)
+			continue
+		}
+		in.bound = append(in.bound, tx)
+		in.waiting += weigh(tx)
+	}
+}

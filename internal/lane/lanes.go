@@ -1,0 +1,323 @@
+// Package lane carries transactions from the validator that admits them to all
+// the others, beside consensus, and supplies the data that cuts name.
+//
+// Each validator has a lane: a hash chain of batches that it sends to every
+// peer. A receiver verifies the signatures and logs the batch. A proposer cuts
+// the lanes at what it has verified, and a voter that lacks a batch fetches it by
+// digest. Which batches are ordered is soft state: ordering one twice is
+// harmless, so batches are not signed, and nothing but the log outlives a restart.
+//
+// It guarantees that:
+//  1. [Lanes.Batches] returns only batches whose every signature is right, and
+//     only once they are durable here;
+//  2. what a live, honest validator admits is ordered in the end, or expires;
+//  3. no lane can take more than a bounded credit of memory and CPU, or keep
+//     another out of a cut.
+//
+// The decisions are in pool.go, group.go, cut.go, report.go and intake.go, which
+// are pure. The other files are the shell around them.
+package lane
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// The topics of this package.
+var (
+	// TopicBatch carries an encoded batch from its lane's owner.
+	TopicBatch = mesh.Topic{ID: 0x20, Class: mesh.Batches, MaxBytes: format.MaxBatchBytes}
+	// TopicReport carries a lane report.
+	TopicReport = mesh.Topic{ID: 0x21, Class: mesh.Batches, MaxBytes: maxReportBytes}
+	// TopicTranscript carries an encoded transcript from its proposer.
+	TopicTranscript = mesh.Topic{ID: 0x22, Class: mesh.Batches, MaxBytes: format.MaxTranscriptBytes}
+	// TopicHandOff carries transactions for the receiver to put in its lane.
+	TopicHandOff = mesh.Topic{ID: 0x23, Class: mesh.Batches, MaxBytes: format.MaxBatchBytes}
+	// TopicSubmit is the call by which a follower passes submissions on.
+	TopicSubmit = mesh.Topic{ID: 0x24, Class: mesh.Batches, MaxBytes: format.MaxBatchBytes, Followers: true}
+	// TopicFetch is the call for data that a validator is waiting for.
+	TopicFetch = mesh.Topic{ID: 0x25, Class: mesh.Batches, MaxBytes: maxReplyBytes}
+	// TopicFetchHistory is the same call for data that is less urgent.
+	TopicFetchHistory = mesh.Topic{ID: 0x26, Class: mesh.Sync, MaxBytes: maxReplyBytes, Followers: true}
+)
+
+const (
+	// choresPeriod spaces out syncs and reports, and the look for links that are back.
+	choresPeriod = 50 * time.Millisecond
+	// maxWorkers bounds the goroutines that verify batches. Each manages 100,000
+	// signatures a second.
+	maxWorkers = 6
+	// shunLife is how long a peer that let us down is passed over.
+	shunLife = 30 * time.Second
+)
+
+// Config is what [Lanes] works with.
+type Config struct {
+	Genesis *genesis.Genesis
+	Network mesh.Network
+	Log     *batchlog.Log
+	// Height is the last height that this node has ordered.
+	Height format.Height
+
+	// Capacity is the transactions a second that the whole network should admit at
+	// most. Zero means [DefaultCapacity]. Validators should agree on it roughly.
+	Capacity int
+	// HistoryBytesPerSecond bounds what all peers that catch up get from this
+	// node together. Zero means [DefaultHistoryBytesPerSecond].
+	HistoryBytesPerSecond int
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Lanes is one node's view of every lane. A follower has no lane and is sent no
+// batches, but can pass submissions on and fetch what is decided. It is safe
+// for concurrent use.
+type Lanes struct {
+	genesis  *genesis.Genesis
+	network  mesh.Network
+	log      *batchlog.Log
+	self     int
+	limits   limits
+	workers  int
+	logger   *slog.Logger
+	warnings rate.Sometimes
+	metrics  *metrics
+
+	proven    *proven
+	admitters chan *checker // idle checkers for submissions
+	gathering sync.Mutex    // held by the worker that waits for the next group
+	checkable chan struct{} // a group may be due
+	sealable  chan struct{} // transactions wait for a batch
+
+	mu          sync.Mutex
+	pool        *pool
+	reports     *reports
+	intake      *intake
+	transcripts []batchlog.Entry // by validator, the last that it published
+	shunned     []time.Time      // by validator, until when
+	changed     chan struct{}    // closed when data arrives or is judged; nil if nobody waits
+}
+
+// New returns a node's lanes, and sets their handlers on the network.
+func New(config Config) *Lanes {
+	g, n := config.Genesis, len(config.Genesis.Validators)
+	limits := newLimits(n, g.BlockInterval.Duration, cmp.Or(config.Capacity, DefaultCapacity))
+	// One core is left for votes and execution.
+	workers := min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers)
+	l := &Lanes{
+		genesis:     g,
+		network:     config.Network,
+		log:         config.Log,
+		self:        int(config.Network.Self()),
+		limits:      limits,
+		workers:     workers,
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		warnings:    rate.Sometimes{Interval: 10 * time.Second},
+		metrics:     newMetrics(config.Metrics),
+		proven:      new(proven),
+		admitters:   make(chan *checker, (workers+1)/2),
+		checkable:   make(chan struct{}, 1),
+		sealable:    make(chan struct{}, 1),
+		pool:        newPool(limits, n, config.Height),
+		reports:     newReports(g),
+		intake:      newIntake(limits),
+		transcripts: make([]batchlog.Entry, n),
+		shunned:     make([]time.Time, n),
+	}
+	for range cap(l.admitters) {
+		l.admitters <- l.newChecker()
+	}
+	l.network.Serve(TopicFetchHistory, l.newServer(cmp.Or(config.HistoryBytesPerSecond, DefaultHistoryBytesPerSecond)).answer)
+	if l.isValidator() {
+		l.network.Handle(TopicBatch, l.receiveBatch)
+		l.network.Handle(TopicReport, l.receiveReport)
+		l.network.Handle(TopicTranscript, l.receiveTranscript)
+		l.network.Handle(TopicHandOff, l.receiveHandOff)
+		l.network.Serve(TopicSubmit, l.answerSubmit)
+		l.network.Serve(TopicFetch, l.newServer(urgentBytesPerSecond).answer)
+	}
+	return l
+}
+
+func (l *Lanes) isValidator() bool { return l.self < len(l.genesis.Validators) }
+
+// Run keeps the lanes moving. It returns nil when ctx ends, and an error if the log fails.
+func (l *Lanes) Run(ctx context.Context) error {
+	if !l.isValidator() {
+		<-ctx.Done()
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range l.workers {
+		group.Go(func() error { return l.verify(ctx) })
+	}
+	group.Go(func() error { return l.send(ctx) })
+	group.Go(func() error { return l.chores(ctx) })
+	return group.Wait()
+}
+
+// Cut names verified batches that are not ordered yet, fairly among the lanes.
+func (l *Lanes) Cut(round int) format.Cut {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pool.cut(round, l.reports, time.Now())
+}
+
+// Ordered says that height ordered these batches, which returns their lanes'
+// credit. Heights come in rising order, and may skip.
+func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
+	l.mu.Lock()
+	ordered, stale := l.pool.order(height, batches)
+	l.announce()
+	var overdue []*held
+	if l.isValidator() {
+		for _, peer := range l.intake.order(height, batches, l.own(ordered), l.own(stale)) {
+			l.shunned[peer] = time.Now().Add(shunLife)
+		}
+		for _, h := range l.pool.lanes[l.self].unordered {
+			if height >= h.sent+l.limits.patience {
+				h.sent, overdue = height, append(overdue, h)
+			}
+		}
+	}
+	l.metrics.unordered.Set(float64(l.pool.weight))
+	l.mu.Unlock()
+
+	for _, h := range overdue {
+		l.network.Broadcast(TopicBatch, h.Bytes)
+	}
+	l.metrics.resent.Add(float64(len(overdue)))
+	signal(l.sealable)
+}
+
+// own returns the transactions of those batches that are in this node's lane.
+func (l *Lanes) own(batches []*held) (txs []*format.Tx) {
+	for _, h := range batches {
+		if h.Lane == l.self {
+			txs = append(txs, h.Txs...)
+		}
+	}
+	return txs
+}
+
+func (l *Lanes) receiveBatch(from mesh.Peer, message []byte) {
+	l.mu.Lock()
+	room := l.pool.hasRoom(int(from))
+	l.mu.Unlock()
+	if !room {
+		l.metrics.overCredit.Inc()
+		return
+	}
+	b, err := format.ParseBatch(message)
+	if err != nil || b.Lane != int(from) || len(b.Txs) == 0 {
+		l.metrics.invalid.Inc()
+		return
+	}
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pool.isNew(b.Digest) {
+		if l.pool.schedule(l.pool.extend(b, now), now) {
+			signal(l.checkable)
+		}
+		l.announce()
+	}
+}
+
+func (l *Lanes) receiveReport(from mesh.Peer, message []byte) {
+	if r, err := parseReport(message, len(l.genesis.Validators)); err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.reports.note(int(from), r, time.Now())
+	}
+}
+
+// chores syncs the log, so that a vote finds little left to sync, sends our
+// report, and brings peers that were away up to date with our lane.
+func (l *Lanes) chores(ctx context.Context) error {
+	var (
+		said   = report{}.encode()
+		saidAt time.Time
+		wasUp  = make([]bool, len(l.genesis.Validators))
+	)
+	for sleep(ctx, choresPeriod) {
+		for peer := range wasUp {
+			up := l.network.Up(mesh.Peer(peer))
+			if up && !wasUp[peer] && peer != l.self {
+				l.resend(mesh.Peer(peer))
+			}
+			wasUp[peer] = up
+		}
+
+		now := time.Now()
+		l.mu.Lock()
+		r := l.reports.compose(l.pool, now)
+		l.reports.note(l.self, r, now)
+		l.mu.Unlock()
+		if err := l.log.Sync(); err != nil {
+			return err
+		}
+		if news := r.encode(); !bytes.Equal(news, said) || !r.isEmpty() && now.Sub(saidAt) > reportLife/2 {
+			l.network.BroadcastSoon(TopicReport, news)
+			said, saidAt = news, now
+		}
+	}
+	return nil
+}
+
+func (l *Lanes) resend(to mesh.Peer) {
+	l.mu.Lock()
+	batches := append([]*held(nil), l.pool.lanes[l.self].unordered...)
+	l.mu.Unlock()
+	for _, h := range batches {
+		l.network.Send(to, TopicBatch, h.Bytes)
+	}
+}
+
+// changes returns a channel that the next announce closes. The caller holds l.mu.
+func (l *Lanes) changes() <-chan struct{} {
+	if l.changed == nil {
+		l.changed = make(chan struct{})
+	}
+	return l.changed
+}
+
+// announce wakes those who wait for data or for its status. The caller holds l.mu.
+func (l *Lanes) announce() {
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

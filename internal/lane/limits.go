@@ -1,0 +1,100 @@
+package lane
+
+import (
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// DefaultCapacity is the transactions a second that validators of four cores can
+// verify and execute, at 40 µs each.
+const DefaultCapacity = 100_000
+
+const (
+	// txWeight is the least that a transaction weighs. Weight is bytes, but a small
+	// transaction costs as much CPU as an ordinary one.
+	txWeight = 256
+	// flight is about how long a cut takes to be decided, and so to return credit.
+	flight = 300 * time.Millisecond
+
+	// maxUnordered bounds a lane's unordered batches by number, at the sender.
+	maxUnordered = 512
+	// maxRuns bounds one lane's runs in a cut. Gaps, restarts and forks make more than one.
+	maxRuns = 4
+	// handOffValidators is the smallest network in which a hand-off saves enough
+	// bandwidth to be worth its delay.
+	handOffValidators = 8
+)
+
+// limits are the bounds that follow from a network's size, pace and capacity.
+type limits struct {
+	// total is the unordered weight of all lanes together in a network that runs at capacity.
+	total int
+	// share is the unordered weight that a lane may always have, and most is what
+	// it may have while the others leave room.
+	share, most int
+	// shareRate is the weight a second that a lane carries before it hands off.
+	shareRate int
+	// cut bounds the weight of a cut.
+	cut int
+
+	// period is the least time between a validator's batches. It keeps the
+	// messages that a validator sends, and receives, at 2,000 a second or fewer.
+	period time.Duration
+	// linger is how long a batch waits for others to be verified with.
+	linger time.Duration
+
+	// patience is how many heights may pass over a batch before it is sent again.
+	// After stale heights all forget it, and its owner batches its transactions anew.
+	patience, stale format.Height
+}
+
+func newLimits(validators int, interval time.Duration, capacity int) limits {
+	total := int(int64(capacity) * txWeight * (interval + flight).Milliseconds() / 1000)
+	total = min(total, format.MaxCutBytes)
+	period := max(5*time.Millisecond, time.Duration(validators)*500*time.Microsecond, 4*interval/maxUnordered)
+	patience := format.Height(max(3, 2*time.Second/interval))
+	return limits{
+		total:     total,
+		share:     total / validators,
+		most:      min(total, 4*total/validators),
+		shareRate: capacity * txWeight / validators,
+		cut:       total,
+		period:    min(period, interval/4),
+		linger:    min(10*time.Millisecond, interval/50),
+		patience:  patience,
+		stale:     8 * patience,
+	}
+}
+
+// credit returns the unordered weight that a lane may have, beside the others'.
+func (l limits) credit(others int) int { return min(max(l.total-others, l.share), l.most) }
+
+// accepts reports whether a receiver has room for one more batch in a lane. It
+// is twice as generous as the sender, which may learn of a cut a height sooner.
+func (l limits) accepts(weight, batches int) bool {
+	return weight < 2*l.most+format.MaxTxBytes && batches < 2*maxUnordered
+}
+
+// weigh is never less than what the transaction adds to a batch's encoding.
+func weigh(tx *format.Tx) int { return max(len(tx.Bytes)+3, txWeight) }
+
+func weighAll(txs []*format.Tx) (weight int) {
+	for _, tx := range txs {
+		weight += weigh(tx)
+	}
+	return weight
+}
+
+// weighBatch is never less than the size of the batch's encoding.
+func weighBatch(b *format.Batch) int { return 64 + weighAll(b.Txs) }
+
+// split cuts txs once the front has the given weight, or at the end. The front
+// may thus be over by one transaction.
+func split(txs []*format.Tx, weight int) (front, rest []*format.Tx) {
+	n := 0
+	for ; n < len(txs) && weight > 0; n++ {
+		weight -= weigh(txs[n])
+	}
+	return txs[:n:n], txs[n:]
+}

@@ -1,0 +1,195 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+const (
+	// cacheWeight bounds the batches that stay decoded though no lane has them
+	// unordered. It is four seconds of Tidewater's traffic.
+	cacheWeight = 32 << 20
+	// rememberedDigests is how many ordered batches, at least, are recognised if
+	// they arrive again. One that is not is merely ordered twice.
+	rememberedDigests = 1 << 15
+)
+
+type status uint8
+
+const (
+	unchecked status = iota
+	checking
+	valid
+	invalid
+)
+
+// A held batch is one that is in memory.
+type held struct {
+	*format.Batch
+	weight int
+	status status
+	until  format.Height // the log keeps it this long; zero if it is not there
+
+	unordered bool // it is in its lane
+	cached    bool
+	wanted    int // how many callers wait for its status
+
+	// When it entered its lane, and the height at which we last sent it.
+	arrived      time.Time
+	height, sent format.Height
+}
+
+// A laneState is what this node has of one validator's lane.
+type laneState struct {
+	// unordered came from the lane's owner, and are in order of arrival. They need
+	// not form one chain: a cut takes whatever pieces there are, so that no gap,
+	// restart or fork can block what follows it.
+	unordered []*held
+	weight    int
+	backlog   []*held // those that may still be unchecked
+	tainted   bool    // the owner has sent an invalid batch
+}
+
+// A pool is the batches in memory. It does no I/O, takes no lock and reads no clock.
+type pool struct {
+	limits limits
+	height format.Height // the last one ordered
+	all    map[format.Hash]*held
+	lanes  []laneState
+	weight int // of all unordered batches
+
+	cache       []*held // oldest first
+	cacheWeight int
+	ordered     [2]map[format.Hash]struct{} // the newer digests, and the older
+
+	urgent     []*held   // wanted, and perhaps unchecked
+	backlogTxs int       // in all lanes' backlogs
+	backlogAt  time.Time // since when there have been any
+	turn       int       // the lane that gives to the next group first
+}
+
+func newPool(limits limits, validators int, height format.Height) *pool {
+	return &pool{
+		limits:  limits,
+		height:  height,
+		all:     make(map[format.Hash]*held),
+		lanes:   make([]laneState, validators),
+		ordered: [2]map[format.Hash]struct{}{{}, {}},
+	}
+}
+
+// hold returns the pool's copy of a batch, which the caller must put in a lane or the cache.
+func (p *pool) hold(b *format.Batch) *held {
+	h := p.all[b.Digest]
+	if h == nil {
+		h = &held{Batch: b, weight: weighBatch(b)}
+		p.all[b.Digest] = h
+	}
+	return h
+}
+
+func (p *pool) release(h *held) {
+	if !h.unordered && !h.cached {
+		delete(p.all, h.Digest)
+	}
+}
+
+func (p *pool) hasRoom(lane int) bool {
+	return p.limits.accepts(p.lanes[lane].weight, len(p.lanes[lane].unordered))
+}
+
+// isNew reports whether a batch is neither in its lane nor lately ordered.
+func (p *pool) isNew(digest format.Hash) bool {
+	_, newer := p.ordered[0][digest]
+	_, older := p.ordered[1][digest]
+	h := p.all[digest]
+	return !newer && !older && (h == nil || !h.unordered)
+}
+
+// extend puts a new batch in its lane.
+func (p *pool) extend(b *format.Batch, now time.Time) *held {
+	h, lane := p.hold(b), &p.lanes[b.Lane]
+	h.unordered, h.arrived, h.height, h.sent = true, now, p.height, p.height
+	lane.unordered = append(lane.unordered, h)
+	lane.weight += h.weight
+	p.weight += h.weight
+	return h
+}
+
+// keep holds a batch for a while, whether or not it is in a lane.
+func (p *pool) keep(b *format.Batch) *held {
+	h := p.hold(b)
+	if h.cached {
+		return h
+	}
+	h.cached = true
+	p.cache = append(p.cache, h)
+	for p.cacheWeight += h.weight; p.cacheWeight > cacheWeight; {
+		oldest := shift(&p.cache)
+		oldest.cached = false
+		p.cacheWeight -= oldest.weight
+		p.release(oldest)
+	}
+	return h
+}
+
+// order moves on to a height that ordered these batches. It returns the batches
+// that have left their lanes: those, and the stale ones.
+func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, stale []*held) {
+	p.height = height
+	leaving := make(map[*held]bool, len(batches))
+	for _, b := range batches {
+		h := p.keep(b)
+		h.status, leaving[h] = valid, true
+		if len(p.ordered[0]) == rememberedDigests {
+			p.ordered[0], p.ordered[1] = p.ordered[1], p.ordered[0]
+			clear(p.ordered[0])
+		}
+		p.ordered[0][b.Digest] = struct{}{}
+	}
+	for i := range p.lanes {
+		lane := &p.lanes[i]
+		lane.unordered = slices.DeleteFunc(lane.unordered, func(h *held) bool {
+			switch {
+			case leaving[h]:
+				ordered = append(ordered, h)
+			case height >= h.height+p.limits.stale:
+				stale = append(stale, h)
+			default:
+				return false
+			}
+			h.unordered = false
+			lane.weight -= h.weight
+			p.weight -= h.weight
+			p.release(h)
+			return true
+		})
+		lane.backlog = slices.DeleteFunc(lane.backlog, func(h *held) bool {
+			if !h.unordered {
+				p.backlogTxs -= len(h.Txs)
+			}
+			return !h.unordered
+		})
+	}
+	return ordered, stale
+}
+
+// newestBefore returns the digest of the lane's last batch that is numbered
+// below seq, or zero. A fetch of the batches after it can stop there.
+func (p *pool) newestBefore(lane int, seq uint64) format.Hash {
+	for _, h := range slices.Backward(p.lanes[lane].unordered) {
+		if h.Seq < seq {
+			return h.Digest
+		}
+	}
+	return format.Hash{}
+}
+
+// shift removes the first element of a queue, and lets go of it.
+func shift[T any](queue *[]*T) *T {
+	first := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
+}

@@ -1,0 +1,242 @@
+package lane
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// passOnTimeout bounds a follower's wait for a validator's verdicts.
+const passOnTimeout = 2 * time.Second
+
+// The verdicts of [Lanes.Submit].
+var (
+	ErrBadSignature = errors.New("the signature is wrong")
+	ErrWrongNetwork = errors.New("the transaction is for another network")
+	// ErrUnreachable means that a follower got no answer from a validator, which
+	// may yet have admitted the transaction.
+	ErrUnreachable = errors.New("no validator answered")
+)
+
+// An OverloadedError is the verdict on a transaction for which there is no
+// credit. Sending the same bytes again is safe.
+type OverloadedError struct {
+	RetryAfter time.Duration
+}
+
+func (e *OverloadedError) Error() string {
+	return fmt.Sprintf("the lane is full: retry after %v", e.RetryAfter)
+}
+
+// Submit admits transactions, and returns a verdict for each: nil, one of this
+// package's errors, or the error of ctx. It returns once their signatures are
+// checked, and spends nothing on those for which there is no credit.
+//
+// An admitted transaction is ordered in the end, unless it expires or this node
+// stops. One that is on its way already is admitted without being sent again.
+// Whether it has expired, or was ordered before, is the caller's to check.
+//
+// A follower passes the transactions on to a validator, and waits for its answer.
+func (l *Lanes) Submit(ctx context.Context, txs []*format.Tx) []error {
+	verdicts := make([]error, len(txs))
+	if l.isValidator() {
+		l.admit(ctx, txs, verdicts, len(l.genesis.Validators) >= handOffValidators)
+	} else {
+		l.passOn(ctx, txs, verdicts)
+	}
+	l.metrics.count(verdicts)
+	return verdicts
+}
+
+// admit fills in verdicts, and returns how many transactions had credit.
+func (l *Lanes) admit(ctx context.Context, txs []*format.Tx, verdicts []error, mayHandOff bool) int {
+	l.mu.Lock()
+	own := l.pool.lanes[l.self].weight
+	txs = l.intake.reserve(txs, own, l.pool.weight-own)
+	l.mu.Unlock()
+	if len(txs) < len(verdicts) {
+		fill(verdicts[len(txs):], l.overloaded())
+	}
+	// In parts, so that a large submission lets others have their turn.
+	for at := 0; at < len(txs); at += groupTxs {
+		end := min(at+groupTxs, len(txs))
+		l.check(ctx, txs[at:end], verdicts[at:end])
+		l.mu.Lock()
+		l.intake.admit(txs[at:end], verdicts[at:end], mayHandOff)
+		l.mu.Unlock()
+		signal(l.sealable)
+	}
+	return len(txs)
+}
+
+// overloaded hints at the mean wait for the next cut, which returns credit.
+func (l *Lanes) overloaded() error {
+	return &OverloadedError{RetryAfter: l.genesis.BlockInterval.Duration / 2}
+}
+
+// check fills in the verdicts of transactions that no batch may hold. Submissions
+// get half the workers' cores, so a flood of bad ones cannot stop the lanes.
+func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) {
+	select {
+	case c := <-l.admitters:
+		defer func() { l.admitters <- c }()
+		for i, right := range c.each(txs) {
+			if l.isForeign(txs[i]) {
+				verdicts[i] = ErrWrongNetwork
+			} else if !right {
+				verdicts[i] = ErrBadSignature
+			}
+		}
+	case <-ctx.Done():
+		fill(verdicts, ctx.Err())
+	}
+}
+
+func fill(verdicts []error, err error) {
+	for i := range verdicts {
+		verdicts[i] = err
+	}
+}
+
+// send makes our lane. A transaction that finds the lane idle leaves at once.
+func (l *Lanes) send(ctx context.Context) error {
+	// A fresh chain, because the last one's tip may be lost.
+	last := new(format.Batch)
+	rand.Read(last.Digest[:])
+	for turn := l.self; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-l.sealable:
+		}
+		next := time.Now().Add(l.limits.period)
+		l.mu.Lock()
+		handOffs := l.intake.divide(time.Now(), l.pool.height, func() int { return l.nextTaker(&turn) })
+		l.mu.Unlock()
+		for _, h := range handOffs {
+			l.network.Send(mesh.Peer(h.to), TopicHandOff, encodeTxs(h.txs))
+			l.metrics.handedOff.Add(float64(len(h.txs)))
+		}
+		var made []*held
+		for h := l.seal(last); h != nil; h = l.seal(last) {
+			l.network.Broadcast(TopicBatch, h.Bytes)
+			last, made = h.Batch, append(made, h)
+		}
+		if err := l.store(made, 0); err != nil {
+			return err
+		}
+		if len(made)+len(handOffs) > 0 {
+			sleep(ctx, time.Until(next))
+		}
+	}
+}
+
+// seal puts the batch after last in our lane, or returns nil if there is none to make.
+func (l *Lanes) seal(last *format.Batch) *held {
+	l.mu.Lock()
+	txs := l.intake.nextBatch(&l.pool.lanes[l.self])
+	l.mu.Unlock()
+	if len(txs) == 0 {
+		return nil
+	}
+	b := format.NewBatch(l.self, last.Seq+1, last.Digest, txs)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.intake.batched(txs)
+	h := l.pool.extend(b, time.Now())
+	h.status = valid
+	return h
+}
+
+// nextTaker returns the next validator after turn whose lane has room to spare,
+// or -1. The caller holds l.mu.
+func (l *Lanes) nextTaker(turn *int) int {
+	now := time.Now()
+	for range l.pool.lanes {
+		*turn = (*turn + 1) % len(l.pool.lanes)
+		lane := &l.pool.lanes[*turn]
+		if *turn != l.self && lane.weight < l.limits.share*3/4 && !lane.tainted &&
+			now.After(l.shunned[*turn]) && l.network.Up(mesh.Peer(*turn)) {
+			return *turn
+		}
+	}
+	return -1
+}
+
+// receiveHandOff gives no verdicts: the sender takes back whatever is not ordered.
+func (l *Lanes) receiveHandOff(_ mesh.Peer, message []byte) {
+	if txs, err := parseTxs(message); err == nil {
+		l.admit(context.Background(), txs, make([]error, len(txs)), false)
+	}
+}
+
+// answerSubmit replies with how many of a follower's transactions had credit.
+func (l *Lanes) answerSubmit(ctx context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
+	txs, err := parseTxs(request)
+	if err != nil {
+		return nil, err
+	}
+	n := l.admit(ctx, txs, make([]error, len(txs)), len(l.genesis.Validators) >= handOffValidators)
+	return codec.AppendUint(nil, n), ctx.Err()
+}
+
+// passOn is a follower's admit. It checks the transactions itself, so that no
+// validator can make it call a right one wrong.
+func (l *Lanes) passOn(ctx context.Context, txs []*format.Tx, verdicts []error) {
+	for len(txs) > 0 {
+		part, rest := split(txs, batchWeight)
+		l.check(ctx, part, verdicts[:len(part)])
+		var good []*format.Tx
+		for i, tx := range part {
+			if verdicts[i] == nil {
+				good = append(good, tx)
+			}
+		}
+		admitted, refusal := l.callValidator(ctx, good)
+		for i := range part {
+			if verdicts[i] == nil {
+				if admitted--; admitted < 0 {
+					verdicts[i] = refusal
+				}
+			}
+		}
+		txs, verdicts = rest, verdicts[len(part):]
+	}
+}
+
+// callValidator returns how many of txs a validator admitted, and the verdict on the rest.
+func (l *Lanes) callValidator(ctx context.Context, txs []*format.Tx) (int, error) {
+	peer, ok := l.anyPeer()
+	if !ok || len(txs) == 0 {
+		return 0, ErrUnreachable
+	}
+	call, cancel := context.WithTimeout(ctx, passOnTimeout)
+	defer cancel()
+	reply, err := l.network.Call(call, peer, TopicSubmit, encodeTxs(txs))
+	admitted, malformed := codec.Parse(reply, func(r *codec.Reader) int { return r.Int(len(txs), "admitted") })
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	if err != nil || malformed != nil {
+		l.shun(peer)
+		return 0, ErrUnreachable
+	}
+	return admitted, l.overloaded()
+}
+
+// encodeTxs borrows the encoding of a batch, with nothing in its header.
+func encodeTxs(txs []*format.Tx) []byte { return format.NewBatch(0, 1, format.Hash{}, txs).Bytes }
+
+func parseTxs(b []byte) ([]*format.Tx, error) {
+	batch, err := format.ParseBatch(b)
+	if err != nil {
+		return nil, err
+	}
+	return batch.Txs, nil
+}

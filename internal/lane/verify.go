@@ -1,0 +1,168 @@
+package lane
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/signature"
+)
+
+// provenSlots is the size of the table of verified transactions: 8 MB, which
+// remembers nine in ten for a second of Tidewater's traffic.
+const provenSlots = 1 << 18
+
+// proven remembers transactions whose signatures are right, so that the same
+// bytes in several lanes are verified about once. It is safe for concurrent use.
+type proven struct {
+	mu    sync.Mutex
+	slots [provenSlots]format.Hash
+}
+
+// fingerprint covers the signature, which the ID does not.
+func fingerprint(tx *format.Tx) format.Hash {
+	var b [len(format.ID{}) + 64]byte
+	copy(b[copy(b[:], tx.ID[:]):], tx.Signature())
+	return sha256.Sum256(b[:])
+}
+
+func (p *proven) slot(mark format.Hash) *format.Hash {
+	return &p.slots[binary.LittleEndian.Uint32(mark[:])%provenSlots]
+}
+
+// A checker verifies signatures that are not proven yet, for one goroutine at a time.
+type checker struct {
+	proven   *proven
+	verifier *signature.Verifier
+	metrics  *metrics
+
+	// What sift leaves behind.
+	marks   []format.Hash // by transaction
+	unknown []*format.Tx
+	place   map[format.Hash]int // in unknown
+}
+
+func (l *Lanes) newChecker() *checker {
+	return &checker{proven: l.proven, verifier: signature.NewVerifier(), metrics: l.metrics, place: make(map[format.Hash]int)}
+}
+
+// sift finds the distinct transactions that are not proven.
+func (c *checker) sift(txs []*format.Tx) {
+	clear(c.unknown)
+	clear(c.place)
+	c.marks, c.unknown = c.marks[:0], c.unknown[:0]
+	for _, tx := range txs {
+		c.marks = append(c.marks, fingerprint(tx))
+	}
+	c.proven.mu.Lock()
+	defer c.proven.mu.Unlock()
+	for i, mark := range c.marks {
+		if _, listed := c.place[mark]; !listed && *c.proven.slot(mark) != mark {
+			c.place[mark], c.unknown = len(c.unknown), append(c.unknown, txs[i])
+		}
+	}
+	c.metrics.signatures.Add(float64(len(c.unknown)))
+}
+
+func (c *checker) remember(right func(place int) bool) {
+	c.proven.mu.Lock()
+	defer c.proven.mu.Unlock()
+	for mark, place := range c.place {
+		if right(place) {
+			*c.proven.slot(mark) = mark
+		}
+	}
+}
+
+// all reports whether every signature is right.
+func (c *checker) all(txs []*format.Tx) bool {
+	if c.sift(txs); !c.verifier.All(c.unknown) {
+		return false
+	}
+	c.remember(func(int) bool { return true })
+	return true
+}
+
+// each reports for each transaction whether its signature is right.
+func (c *checker) each(txs []*format.Tx) []bool {
+	c.sift(txs)
+	verdicts := c.verifier.Each(c.unknown)
+	c.remember(func(place int) bool { return verdicts[place] })
+	right := make([]bool, len(txs))
+	for i, mark := range c.marks {
+		place, checked := c.place[mark]
+		right[i] = !checked || verdicts[place]
+	}
+	return right
+}
+
+// verify is one of the workers that judge other validators' batches.
+func (l *Lanes) verify(ctx context.Context) error {
+	c := l.newChecker()
+	for {
+		group := l.awaitGroup(ctx)
+		if group == nil {
+			return nil
+		}
+		began := time.Now()
+		good := group
+		if !l.allValid(c, group...) {
+			good = slices.DeleteFunc(slices.Clone(group), func(h *held) bool { return len(group) == 1 || !l.allValid(c, h) })
+		}
+		l.metrics.verifySeconds.Observe(time.Since(began).Seconds())
+		// Stored first, or whoever waits for them would store them again.
+		if err := l.store(good, 0); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		for _, h := range group {
+			l.pool.judge(h, len(good) == len(group) || slices.Contains(good, h))
+		}
+		l.announce()
+		l.mu.Unlock()
+		if len(good) < len(group) {
+			l.metrics.invalid.Add(float64(len(group) - len(good)))
+			l.warnings.Do(func() { l.logger.Warn("a validator sent or proposed an invalid batch") })
+		}
+	}
+}
+
+// allValid reports whether every transaction is for this network and rightly signed.
+func (l *Lanes) allValid(c *checker, batches ...*held) bool {
+	var txs []*format.Tx
+	for _, h := range batches {
+		txs = append(txs, h.Txs...)
+	}
+	return !slices.ContainsFunc(txs, l.isForeign) && c.all(txs)
+}
+
+func (l *Lanes) isForeign(tx *format.Tx) bool { return tx.Network() != l.genesis.Network }
+
+// awaitGroup returns the next group, or nil once ctx has ended. One worker waits
+// at a time, so that an arrival wakes only one.
+func (l *Lanes) awaitGroup(ctx context.Context) []*held {
+	l.gathering.Lock()
+	defer l.gathering.Unlock()
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		group, due := l.pool.nextGroup(time.Now())
+		l.mu.Unlock()
+		if len(group) > 0 {
+			return group
+		}
+		var timeout <-chan time.Time
+		if !due.IsZero() {
+			timeout = time.After(time.Until(due))
+		}
+		select {
+		case <-ctx.Done():
+		case <-timeout:
+		case <-l.checkable:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package lane
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
+)
+
+// A quest is a search for data by digest, which peers can help with.
+type quest interface {
+	// advance gets as far as it can with what this node holds and with what a
+	// peer has just offered, which may be lies. It returns what is missing.
+	advance(offered [][]byte) ([]want, error)
+}
+
+// A walk is the quest for a cut's batches. It follows each run back from its tip.
+type walk struct {
+	lanes *Lanes
+	runs  []trail
+	bytes int
+}
+
+type trail struct {
+	format.Run        // what is left: Tip is the next batch to find
+	steps      []step // newest first
+	notInLog   bool   // the log was asked for Tip
+}
+
+type step struct {
+	batch   *format.Batch
+	until   format.Height // nonzero if it came from the log
+	fetched bool
+}
+
+func (l *Lanes) newWalk(cut format.Cut) (*walk, error) {
+	w := &walk{lanes: l, runs: make([]trail, len(cut))}
+	for i, run := range cut {
+		if run.Lane >= len(l.genesis.Validators) {
+			return nil, fmt.Errorf("%w: there is no lane %d", ErrInvalid, run.Lane)
+		}
+		w.runs[i].Run = run
+	}
+	return w, nil
+}
+
+func (w *walk) advance(offered [][]byte) (wants []want, err error) {
+	offers := make(map[format.Hash]*format.Batch, len(offered))
+	for _, encoded := range offered {
+		if b, err := format.ParseBatch(encoded); err == nil {
+			offers[b.Digest] = b
+		}
+	}
+	for i := range w.runs {
+		t := &w.runs[i]
+		for t.Count > 0 {
+			s := w.lanes.find(t.Tip, !t.notInLog)
+			if s.batch == nil {
+				s = step{batch: offers[t.Tip], fetched: true}
+			}
+			if t.notInLog = s.batch == nil; t.notInLog {
+				wants = append(wants, w.want(t))
+				break
+			}
+			if s.batch.Lane != t.Lane {
+				return nil, fmt.Errorf("%w: batch %v is not of lane %d", ErrInvalid, t.Tip, t.Lane)
+			}
+			if w.bytes += len(s.batch.Bytes); w.bytes > format.MaxCutBytes {
+				return nil, fmt.Errorf("%w: the cut is over %d bytes", ErrInvalid, format.MaxCutBytes)
+			}
+			t.steps, t.Tip, t.Count = append(t.steps, s), s.batch.Prev, t.Count-1
+		}
+	}
+	return wants, nil
+}
+
+func (w *walk) want(t *trail) want {
+	seq := uint64(math.MaxUint64)
+	if len(t.steps) > 0 {
+		seq = t.steps[len(t.steps)-1].batch.Seq
+	}
+	w.lanes.mu.Lock()
+	defer w.lanes.mu.Unlock()
+	return want{digest: t.Tip, count: t.Count, stop: w.lanes.pool.newestBefore(t.Lane, seq)}
+}
+
+// steps yields a finished walk's steps in the cut's order.
+func (w *walk) steps(yield func(step) bool) {
+	for _, t := range w.runs {
+		for _, s := range slices.Backward(t.steps) {
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+func (w *walk) batches() (batches []*format.Batch) {
+	for s := range w.steps {
+		batches = append(batches, s.batch)
+	}
+	return batches
+}
+
+// find looks for a batch in memory, and then perhaps in the log.
+func (l *Lanes) find(digest format.Hash, inLog bool) step {
+	l.mu.Lock()
+	h := l.pool.all[digest]
+	l.mu.Unlock()
+	if h != nil {
+		return step{batch: h.Batch}
+	}
+	if inLog {
+		if entry, err := l.log.Get(digest); err == nil {
+			if b, err := format.ParseBatch(entry.Bytes); err == nil && b.Digest == digest {
+				return step{batch: b, until: entry.Until}
+			}
+		}
+	}
+	return step{}
+}
+
+// adopt takes a finished walk's batches into the pool. Those of a cut that is
+// decided, not just proposed, need no verifying.
+func (l *Lanes) adopt(w *walk, proposed bool) (batches []*held) {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for s := range w.steps {
+		h := l.pool.keep(s.batch)
+		if h.until = max(h.until, s.until); h.until > 0 || !proposed {
+			h.status = valid
+		}
+		if proposed && s.fetched && !h.unordered {
+			l.reports.fetched[h.Lane] = now
+		}
+		batches = append(batches, h)
+	}
+	l.announce()
+	return batches
+}
+
+// A search is the quest for a transcript.
+type search struct {
+	lanes    *Lanes
+	digest   format.Hash
+	found    batchlog.Entry
+	notInLog bool
+}
+
+func (s *search) advance(offered [][]byte) ([]want, error) {
+	if s.digest == (format.Hash{}) {
+		return nil, nil
+	}
+	if !s.notInLog {
+		var err error
+		if s.found, err = s.lanes.log.Get(s.digest); err == nil {
+			return nil, nil
+		}
+		s.notInLog = true
+	}
+	if len(offered) == 1 && format.Sum(offered[0]) == s.digest {
+		s.found = batchlog.Entry{Digest: s.digest, Bytes: offered[0]}
+		return nil, nil
+	}
+	s.lanes.mu.Lock()
+	defer s.lanes.mu.Unlock()
+	for _, published := range s.lanes.transcripts {
+		if published.Digest == s.digest {
+			s.found = published
+			return nil, nil
+		}
+	}
+	return []want{{digest: s.digest}}, nil
+}
