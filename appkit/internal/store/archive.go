@@ -1,0 +1,158 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+)
+
+// The archive holds each height's root, and every node under its hash.
+const (
+	heightPrefix = 'h'
+	nodePrefix   = 'n'
+)
+
+// archiveBatchBytes bounds a batch of nodes.
+const archiveBatchBytes = 1 << 20
+
+// An archive keeps every committed tree on disk. A node is written after its
+// children and a root after its nodes, so whatever a crash leaves is complete.
+// One goroutine at a time writes it, while any may read.
+type archive struct {
+	last   *trie.Tree // the newest tree in it, which it does not hold
+	oldest atomic.Uint64
+
+	mu sync.RWMutex // keeps readers from a closed database
+	db *pebble.DB
+}
+
+func openArchive(o Options) (*archive, error) {
+	options := pebbleOptions(o)
+	options.MemTableSize = 32 << 20
+	options.CacheSize = 16 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(o.FS.PathJoin(o.Dir, "archive"), options)
+	if err != nil {
+		return nil, err
+	}
+	return &archive{db: db}, nil
+}
+
+func heightKey(height format.Height) []byte {
+	return binary.BigEndian.AppendUint64([]byte{heightPrefix}, uint64(height))
+}
+
+func nodeKey(hash trie.Hash) []byte { return append([]byte{nodePrefix}, hash[:]...) }
+
+func (a *archive) oldestHeight() format.Height { return format.Height(a.oldest.Load()) }
+
+// restart makes s, which need not be related to what is there, the newest state.
+func (a *archive) restart(s state) error {
+	end := []byte{heightPrefix + 1}
+	if err := a.db.DeleteRange(heightKey(s.height+1), end, pebble.NoSync); err != nil {
+		return err
+	}
+	root, err := a.get(nodeKey(s.tree.Hash()))
+	if err != nil {
+		return err
+	}
+	if a.last = nil; root != nil {
+		a.last = s.tree
+	}
+	if err := a.add([]state{s}); err != nil {
+		return err
+	}
+	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{heightPrefix}, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	if it.First() {
+		a.oldest.Store(binary.BigEndian.Uint64(it.Key()[1:]))
+	}
+	return it.Close()
+}
+
+// add durably writes states that follow the last one.
+func (a *archive) add(states []state) error {
+	batch := a.db.NewBatch()
+	defer batch.Close()
+	key := nodeKey(trie.Hash{})
+	var value []byte
+	for _, s := range states {
+		for hash, node := range s.tree.NodesSince(a.last) {
+			copy(key[1:], hash[:])
+			value = node.Append(value[:0])
+			if err := batch.Set(key, value, nil); err != nil {
+				return err
+			}
+			if batch.Len() >= archiveBatchBytes {
+				if err := batch.Commit(pebble.NoSync); err != nil {
+					return err
+				}
+				batch.Reset()
+			}
+		}
+		root := s.tree.Hash()
+		if err := batch.Set(heightKey(s.height), root[:], nil); err != nil {
+			return err
+		}
+		a.last = s.tree
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+// read returns a reader of a height, or false if the archive lacks it.
+func (a *archive) read(height format.Height) (*trie.Reader, bool, error) {
+	root, err := a.get(heightKey(height))
+	if err != nil || len(root) != len(trie.Hash{}) {
+		return nil, false, err
+	}
+	reader, err := trie.NewReader(trie.Hash(root), a.node)
+	return reader, true, err
+}
+
+func (a *archive) node(hash trie.Hash) (trie.Node, error) {
+	b, err := a.get(nodeKey(hash))
+	if err != nil {
+		return trie.Node{}, err
+	}
+	node, found, err := trie.ParseNode(b)
+	if err != nil || found != hash {
+		return trie.Node{}, fmt.Errorf("the archive's node %x is missing or damaged", hash)
+	}
+	return node, nil
+}
+
+// get returns a key's value, or nil.
+func (a *archive) get(key []byte) ([]byte, error) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.db == nil {
+		return nil, errClosed
+	}
+	value, closer, err := a.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (a *archive) close() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	db := a.db
+	a.db = nil
+	return db.Close()
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// A Draft is a version being written, one item after another. One goroutine
+// writes it, and another may end it at any moment, after which it reads as empty
+// and ignores writes. So an item that never returns holds up nothing.
+//
+// A draft reads through its layers to whatever is committed at that moment. If
+// that is an ancestor, the layers hide all that changed since it began. If not,
+// what it reads is worthless, and Finish says so.
+type Draft struct {
+	store  *Store
+	forest *trie.Forest
+	began  *version // the one that was committed at its start
+	parent *version
+
+	mu     sync.Mutex
+	below  stack
+	writes *layer  // nil once the draft has ended
+	items  []int32 // the number of writes after each item
+	pool   pool
+}
+
+// Get returns a copy of the key's value, or nil if it has none.
+func (d *Draft) Get(key []byte) []byte {
+	hash := hashKey(key)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.writes == nil {
+		return nil
+	}
+	w := d.writes.find(hash, key)
+	if w == nil {
+		w = d.below.find(hash, key)
+	}
+	if w != nil {
+		return bytes.Clone(w.value)
+	}
+	return d.forest.Get(key)
+}
+
+// Set copies a key and its value. An empty value deletes the key. Set panics if
+// either is beyond the store's limits, as it will on every validator.
+func (d *Draft) Set(key, value []byte) {
+	mustFit(key, value)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.writes != nil {
+		d.writes.add(hashKey(key), d.pool.copy(key), d.pool.copy(value))
+	}
+}
+
+// Delete removes a key.
+func (d *Draft) Delete(key []byte) { d.Set(key, nil) }
+
+func mustFit(key, value []byte) {
+	switch {
+	case len(key) == 0 || len(key) > trie.MaxKeyBytes:
+		panic(fmt.Sprintf("a key of %d bytes; it takes 1 to %d", len(key), trie.MaxKeyBytes))
+	case len(value) > trie.MaxValueBytes:
+		panic(fmt.Sprintf("a value of %d bytes; it takes at most %d", len(value), trie.MaxValueBytes))
+	case string(key) == proof.AnchorKey:
+		panic("a write to the store's own key")
+	}
+}
+
+// EndItem ends the current item, and keeps its writes or undoes them. It
+// reports false if the draft has ended, so that the item is no part of it.
+func (d *Draft) EndItem(keep bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.writes == nil {
+		return false
+	}
+	if !keep {
+		d.writes.truncate(writesAfter(d.items))
+	}
+	d.items = append(d.items, int32(len(d.writes.log)))
+	return true
+}
+
+// writesAfter returns the number of writes after the last of items.
+func writesAfter(items []int32) int {
+	if len(items) == 0 {
+		return 0
+	}
+	return int(items[len(items)-1])
+}
+
+// Finish ends the draft, and makes a version of the items that have ended. It
+// returns how many those are.
+func (d *Draft) Finish() (protocol.Version, int, error) {
+	v := d.end()
+	v.writes.truncate(writesAfter(v.items))
+	items := len(v.items)
+	id, err := d.store.add(v, d.began)
+	return id, items, err
+}
+
+// Discard ends the draft without a version.
+func (d *Draft) Discard() {
+	v := d.end()
+	d.store.mu.Lock()
+	defer d.store.mu.Unlock()
+	v.release()
+}
+
+func (d *Draft) end() *version {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v := &version{parent: d.parent, writes: d.writes, items: d.items, below: d.below, holds: 1}
+	d.parent, d.writes, d.items, d.below = nil, nil, nil, nil
+	return v
+}

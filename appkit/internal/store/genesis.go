@@ -1,0 +1,54 @@
+package store
+
+import (
+	"bytes"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+)
+
+// genesisWrites is how many writes of a genesis are hashed together. Fewer would
+// rehash the upper levels more often; these take about 100 MB while they wait.
+const genesisWrites = 1 << 19
+
+// A Genesis is the state at height zero, being written. Its methods are those of
+// a [Draft], but it has no undo and is for one goroutine.
+type Genesis struct {
+	forest *trie.Forest
+	writes *layer
+	pool   pool
+}
+
+// Get returns a copy of the key's value, or nil if it has none.
+func (g *Genesis) Get(key []byte) []byte {
+	if w := g.writes.find(hashKey(key), key); w != nil {
+		return bytes.Clone(w.value)
+	}
+	return g.forest.Get(key)
+}
+
+// Set is like [Draft.Set].
+func (g *Genesis) Set(key, value []byte) {
+	mustFit(key, value)
+	g.writes.add(hashKey(key), g.pool.copy(key), g.pool.copy(value))
+	if len(g.writes.log) == genesisWrites {
+		g.flush()
+	}
+}
+
+// Delete removes a key.
+func (g *Genesis) Delete(key []byte) { g.Set(key, nil) }
+
+func (g *Genesis) flush() {
+	g.forest.Extend(stack{g.writes}.changes())
+	g.writes.log = g.writes.log[:0]
+	clear(g.writes.latest)
+}
+
+func writeGenesis(forest *trie.Forest, write func(*Genesis) error) error {
+	g := &Genesis{forest: forest, writes: newLayer(0)}
+	if err := write(g); err != nil {
+		return err
+	}
+	g.flush()
+	return nil
+}

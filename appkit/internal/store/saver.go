@@ -1,0 +1,254 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+)
+
+const (
+	// saveBytes of unsaved writes start a save early. At full load they gather
+	// in about ten seconds, so this matters only during a replay.
+	saveBytes = 64 << 20
+	// maxUnsavedBytes make Commit wait for the disk.
+	maxUnsavedBytes = 4 * saveBytes
+	// overheadBytes is what a waiting write or height costs besides its data.
+	overheadBytes = 96
+)
+
+// A saver takes committed heights to disk in the background, many at a time, so
+// that a key written at every height is saved once.
+type saver struct {
+	disk    *disk
+	archive *archive // or nil
+	every   time.Duration
+
+	pending chan struct{} // signalled when a height is queued
+	urgent  chan struct{} // signalled when saveBytes are
+	closing chan struct{}
+	stopped chan struct{}
+	failed  chan struct{}
+
+	// diskMu is held, before mu, while the disk is written.
+	diskMu sync.Mutex
+
+	mu      sync.Mutex
+	states  []state // all queued heights for an archive, and otherwise the last
+	layers  stack
+	queued  int           // the bytes of those
+	unsaved int           // those, and the bytes being saved
+	saved   chan struct{} // closed and replaced after each save
+	durable format.Height
+	err     error
+}
+
+// openSaver starts a saver, and returns the saved state as the head of a forest.
+func openSaver(o Options) (*saver, *trie.Forest, format.Height, error) {
+	s := &saver{
+		every:   o.SaveEvery,
+		pending: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		closing: make(chan struct{}), stopped: make(chan struct{}), failed: make(chan struct{}),
+		saved: make(chan struct{}),
+	}
+	var err error
+	if s.disk, err = openDisk(o); err != nil {
+		return nil, nil, 0, err
+	}
+	forest := trie.NewForest()
+	if err := s.load(o, forest); err != nil {
+		forest.Close()
+		return nil, nil, 0, errors.Join(err, s.closeDatabases())
+	}
+	height := s.durable
+	go s.run()
+	return s, forest, height, nil
+}
+
+func (s *saver) load(o Options, forest *trie.Forest) error {
+	label, found, err := s.disk.label()
+	switch {
+	case err != nil:
+		return err
+	case found:
+		err = s.disk.load(forest, label.Root)
+	default:
+		err = writeGenesis(forest, o.Genesis)
+	}
+	if err != nil {
+		return err
+	}
+	head := state{label.Height, forest.Head()}
+	defer head.tree.Release()
+	s.durable = head.height
+	if o.Archive {
+		if s.archive, err = openArchive(o); err != nil {
+			return err
+		}
+		if err := s.archive.restart(head); err != nil {
+			return err
+		}
+	}
+	if !found {
+		return s.disk.replace(head)
+	}
+	return nil
+}
+
+func (s *saver) run() {
+	defer close(s.stopped)
+	for {
+		select {
+		case <-s.pending:
+		case <-s.closing:
+			return
+		}
+		// Every application of every validator commits at the same moment. They
+		// should not all save at the same moment too.
+		select {
+		case <-time.After(s.every/2 + rand.N(s.every)):
+		case <-s.urgent:
+		case <-s.closing:
+			return
+		}
+		if s.save() != nil {
+			return
+		}
+	}
+}
+
+// enqueue takes a height, and the layers that lead to it from the last.
+func (s *saver) enqueue(next state, layers stack) {
+	size := overheadBytes
+	for _, l := range layers {
+		for i := range l.log {
+			size += overheadBytes + len(l.log[i].key) + len(l.log[i].value)
+		}
+	}
+	next.tree.Hold()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.archive == nil {
+		releaseAll(s.states)
+		s.states = nil
+	}
+	s.states, s.layers = append(s.states, next), append(s.layers, layers...)
+	s.queued += size
+	s.unsaved += size
+	signal(s.pending)
+	if s.queued >= saveBytes {
+		signal(s.urgent)
+	}
+}
+
+func releaseAll(states []state) {
+	for _, s := range states {
+		s.tree.Release()
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRoom waits until another height may be queued.
+func (s *saver) awaitRoom(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		full, saved, err := s.unsaved >= maxUnsavedBytes, s.saved, s.err
+		s.mu.Unlock()
+		if err != nil || !full {
+			return err
+		}
+		select {
+		case <-saved:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the disk: %w", ctx.Err())
+		}
+	}
+}
+
+func (s *saver) durableHeight() format.Height {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable
+}
+
+// save makes every queued height durable.
+func (s *saver) save() error {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	s.mu.Lock()
+	states, layers, size, err := s.states, s.layers, s.queued, s.err
+	s.states, s.layers, s.queued = nil, nil, 0
+	s.mu.Unlock()
+	defer releaseAll(states)
+	if err != nil || len(states) == 0 {
+		return err
+	}
+	// The archive goes first, so that it has every height up to the durable one.
+	if s.archive != nil {
+		err = s.archive.add(states)
+	}
+	last := states[len(states)-1]
+	if err == nil {
+		err = s.disk.update(last, layers.changes())
+	}
+	return s.record(last.height, size, err)
+}
+
+// replace makes an unrelated state the durable one. Nothing may be queued meanwhile.
+func (s *saver) replace(with state) error {
+	if err := s.save(); err != nil {
+		return err
+	}
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	var err error
+	if s.archive != nil {
+		err = s.archive.restart(with)
+	}
+	if err == nil {
+		err = s.disk.replace(with)
+	}
+	return s.record(with.height, 0, err)
+}
+
+// record notes the outcome of a write. A failure is final, since the write may
+// or may not have taken effect; the next start finds out which.
+func (s *saver) record(height format.Height, size int, err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.err = fmt.Errorf("save height %d: %w", height, err)
+		close(s.failed)
+	} else {
+		s.durable = height
+	}
+	s.unsaved -= size
+	close(s.saved)
+	s.saved = make(chan struct{})
+	return s.err
+}
+
+func (s *saver) close() error {
+	close(s.closing)
+	<-s.stopped
+	return errors.Join(s.save(), s.closeDatabases())
+}
+
+func (s *saver) closeDatabases() error {
+	err := s.disk.db.Close()
+	if s.archive != nil {
+		err = errors.Join(err, s.archive.close())
+	}
+	return err
+}

@@ -1,0 +1,264 @@
+// Package store holds one application's state: the committed heights, and the
+// versions that grow from the newest.
+//
+// A version costs only its writes until it is sealed, when it becomes a Merkle
+// tree. All state lives in memory. The disk has a copy of one committed height,
+// a few seconds old, which is read only at the start and is checked against its
+// root. The node replays whatever a crash has lost.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// Options configure a store. All are required, but Archive.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Identity stands for the application and its genesis. A directory that was
+	// made with another is refused.
+	Identity format.Hash
+	// Genesis writes the state at height zero, if the directory has none.
+	Genesis func(*Genesis) error
+	// Keep is how many heights before the newest stay readable in memory.
+	Keep int
+	// Archive keeps every committed height readable, on disk.
+	Archive bool
+	// SaveEvery is how long committed heights gather, on average, before they go
+	// to disk together.
+	SaveEvery time.Duration
+	Log       *slog.Logger
+}
+
+var errClosed = errors.New("the store is closed")
+
+// A Store is safe for concurrent use. No call waits for a draft, and only Commit
+// and Import ever wait for the disk.
+type Store struct {
+	options  Options
+	saver    *saver
+	importer importer
+
+	// commitMu is held, before mu, by whatever replaces the committed version.
+	commitMu sync.Mutex
+
+	mu          sync.Mutex
+	forest      *trie.Forest
+	versions    map[protocol.Version]*version
+	lastID      protocol.Version
+	committed   *version // nil once closed
+	committedID protocol.Version
+	kept        []state // by rising height; the last is the committed one
+	leases      []*lease
+}
+
+// A state is a committed height and its tree, which it holds.
+type state struct {
+	height format.Height
+	tree   *trie.Tree
+}
+
+// Open loads the state in a directory, or makes it from genesis.
+func Open(options Options) (*Store, error) {
+	saver, forest, height, err := openSaver(options)
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Dir, err)
+	}
+	s := &Store{
+		options:  options,
+		saver:    saver,
+		versions: map[protocol.Version]*version{},
+		// A random start keeps the numbers of different runs apart.
+		lastID: protocol.Version(rand.Uint64() >> 1),
+	}
+	s.importer.open(options.FS, options.FS.PathJoin(options.Dir, "import"), height)
+	s.adopt(forest, height)
+	return s, nil
+}
+
+// adopt makes the head of forest the only state.
+func (s *Store) adopt(forest *trie.Forest, height format.Height) {
+	s.forest = forest
+	s.committed = &version{tree: forest.Head(), holds: 1}
+	s.committedID = s.name(s.committed)
+	s.kept = []state{{height, forest.Head()}}
+}
+
+// abandon lets go of every state. Calls in progress keep theirs until they end.
+func (s *Store) abandon() {
+	for id := range s.versions {
+		s.forget(id)
+	}
+	for _, k := range s.kept {
+		k.tree.Release()
+	}
+	for len(s.leases) > 0 {
+		s.endLease(s.leases[0])
+	}
+	s.forest.Close()
+	s.committed, s.kept = nil, nil
+}
+
+// Close saves the committed state and frees the store. Later calls fail.
+func (s *Store) Close() error {
+	s.importer.mu.Lock()
+	defer s.importer.mu.Unlock()
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	s.mu.Lock()
+	if s.committed == nil {
+		s.mu.Unlock()
+		return nil
+	}
+	s.abandon()
+	s.mu.Unlock()
+	return s.saver.close()
+}
+
+// Failed returns a channel that is closed if the disk fails. Commits fail from
+// then on, and Close returns the cause.
+func (s *Store) Failed() <-chan struct{} { return s.saver.failed }
+
+// Info fills in what a [protocol.Info] says of the committed state.
+func (s *Store) Info() (protocol.Info, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.committed == nil {
+		return protocol.Info{}, errClosed
+	}
+	return protocol.Info{
+		Version: s.committedID,
+		Height:  s.height(),
+		Root:    s.committed.tree.Hash(),
+		Durable: s.saver.durableHeight(),
+		Oldest:  s.oldest(),
+	}, nil
+}
+
+func (s *Store) height() format.Height { return s.kept[len(s.kept)-1].height }
+
+func (s *Store) oldest() format.Height {
+	if s.saver.archive != nil {
+		return min(s.saver.archive.oldestHeight(), s.kept[0].height)
+	}
+	return s.kept[0].height
+}
+
+// Commit makes a version the state at height, and forgets all others but its
+// descendants. Repeating the last commit does nothing. It returns the durable
+// height, and waits only if the disk is far behind.
+func (s *Store) Commit(ctx context.Context, id protocol.Version, height format.Height) (format.Height, error) {
+	if err := s.saver.awaitRoom(ctx); err != nil {
+		return 0, err
+	}
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	pruned, err := s.commit(id, height)
+	// Freeing a height takes milliseconds, which no other call need wait for.
+	for _, p := range pruned {
+		p.tree.Release()
+	}
+	return s.saver.durableHeight(), err
+}
+
+func (s *Store) commit(id protocol.Version, height format.Height) (pruned []state, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v, err := s.hold(id)
+	if err != nil {
+		return nil, err
+	}
+	if height <= s.height() {
+		defer v.release()
+		if height == s.height() && v == s.committed {
+			return nil, nil
+		}
+		return nil, fmt.Errorf("commit height %d after height %d", height, s.height())
+	}
+	// A tree that skipped an ancestor committed since has the right root, but
+	// does not share the committed tree's nodes.
+	if v.tree == nil || !v.tree.ExtendsHead() {
+		if err := s.seal(v); err != nil {
+			v.release()
+			return nil, err
+		}
+	}
+
+	_, layers := v.ancestry(s.isCommitted)
+	s.forest.Advance(v.tree)
+	for otherID, other := range s.versions {
+		if other.below = nil; otherID == id || !other.descends(v) {
+			s.forget(otherID)
+		}
+	}
+	v.parent.release()
+	v.parent, v.writes, v.items = nil, nil, nil
+	s.versions[id], s.committed, s.committedID = v, v, id // with the hold from above
+
+	s.kept = append(s.kept, state{height, v.tree.Hold()})
+	s.saver.enqueue(state{height, v.tree}, layers)
+	return s.prune(), nil
+}
+
+// prune removes the heights that are too old to keep, and returns them.
+func (s *Store) prune() []state {
+	n := 0
+	for s.height()-s.kept[n].height > format.Height(s.options.Keep) {
+		if s.saver.archive != nil && s.kept[n].height > s.saver.durableHeight() {
+			break // The archive cannot answer for it yet.
+		}
+		n++
+	}
+	pruned := slices.Clone(s.kept[:n])
+	s.kept = slices.Delete(s.kept, 0, n)
+	return pruned
+}
+
+// Read returns a reader of a committed height, good until release is called.
+func (s *Store) Read(height format.Height) (reader *trie.Reader, release func(), err error) {
+	s.mu.Lock()
+	tree, err := s.treeAt(height)
+	archived := s.saver.archive != nil && s.committed != nil && height <= s.height()
+	s.mu.Unlock()
+	if err == nil {
+		return tree.Reader(), tree.Release, nil
+	}
+	if archived {
+		if reader, found, archiveErr := s.saver.archive.read(height); found || archiveErr != nil {
+			return reader, func() {}, archiveErr
+		}
+	}
+	return nil, nil, err
+}
+
+// treeAt returns the tree of a height in memory, which the caller must release.
+func (s *Store) treeAt(height format.Height) (*trie.Tree, error) {
+	if s.committed == nil {
+		return nil, errClosed
+	}
+	for _, k := range slices.Backward(s.kept) {
+		if k.height == height {
+			return k.tree.Hold(), nil
+		}
+	}
+	for _, l := range s.leases {
+		if l.height == height {
+			return l.tree.Hold(), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %d; the oldest is %d and the newest %d",
+		protocol.ErrHeightNotKept, height, s.oldest(), s.height())
+}

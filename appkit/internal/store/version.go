@@ -1,0 +1,206 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// maxVersions bounds the versions that a node may leave unreleased. One that
+// releases none would make a few thousand between two commits.
+const maxVersions = 1 << 16
+
+// A version is its parent with a layer of writes on top. Only the committed
+// version, and those that once were, have no parent. The store's mutex guards
+// every field.
+type version struct {
+	parent *version
+	writes *layer
+	items  []int32 // the number of writes after each item
+
+	// below has the effect of all the versions between the committed one and
+	// this one. It is a cache, and nil if that effect is unknown or none.
+	below stack
+	tree  *trie.Tree // once sealed
+
+	// holds counts its name, its children and drafts, and the calls that use it.
+	holds int
+}
+
+func (v *version) release() {
+	for v != nil {
+		if v.holds--; v.holds > 0 {
+			return
+		}
+		if v.tree != nil {
+			v.tree.Release()
+		}
+		parent := v.parent
+		*v = version{}
+		v = parent
+	}
+}
+
+// ancestry returns the nearest ancestor of v, or v itself, for which stop holds,
+// or nil if there is none, and the layers that lead from there to v.
+func (v *version) ancestry(stop func(*version) bool) (*version, stack) {
+	var layers stack
+	for ; v != nil && !stop(v); v = v.parent {
+		if v.writes != nil && len(v.writes.log) > 0 {
+			layers = append(layers, v.writes)
+		}
+	}
+	slices.Reverse(layers)
+	return v, layers
+}
+
+func (s *Store) isCommitted(v *version) bool { return v == s.committed }
+
+// descends reports whether v is ancestor, or one of its descendants.
+func (v *version) descends(ancestor *version) bool {
+	for v != nil && v != ancestor {
+		v = v.parent
+	}
+	return v != nil
+}
+
+// hold returns the version with a name, which the caller must release.
+func (s *Store) hold(id protocol.Version) (*version, error) {
+	v := s.versions[id]
+	if v == nil {
+		return nil, fmt.Errorf("%w: %d", protocol.ErrUnknownVersion, id)
+	}
+	v.holds++
+	return v, nil
+}
+
+// name gives v a number, which takes over the caller's hold.
+func (s *Store) name(v *version) protocol.Version {
+	s.lastID++
+	s.versions[s.lastID] = v
+	return s.lastID
+}
+
+func (s *Store) forget(id protocol.Version) {
+	if v := s.versions[id]; v != nil {
+		delete(s.versions, id)
+		v.below = nil
+		v.release()
+	}
+}
+
+// Release forgets versions. It ignores unknown ones, and the committed one.
+func (s *Store) Release(ids ...protocol.Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		if id != s.committedID {
+			s.forget(id)
+		}
+	}
+}
+
+// Begin starts a draft on a version, less the last rewind of its items. The
+// caller must call Finish or Discard, once. Writes is a guess at their number.
+func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
+	s.mu.Lock()
+	v, err := s.hold(id)
+	if err != nil {
+		s.mu.Unlock()
+		return nil, err
+	}
+	if rewind < 0 || rewind > len(v.items) {
+		defer s.mu.Unlock()
+		defer v.release()
+		return nil, fmt.Errorf("%w: %d has no %d items to rewind", protocol.ErrUnknownVersion, id, rewind)
+	}
+	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v}
+	top, below, items := v.writes, v.below, v.items
+	var unmerged stack
+	if below == nil && v != s.committed {
+		_, unmerged = v.parent.ancestry(s.isCommitted)
+	}
+	if rewind > 0 {
+		d.parent = &version{parent: v.parent, holds: 1}
+		v.parent.holds++
+		v.release()
+	}
+	s.mu.Unlock()
+
+	// Layers never change, so the copying needs no lock.
+	if rewind > 0 {
+		top = top.prefix(writesAfter(items[:len(items)-rewind]))
+		d.parent.writes = top // Nobody else can reach it yet.
+	}
+	if len(unmerged) >= mergeLayers {
+		below = stack{unmerged.merge()}
+	} else if len(unmerged) > 0 {
+		below = unmerged
+	}
+	if top != nil {
+		below = below.push(top)
+	}
+	d.below, d.writes = below, newLayer(writes)
+	return d, nil
+}
+
+// add names a finished draft, unless a commit has cut off its branch. The
+// committed version was began when it started.
+func (s *Store) add(v, began *version) (protocol.Version, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !v.descends(s.committed):
+		v.release()
+		return 0, fmt.Errorf("%w: another branch was committed meanwhile", protocol.ErrUnknownVersion)
+	case len(s.versions) >= maxVersions:
+		v.release()
+		return 0, fmt.Errorf("%d versions are neither released nor committed", maxVersions)
+	}
+	if began != s.committed {
+		v.below = nil
+	}
+	return s.name(v), nil
+}
+
+// Seal returns a version's root. It hashes only what was written since the
+// nearest sealed ancestor.
+func (s *Store) Seal(id protocol.Version) (trie.Hash, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v, err := s.hold(id)
+	if err != nil {
+		return trie.Hash{}, err
+	}
+	defer v.release()
+	if v.tree == nil {
+		if err := s.seal(v); err != nil {
+			return trie.Hash{}, err
+		}
+	}
+	return v.tree.Hash(), nil
+}
+
+// seal gives v, which the caller holds, a tree. It unlocks the mutex meanwhile.
+// Unless a commit intervenes, the tree extends the committed one.
+func (s *Store) seal(v *version) error {
+	ancestor, layers := v.ancestry(func(a *version) bool { return a.tree != nil && a.tree.ExtendsHead() })
+	if ancestor == nil {
+		return protocol.ErrUnknownVersion
+	}
+	base := ancestor.tree.Hold()
+	s.mu.Unlock()
+	tree := base.Apply(layers.changes())
+	base.Release()
+	s.mu.Lock()
+	// Another call may have sealed v too, and committed it.
+	if v.tree == nil || !v.tree.ExtendsHead() {
+		tree, v.tree = v.tree, tree
+	}
+	if tree != nil {
+		tree.Release()
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package trie
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"runtime"
+	"sync"
+)
+
+const (
+	// minWorkerChanges is the least work worth a goroutine of its own: about a
+	// millisecond, against tens of microseconds to wake a core.
+	minWorkerChanges = 512
+	// maxWorkers is the size of a validator. More would only crowd out the
+	// other applications, which seal at the same moment.
+	maxWorkers = 4
+	// warmChanges is how many paths are fetched together. Their nodes and
+	// siblings fit in the second-level cache.
+	warmChanges = 64
+)
+
+// Apply returns the tree that results from changes, which the caller must
+// release. The changes are as [Sorted] returns them, within the limits of size,
+// and leave the anchor alone.
+func (t *Tree) Apply(changes []Change) *Tree {
+	if len(changes) == 0 {
+		return t.Hold()
+	}
+	if t.generation == math.MaxUint32 {
+		panic("trie: out of generations; a restart begins them anew")
+	}
+	f := t.forest
+	w := newWriter(f, t.generation+1, len(changes))
+	w.workers = min(runtime.GOMAXPROCS(0), maxWorkers)
+	root := w.apply(t.root, 0, changes, false)
+	w.allocator.close()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t.holds++
+	f.trees++
+	return &Tree{
+		forest: f, root: root, hash: f.arena.node(root).hash, generation: w.generation,
+		holds: 1, base: t, diff: w.diff,
+	}
+}
+
+// A writer makes the nodes of a new tree, or of a part of one.
+type writer struct {
+	forest     *Forest
+	arena      *arena
+	allocator  allocator
+	generation uint32
+	workers    int // how many goroutines its part may use
+	diff       diff
+	warmed     byte // keeps the loads in warm from being optimized away
+}
+
+func newWriter(f *Forest, generation uint32, changes int) *writer {
+	list := func() nodeList {
+		return nodeList{inner: make([]ref, 0, changes*max(22-bits.Len(uint(changes)), 2)), leaves: make([]ref, 0, changes)}
+	}
+	return &writer{
+		forest: f, arena: &f.arena, allocator: allocator{arena: &f.arena}, generation: generation,
+		diff: diff{made: list(), dropped: list(), edits: make([]edit, 0, changes)},
+	}
+}
+
+// apply returns the subtree that r, which may be zero, becomes. The paths under
+// r and those of the changes all agree in their first depth bits.
+func (w *writer) apply(r ref, depth int, changes []Change, warm bool) ref {
+	if len(changes) == 0 {
+		return r
+	}
+	first, last := &changes[0], &changes[len(changes)-1]
+	if r == 0 {
+		if first == last {
+			return w.replaceLeaf(0, first)
+		}
+		bit := first.Path.fork(&last.Path)
+		return w.join(bit, w.descend([2]ref{}, bit, changes, true))
+	}
+	if !warm && len(changes) <= warmChanges {
+		w.warm(r, changes)
+		warm = true
+	}
+
+	n := w.arena.node(r)
+	if n.bit() > depth {
+		// The trie skips bits here, and a change may turn off among them.
+		path := w.pathNear(n, first)
+		if bit := min(path.fork(&first.Path), path.fork(&last.Path)); bit < n.bit() {
+			var children [2]ref
+			children[path.side(bit)] = r
+			return w.join(bit, w.descend(children, bit, changes, warm))
+		}
+	}
+	if n.isLeaf() {
+		return w.replaceLeaf(r, first)
+	}
+	children := w.descend(n.child, n.bit(), changes, warm)
+	if children == n.child {
+		return r
+	}
+	w.diff.dropped.inner = append(w.diff.dropped.inner, r)
+	return w.join(n.bit(), children)
+}
+
+// descend applies the changes to the two subtrees that fork at bit.
+func (w *writer) descend(children [2]ref, bit int, changes []Change, warm bool) [2]ref {
+	left, right := split(changes, bit)
+	if w.workers > 1 && min(len(left), len(right)) >= minWorkerChanges {
+		return w.descendInParallel(children, bit, left, right)
+	}
+	return [2]ref{w.apply(children[0], bit+1, left, warm), w.apply(children[1], bit+1, right, warm)}
+}
+
+func (w *writer) descendInParallel(children [2]ref, bit int, left, right []Change) [2]ref {
+	helper := newWriter(w.forest, w.generation, len(right))
+	helper.workers = w.workers / 2
+	w.workers -= helper.workers
+	var done sync.WaitGroup
+	done.Go(func() {
+		children[1] = helper.apply(children[1], bit+1, right, false)
+		helper.allocator.close()
+	})
+	children[0] = w.apply(children[0], bit+1, left, false)
+	done.Wait()
+	w.workers += helper.workers
+	w.diff.made.merge(helper.diff.made)
+	w.diff.dropped.merge(helper.diff.dropped)
+	w.diff.edits = append(w.diff.edits, helper.diff.edits...)
+	return children
+}
+
+// warm brings the nodes that the changes will need into the cache. Recursion
+// would wait for each miss in turn; following all paths a level at a time lets
+// the processor overlap them.
+func (w *writer) warm(r ref, changes []Change) {
+	type walk struct {
+		at   *node
+		path *Path
+	}
+	var all [warmChanges]walk
+	walks := all[:len(changes)]
+	for i := range walks {
+		walks[i] = walk{w.arena.node(r), &changes[i].Path}
+	}
+	var siblings [warmChanges]*node
+	sum := w.warmed
+	for len(walks) > 0 {
+		live := 0
+		for _, k := range walks {
+			if k.at.isLeaf() {
+				continue
+			}
+			side := k.path.side(k.at.bit())
+			siblings[live] = w.arena.node(k.at.child[1-side])
+			walks[live] = walk{w.arena.node(k.at.child[side]), k.path}
+			live++
+		}
+		walks = walks[:live]
+		// No branch here depends on a load, so none holds up the next. A node may
+		// straddle two cache lines.
+		for i, k := range walks {
+			sum += k.at.hash[0] + byte(k.at.child[1]) + siblings[i].hash[0] + byte(siblings[i].shape)
+		}
+	}
+	w.warmed = sum
+}
+
+// pathNear returns the path of the leaf under n that a search for c reaches.
+func (w *writer) pathNear(n *node, c *Change) Path {
+	for !n.isLeaf() {
+		n = w.arena.node(n.child[c.Path.side(n.bit())])
+	}
+	if bytes.Equal(n.key(), c.Key) {
+		return c.Path
+	}
+	return PathOf(n.key())
+}
+
+// join returns a subtree of the two children, of which any may be zero.
+func (w *writer) join(bit int, children [2]ref) ref {
+	if children[0] == 0 || children[1] == 0 {
+		return children[0] | children[1]
+	}
+	left, right := w.arena.node(children[0]), w.arena.node(children[1])
+	r, n := w.allocator.allocate(innerUnits)
+	fork, extent := forkOf(bit, left.extent(), right.extent())
+	*n = node{fork.hash(&left.hash, &right.hash), w.generation, shapeOf(bit, extent), children}
+	w.diff.made.inner = append(w.diff.made.inner, r)
+	return r
+}
+
+// replaceLeaf returns the leaf that c leaves in place of old. Either may be zero.
+func (w *writer) replaceLeaf(old ref, c *Change) ref {
+	if old != 0 {
+		if bytes.Equal(w.arena.node(old).value(), c.Value) {
+			return old
+		}
+		w.diff.dropped.leaves = append(w.diff.dropped.leaves, old)
+	}
+	var r ref
+	if len(c.Value) > 0 {
+		var n *node
+		size := len(c.Key) + len(c.Value)
+		r, n = w.allocator.allocate(leafUnits(size))
+		lengths := [2]ref{ref(len(c.Key)), ref(len(c.Value))}
+		*n = node{hashLeaf(&c.Path, c.Value), w.generation, shapeOf(pathBits, leafExtent(size)), lengths}
+		copy(n.key(), c.Key)
+		copy(n.value(), c.Value)
+		w.diff.made.leaves = append(w.diff.made.leaves, r)
+	}
+	if r != old {
+		w.diff.edits = append(w.diff.edits, edit{w.forest.index.tag(c.Key), old, r})
+	}
+	return r
+}

@@ -1,0 +1,185 @@
+package trie
+
+import (
+	"math/bits"
+	"sync"
+	"unsafe"
+)
+
+// A ref is the place of a node in an arena, counted in units. Zero is no node.
+type ref uint32
+
+const (
+	unitBytes = 16 // so an arena holds at most 64 GiB
+	slabShift = 20
+	slabUnits = 1 << slabShift // 16 MiB
+	maxSlabs  = 1 << (32 - slabShift)
+)
+
+// A node is the fixed part of an inner node or of a leaf. It never changes
+// while any tree holds it.
+type node struct {
+	hash  Hash
+	birth uint32 // the generation of the tree that made it
+	shape uint32 // its bit, and its extent above that
+	// In a leaf, child holds the lengths of the key and the value, which follow.
+	child [2]ref
+}
+
+const (
+	nodeBytes  = int(unsafe.Sizeof(node{}))
+	innerUnits = nodeBytes / unitBytes
+	bitWidth   = 9 // enough for pathBits
+)
+
+func shapeOf(bit int, e extent) uint32 { return uint32(e)<<bitWidth | uint32(bit) }
+
+// bit returns where the paths under n fork, which in a leaf is pathBits.
+func (n *node) bit() int       { return int(n.shape % (1 << bitWidth)) }
+func (n *node) extent() extent { return extent(n.shape >> bitWidth) }
+func (n *node) isLeaf() bool   { return n.bit() == pathBits }
+
+func (n *node) data() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(n), nodeBytes)), n.child[0]+n.child[1])
+}
+
+func (n *node) key() []byte   { return n.data()[:n.child[0]:n.child[0]] }
+func (n *node) value() []byte { return n.data()[n.child[0]:] }
+
+func leafUnits(dataBytes int) int { return (nodeBytes + dataBytes + unitBytes - 1) / unitBytes }
+
+// Nodes come in size classes, so that the place of one fits the next: every
+// size up to 16 units, then eight sizes for each doubling.
+const classes = 16 + 8*11 + 1 // up to 512 KiB
+
+// classOf returns the class of a node of the given size, and that class's size.
+func classOf(units int) (class, rounded int) {
+	if units <= 16 {
+		return units, units
+	}
+	shift := bits.Len(uint(units-1)) - 4
+	steps := (units-1)>>shift + 1
+	return 8*shift + steps, steps << shift
+}
+
+// An arena hands out places for nodes, and takes them back. Reading a node
+// takes no lock: whoever holds a ref learned it after its slab was mapped.
+type arena struct {
+	slabs [maxSlabs]*[slabUnits * unitBytes]byte
+
+	mu    sync.Mutex
+	next  int // the first unit never handed out
+	spare [classes][]ref
+}
+
+func (a *arena) node(r ref) *node {
+	return (*node)(unsafe.Pointer(&a.slabs[r>>slabShift][r%slabUnits*unitBytes]))
+}
+
+// take appends count places of one class to places.
+func (a *arena) take(places []ref, class, units, count int) []ref {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	spare := a.spare[class]
+	kept := max(len(spare)-count, 0)
+	a.spare[class] = spare[:kept]
+	places = append(places, spare[kept:]...)
+	for range count - len(spare[kept:]) {
+		places = append(places, a.extend(units))
+	}
+	return places
+}
+
+func (a *arena) extend(units int) ref {
+	start := max(a.next, 1)
+	if start%slabUnits+units > slabUnits {
+		start += slabUnits - start%slabUnits
+	}
+	slab := start >> slabShift
+	if slab == maxSlabs {
+		panic("trie: the state has outgrown 64 GiB")
+	}
+	if a.slabs[slab] == nil {
+		b := mapMemory(slabUnits * unitBytes)
+		a.slabs[slab] = (*[slabUnits * unitBytes]byte)(b)
+		if slab == 0 {
+			b = b[hugePageBytes:] // A small state should stay small.
+		}
+		preferHugePages(b)
+	}
+	a.next = start + units
+	return ref(start)
+}
+
+// A nodeList names nodes. It keeps inner nodes apart, since their size is known
+// without a look at them, and a look is a cache miss.
+type nodeList struct{ inner, leaves []ref }
+
+func (l *nodeList) merge(m nodeList) {
+	l.inner = append(l.inner, m.inner...)
+	l.leaves = append(l.leaves, m.leaves...)
+}
+
+// free takes back the places of nodes that no tree holds any more.
+func (a *arena) free(l nodeList) {
+	leafClasses := make([]uint8, len(l.leaves))
+	for i, r := range l.leaves {
+		class, _ := classOf(leafUnits(len(a.node(r).data())))
+		leafClasses[i] = uint8(class)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.spare[innerUnits] = append(a.spare[innerUnits], l.inner...)
+	for i, class := range leafClasses {
+		a.spare[class] = append(a.spare[class], l.leaves[i])
+	}
+}
+
+// bytes returns how much of the arena has ever been in use.
+func (a *arena) bytes() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.next * unitBytes
+}
+
+func (a *arena) unmap() {
+	for i, slab := range &a.slabs {
+		if slab != nil {
+			unmapMemory(slab[:])
+			a.slabs[i] = nil
+		}
+	}
+}
+
+// An allocator serves one goroutine from an arena, locking it once for many nodes.
+type allocator struct {
+	arena  *arena
+	places [classes][]ref
+}
+
+// refillUnits is how much an allocator takes at once: 128 inner nodes.
+const refillUnits = 128 * innerUnits
+
+func (a *allocator) allocate(units int) (ref, *node) {
+	class, units := classOf(units)
+	places := a.places[class]
+	if len(places) == 0 {
+		places = a.arena.take(places, class, units, max(refillUnits/units, 1))
+		// Reused places are scattered. Touched together, their misses overlap.
+		for _, r := range places {
+			a.arena.node(r).birth = 0
+		}
+	}
+	r := places[len(places)-1]
+	a.places[class] = places[:len(places)-1]
+	return r, a.arena.node(r)
+}
+
+// close returns the places that were not used.
+func (a *allocator) close() {
+	a.arena.mu.Lock()
+	defer a.arena.mu.Unlock()
+	for class, places := range &a.places {
+		a.arena.spare[class] = append(a.arena.spare[class], places...)
+	}
+}

@@ -1,0 +1,63 @@
+package trie
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"tidewater.example/megablock/internal/proof"
+)
+
+var errMalformed = errors.New("malformed encoding")
+
+// AppendEntry appends a key and its value, each after its length.
+func AppendEntry(b, key, value []byte) []byte {
+	b = append(binary.AppendUvarint(b, uint64(len(key))), key...)
+	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
+}
+
+// CutEntry decodes the entry at the start of b, without copying it.
+func CutEntry(b []byte) (c Change, rest []byte, err error) {
+	if c.Key, b, err = cutField(b, MaxKeyBytes); err != nil {
+		return Change{}, nil, err
+	}
+	if c.Value, b, err = cutField(b, MaxValueBytes); err != nil {
+		return Change{}, nil, err
+	}
+	c.Path = PathOf(c.Key)
+	return c, b, nil
+}
+
+func cutField(b []byte, limit int) (field, rest []byte, err error) {
+	size, n := binary.Uvarint(b)
+	if n <= 0 || size == 0 || size > uint64(min(limit, len(b)-n)) {
+		return nil, nil, errMalformed
+	}
+	return b[n:][:size:size], b[n:][size:], nil
+}
+
+const innerBytes = proof.InnerPrefixBytes + 2*sha256.Size
+
+// Append appends the encoding of n, which for an inner node is what it hashes.
+func (n *Node) Append(b []byte) []byte {
+	if n.IsLeaf() {
+		return AppendEntry(append(b, proof.LeafDomain), n.Key, n.Value)
+	}
+	prefix := n.prefix()
+	return append(append(append(b, prefix[:]...), n.Children[0][:]...), n.Children[1][:]...)
+}
+
+// ParseNode decodes a node without copying it, and returns its hash.
+func ParseNode(b []byte) (Node, Hash, error) {
+	switch {
+	case len(b) == innerBytes && b[0] == proof.InnerDomain:
+		children := b[proof.InnerPrefixBytes:]
+		n := Node{Fork: parseFork(b), Children: [2]Hash{Hash(children), Hash(children[sha256.Size:])}}
+		return n, sha256.Sum256(b), nil
+	case len(b) > 0 && b[0] == proof.LeafDomain:
+		if c, rest, err := CutEntry(b[1:]); err == nil && len(rest) == 0 {
+			return Node{Key: c.Key, Value: c.Value}, hashLeaf(&c.Path, c.Value), nil
+		}
+	}
+	return Node{}, Hash{}, errMalformed
+}

@@ -1,0 +1,153 @@
+package trie
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"tidewater.example/megablock/internal/proof"
+)
+
+// Limits on what a tree holds.
+const (
+	MaxKeyBytes   = 4 << 10
+	MaxValueBytes = 256 << 10
+)
+
+// A Hash commits to a node and everything under it.
+type Hash = [sha256.Size]byte
+
+// A Path is the hash of a key. Its bits, first to last, lead to the key's leaf.
+type Path [sha256.Size]byte
+
+const pathBits = 8 * len(Path{})
+
+// PathOf returns the path of a key.
+func PathOf(key []byte) Path { return sha256.Sum256(key) }
+
+// side returns 0 if the path turns left at the given bit, and 1 otherwise.
+func (p *Path) side(bit int) int { return int(p[bit>>3]>>(7-bit&7)) & 1 }
+
+// fork returns the first bit at which two paths differ, or pathBits.
+func (p *Path) fork(q *Path) int {
+	for i := 0; i < len(p); i += 8 {
+		if x := binary.BigEndian.Uint64(p[i:]) ^ binary.BigEndian.Uint64(q[i:]); x != 0 {
+			return 8*i + bits.LeadingZeros64(x)
+		}
+	}
+	return pathBits
+}
+
+func hashLeaf(path *Path, value []byte) Hash {
+	var b [1 + 2*sha256.Size]byte
+	b[0] = proof.LeafDomain
+	*(*Path)(b[1:]) = *path
+	*(*Hash)(b[1+sha256.Size:]) = sha256.Sum256(value)
+	return sha256.Sum256(b[:])
+}
+
+// A Fork is what an inner node commits to besides its children.
+type Fork struct {
+	Bit    uint8     // the first at which the paths under the two children differ
+	Chunks [2]uint32 // under each child, or zeros in a small node
+}
+
+// prefix returns the bytes that are hashed before the children.
+func (f Fork) prefix() (b [proof.InnerPrefixBytes]byte) {
+	b[0], b[1] = proof.InnerDomain, f.Bit
+	binary.BigEndian.PutUint32(b[2:], f.Chunks[0])
+	binary.BigEndian.PutUint32(b[6:], f.Chunks[1])
+	return b
+}
+
+func parseFork(prefix []byte) Fork {
+	return Fork{prefix[1], [2]uint32{binary.BigEndian.Uint32(prefix[2:]), binary.BigEndian.Uint32(prefix[6:])}}
+}
+
+func (f Fork) hash(left, right *Hash) Hash {
+	var b [proof.InnerPrefixBytes + 2*sha256.Size]byte
+	*(*[proof.InnerPrefixBytes]byte)(b[:]) = f.prefix()
+	*(*Hash)(b[proof.InnerPrefixBytes:]) = *left
+	*(*Hash)(b[proof.InnerPrefixBytes+sha256.Size:]) = *right
+	return sha256.Sum256(b[:])
+}
+
+// An extent is the size of a subtree: its weight if it is small, and otherwise
+// chunkWeight plus the number of its chunks.
+type extent uint32
+
+// chunkWeight is the least weight of a subtree that is not small: about 1 MiB.
+const chunkWeight = 1 << 16
+
+func leafExtent(dataBytes int) extent { return extent(dataBytes/16 + 1) }
+
+func (e extent) chunks() uint32 {
+	if e < chunkWeight {
+		return 1
+	}
+	return uint32(e - chunkWeight)
+}
+
+// forkOf returns the fork and the extent of the parent of two subtrees.
+func forkOf(bit int, left, right extent) (Fork, extent) {
+	if left+right < chunkWeight {
+		return Fork{Bit: uint8(bit)}, left + right
+	}
+	return Fork{uint8(bit), [2]uint32{left.chunks(), right.chunks()}}, chunkWeight + extent(left.chunks()+right.chunks())
+}
+
+// A Change gives a key a value, or deletes it if the value is empty.
+type Change struct {
+	Path       Path
+	Key, Value []byte
+}
+
+// Sorted returns the changes in the order of their paths, keeping only the
+// last one for each key. It leaves its argument alone.
+func Sorted(changes []Change) []Change {
+	// Paths are uniform, so one counting pass leaves only a few changes in each
+	// bucket. Sorting positions spares the moves of whole changes.
+	width := min(bits.Len(uint(len(changes)))/4*3, 20)
+	bucket := func(c *Change) uint64 { return binary.BigEndian.Uint64(c.Path[:]) >> (64 - width) }
+	ends := make([]int32, 1<<width+1)
+	for i := range changes {
+		ends[bucket(&changes[i])+1]++
+	}
+	for b := 1; b < len(ends); b++ {
+		ends[b] += ends[b-1]
+	}
+	order := make([]int32, len(changes))
+	for i := range changes {
+		b := bucket(&changes[i])
+		order[ends[b]] = int32(i)
+		ends[b]++
+	}
+
+	sorted := make([]Change, 0, len(changes))
+	start := int32(0)
+	for _, end := range ends[:len(ends)-1] {
+		run := order[start:end]
+		slices.SortFunc(run, func(i, j int32) int {
+			if c := bytes.Compare(changes[i].Path[:], changes[j].Path[:]); c != 0 {
+				return c
+			}
+			return int(i - j)
+		})
+		for k, i := range run {
+			if k+1 == len(run) || changes[run[k+1]].Path != changes[i].Path {
+				sorted = append(sorted, changes[i])
+			}
+		}
+		start = end
+	}
+	return sorted
+}
+
+// split divides sorted changes that agree before bit by their side at bit.
+func split(changes []Change, bit int) (left, right []Change) {
+	i := sort.Search(len(changes), func(i int) bool { return changes[i].Path.side(bit) == 1 })
+	return changes[:i], changes[i:]
+}
