@@ -37,6 +37,7 @@ var (
 	errUndecodable = &Rejection{CodeMalformed, "the call does not decode"}
 	errOverflow    = &Rejection{CodeOverflow, "a result is out of range"}
 	errMeter       = &Rejection{CodeMeter, "the work exceeds the meter"}
+	errTooLarge    = &Rejection{CodeMeter, "a key or a record is too large"}
 	errBadPurse    = &Rejection{CodePurse, "the purse is over its limits, or has a bad asset name"}
 	// What was panicked with stays out of the reason: it may hold an address in
 	// memory, or a message that differs between releases of Go.

@@ -100,7 +100,7 @@ func (r *runner) guard(s *state, run func() error) (rejection *Rejection) {
 		}
 		switch cause := recover(); cause {
 		case nil:
-		case errOverflow, errMeter:
+		case errOverflow, errMeter, errTooLarge:
 			rejection = cause.(*Rejection)
 		default:
 			rejection = errPanic

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
 )
 
@@ -13,6 +14,12 @@ const (
 	MeterLimit = 1_000_000 // for one leg or query
 	ReadCost   = 100       // and 1 for each byte of the key and the value
 	WriteCost  = 500       // likewise; a deletion is a write
+)
+
+// Limits on an encoded key and record. A write beyond them ends the method with [CodeMeter].
+const (
+	MaxKeyBytes    = trie.MaxKeyBytes
+	MaxRecordBytes = trie.MaxValueBytes
 )
 
 // A Reader is a [*Leg], a [*Query] or a [*Genesis].
@@ -67,6 +74,9 @@ func (s *state) get(key []byte) []byte {
 
 // put sets a key, or deletes it if value is nil.
 func (s *state) put(key, value []byte) {
+	if len(key) > MaxKeyBytes || len(value) > MaxRecordBytes {
+		panic(errTooLarge)
+	}
 	s.Charge(WriteCost + uint64(len(key)+len(value)))
 	s.inView = true
 	if value == nil {

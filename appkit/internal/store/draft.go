@@ -49,7 +49,7 @@ func (d *Draft) Get(key []byte) []byte {
 }
 
 // Set copies a key and its value. An empty value deletes the key. Set panics if
-// either is beyond the store's limits, as it will on every validator.
+// either is beyond the trie's limits.
 func (d *Draft) Set(key, value []byte) {
 	mustFit(key, value)
 	d.mu.Lock()

@@ -1,0 +1,143 @@
+package appkit
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit/internal/store"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// DefaultKeep is how many past heights can be read, unless [Options] say otherwise.
+const DefaultKeep = 64
+
+// saveEvery trades the work of saving against that of replaying after a crash.
+const saveEvery = 5 * time.Second
+
+// Options say as what, and where, an application runs.
+type Options struct {
+	// Genesis is the network's, and is required.
+	Genesis *genesis.Genesis
+	// Accounts, unless nil, stand in for those that the genesis lists.
+	Accounts []Address
+	// Name is the application's name in the genesis, if not that of the [App].
+	Name string
+
+	// Dir holds its state. Without one, the state ends with the process.
+	Dir string
+	// Keep is how many heights before the newest can be read and proved, at a
+	// cost in memory that grows with their writes. Zero means [DefaultKeep].
+	Keep int
+	// Archive keeps every height readable, on disk.
+	Archive bool
+
+	// Listen is where [Serve] awaits the node: unix:PATH, or tls:HOST:PORT. With
+	// TLS the application proves itself by Key, and admits only NodeKey.
+	Listen  string
+	Key     ed25519.PrivateKey
+	NodeKey Address
+
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// A Host is an application with its state, in this process. Its methods are
+// those that a node calls, and are described in application.proto. An author
+// needs only [Main], or package appkittest.
+type Host struct {
+	app   App
+	log   *slog.Logger
+	store *store.Store
+	// running has a token for each goroutine that is in the author's code.
+	running chan struct{}
+}
+
+var _ protocol.Application = (*Host)(nil)
+
+// Open loads an application's state, or makes it from the genesis.
+func Open(app App, options Options) (*Host, error) {
+	app.Name = cmp.Or(options.Name, app.Name)
+	switch {
+	case app.Run == nil:
+		return nil, fmt.Errorf("application %s has no Run function", app.Name)
+	case options.Genesis == nil:
+		return nil, errors.New("an application needs the network's genesis")
+	case options.Keep < 0:
+		return nil, errors.New("the number of heights to keep is negative")
+	}
+	h := &Host{
+		app:     app,
+		log:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		running: make(chan struct{}, maxRunning),
+	}
+	fs, dir := vfs.Default, options.Dir
+	if dir == "" {
+		fs, dir = vfs.NewMem(), app.Name
+	}
+	network := options.Genesis.Hash()
+	var err error
+	h.store, err = store.Open(store.Options{
+		FS: fs, Dir: dir,
+		Identity:  format.Sum(append(network[:], app.Name...)),
+		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
+		Keep:      cmp.Or(options.Keep, DefaultKeep),
+		Archive:   options.Archive,
+		SaveEvery: saveEvery,
+		Log:       h.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Host) writeGenesis(v view, options Options) (err error) {
+	accounts := options.Accounts
+	if accounts == nil && h.app.Genesis != nil {
+		if accounts, err = options.Genesis.LoadAccounts(); err != nil {
+			return err
+		}
+	}
+	return newRunner(&h.app, h.log, 0, options.Genesis.Time.UnixMilli()).runGenesis(v, options.Genesis, accounts)
+}
+
+// Close saves the committed state and frees the host's memory and files. It does
+// not wait for the author's code.
+func (h *Host) Close() error { return h.store.Close() }
+
+// Info describes the application and its committed state.
+func (h *Host) Info(context.Context) (protocol.Info, error) {
+	info, err := h.store.Info()
+	info.Name, info.Release = h.app.Name, h.app.Version
+	info.Bundles, info.Proofs, info.Snapshots = true, true, true
+	return info, err
+}
+
+// Seal returns a version's root.
+func (h *Host) Seal(_ context.Context, version protocol.Version) (format.Hash, error) {
+	return h.store.Seal(version)
+}
+
+// Commit makes a version the state at a height, and returns the durable height.
+func (h *Host) Commit(ctx context.Context, version protocol.Version, height format.Height) (format.Height, error) {
+	return h.store.Commit(ctx, version, height)
+}
+
+// Export returns one chunk of the state at a committed height.
+func (h *Host) Export(_ context.Context, height format.Height, index int) (protocol.Chunk, error) {
+	return h.store.Export(height, index)
+}
+
+// Import takes one chunk of another state, and commits that state once it is whole.
+func (h *Host) Import(_ context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	return h.store.Import(height, root, chunk)
+}

@@ -1,0 +1,144 @@
+package appkit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/crc32"
+	"math/bits"
+	"time"
+
+	"tidewater.example/megablock/appkit/internal/store"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// maxRunning bounds the goroutines in the author's code. Go cannot stop one that
+// hangs, and the node will try the same leg again and again.
+const maxRunning = 4096
+
+var errStuck = errors.New("too many calls of the application's code have not returned")
+
+// detach calls run on a goroutine that the caller is free to abandon. The channel
+// is closed when run returns.
+func (h *Host) detach(run func()) (<-chan struct{}, error) {
+	select {
+	case h.running <- struct{}{}:
+	default:
+		return nil, errStuck
+	}
+	done := make(chan struct{})
+	go func() {
+		run()
+		<-h.running
+		close(done)
+	}()
+	return done, nil
+}
+
+// Execute runs items on a version, and returns the version that results.
+func (h *Host) Execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
+	var overBudget <-chan time.Time
+	if request.Budget != 0 {
+		overBudget = time.After(request.Budget)
+	}
+	draft, err := h.store.Begin(request.Parent, request.Rewind, 2*len(request.Items))
+	h.store.Release(request.Release...)
+	if err != nil {
+		return protocol.ExecuteResponse{}, err
+	}
+	e := &execution{
+		runner:  newRunner(&h.app, h.log, request.Height, request.Time),
+		draft:   draft,
+		trace:   request.Trace,
+		results: make([]protocol.Result, len(request.Items)),
+	}
+	done, err := h.detach(func() { e.run(request.Items) })
+	if err == nil {
+		select {
+		case <-done:
+		case <-overBudget:
+		case <-ctx.Done():
+		}
+		err = ctx.Err()
+	}
+	if err != nil {
+		draft.Discard()
+		return protocol.ExecuteResponse{}, err
+	}
+
+	version, items, err := draft.Finish()
+	if err != nil {
+		return protocol.ExecuteResponse{}, err
+	}
+	response := protocol.ExecuteResponse{Version: version, Results: e.results[:items:items]}
+	if request.Seal {
+		response.Root, err = h.store.Seal(version)
+	}
+	if err == nil {
+		err = ctx.Err()
+	}
+	if err != nil {
+		h.store.Release(version)
+		return protocol.ExecuteResponse{}, err
+	}
+	return response, nil
+}
+
+// An execution runs the items of one call, and is the view that they have. It
+// stores a result before it ends that item in the draft, so whoever finishes the
+// draft may read as many results as the draft has items.
+type execution struct {
+	runner  *runner
+	draft   *store.Draft
+	trace   bool
+	results []protocol.Result
+
+	result protocol.Result // of the current item
+}
+
+func (e *execution) run(items []protocol.Item) {
+	for i := range items {
+		e.runItem(&items[i])
+		e.results[i] = e.result
+		if !e.draft.EndItem(e.result.Code == "" && !items[i].Undo) {
+			return
+		}
+	}
+}
+
+func (e *execution) runItem(item *protocol.Item) {
+	e.result = protocol.Result{}
+	for _, leg := range item.Legs {
+		if e.trace {
+			e.result.Writes = append(e.result.Writes, nil)
+		}
+		purse, rejection := e.runner.runLeg(e, item.Sender, leg, item.Single)
+		if rejection != nil {
+			e.result.Code, e.result.Reason, e.result.Effects = rejection.Code, rejection.Reason, 0
+			return
+		}
+		if !item.Single {
+			if e.result.Purses == nil {
+				e.result.Purses = make([]format.Purse, 0, len(item.Legs))
+			}
+			e.result.Purses = append(e.result.Purses, purse)
+		}
+	}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func (e *execution) Get(key []byte) []byte { return e.draft.Get(key) }
+func (e *execution) Delete(key []byte)     { e.Set(key, nil) }
+
+func (e *execution) Set(key, value []byte) {
+	e.draft.Set(key, value)
+	// The rotation marks where the key ends.
+	sum := bits.RotateLeft32(crc32.Update(e.result.Effects, castagnoli, key), 1)
+	e.result.Effects = crc32.Update(sum, castagnoli, value)
+	if e.trace {
+		writes := &e.result.Writes[len(e.result.Writes)-1]
+		*writes = append(*writes, protocol.Write{Key: bytes.Clone(key), Value: value})
+	}
+}

@@ -1,0 +1,128 @@
+package appkit
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// Main is the whole of an application's main function. It serves app as the
+// command line says until a signal stops it, and exits if that fails.
+func Main(app App) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := Run(ctx, app, os.Args[1:]); err != nil && !errors.Is(err, flag.ErrHelp) {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", app.Name, err)
+		os.Exit(1)
+	}
+}
+
+// Run is [Serve] with options from command-line arguments, and a log on standard
+// error. A flag that is not given comes from the environment, which is how a
+// node configures the applications that it starts; --help lists both.
+func Run(ctx context.Context, app App, args []string) error {
+	options, err := parseOptions(app.Name, args)
+	if err != nil {
+		return err
+	}
+	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("application", cmp.Or(options.Name, app.Name))
+	return Serve(ctx, app, options)
+}
+
+func parseOptions(program string, args []string) (options Options, err error) {
+	var genesisFile, keyFile string
+	flags := flag.NewFlagSet(program, flag.ContinueOnError)
+	flags.StringVar(&genesisFile, "genesis", "", "the network's genesis `file`")
+	flags.StringVar(&options.Name, "name", program, "the application's `name` in the genesis")
+	flags.StringVar(&options.Dir, "dir", "", "the `directory` for its state")
+	flags.StringVar(&options.Listen, "listen", "", "the `address` at which to await the node: unix:PATH or tls:HOST:PORT")
+	flags.StringVar(&keyFile, "key", "", "with tls, the `file` of its private key, which is made if it is missing")
+	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
+	flags.IntVar(&options.Keep, "keep", DefaultKeep, "how many past `heights` can be read")
+	flags.BoolVar(&options.Archive, "archive", false, "keep every height readable, on disk")
+
+	renamed := map[string]string{"name": "application", "dir": "data", "node-key": "node_key"}
+	flags.VisitAll(func(f *flag.Flag) {
+		variable := "MEGABLOCK_" + strings.ToUpper(cmp.Or(renamed[f.Name], f.Name))
+		f.Usage += " ($" + variable + ")"
+		if value := os.Getenv(variable); value != "" && f.Value.Set(value) != nil {
+			err = fmt.Errorf("%s=%s is not valid", variable, value)
+		}
+	})
+	if err := errors.Join(err, flags.Parse(args)); err != nil {
+		return Options{}, err
+	}
+	if flags.NArg() > 0 || genesisFile == "" || options.Dir == "" || options.Listen == "" {
+		return Options{}, errors.New("give --genesis, --dir and --listen, and nothing but flags; see --help")
+	}
+	if keyFile != "" {
+		if options.Key, err = loadOrMakeKey(keyFile); err != nil {
+			return Options{}, err
+		}
+	}
+	options.Genesis, err = genesis.Load(genesisFile)
+	return options, err
+}
+
+func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
+	key, err := config.LoadKey(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+		return nil, err
+	}
+	return key, config.SaveKey(path, key)
+}
+
+// Serve opens an application and serves it to its node. When ctx ends it saves
+// the committed state and returns nil. It returns early only if it cannot go on,
+// as when its disk fails.
+func Serve(ctx context.Context, app App, options Options) (err error) {
+	start := time.Now()
+	host, err := Open(app, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, host.Close()) }()
+	debug.FreeOSMemory() // Loading leaves garbage that would otherwise linger for minutes.
+
+	listener, err := protocol.Listen(ctx, protocol.Endpoint{Address: options.Listen, Key: options.Key, Peer: options.NodeKey})
+	if err != nil {
+		return err
+	}
+	log := host.log
+	if options.Key != nil {
+		log = log.With("key", Address(options.Key.Public().(ed25519.PublicKey)))
+	}
+	if info, err := host.Info(ctx); err == nil {
+		log.Info("serving", "address", options.Listen, "height", info.Height, "root", info.Root,
+			"took", time.Since(start).Round(time.Millisecond))
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-host.store.Failed():
+			cancel() // Close returns the cause.
+		case <-ctx.Done():
+		}
+	}()
+	return protocol.Serve(ctx, listener, host)
+}

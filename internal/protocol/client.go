@@ -1,0 +1,224 @@
+package protocol
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+
+	"tidewater.example/megablock/format"
+	pb "tidewater.example/megablock/proto/megablock/application/v1"
+)
+
+// An application that is down is dialled again after minRedial, and then at
+// least every maxRedial. A refused dial costs microseconds.
+const (
+	minRedial, maxRedial = 10 * time.Millisecond, 100 * time.Millisecond
+	connectTimeout       = 5 * time.Second
+)
+
+// A Client is an [Application] in another process, which it does not trust. Any
+// reply that it returns has the shape that the interface promises for that
+// request; others become [ErrBadReply].
+//
+// While the process is down, calls fail at once with [ErrUnavailable] and the
+// client keeps dialling. No call is ever repeated. After a restart the
+// application knows none of its old versions, and may have lost heights: ask Info.
+type Client struct{ conn *grpc.ClientConn }
+
+var _ Application = (*Client)(nil)
+
+// Dial returns a client at once, whether or not the application is up.
+func Dial(e Endpoint) (*Client, error) {
+	network, address, creds, err := e.parse()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := grpc.NewClient("passthrough:///application",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}),
+		grpc.WithTransportCredentials(creds),
+		grpc.WithDefaultCallOptions(
+			grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessageBytes),
+			grpc.MaxCallSendMsgSize(MaxMessageBytes),
+		),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minRedial, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRedial},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingTimeout, PermitWithoutStream: true}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDisableRetry(),
+	)
+	if err != nil {
+		return nil, err
+	}
+	conn.Connect()
+	return &Client{conn}, nil
+}
+
+// Close ends the connection, and with it the calls in progress.
+func (c *Client) Close() error { return c.conn.Close() }
+
+func (c *Client) call(ctx context.Context, method string, request, response any) error {
+	if err := c.conn.Invoke(ctx, "/"+serviceName+"/"+method, request, response); err != nil {
+		return fromStatus(err)
+	}
+	return nil
+}
+
+func badReply(problem string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrBadReply, fmt.Sprintf(problem, args...))
+}
+
+// Info implements [Application].
+func (c *Client) Info(ctx context.Context) (Info, error) {
+	var r pb.InfoResponse
+	if err := c.call(ctx, "Info", &pb.InfoRequest{}, &r); err != nil {
+		return Info{}, err
+	}
+	switch {
+	case !format.ValidName(r.Name) || r.Version == 0 || len(r.Root) != len(format.Hash{}):
+		return Info{}, badReply("no valid name, version or root")
+	case r.DurableHeight > r.Height || r.OldestHeight > r.Height:
+		return Info{}, badReply("at height %d, with %d durable and %d the oldest", r.Height, r.DurableHeight, r.OldestHeight)
+	}
+	return Info{
+		Name: r.Name, Release: r.Release, Bundles: r.Bundles, Proofs: r.Proofs, Snapshots: r.Snapshots,
+		Version: Version(r.Version), Height: format.Height(r.Height), Root: format.Hash(r.Root),
+		Durable: format.Height(r.DurableHeight), Oldest: format.Height(r.OldestHeight),
+	}, nil
+}
+
+// Execute implements [Application].
+func (c *Client) Execute(ctx context.Context, request ExecuteRequest) (ExecuteResponse, error) {
+	var response ExecuteResponse
+	if err := c.call(ctx, "Execute", &request, &response); err != nil {
+		return ExecuteResponse{}, err
+	}
+	if err := checkResponse(&request, &response); err != nil {
+		return ExecuteResponse{}, badReply("%v", err)
+	}
+	return response, nil
+}
+
+// checkResponse leaves purses to the decoder, which accepts only valid ones.
+func checkResponse(request *ExecuteRequest, response *ExecuteResponse) error {
+	items, results := len(request.Items), len(response.Results)
+	switch {
+	case response.Version == 0 || response.Version == request.Parent:
+		return errors.New("no new version")
+	case results > items || results < items && request.Budget == 0:
+		return fmt.Errorf("%d results for %d items", results, items)
+	case request.Seal && response.Root == format.Hash{}:
+		return errors.New("no root")
+	}
+	for i := range response.Results {
+		if err := checkResult(&request.Items[i], &response.Results[i]); err != nil {
+			return fmt.Errorf("item %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func checkResult(item *Item, r *Result) error {
+	legs, purses := len(item.Legs), len(r.Purses)
+	rejected := r.Code != "" || r.Reason != ""
+	switch {
+	case rejected && !(format.Outcome{Status: format.Rejected, Code: r.Code, Reason: r.Reason}).Valid():
+		return errors.New("a code or reason that is not valid")
+	case item.Single && purses > 0, rejected && purses >= legs, !rejected && !item.Single && purses != legs:
+		return fmt.Errorf("%d purses for %d legs", purses, legs)
+	case len(r.Writes) > legs:
+		return fmt.Errorf("writes of %d legs out of %d", len(r.Writes), legs)
+	}
+	return nil
+}
+
+// Seal implements [Application].
+func (c *Client) Seal(ctx context.Context, version Version) (format.Hash, error) {
+	var r pb.SealResponse
+	if err := c.call(ctx, "Seal", &pb.SealRequest{Version: uint64(version)}, &r); err != nil {
+		return format.Hash{}, err
+	}
+	if len(r.Root) != len(format.Hash{}) {
+		return format.Hash{}, badReply("a root of %d bytes", len(r.Root))
+	}
+	return format.Hash(r.Root), nil
+}
+
+// Commit implements [Application].
+func (c *Client) Commit(ctx context.Context, version Version, height format.Height) (format.Height, error) {
+	var r pb.CommitResponse
+	if err := c.call(ctx, "Commit", &pb.CommitRequest{Version: uint64(version), Height: uint64(height)}, &r); err != nil {
+		return 0, err
+	}
+	if format.Height(r.DurableHeight) > height {
+		return 0, badReply("height %d is durable before it is committed", r.DurableHeight)
+	}
+	return format.Height(r.DurableHeight), nil
+}
+
+// Query implements [Application]. It does not verify proofs.
+func (c *Client) Query(ctx context.Context, q QueryRequest) (QueryResponse, error) {
+	var r pb.QueryResponse
+	request := &pb.QueryRequest{Height: uint64(q.Height), Time: q.Time, Key: q.Key, Call: q.Call, Prove: q.Prove}
+	if err := c.call(ctx, "Query", request, &r); err != nil {
+		return QueryResponse{}, err
+	}
+	response := QueryResponse{Value: nilIfEmpty(r.Value)}
+	for _, read := range r.Reads {
+		if len(read.Key) == 0 || len(read.Proof) == 0 {
+			return QueryResponse{}, badReply("a read without a key or a proof")
+		}
+		if len(q.Key) > 0 && (!bytes.Equal(read.Key, q.Key) || !bytes.Equal(read.Value, r.Value)) {
+			return QueryResponse{}, badReply("a proof of something else")
+		}
+		response.Reads = append(response.Reads, Read{read.Key, nilIfEmpty(read.Value), read.Proof})
+	}
+	return response, nil
+}
+
+// Export implements [Application].
+func (c *Client) Export(ctx context.Context, height format.Height, index int) (Chunk, error) {
+	if index < 0 || index > math.MaxInt32 {
+		return Chunk{}, fmt.Errorf("no chunk %d", index)
+	}
+	var r pb.ExportResponse
+	if err := c.call(ctx, "Export", &pb.ExportRequest{Height: uint64(height), Index: uint32(index)}, &r); err != nil {
+		return Chunk{}, err
+	}
+	if len(r.Chunk) == 0 || len(r.Chunk) > MaxChunkBytes || int(r.Count) <= index {
+		return Chunk{}, badReply("chunk %d of %d, with %d bytes", index, r.Count, len(r.Chunk))
+	}
+	return Chunk{Data: r.Chunk, Count: int(r.Count)}, nil
+}
+
+// Import implements [Application].
+func (c *Client) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (ImportProgress, error) {
+	var r pb.ImportResponse
+	if err := c.call(ctx, "Import", &pb.ImportRequest{Height: uint64(height), Root: root[:], Chunk: chunk}, &r); err != nil {
+		return ImportProgress{}, err
+	}
+	if r.Done != (len(r.Missing) == 0) {
+		return ImportProgress{}, badReply("done is %t, with %d chunks missing", r.Done, len(r.Missing))
+	}
+	progress := ImportProgress{Done: r.Done}
+	for _, index := range r.Missing {
+		progress.Missing = append(progress.Missing, int(index))
+	}
+	return progress, nil
+}

@@ -1,0 +1,355 @@
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/megablock/format"
+)
+
+// Bounds on what a decoder allocates.
+const (
+	// MaxMessageBytes is room for four cuts of the largest size in one Execute.
+	MaxMessageBytes = 4 * format.MaxCutBytes
+	// MaxItems bounds one Execute. It is about MaxMessageBytes of short calls.
+	MaxItems = 1 << 20
+	// maxTracedWrites bounds the writes in one reply.
+	maxTracedWrites = 1 << 20
+)
+
+// codec is gRPC's protobuf codec, but for the two messages of Execute. Every
+// transaction passes through those, and generated code would spend several
+// allocations on each and then have to be converted. So they go straight between
+// this package's types and the wire, and tests hold them to the generated code.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	var (
+		b   []byte
+		err error
+	)
+	switch v := v.(type) {
+	case *ExecuteRequest:
+		b = encodeRequest(v)
+	case *ExecuteResponse:
+		b = encodeResponse(v)
+	default:
+		b, err = proto.Marshal(v.(proto.Message))
+	}
+	return mem.BufferSlice{mem.SliceBuffer(b)}, err
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, v any) (err error) {
+	b := data.Materialize()
+	switch v := v.(type) {
+	case *ExecuteRequest:
+		*v, err = decodeRequest(b)
+	case *ExecuteResponse:
+		*v, err = decodeResponse(b)
+	default:
+		err = proto.Unmarshal(b, v.(proto.Message))
+	}
+	return err
+}
+
+func encodeRequest(r *ExecuteRequest) []byte {
+	size := 64 + 11*len(r.Release)
+	for i := range r.Items {
+		size += 42
+		for j := range r.Items[i].Legs {
+			leg := &r.Items[i].Legs[j]
+			size += 8 + len(leg.Call) + guessPurseBytes(&leg.Purse)
+		}
+	}
+	b := make([]byte, 0, size)
+	b = appendVarint(b, 1, uint64(r.Parent))
+	b = appendVarint(b, 2, uint64(r.Rewind))
+	b = appendVarint(b, 3, uint64(r.Height))
+	b = appendVarint(b, 4, uint64(r.Time))
+	for i := range r.Items {
+		b = appendItem(b, 5, &r.Items[i])
+	}
+	if len(r.Release) > 0 {
+		var start int
+		b, start = beginMessage(b, 6)
+		for _, version := range r.Release {
+			b = protowire.AppendVarint(b, uint64(version))
+		}
+		b = endMessage(b, start)
+	}
+	b = appendVarint(b, 7, uint64(r.Budget))
+	b = appendBool(b, 8, r.Seal)
+	return appendBool(b, 9, r.Trace)
+}
+
+func guessPurseBytes(p *format.Purse) int { return 24*len(p.Coins) + 48*len(p.Obligations) }
+
+func appendItem(b []byte, field protowire.Number, item *Item) []byte {
+	b, start := beginMessage(b, field)
+	b = appendBytes(b, 1, item.Sender[:])
+	for i := range item.Legs {
+		leg := &item.Legs[i]
+		var start int
+		b, start = beginMessage(b, 2)
+		if b = appendBytes(b, 1, leg.Call); !leg.Purse.IsEmpty() {
+			b = appendPurse(b, 2, &leg.Purse)
+		}
+		b = endMessage(b, start)
+	}
+	b = appendBool(b, 3, item.Single)
+	return endMessage(appendBool(b, 4, item.Undo), start)
+}
+
+func appendPurse(b []byte, field protowire.Number, p *format.Purse) []byte {
+	b, start := beginMessage(b, field)
+	for _, coin := range p.Coins {
+		inner, start := beginMessage(b, 1)
+		b = endMessage(appendVarint(appendBytes(inner, 1, coin.Asset), 2, coin.Amount), start)
+	}
+	for _, o := range p.Obligations {
+		inner, start := beginMessage(b, 2)
+		b = endMessage(appendBytes(appendBytes(inner, 1, o.Issuer), 2, o.Terms), start)
+	}
+	return endMessage(b, start)
+}
+
+func encodeResponse(r *ExecuteResponse) []byte {
+	b := make([]byte, 0, 64+12*len(r.Results))
+	b = appendVarint(b, 1, uint64(r.Version))
+	for i := range r.Results {
+		b = appendResult(b, 2, &r.Results[i])
+	}
+	if r.Root != (format.Hash{}) {
+		b = appendBytes(b, 3, r.Root[:])
+	}
+	return b
+}
+
+func appendResult(b []byte, field protowire.Number, r *Result) []byte {
+	b, start := beginMessage(b, field)
+	for i := range r.Purses {
+		b = appendPurse(b, 1, &r.Purses[i])
+	}
+	b = appendBytes(appendBytes(b, 2, r.Code), 3, r.Reason)
+	if r.Effects != 0 {
+		b = protowire.AppendFixed32(protowire.AppendTag(b, 4, protowire.Fixed32Type), r.Effects)
+	}
+	for _, writes := range r.Writes {
+		var start int
+		b, start = beginMessage(b, 5)
+		for _, w := range writes {
+			inner, start := beginMessage(b, 1)
+			b = endMessage(appendBytes(appendBytes(inner, 1, w.Key), 2, w.Value), start)
+		}
+		b = endMessage(b, start)
+	}
+	return endMessage(b, start)
+}
+
+// A decoder makes one message, which shares memory with its encoding.
+type decoder struct {
+	err         error
+	legs        slab[Leg]
+	purses      slab[format.Purse]
+	coins       slab[format.Coin]
+	obligations slab[format.Obligation]
+	writes      int
+}
+
+func decodeRequest(b []byte) (r ExecuteRequest, err error) {
+	var d decoder
+	c := cursor{rest: b, err: &d.err}
+	r.Items = new(slab[Item]).take(c.count(5<<3|delimited, MaxItems))
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | varint:
+			r.Parent = Version(c.number)
+		case 2<<3 | varint:
+			r.Rewind = int(uint32(c.number))
+		case 3<<3 | varint:
+			r.Height = format.Height(c.number)
+		case 4<<3 | varint:
+			r.Time = int64(c.number)
+		case 5<<3 | delimited:
+			r.Items = append(r.Items, d.item(c.message()))
+		case 6<<3 | varint:
+			r.Release = append(r.Release, Version(c.number))
+		case 6<<3 | delimited:
+			r.Release = appendVersions(r.Release, c.message())
+		case 7<<3 | varint:
+			r.Budget = time.Duration(c.number)
+		case 8<<3 | varint:
+			r.Seal = c.number != 0
+		case 9<<3 | varint:
+			r.Trace = c.number != 0
+		}
+	}
+	if d.err != nil {
+		return ExecuteRequest{}, fmt.Errorf("an ExecuteRequest with %w", d.err)
+	}
+	return r, nil
+}
+
+func appendVersions(versions []Version, packed cursor) []Version {
+	for b := packed.rest; len(b) > 0; {
+		v, n := protowire.ConsumeVarint(b)
+		if n < 0 || len(versions) >= MaxItems {
+			packed.fail("a bad list of versions")
+			break
+		}
+		versions, b = append(versions, Version(v)), b[n:]
+	}
+	return versions
+}
+
+func (d *decoder) item(c cursor) Item {
+	item := Item{Legs: d.legs.take(c.count(2<<3|delimited, format.MaxLegs))}
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			item.Sender = c.array()
+		case 2<<3 | delimited:
+			item.Legs = append(item.Legs, d.leg(c.message()))
+		case 3<<3 | varint:
+			item.Single = c.number != 0
+		case 4<<3 | varint:
+			item.Undo = c.number != 0
+		}
+	}
+	return item
+}
+
+func (d *decoder) leg(c cursor) (leg Leg) {
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			leg.Call = c.bytes
+		case 2<<3 | delimited:
+			if !leg.Purse.IsEmpty() {
+				c.fail("a purse in pieces")
+			}
+			leg.Purse = d.purse(c.message())
+		}
+	}
+	return leg
+}
+
+func (d *decoder) purse(c cursor) format.Purse {
+	p := format.Purse{
+		Coins:       d.coins.take(c.count(1<<3|delimited, format.MaxCoins)),
+		Obligations: d.obligations.take(c.count(2<<3|delimited, format.MaxObligations)),
+	}
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			p.Coins = append(p.Coins, decodeCoin(c.message()))
+		case 2<<3 | delimited:
+			p.Obligations = append(p.Obligations, decodeObligation(c.message()))
+		}
+	}
+	if !p.Valid() {
+		c.fail("a purse that is not valid")
+	}
+	return p
+}
+
+func decodeCoin(c cursor) (coin format.Coin) {
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			coin.Asset = c.text()
+		case 2<<3 | varint:
+			coin.Amount = c.number
+		}
+	}
+	return coin
+}
+
+func decodeObligation(c cursor) (o format.Obligation) {
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			o.Issuer = c.text()
+		case 2<<3 | delimited:
+			o.Terms = c.text()
+		}
+	}
+	return o
+}
+
+func decodeResponse(b []byte) (r ExecuteResponse, err error) {
+	var d decoder
+	c := cursor{rest: b, err: &d.err}
+	r.Results = new(slab[Result]).take(c.count(2<<3|delimited, MaxItems))
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | varint:
+			r.Version = Version(c.number)
+		case 2<<3 | delimited:
+			r.Results = append(r.Results, d.result(c.message()))
+		case 3<<3 | delimited:
+			r.Root = c.array()
+		}
+	}
+	if d.err != nil {
+		return ExecuteResponse{}, fmt.Errorf("an ExecuteResponse with %w", d.err)
+	}
+	return r, nil
+}
+
+func (d *decoder) result(c cursor) Result {
+	r := Result{Purses: d.purses.take(c.count(1<<3|delimited, format.MaxLegs))}
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			r.Purses = append(r.Purses, d.purse(c.message()))
+		case 2<<3 | delimited:
+			r.Code = string(c.bytes) // An outcome lives long, and must not keep the buffer.
+		case 3<<3 | delimited:
+			r.Reason = string(c.bytes)
+		case 4<<3 | fixed32:
+			r.Effects = uint32(c.number)
+		case 5<<3 | delimited:
+			if r.Writes = append(r.Writes, d.trace(c.message())); len(r.Writes) > format.MaxLegs {
+				c.fail("the writes of too many legs")
+			}
+		}
+	}
+	return r
+}
+
+func (d *decoder) trace(c cursor) []Write {
+	writes := new(slab[Write]).take(c.count(1<<3|delimited, maxTracedWrites-d.writes))
+	d.writes += cap(writes)
+	for c.next() {
+		if c.tag == 1<<3|delimited {
+			writes = append(writes, decodeWrite(c.message()))
+		}
+	}
+	return writes
+}
+
+func decodeWrite(c cursor) (w Write) {
+	for c.next() {
+		switch c.tag {
+		case 1<<3 | delimited:
+			w.Key = c.bytes
+		case 2<<3 | delimited:
+			w.Value = nilIfEmpty(c.bytes)
+		}
+	}
+	return w
+}
+
+func nilIfEmpty(b []byte) []byte {
+	if len(b) == 0 {
+		return nil
+	}
+	return b
+}

@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"tidewater.example/megablock/format"
+	pb "tidewater.example/megablock/proto/megablock/application/v1"
+)
+
+// maxCalls bounds the calls in progress on a connection. The node's own bounds
+// on queries keep it far below this, so that an Execute never queues behind them.
+const maxCalls = 4096
+
+// Serve answers calls with app until ctx ends, and then returns nil. It closes
+// the listener, and cancels the calls in progress and waits for them.
+func Serve(ctx context.Context, listener *Listener, app Application) error {
+	grpcServer := grpc.NewServer(
+		grpc.Creds(listener.creds),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxCalls),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(bufferBytes),
+		grpc.WriteBufferSize(bufferBytes),
+		grpc.NumStreamWorkers(2), // They keep their grown stacks. Further calls get new goroutines.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * pingAfter, Timeout: pingTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	)
+	s := server{app}
+	grpcServer.RegisterService(&grpc.ServiceDesc{
+		ServiceName: serviceName,
+		Methods: []grpc.MethodDesc{
+			method("Info", s.info),
+			method("Execute", s.execute),
+			method("Seal", s.seal),
+			method("Commit", s.commit),
+			method("Query", s.query),
+			method("Export", s.export),
+			method("Import", s.importChunk),
+		},
+	}, nil)
+	defer grpcServer.Stop()
+	defer context.AfterFunc(ctx, grpcServer.Stop)()
+	if err := grpcServer.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func method[Request, Response any](name string, handle func(context.Context, *Request) (*Response, error)) grpc.MethodDesc {
+	return grpc.MethodDesc{
+		MethodName: name,
+		Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			request := new(Request)
+			if err := decode(request); err != nil {
+				return nil, err
+			}
+			response, err := handle(ctx, request)
+			if err != nil {
+				return nil, toStatus(err)
+			}
+			return response, nil
+		},
+	}
+}
+
+// A server converts between messages and an Application's arguments.
+type server struct{ app Application }
+
+func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, error) {
+	info, err := s.app.Info(ctx)
+	return &pb.InfoResponse{
+		Name: info.Name, Release: info.Release,
+		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots,
+		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
+		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
+	}, err
+}
+
+func (s server) execute(ctx context.Context, r *ExecuteRequest) (*ExecuteResponse, error) {
+	response, err := s.app.Execute(ctx, *r)
+	return &response, err
+}
+
+func (s server) seal(ctx context.Context, r *pb.SealRequest) (*pb.SealResponse, error) {
+	root, err := s.app.Seal(ctx, Version(r.Version))
+	return &pb.SealResponse{Root: root[:]}, err
+}
+
+func (s server) commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResponse, error) {
+	durable, err := s.app.Commit(ctx, Version(r.Version), format.Height(r.Height))
+	return &pb.CommitResponse{DurableHeight: uint64(durable)}, err
+}
+
+func (s server) query(ctx context.Context, r *pb.QueryRequest) (*pb.QueryResponse, error) {
+	answer, err := s.app.Query(ctx, QueryRequest{
+		Height: format.Height(r.Height), Time: r.Time, Key: r.Key, Call: r.Call, Prove: r.Prove,
+	})
+	response := &pb.QueryResponse{Value: answer.Value}
+	for _, read := range answer.Reads {
+		response.Reads = append(response.Reads, &pb.Read{Key: read.Key, Value: read.Value, Proof: read.Proof})
+	}
+	return response, err
+}
+
+func (s server) export(ctx context.Context, r *pb.ExportRequest) (*pb.ExportResponse, error) {
+	chunk, err := s.app.Export(ctx, format.Height(r.Height), int(r.Index))
+	return &pb.ExportResponse{Chunk: chunk.Data, Count: uint32(chunk.Count)}, err
+}
+
+func (s server) importChunk(ctx context.Context, r *pb.ImportRequest) (*pb.ImportResponse, error) {
+	if len(r.Root) != len(format.Hash{}) {
+		return nil, errors.New("a root that is not 32 bytes")
+	}
+	progress, err := s.app.Import(ctx, format.Height(r.Height), format.Hash(r.Root), r.Chunk)
+	response := &pb.ImportResponse{Done: progress.Done}
+	for _, index := range progress.Missing {
+		response.Missing = append(response.Missing, uint32(index))
+	}
+	return response, err
+}
