@@ -1,0 +1,326 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/signer"
+)
+
+func TestDecidesAndChainsTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1, 1, 1)
+	c.start(c.all()...)
+	c.advance(10, c.all()...)
+	for _, n := range c.nodes {
+		for height := format.Height(2); height <= 10; height++ {
+			before, _ := n.Certificate(height - 1)
+			if got, _ := n.Certificate(height); before != nil && got != nil && got.Manifest.Time != before.Time {
+				t.Errorf("height %d has time %d, after a header of %d", height, got.Manifest.Time, before.Time)
+			}
+		}
+	}
+	if status := c.nodes[4].Status(); status.Voting || status.LastSigned != 0 {
+		t.Errorf("a follower's status: %+v", status)
+	}
+}
+
+func TestSingleValidator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1)
+	for range 5 {
+		c.start(0)
+		c.advance(2, 0)
+		c.stop(0)
+	}
+}
+
+func TestQuorumCountsPower(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 5, 1, 1)
+	c.start(c.all()...)
+	c.advance(3, c.all()...)
+
+	c.stop(0, 1)
+	c.advance(5, 2, 3, 4) // three heads of five, with seven ninths of the power
+
+	c.stop(3)
+	stalled := c.top() + 1 // whose precommits may be on their way
+	c.await("a vote in vain", func() bool { return c.nodes[4].Status().LastSigned >= c.nodes[4].Status().Height })
+	if c.top() > stalled {
+		t.Errorf("height %d was decided by exactly two thirds", c.top())
+	}
+	c.start(0)
+	c.advance(3, 0, 2, 4)
+}
+
+// Each validator in turn restarts while the quorum needs it, at whatever instant.
+func TestNeededValidatorRestarts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(0, 1, 2)
+	for i := range 9 {
+		c.advance(1, (i+1)%3)
+		c.stop(i % 3)
+		c.start(i % 3)
+	}
+	c.advance(2, 0, 1, 2)
+}
+
+// Everyone stops between precommit and decision, which leaves them locked. The block
+// must be decided after the restart, since a client may have seen its certificate.
+func TestLockSurvivesTotalCrash(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(i int, wal string) error{
+		"intact logs": func(int, string) error { return nil },
+		"torn logs": func(_ int, wal string) error {
+			data, err := os.ReadFile(wal)
+			return errors.Join(err, os.WriteFile(wal, append(data, data[:11]...), 0o600))
+		},
+		"all logs but one lost": func(i int, wal string) error {
+			if i == 0 {
+				return nil
+			}
+			return os.Remove(wal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 0, 1, 1, 1)
+			var crashed atomic.Bool
+			for i, n := range c.nodes {
+				n.wrap = func(n mesh.Network) mesh.Network { return noPrecommits{n, &crashed} }
+				c.start(i)
+			}
+			var locked signer.Block
+			c.await("everyone to lock", func() bool {
+				for _, n := range c.nodes {
+					if locked = n.voter.signer.Record().Lock.Block; locked.IsNil() {
+						return false
+					}
+				}
+				return true
+			})
+			c.stop(c.all()...)
+			crashed.Store(true)
+			for i, n := range c.nodes {
+				c.must(damage(i, filepath.Join(n.dir, "engine", "wal", "wal")))
+			}
+			c.start(c.all()...)
+			c.advance(2, c.all()...)
+			first, err := c.nodes[0].Certificate(1)
+			c.must(err)
+			if s, _ := c.statement(0, signer.Position{Height: 1, Round: first.Round, Step: signer.Precommit}); s.Block != locked {
+				t.Errorf("decided %v, after all had locked on %v", s.Block, locked)
+			}
+		})
+	}
+}
+
+// noPrecommits loses all precommits for a block, until it is told to stop.
+type noPrecommits struct {
+	mesh.Network
+	over *atomic.Bool
+}
+
+func (n noPrecommits) Broadcast(topic mesh.Topic, message []byte) {
+	if vote, _ := wire.ParseVote(message); n.over.Load() || vote.Step != signer.Precommit || vote.Block.IsNil() {
+		n.Network.Broadcast(topic, message)
+	}
+}
+
+func (n noPrecommits) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	if ask, _ := wire.ParseAsk(request); !n.over.Load() {
+		ask.Precommits.Quorum = true
+		request = ask.Append(nil)
+	}
+	return n.Network.Call(ctx, to, topic, request)
+}
+
+func TestLostPushesAreRepaired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	for i := range c.nodes {
+		c.tap(i, func(network mesh.Network, to mesh.Peer, topic mesh.Topic, message []byte) {
+			if rand.IntN(2) == 0 {
+				network.Send(to, topic, message)
+			}
+		})
+	}
+	c.start(0, 1, 2)
+	c.advance(5, 0, 1, 2)
+}
+
+func TestPartitionHeals(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(c.all()...)
+	c.advance(3, c.all()...)
+	for _, pair := range [][2]int{{0, 2}, {0, 3}, {1, 2}, {1, 3}} {
+		c.meshes.Cut(pair[0], pair[1])
+		c.meshes.Cut(pair[1], pair[0])
+	}
+	c.await("the links to fail", func() bool { return !c.meshes.Mesh(0).Up(2) && !c.meshes.Mesh(3).Up(1) })
+	c.meshes.Heal()
+	c.advance(3, c.all()...)
+}
+
+func TestLaggardJumps(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(c.all()...)
+	c.advance(2, c.all()...)
+	c.meshes.Isolate(3)
+	c.advance(2*wire.MaxCertificates, 0)
+	missed := c.top() - 2
+	c.meshes.Heal()
+	if _, err := c.nodes[3].Await(t.Context(), missed); !errors.Is(err, ErrNotHeld) {
+		t.Errorf("a height that was jumped over: %v", err)
+	}
+	c.awaitVoting(3)
+	c.stop(0)
+	c.advance(3, 1, 2, 3)
+}
+
+// The validator votes at a height that then stalls, forgets that, and comes back while
+// the height is still open. The cluster's audit does the checking.
+func TestForgetfulValidatorAbstains(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"wiped", "old copy"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 0, 1, 1, 1, 1)
+			forget := func() { c.must(os.RemoveAll(c.nodes[3].dir)) }
+			c.start(c.all()...)
+			c.advance(2, c.all()...)
+			if disk == "old copy" {
+				c.stop(3)
+				forget = c.copyDisk(3)
+				c.start(3)
+				c.awaitVoting(3)
+			}
+			c.nodes[0].chain.unready.Store(true)
+			c.nodes[1].chain.unready.Store(true)
+			var open format.Height
+			c.await("a vote at a stalled height", func() bool {
+				open = max(c.nodes[0].Status().LastSigned, c.nodes[1].Status().LastSigned) + 1
+				return c.nodes[2].inbox.lastFrom(3).Height >= min(open, c.top()+1) && c.nodes[3].Status().Height == c.top()+1
+			})
+			c.stop(3)
+			last := c.nodes[3].Status().LastSigned
+			forget()
+
+			for range 2 { // and it must not forget to abstain
+				c.start(3)
+				c.await("it to abstain", func() bool { return strings.Contains(c.nodes[3].Status().Reason, "abstains") })
+				c.stop(3)
+			}
+			if through := c.nodes[3].voter.signer.Record().Abstain; through < last {
+				t.Errorf("it abstains through %d, and had signed at %d", through, last)
+			}
+			c.start(3)
+			c.nodes[0].chain.unready.Store(false)
+			c.nodes[1].chain.unready.Store(false)
+			c.awaitVoting(3)
+			c.stop(0)
+			c.advance(2, 1, 2, 3)
+		})
+	}
+}
+
+func TestLostEngineDirectory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(c.all()...)
+	c.advance(3, c.all()...)
+	c.stop(2, 3)
+	c.must(os.RemoveAll(filepath.Join(c.nodes[2].dir, "engine")))
+	c.start(2)
+	c.advance(3, 0, 1, 2)
+}
+
+func TestUnreadyValidatorVotesLater(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1)
+	c.nodes[2].chain.unready.Store(true)
+	c.start(c.all()...)
+	c.await("a vote to be held back", func() bool { return c.nodes[2].voter.first() != nil && c.nodes[2].voter.greeted() })
+	if status := c.nodes[2].Status(); status.Voting || status.LastSigned != 0 || c.nodes[2].chain.proposals.Load() != 0 {
+		t.Errorf("an unready validator: %+v", status)
+	}
+	c.nodes[2].chain.unready.Store(false)
+	c.advance(3, c.all()...)
+}
+
+func TestChainFaults(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.nodes[0].chain.barren.Store(true)
+	c.nodes[1].chain.doubting.Store(true)
+	c.nodes[2].chain.doubting.Store(true)
+	c.start(c.all()...)
+	c.await("some rounds to fail", func() bool { return c.nodes[3].Status().Round >= 3 })
+	if c.top() != 0 {
+		t.Error("a manifest was decided that half the power rejects")
+	}
+	c.nodes[1].chain.doubting.Store(false)
+	c.advance(8, c.all()...)
+}
+
+func TestDiskFailureEndsRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1)
+	config := c.config(0)
+	config.Logger = nil
+	e, err := New(config)
+	c.must(err)
+	c.must(os.Remove(filepath.Join(config.Dir, "certificates")))
+	if err := e.Run(t.Context(), c.nodes[0].chain); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("Run: %v", err)
+	}
+}
+
+type panickingChain struct{ *fakeChain }
+
+func (panickingChain) Verify(context.Context, Round, []byte) bool { panic("a bug") }
+
+func TestPanicEndsRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1)
+	config := c.config(0)
+	config.Logger = nil
+	e, err := New(config)
+	c.must(err)
+	if err := e.Run(t.Context(), panickingChain{c.nodes[0].chain}); err == nil || !strings.Contains(err.Error(), "a bug") {
+		t.Errorf("Run: %v", err)
+	}
+}
+
+func TestWrongKeyOrGenesis(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1)
+	c.start(0)
+	c.advance(1, 0)
+	c.stop(0)
+
+	config := c.config(0)
+	config.Key = certificatetest.Key(1)
+	if _, err := New(config); err == nil {
+		t.Error("another validator's key was accepted")
+	}
+	config = c.config(0)
+	config.Genesis = testGenesis(2)
+	if _, err := New(config); err == nil {
+		t.Error("another network's directory was accepted")
+	}
+}

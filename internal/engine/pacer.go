@@ -1,0 +1,183 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/libs/log"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/signer"
+)
+
+// How often a wait is looked at again: for links that fail, and for votes that come.
+const (
+	linkPoll = 100 * time.Millisecond
+	votePoll = 5 * time.Millisecond
+)
+
+// A timeout is the underlying type of the one that CometBFT does not export.
+type timeout = struct {
+	Duration time.Duration         `json:"duration"`
+	Height   int64                 `json:"height"`
+	Round    int32                 `json:"round"`
+	Step     cstypes.RoundStepType `json:"step"`
+}
+
+// A ticker is a [consensus.TimeoutTicker]. That interface is public but names a
+// private type, which only a type parameter can spell.
+type ticker[T ~timeout] struct {
+	schedule func(timeout)
+	fired    chan T
+}
+
+// newTicker learns T from its first argument, which it does not call.
+func newTicker[T ~timeout](_ func(consensus.TimeoutTicker, T), schedule func(timeout)) *ticker[T] {
+	return &ticker[T]{schedule: schedule, fired: make(chan T)}
+}
+
+func (t *ticker[T]) ScheduleTimeout(next T) { t.schedule(timeout(next)) }
+func (t *ticker[T]) Chan() <-chan T         { return t.fired }
+func (*ticker[T]) Start() error             { return nil }
+func (*ticker[T]) Stop() error              { return nil }
+func (*ticker[T]) SetLogger(log.Logger)     {}
+
+func (t *ticker[T]) fire(ctx context.Context, due timeout) {
+	select {
+	case t.fired <- T(due):
+	case <-ctx.Done():
+	}
+}
+
+// The pacer tells the state machine when its timeouts are over. It ignores the
+// durations that they ask for, and decides by [wait.deadline] as events unfold.
+type pacer struct {
+	roster *roster
+	inbox  *inbox
+	voter  *voter
+
+	mu      sync.Mutex
+	current timeout
+	fired   bool
+	since   time.Time
+	slot    time.Time // zero until this session has seen a height end
+}
+
+// schedule replaces the current timeout, if next is for a later step.
+func (p *pacer) schedule(next timeout) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if consensus.CompareHRS(next.Height, next.Round, next.Step, p.current.Height, p.current.Round, p.current.Step) <= 0 {
+		return
+	}
+	now := time.Now()
+	if p.current.Height != 0 && next.Height > p.current.Height {
+		arrival := p.inbox.proposedAt(format.Height(p.current.Height))
+		if arrival.IsZero() {
+			arrival = now
+		}
+		p.slot = nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
+	}
+	p.current, p.fired, p.since = next, false, now
+	// The end of a round can wait for the slot, but not the start of one.
+	if next.Step == cstypes.RoundStepNewHeight || next.Step == cstypes.RoundStepPrecommitWait {
+		now = later(now, p.slot)
+	}
+	p.inbox.expect(now)
+	p.inbox.news.raise()
+}
+
+func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-p.inbox.news:
+		case <-ctx.Done():
+			return
+		}
+		if due, left := p.poll(time.Now()); left > 0 {
+			timer.Reset(left)
+		} else {
+			fire(ctx, due)
+			timer.Reset(linkPoll)
+		}
+	}
+}
+
+// poll returns the timeout that is due, or else how long until it is worth asking again.
+func (p *pacer) poll(now time.Time) (due timeout, left time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.fired {
+		return due, time.Hour
+	}
+	// Just after a start every peer looks absent.
+	if !p.voter.greeted() {
+		p.since = now
+		return due, linkPoll / 4
+	}
+	w := p.assess()
+	if left = w.deadline().Sub(now); left <= 0 {
+		p.fired = true
+		return p.current, 0
+	}
+	if !w.pointless && (w.what == awaitPrevotes || w.what == awaitPrecommits) {
+		return due, min(left, votePoll)
+	}
+	return due, min(left, linkPoll)
+}
+
+func (p *pacer) assess() wait {
+	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
+	w := wait{round: turn.Round, since: p.since, slot: p.slot}
+	switch p.current.Step {
+	case cstypes.RoundStepNewHeight:
+		w.what, w.paced = awaitSlot, p.coming(turn)
+	case cstypes.RoundStepPropose:
+		proposal, _ := p.inbox.proposal(turn)
+		w.what, w.pointless = awaitProposal, proposal == nil && !p.coming(turn)
+	case cstypes.RoundStepPrevoteWait:
+		w.what, w.pointless = awaitPrevotes, p.settled(turn, signer.Prevote)
+	default:
+		w.what, w.pointless = awaitPrecommits, p.settled(turn, signer.Precommit)
+		w.paced = p.coming(wire.Turn{Height: turn.Height, Round: turn.Round + 1})
+	}
+	return w
+}
+
+// coming reports whether a turn's proposal is still to be expected.
+func (p *pacer) coming(turn wire.Turn) bool {
+	proposal, passed := p.inbox.proposal(turn)
+	return proposal == nil && !passed && p.inbox.present(p.roster.proposer(turn))
+}
+
+// settled reports whether more waiting can change nothing in a step: no block can
+// reach a quorum with the votes of those present, or one has and this node holds it.
+func (p *pacer) settled(turn wire.Turn, step signer.Step) bool {
+	now := p.inbox.view()
+	if now.Height != turn.Height {
+		return false
+	}
+	set := now.set(turn.Round, step)
+	if id, ok := set.TwoThirdsMajority(); ok {
+		proposal, _ := p.inbox.proposal(turn)
+		return id.IsZero() || proposal != nil && proposal.Block == wire.FromBlockID(id)
+	}
+	var outstanding, best int64
+	support := map[string]int64{}
+	for validator, seat := range p.roster.Seat {
+		if vote := set.GetByIndex(seat); vote == nil && p.inbox.present(validator) {
+			outstanding += p.roster.power(validator)
+		} else if vote != nil && !vote.BlockID.IsZero() {
+			support[string(vote.BlockID.Hash)] += p.roster.power(validator)
+			best = max(best, support[string(vote.BlockID.Hash)])
+		}
+	}
+	return best+outstanding < p.roster.quorum
+}

@@ -1,0 +1,240 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/mempool"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/certificate/comet"
+	"tidewater.example/megablock/internal/engine/wire"
+)
+
+// A session is one run of CometBFT's state machine, which can only go from one height
+// to the next. It starts from the tip of the store and ends at a jump.
+type session struct {
+	*Engine
+	ctx   context.Context
+	chain Chain
+	wal   wal
+	pacer *pacer
+
+	machine *consensus.State
+	fire    func(context.Context, timeout)
+	stop    func() // ends the state machine, and waits for it
+
+	cancel  context.CancelFunc
+	failMu  sync.Mutex
+	failure error
+
+	// These belong to the state machine's goroutine. So do the exported fields of
+	// machine, which its callbacks may therefore use.
+	state    sm.State
+	draft    []byte               // the manifest that Propose has just returned
+	accepted map[format.Hash]bool // at this height
+}
+
+// runSession returns the certificate to jump to, or nil once ctx has ended.
+func (e *Engine) runSession(ctx context.Context, chain Chain) (target *certificate.Certificate, err error) {
+	s := &session{
+		Engine:   e,
+		chain:    chain,
+		wal:      wal(filepath.Join(e.dir, "wal", "wal")),
+		pacer:    &pacer{roster: e.roster, inbox: e.inbox, voter: e.voter},
+		accepted: map[format.Hash]bool{},
+	}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	defer s.cancel()
+	if err := s.start(); err != nil {
+		return nil, fmt.Errorf("start consensus: %w", err)
+	}
+	e.replayed.Store(true)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.pacer.run(s.ctx, s.fire) })
+	// After a panic the state machine only logs and returns.
+	tasks.Go(func() { s.machine.Wait(); s.cancel(); s.stop() })
+	// Not waited for: a state machine that stops with a full queue never lets it go.
+	go s.feed()
+
+	for target = e.ahead.await(s.ctx); target != nil && target.Height <= e.store.height()+1; target = e.ahead.await(s.ctx) {
+		if err := s.ingest(target); err != nil {
+			s.fail(fmt.Errorf("take in the certificate of height %d: %w", target.Height, err))
+		}
+	}
+	s.cancel()
+	s.stop()
+	tasks.Wait()
+
+	s.failMu.Lock()
+	defer s.failMu.Unlock()
+	if s.failure == nil && target == nil && ctx.Err() == nil {
+		return nil, errors.New("consensus stopped without a reason")
+	}
+	return target, s.failure
+}
+
+// fail ends the session and the engine. The first reason is kept.
+func (s *session) fail(err error) {
+	s.failMu.Lock()
+	defer s.failMu.Unlock()
+	if s.failure == nil {
+		s.failure = err
+	}
+	s.cancel()
+}
+
+func (s *session) start() (err error) {
+	// Replaying the log runs the state machine on this goroutine.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("replay %s: %v", s.wal, cause)
+		}
+	}()
+	if s.state, err = s.roster.stateAfter(s.store.tip()); err != nil {
+		return err
+	}
+	if err := s.wal.reset(s.store.height()); err != nil {
+		return err
+	}
+	settings := config.DefaultConsensusConfig()
+	settings.SetWalFile(string(s.wal))
+	logger, pool, blocks, offences := cometLogger{s}, new(mempool.NopMempool), blockStore{session: s}, evidencePool{session: s}
+	executor := sm.NewBlockExecutor(stateStore{session: s}, logger, application{session: s}, pool, offences, blocks)
+	s.machine = consensus.NewState(settings, s.state, executor, blocks, pool, offences)
+
+	ticker := newTicker(consensus.TimeoutTicker.ScheduleTimeout, s.schedule)
+	s.fire = ticker.fire
+	s.machine.SetTimeoutTicker(ticker)
+	s.machine.SetLogger(logger)
+	s.machine.SetPrivValidator(privValidator{s})
+	s.inbox.presume(s.store.height(), s.roster.Index)
+	s.schedule(timeout{Height: s.machine.Height, Step: cstypes.RoundStepNewHeight})
+
+	// The reactor has no peers. It is here because nothing else can empty the state
+	// machine's queue of statistics.
+	reactor, events := consensus.NewReactor(s.machine, false), types.NewEventBus()
+	reactor.SetSwitch(newEmptySwitch())
+	reactor.SetEventBus(events)
+	// Stop fails only for a service that is not running.
+	s.stop = sync.OnceFunc(func() { _, _ = reactor.Stop(), events.Stop() })
+	if err := events.Start(); err != nil {
+		return err
+	}
+	if err := reactor.Start(); err != nil {
+		s.stop()
+		return err
+	}
+	return nil
+}
+
+// schedule is called for every timeout that the state machine sets. It sets one on
+// entering each height and each round, before it looks at who proposes there.
+func (s *session) schedule(next timeout) {
+	if next.Step == cstypes.RoundStepNewHeight || next.Step == cstypes.RoundStepPropose {
+		now, validators := s.view(), s.machine.Validators
+		validators.Proposer = validators.Validators[s.roster.Seat[s.roster.proposer(now.Turn)]]
+		s.inbox.advance(now)
+	}
+	s.pacer.schedule(next)
+}
+
+// view may be called only from the state machine's callbacks.
+func (s *session) view() view {
+	return view{wire.Turn{Height: format.Height(s.machine.Height), Round: int(s.machine.Round)}, s.machine.Votes}
+}
+
+// feed moves messages from the inbox to the state machine. These methods only queue
+// them, and their errors are always nil.
+func (s *session) feed() {
+	for s.ctx.Err() == nil {
+		for _, d := range s.inbox.take() {
+			if s.ctx.Err() != nil {
+				return
+			}
+			if d.vote != nil {
+				_, _ = s.machine.AddVote(d.vote, d.from)
+			} else {
+				_ = s.machine.SetProposalAndBlock(wire.ToProposal(d.proposal.Statement), nil, d.proposal.parts, d.from)
+			}
+		}
+		select {
+		case <-s.inbox.queued:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// ingest ends the current height with a peer's certificate.
+//
+// CometBFT wants the whole block, but a certificate lacks the precommits for the block
+// before. Only their number is ever looked at here, so blanks stand in for them.
+func (s *session) ingest(c *certificate.Certificate) error {
+	d, err := comet.Decode(c.Bytes)
+	if err != nil {
+		return err
+	}
+	block := &types.Block{
+		Header:     *d.Header,
+		Data:       types.Data{Txs: types.Txs{d.Manifest}},
+		LastCommit: &types.Commit{Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, s.roster.size())},
+	}
+	certified := func(sm.State, *types.Block) error { return nil }
+	candidate, err := consensus.NewIngestCandidate(block, types.NewPartSetFromHeader(d.Commit.BlockID.PartSetHeader), d.Commit, nil, certified)
+	if err != nil {
+		return err
+	}
+	if err := candidate.Verify(sm.State{ChainID: s.roster.ChainID, Validators: s.roster.Validators}); err != nil {
+		return err
+	}
+	s.inbox.presume(c.Height, c.Signers)
+	if err = s.machine.IngestVerifiedBlock(candidate); err == nil {
+		s.metrics.ingested.Inc()
+	} else if errors.Is(err, consensus.ErrAlreadyIncluded) || s.ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// stateAfter returns CometBFT's state after a certificate's height, or at the genesis
+// for nil. Nothing else is needed to make it, which is why it is never stored.
+func (r *roster) stateAfter(c *certificate.Certificate) (sm.State, error) {
+	params := *types.DefaultConsensusParams()
+	params.Block.MaxBytes, params.Evidence.MaxBytes = wire.MaxBlockBytes, 0
+	state := sm.State{
+		Version:                          sm.InitStateVersion,
+		ChainID:                          r.ChainID,
+		InitialHeight:                    1,
+		LastBlockTime:                    r.genesis.Time.UTC(),
+		NextValidators:                   r.Validators.Copy(),
+		Validators:                       r.Validators.Copy(),
+		LastValidators:                   r.Validators.Copy(),
+		LastHeightValidatorsChanged:      1,
+		ConsensusParams:                  params,
+		LastHeightConsensusParamsChanged: 1,
+	}
+	if c == nil {
+		return state, nil
+	}
+	d, err := comet.Decode(c.Bytes)
+	if err != nil {
+		return sm.State{}, err
+	}
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = d.Height, d.Commit.BlockID, d.Time
+	state.LastResultsHash, state.AppHash = sm.TxResultsHash(blockResults()), c.Manifest.Root[:]
+	return state, nil
+}
+
+// blockResults is what CometBFT is told of every block's one transaction.
+func blockResults() []*abci.ExecTxResult { return []*abci.ExecTxResult{{}} }

@@ -1,0 +1,212 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+)
+
+const (
+	// minKept certificates stay although released, for peers that are a little behind.
+	minKept = 64
+	// maxKept bounds the certificates that nobody has released. At 100 validators
+	// they take about 40 MB, on disk and in memory.
+	maxKept = 2048
+	// fileRecords is how many certificates share a file. Files are deleted whole.
+	fileRecords = 256
+	// A record is a length, a checksum and a certificate.
+	recordHeaderBytes = 8
+)
+
+// A store is the recent certificates, in memory and in append-only files. Their
+// heights rise, with a gap wherever the engine jumped.
+//
+// Every start begins a new file, so a torn record is never followed by a good one.
+// Whatever cannot be read is simply not held: peers have it.
+type store struct {
+	dir string
+
+	// These belong to the one goroutine at a time that appends.
+	files   []storeFile
+	handle  *os.File // of the last file, if this run began it
+	records int      // in that file
+
+	mu       sync.Mutex
+	held     map[format.Height]*certificate.Certificate
+	top      format.Height
+	released format.Height
+	grown    chan struct{} // closed and replaced when top rises
+}
+
+type storeFile struct {
+	path string
+	last format.Height
+}
+
+func openStore(dir string) (*store, error) {
+	s := &store{dir: dir, held: map[format.Height]*certificate.Certificate{}, grown: make(chan struct{})}
+	if err := makeDir(dir); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if err := s.load(filepath.Join(dir, entry.Name())); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (s *store) load(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(file)
+	// What a killed process wrote may be readable and not yet on the disk.
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	var last format.Height
+	for c, rest := readRecord(data); c != nil; c, rest = readRecord(rest) {
+		s.held[c.Height], last = c, c.Height
+	}
+	if last == 0 {
+		return os.Remove(path)
+	}
+	s.files, s.top = append(s.files, storeFile{path, last}), max(s.top, last)
+	return nil
+}
+
+// readRecord returns the first certificate in data, or nil if it is not intact.
+func readRecord(data []byte) (c *certificate.Certificate, rest []byte) {
+	if len(data) < recordHeaderBytes {
+		return nil, nil
+	}
+	size, sum, body := binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:]), data[recordHeaderBytes:]
+	if uint64(size) > uint64(len(body)) || crc32.ChecksumIEEE(body[:size]) != sum {
+		return nil, nil
+	}
+	c, err := certificate.Parse(body[:size:size])
+	if err != nil {
+		return nil, nil
+	}
+	return c, body[size:]
+}
+
+// append makes a certificate above the tip durable, and only then visible.
+func (s *store) append(c *certificate.Certificate) error {
+	if s.handle == nil || s.records == fileRecords {
+		if err := s.beginFile(c.Height); err != nil {
+			return err
+		}
+	}
+	record := binary.BigEndian.AppendUint32(make([]byte, 0, recordHeaderBytes+len(c.Bytes)), uint32(len(c.Bytes)))
+	record = append(binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(c.Bytes)), c.Bytes...)
+	if _, err := s.handle.Write(record); err != nil {
+		return err
+	}
+	if err := s.handle.Sync(); err != nil {
+		return err
+	}
+	s.records++
+	s.files[len(s.files)-1].last = c.Height
+
+	for floor := s.publish(c); s.files[0].last < floor; s.files = s.files[1:] {
+		if err := os.Remove(s.files[0].path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *store) beginFile(first format.Height) error {
+	if err := s.close(); err != nil {
+		return err
+	}
+	path := filepath.Join(s.dir, fmt.Sprintf("%020d", first))
+	handle, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	s.handle, s.records, s.files = handle, 0, append(s.files, storeFile{path: path})
+	return syncDir(s.dir)
+}
+
+// publish makes c the tip, and forgets all below the height that it returns.
+func (s *store) publish(c *certificate.Certificate) (floor format.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held[c.Height], s.top = c, c.Height
+	close(s.grown)
+	s.grown = make(chan struct{})
+
+	below := func(n format.Height) format.Height { return s.top - min(s.top, n-1) }
+	floor = min(max(s.released, below(maxKept)), below(minKept))
+	maps.DeleteFunc(s.held, func(height format.Height, _ *certificate.Certificate) bool { return height < floor })
+	return floor
+}
+
+func (s *store) close() error {
+	if s.handle == nil {
+		return nil
+	}
+	handle := s.handle
+	s.handle = nil
+	return handle.Close()
+}
+
+func (s *store) release(height format.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.released = max(s.released, height)
+}
+
+func (s *store) height() format.Height {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.top
+}
+
+// tip returns the highest certificate, or nil at the genesis.
+func (s *store) tip() *certificate.Certificate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[s.top]
+}
+
+func (s *store) get(height format.Height) *certificate.Certificate {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[height]
+}
+
+// await waits until the tip is at a height or above.
+func (s *store) await(ctx context.Context, height format.Height) error {
+	for {
+		s.mu.Lock()
+		top, grown := s.top, s.grown
+		s.mu.Unlock()
+		if top >= height {
+			return nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
