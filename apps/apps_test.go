@@ -1,0 +1,197 @@
+package apps_test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/appkit/appkittest"
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/format"
+)
+
+// Alice is the operator. Dave and erin start with nothing.
+var (
+	funded   = []string{"alice", "bob", "carol"}
+	everyone = append(slices.Clone(funded), "dave", "erin")
+)
+
+func start(t testing.TB) *appkittest.Network {
+	network, err := appkittest.New(appkittest.Config{Apps: apps.All(), Sections: apps.Genesis(len(funded)), Accounts: funded})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(network.Close)
+	return network
+}
+
+func TestScripts(t *testing.T) {
+	for _, name := range append(apps.Names(), "till") {
+		t.Run(name, func(t *testing.T) {
+			network := start(t)
+			network.Play(t, script(t, name))
+			audit(t, network)
+		})
+	}
+}
+
+func script(t testing.TB, name string) string {
+	text, err := os.ReadFile(filepath.Join("testdata", name+".txt"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// audit checks that each application's books add up to the holdings that the node
+// keeps for it, and that those and the ledger's balances add up to the supply.
+func audit(t *testing.T, network *appkittest.Network) {
+	t.Helper()
+	total := books(network, "ledger")
+	for _, app := range apps.Names()[1:] {
+		got, want := books(network, app), network.Holdings(app)
+		if maps.DeleteFunc(got, func(_ string, n uint64) bool { return n == 0 }); !maps.Equal(got, want) {
+			t.Errorf("the books of %s add up to %v, and it holds %v", app, got, want)
+		}
+		for asset, amount := range want {
+			total[asset] += amount
+		}
+	}
+	for i, supply := range record(network, "ledger", "supply") {
+		if asset := apps.Assets()[i]; total[asset] != supply.Uint {
+			t.Errorf("there are %d %s, and the supply is %d", total[asset], asset, supply.Uint)
+		}
+	}
+}
+
+// books adds up what an application's state says that it holds.
+func books(network *appkittest.Network, app string) map[string]uint64 {
+	sum := map[string]uint64{}
+	if till := record(network, app, "till"); till != nil {
+		sum["USD"] = till[1].Uint
+	}
+	for _, name := range everyone {
+		if account := record(network, app, "account", network.Address(name).Value()); account != nil {
+			for i, asset := range apps.Assets() {
+				sum[asset] += account[i].Uint
+			}
+		}
+	}
+	if markets := record(network, app, "markets"); markets != nil {
+		for i, asset := range apps.Assets() {
+			sum[asset] += markets[1+5*i+1].Uint
+		}
+	}
+	noun := map[string]string{
+		"exchange": "pool", "escrow": "deal", "auction": "lot", "invoices": "invoice", "vesting": "grant", "loyalty": "card",
+	}[app]
+	for id := uint64(0); noun != "" && id < 1100; id++ {
+		switch object := record(network, app, noun, format.Uint(id)); {
+		case object == nil:
+		case noun == "pool":
+			sum[object[0].Data] += object[3].Uint
+			sum[object[1].Data] += object[4].Uint
+		case noun == "grant":
+			sum["USD"] += object[3].Uint - object[5].Uint
+		default:
+			sum["USD"] += object[len(object)-1].Uint
+		}
+	}
+	return sum
+}
+
+func record(network *appkittest.Network, app, table string, key ...format.Value) format.Values {
+	values, err := format.ParseValues(network.Get(app, format.EncodeCall(table, key...)))
+	if err != nil {
+		panic(err)
+	}
+	return values
+}
+
+// FuzzScripts replays every script with some of its words replaced by awkward
+// ones. Whatever becomes of it, nothing may panic and the books must add up.
+func FuzzScripts(f *testing.F) {
+	names := append(apps.Names(), "till")
+	for app := range names {
+		f.Add(uint8(app), []byte("\x00\x01\x02\x03\x04\x05\x06\x07\x08\x09\x0a\x0b and then some words left alone"))
+	}
+	awkward := []string{"0", "1", "2", "1000", "99999999999", "9223372036854775808", "18446744073709551615", "all", "EUR", "@dave", "@bob", "0x"}
+	f.Fuzz(func(t *testing.T, app uint8, noise []byte) {
+		network, next := start(t), 0
+		for line := range strings.Lines(script(t, names[int(app)%len(names)])) {
+			command, _, _ := strings.Cut(line, " => ")
+			sender, rest, ok := strings.Cut(command, ": ")
+			if strings.HasPrefix(line, "wait ") {
+				network.Play(t, line)
+			}
+			if !ok || !slices.Contains(everyone, sender) || len(noise) == 0 {
+				continue
+			}
+			legs := strings.Split(rest, ";")
+			for i, leg := range legs {
+				words := strings.Fields(leg)
+				for w := 2; w < len(words); w, next = w+1, next+7 {
+					if pick := int(noise[next%len(noise)]); pick < len(awkward) {
+						words[w] = awkward[pick]
+					}
+				}
+				legs[i] = strings.Join(words, " ")
+			}
+			if outcome := network.Send(sender, legs...); outcome.Code == appkit.CodePanic || outcome.Code == appkit.CodeMeter {
+				t.Errorf("%s: %v", legs, outcome)
+			}
+		}
+		audit(t, network)
+	})
+}
+
+func TestBorrowSwapRepay(t *testing.T) {
+	network := start(t)
+	if outcome, _ := network.Run("dave", apps.BorrowSwapRepay(1_000_000, 2_000_000)...); outcome.Leg != 2 || outcome.Code != "limit" {
+		t.Errorf("with too high a least: %v", outcome)
+	}
+	if outcome, _ := network.Run("dave", apps.BorrowSwapRepay(1_000_000, 0)...); outcome.Status != format.Applied {
+		t.Fatal(outcome)
+	}
+	if profit := record(network, "lending", "account", network.Address("dave").Value())[0].Uint; profit == 0 {
+		t.Error("it made no profit")
+	}
+	audit(t, network)
+}
+
+func TestDraftsLapseUnlessFunded(t *testing.T) {
+	network := start(t)
+	for i := range 4098 {
+		network.Send("bob", "escrow open @carol @alice 0")
+		if i == 0 {
+			network.Send("bob", "ledger withdraw USD 5", "escrow fund 1024 all")
+		}
+	}
+	network.Play(t, `
+		read escrow deal 0 => @alice @alice @alice 0 0
+		read escrow deal 1024 => @bob @carol @alice 0 5
+		read escrow deal 1025 => absent
+		read escrow deal 1026 => @bob @carol @alice 0 0`)
+}
+
+func TestGenesisRefusesHoldingsThatDoNotMatchItsBooks(t *testing.T) {
+	for _, accounts := range [][]string{nil, everyone} {
+		network, err := appkittest.New(appkittest.Config{Apps: apps.All(), Sections: apps.Genesis(len(funded)), Accounts: accounts})
+		if err == nil {
+			network.Close()
+			t.Errorf("sections for %d accounts were accepted with %d", len(funded), len(accounts))
+		}
+	}
+}
+
+func TestTheLargestGenesisFits(t *testing.T) {
+	supply := uint64(apps.MaxAccounts) * 100_000_000_000
+	for _, section := range apps.Genesis(apps.MaxAccounts) {
+		supply = appkit.Add(supply, section.Holdings["USD"])
+	}
+	t.Logf("the supply of USD is %d", supply)
+}
