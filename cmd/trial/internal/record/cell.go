@@ -8,8 +8,13 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 )
 
-// Grain is the finest slot of time by which requests and receipts are counted.
-const Grain = 100 * time.Millisecond
+const (
+	// Grain is the finest slot of time by which requests and receipts are counted.
+	Grain = 100 * time.Millisecond
+	// Slots last at most a second until FineUntil into a phase, and Coarsest after it.
+	FineUntil = 10 * time.Minute
+	Coarsest  = 10 * time.Second
+)
 
 // A Class is all that a check can ask about a request. Which phase it belongs
 // to and whether it was exposed follow from Slot once the run is over, when the
@@ -147,12 +152,11 @@ func SlotsOf(w *workload.Workload, phase int) Slots {
 
 // Start returns the start of the slot that holds a time into the phase.
 func (s Slots) Start(offset time.Duration) time.Duration {
-	const plottedFor = 10 * time.Minute // second by second
 	switch {
 	case offset < s.fineFor:
 		return offset.Truncate(Grain)
-	case offset < plottedFor:
+	case offset < FineUntil:
 		return max(s.fineFor, offset.Truncate(time.Second))
 	}
-	return max(s.fineFor, offset.Truncate(10*time.Second))
+	return max(s.fineFor, offset.Truncate(Coarsest))
 }

@@ -27,6 +27,8 @@ type Record struct {
 	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification
 	// wherever validators ran.
 	VerifyMicros []float64
+	// Findings are those of the machine as a whole, such as a failure to start.
+	Findings
 }
 
 // A Run is what all records of one run have in common.
@@ -43,6 +45,12 @@ type Run struct {
 type Findings struct {
 	Violations []Violation
 	NotRun     []Lapse
+}
+
+// Add appends other's findings.
+func (f *Findings) Add(other Findings) {
+	f.Violations = append(f.Violations, other.Violations...)
+	f.NotRun = append(f.NotRun, other.NotRun...)
 }
 
 // A Rule is one of the standing rules, which hold in every run.
@@ -123,9 +131,11 @@ func (s Sample) At() time.Duration { return time.Duration(s.Tick) * SamplePeriod
 type Strike struct {
 	Phase, Index int           // the fault
 	Victim       bool          // false if the machine only cut its links to the victims
+	Due          time.Duration // when it was to begin
 	Began        time.Duration // when it had taken hold
 	Ended        time.Duration // when its undoing started
-	Deeds        map[string]uint64
+	Deed         string        // what it counts, such as "processes killed"
+	Count        uint64
 }
 
 // A Spike is one stall of one application.
@@ -168,6 +178,7 @@ func Load(paths ...string) (*Record, error) {
 		merged.Clients = append(merged.Clients, r.Clients...)
 		merged.Validators = append(merged.Validators, r.Validators...)
 		merged.VerifyMicros = append(merged.VerifyMicros, r.VerifyMicros...)
+		merged.Add(r.Findings)
 	}
 	return merged, nil
 }

@@ -54,7 +54,7 @@ func TestRecordsOfOneRunMerge(t *testing.T) {
 		}
 		return path
 	}
-	want := &Record{run, []Client{{Cells: cells.List()}}, []Validator{{Index: 3}}, nil}
+	want := &Record{Run: run, Clients: []Client{{Cells: cells.List()}}, Validators: []Validator{{Index: 3}}}
 	client := save(Record{Run: run, Clients: want.Clients})
 	got, err := Load(client, save(Record{Run: run, Validators: want.Validators}))
 	if diff := cmp.Diff(want, got); err != nil || diff != "" {

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -41,14 +42,17 @@ func (k *Keeper) stage(ctx context.Context, timeline *schedule.Timeline, f *faul
 	if err != nil {
 		return err
 	}
-	strike := record.Strike{Phase: f.Phase, Index: f.Index, Victim: f.strikes(k.index), Began: timeline.Now()}
+	strike := record.Strike{
+		Phase: f.Phase, Index: f.Index, Victim: f.strikes(k.index),
+		Due: timeline.Edges()[f.Phase] + f.Offset(), Began: timeline.Now(),
+		Deed: deedNames[cmp.Or(string(f.Mode), string(f.Action))],
+	}
 	if err := k.hold(ctx, timeline, f); err != nil {
 		return err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	name := deedNames[string(f.Action)] + deedNames[string(f.Mode)]
-	strike.Ended, strike.Deeds = timeline.Now(), map[string]uint64{name: k.count(f) - before}
+	strike.Ended, strike.Count = timeline.Now(), k.count(f)-before
 	k.record.Strikes = append(k.record.Strikes, strike)
 	return k.undo(f)
 }

@@ -1,0 +1,219 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+)
+
+// rejoinLag is how many heights behind the newest a validator still counts as serving.
+const rejoinLag = 2
+
+// checks applies the workload's limits to one phase.
+func (r *run) checks(p int) []Check {
+	var results []Check
+	for _, c := range r.Pass {
+		if !c.Selects(r.Phases[p].Name) {
+			continue
+		}
+		for _, result := range append(r.requestLimits(p, c), r.validatorLimits(p, c)...) {
+			result.Phase, result.Selection = r.Phases[p].Name, describe(c)
+			result.Advisory = r.planned[p] >= r.advisoryFrom
+			results = append(results, result)
+		}
+	}
+	return results
+}
+
+func atMost(limit string, bound, measured float64) Check {
+	return Check{Limit: limit, Bound: Number(bound), Measured: Number(measured), OK: measured <= bound}
+}
+
+func atLeast(limit string, bound, measured float64) Check {
+	return Check{Limit: limit, Bound: Number(bound), Measured: Number(measured), OK: measured >= bound}
+}
+
+func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
+	selects := func(class record.Class) bool { return r.selects(c, class) }
+	cells := r.requests(p, c.Skip.Duration())
+	t := tally(cells, selects)
+	if c.Only == workload.OnlyAnswered {
+		t.Sent, t.Refused = t.Answered, 0
+	}
+	if t.Sent == 0 {
+		return nil
+	}
+	if c.P99 != nil {
+		results = append(results, atMost("p99_ms", float64(*c.P99), t.Quantile(0.99)))
+	}
+	if c.Max != nil {
+		results = append(results, atMost("max_ms", float64(*c.Max), t.Quantile(1)))
+	}
+	if c.MinAnswered != nil {
+		results = append(results, atLeast("min_answered", *c.MinAnswered, float64(t.Answered)/float64(t.Sent)))
+	}
+	if c.MaxSilent != nil {
+		results = append(results, atMost("max_silent", *c.MaxSilent, float64(t.Sent-t.Answered-t.Refused)/float64(t.Sent)))
+	}
+	window := span{r.spans[p].from + c.Skip.Duration(), r.spans[p].to}
+	if c.MinGoodput != nil {
+		results = append(results, atLeast("min_goodput", *c.MinGoodput, float64(perSecond(arrivals(r.cells, selects, window), window))/r.Rate))
+	}
+	if c.MaxGap != nil {
+		gap := longestGap(arrivals(r.cells, selects, window), window)
+		results = append(results, atMost("max_gap_ms", float64(*c.MaxGap), float64(gap.Milliseconds())))
+	}
+	if c.NoReceipts {
+		// A slot that straddles the fault's beginning holds requests from before it.
+		wholly := func(class record.Class) bool { return selects(class) && class.Slot >= window.from }
+		results = append(results, atMost("no_receipts", 0, early(arrivals(cells, wholly, window), window)))
+	}
+	return results
+}
+
+// validatorLimits are about no request, so they hold in a phase without any.
+func (r *run) validatorLimits(p int, c workload.Check) (results []Check) {
+	if c.Rejoin != nil {
+		check := atMost("rejoin_s", float64(*c.Rejoin), r.rejoined(p))
+		check.OK = check.OK || float64(check.Measured) <= float64(c.Skip)
+		results = append(results, check)
+	}
+	if c.MaxMemoryGiB != nil {
+		peak := r.peakMemory(span{r.spans[p].from + c.Skip.Duration(), r.spans[p].to})
+		results = append(results, atMost("max_memory_gib", *c.MaxMemoryGiB, peak/1024))
+	}
+	return results
+}
+
+func (r *run) selects(c workload.Check, class record.Class) bool {
+	switch {
+	case len(c.Streams) > 0 && !slices.Contains(c.Streams, r.streams[class.Stream]):
+		return false
+	case c.Apps != 0 && c.Apps&class.Apps == 0:
+		return false
+	case c.Only == workload.OnlyBundles:
+		return class.Bundle
+	case c.Only == workload.OnlyExposed:
+		return r.exposed(class)
+	case c.Only == workload.OnlyBystanders:
+		return !r.exposed(class)
+	}
+	return true
+}
+
+func describe(c workload.Check) string {
+	parts := slices.Clone(c.Streams)
+	if c.Apps != 0 {
+		parts = append(parts, c.Apps.String())
+	}
+	if c.Only != "" {
+		parts = append(parts, string(c.Only))
+	}
+	if c.Skip > 0 {
+		parts = append(parts, fmt.Sprintf("after %v s", c.Skip))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func tally(cells []record.Cell, selects func(record.Class) bool) (t record.Tally) {
+	for i := range cells {
+		if selects(cells[i].Class) {
+			t.Merge(cells[i].Tally)
+		}
+	}
+	return t
+}
+
+// arrivals returns, in order, the selected receipts that reach into a window.
+func arrivals(cells []record.Cell, selects func(record.Class) bool, window span) (list []record.Arrivals) {
+	for i := range cells {
+		if cells[i].Slot >= window.to || !selects(cells[i].Class) {
+			continue
+		}
+		for _, a := range cells[i].Arrivals {
+			if a.Last() >= window.from && a.First() < window.to {
+				list = append(list, a)
+			}
+		}
+	}
+	slices.SortFunc(list, func(a, b record.Arrivals) int { return cmp.Compare(a.FirstMillis, b.FirstMillis) })
+	return list
+}
+
+// count counts receipts, and gives those that straddle an edge to the side of their middle.
+func count(list []record.Arrivals, window span) (total float64) {
+	for _, a := range list {
+		if window.holds((a.First() + a.Last()) / 2) {
+			total += float64(a.Count)
+		}
+	}
+	return total
+}
+
+// early is like count, and never overlooks a receipt that is known to be inside.
+func early(list []record.Arrivals, window span) float64 {
+	return max(count(list, window), float64(min(1, len(list))))
+}
+
+func perSecond(list []record.Arrivals, window span) Number {
+	return ratio(count(list, window), (window.to - window.from).Seconds())
+}
+
+func longestGap(list []record.Arrivals, window span) (longest time.Duration) {
+	last := window.from
+	for _, a := range list {
+		longest, last = max(longest, a.First()-last), max(last, a.Last())
+	}
+	return max(longest, window.to-last)
+}
+
+// rejoined returns how many seconds into a phase began the stretch, lasting to
+// its end, in which every validator without a fault kept up and voted.
+func (r *run) rejoined(p int) float64 {
+	// The next phase's faults begin by the clock, a little before its moved edge.
+	phase := span{r.spans[p].from, min(r.spans[p].to, r.planned[p+1])}
+	settled := phase.from
+	for _, v := range r.rec.Validators {
+		fit := true
+		for _, s := range v.Samples {
+			if !phase.holds(s.At()) {
+				continue
+			}
+			wasFit := fit
+			fit = s.Serving && s.Voting && s.Height+rejoinLag >= r.newest[s.Tick] ||
+				under(v, s.At(), func(record.Strike) bool { return true })
+			if fit && !wasFit {
+				settled = max(settled, s.At())
+			}
+		}
+		if !fit {
+			return math.Inf(1)
+		}
+	}
+	return (settled - phase.from).Seconds()
+}
+
+// peakMemory returns the most MiB that any one validator had in a window.
+func (r *run) peakMemory(window span) (peak float64) {
+	for _, v := range r.rec.Validators {
+		for _, s := range samplesIn(v, window) {
+			peak = max(peak, float64(s.MemoryMiB))
+		}
+	}
+	return peak
+}
+
+// samplesIn returns the samples whose periods ended in a window.
+func samplesIn(v record.Validator, window span) []record.Sample {
+	after := func(t time.Duration) int {
+		i, _ := slices.BinarySearchFunc(v.Samples, t+1, func(s record.Sample, t time.Duration) int { return cmp.Compare(s.At(), t) })
+		return i
+	}
+	return v.Samples[after(min(window.from, window.to)):after(window.to)]
+}

@@ -1,0 +1,180 @@
+package report
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/schedule"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+)
+
+const (
+	// maxRejected is the share of sound requests that may fail in a phase that counts as run.
+	maxRejected = 0.01
+	// maxPoints bounds the points of a plot.
+	maxPoints = 720
+)
+
+func isTransaction(c record.Class) bool { return !c.Read }
+
+// phase works out one phase's figures, and notes if it did too little to count.
+func (r *run) phase(p int) Phase {
+	window, cells := r.spans[p], r.requests(p, 0)
+	all := tally(cells, isTransaction)
+	bundles := tally(cells, func(c record.Class) bool { return c.Bundle })
+	reads := tally(cells, func(c record.Class) bool { return c.Read })
+	receipts := arrivals(r.cells, isTransaction, window)
+	heights := uint64(r.newestAt(window.to) - r.newestAt(window.from))
+	f := Phase{
+		Name: r.Phases[p].Name, Began: seconds(window.from), Ended: seconds(window.to),
+		Sent: all.Sent, Answered: all.Answered, FinalPerSecond: perSecond(receipts, window),
+		P50: Number(all.Quantile(0.5)), P99: Number(all.Quantile(0.99)), Max: Number(all.Quantile(1)),
+		BundleP99: Number(bundles.Quantile(0.99)), ReadP99: Number(reads.Quantile(0.99)),
+		Heights: heights, BlockInterval: ratio(float64((window.to - window.from).Milliseconds()), float64(heights)),
+		Memory: Number(r.peakMemory(window)), Stages: r.stages(p), Setbacks: map[string]uint64{},
+	}
+	if whole, node := r.cpu(window); len(whole) > 0 {
+		perTx := func(millis Number) Number { return ratio(1000*float64(millis), count(receipts, window)) }
+		f.CPU, f.NodeCPU, f.MaxCPU = perTx(median(whole)), perTx(median(node)), perTx(Number(slices.Max(whole)))
+	}
+	timing := func(name string, t record.Tally) {
+		if t.Sent > 0 {
+			f.Latencies = append(f.Latencies, Timing{Name: name, Count: t.Sent, P50: Number(t.Quantile(0.5)), P99: Number(t.Quantile(0.99))})
+		}
+	}
+	for app := range workload.AllApps.All() {
+		timing(app.String(), tally(cells, func(c record.Class) bool { return !c.Read && c.Apps.Has(app) }))
+	}
+	timing("bundles", bundles)
+	timing("reads", reads)
+	for _, c := range r.rec.Clients {
+		for reason, n := range c.Setbacks[p] {
+			f.Setbacks[reason] += n
+		}
+	}
+
+	if float64(all.Rejected) > maxRejected*float64(all.Sound) {
+		r.lapse(r.planned[p], "phase %s: %d of %d requests that were not built to fail were rejected", f.Name, all.Rejected, all.Sound)
+	}
+	if heights < r.Phases[p].MinHeights {
+		r.lapse(r.planned[p], "phase %s: the chain stopped after %d of its %d heights", f.Name, heights, r.Phases[p].MinHeights)
+	}
+	return f
+}
+
+// cpu returns each validator's milliseconds of CPU in a window, with its
+// applications and without.
+func (r *run) cpu(window span) (whole, node []float64) {
+	for _, v := range r.rec.Validators {
+		var own, apps float64
+		for _, s := range samplesIn(v, window) {
+			own, apps = own+float64(s.NodeMillis), apps+float64(s.AppsMillis)
+		}
+		whole, node = append(whole, own+apps), append(node, own)
+	}
+	return whole, node
+}
+
+func (r *run) stages(p int) (timings []Timing) {
+	type column struct{ count, mean, p50, p99 []float64 }
+	columns := map[string]column{}
+	for _, v := range r.rec.Validators {
+		for _, s := range v.Stages {
+			if c := columns[s.Name]; s.Phase == p {
+				columns[s.Name] = column{append(c.count, float64(s.Count)), append(c.mean, s.Mean), append(c.p50, s.P50), append(c.p99, s.P99)}
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		c := columns[name]
+		timings = append(timings, Timing{name, uint64(median(c.count)), 1000 * median(c.mean), 1000 * median(c.p50), 1000 * median(c.p99)})
+	}
+	return timings
+}
+
+// faults lists what each fault did, and notes those that did nothing.
+func (r *run) faults() (faults []Fault) {
+	for p, phase := range r.Phases {
+		for i, fault := range phase.Faults {
+			real := r.struck[schedule.Entry{Phase: p, Index: i}]
+			f := Fault{
+				Phase: phase.Name, Fault: fault.String(), Began: seconds(real.from), Ended: seconds(real.to),
+				Heights: uint64(r.newestAt(max(real.from, real.to)) - r.newestAt(real.from)), Deeds: map[string]uint64{},
+			}
+			f.Validators, _ = r.Members(fault.Who)
+			var total uint64
+			for _, v := range r.rec.Validators {
+				for _, s := range v.Strikes {
+					if s.Phase == p && s.Index == i {
+						f.Deeds[s.Deed] += s.Count
+						total += s.Count
+					}
+				}
+			}
+			if total == 0 {
+				r.lapse(r.planned[p], "phase %s: %s did nothing", phase.Name, fault)
+			}
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+// spikes lists what each entry of spikes did, and notes those that did nothing.
+func (r *run) spikes() (spikes []Spike) {
+	for p, phase := range r.Phases {
+		for i, spike := range phase.Spikes {
+			s := Spike{Phase: phase.Name, Kind: spike.Kind, Apps: spike.Apps.String()}
+			for _, stall := range r.stalls {
+				if stall.Phase == p && stall.Index == i {
+					s.Stalls++
+				}
+			}
+			if s.Stalls == 0 {
+				r.lapse(r.planned[p], "phase %s: no %s spike stalled an application", phase.Name, spike.Kind)
+			}
+			spikes = append(spikes, s)
+		}
+	}
+	return spikes
+}
+
+// series cuts the run into equal stretches, and notes if nothing ever happened in it.
+func (r *run) series() []Point {
+	end := r.planned[len(r.Phases)]
+	// Receipts come in bursts, a block at a time, so a stretch is some blocks long.
+	step := max(2*time.Second, 2*r.rec.Run.BlockInterval.Round(time.Second), (end / maxPoints).Round(time.Second))
+	if end > record.FineUntil {
+		step = (step + record.Coarsest - 1).Truncate(record.Coarsest)
+	}
+	tallies, finals := make([]record.Tally, (end+step-1)/step), make([]float64, (end+step-1)/step)
+	var answered uint64
+	for _, c := range r.cells {
+		answered += c.Answered
+		if i := int(c.Slot / step); !c.Read && i < len(tallies) {
+			tallies[i].Merge(c.Tally)
+		}
+		for _, a := range c.Arrivals {
+			if a.First() < end {
+				finals[a.First()/step] += float64(a.Count)
+			}
+		}
+	}
+	if answered == 0 {
+		r.lapse(0, "no request was ever answered")
+	}
+	points := make([]Point, len(tallies))
+	for i, t := range tallies {
+		window := span{time.Duration(i) * step, min(end, time.Duration(i+1)*step)}
+		length := (window.to - window.from).Seconds()
+		cpu, _ := r.cpu(window)
+		points[i] = Point{
+			At: seconds((window.from + window.to) / 2), SentPerSecond: ratio(float64(t.Sent), length), FinalPerSecond: ratio(finals[i], length),
+			P50: Number(t.Quantile(0.5)), P99: Number(t.Quantile(0.99)),
+			Cores: ratio(float64(median(cpu)), 1000*length), Memory: Number(r.peakMemory(window)),
+		}
+	}
+	return points
+}

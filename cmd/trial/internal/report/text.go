@@ -1,0 +1,122 @@
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteJSON writes the report for programs.
+func (r *Report) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", " ")
+	return encoder.Encode(r)
+}
+
+// Setting describes what was run, in one line.
+func (r *Report) Setting() string {
+	setting := fmt.Sprintf("%d validators, %v requests/s", r.Validators, r.Rate)
+	if overrides, _ := json.Marshal(r.Overrides); len(overrides) > len("{}") {
+		setting += ", overrides " + string(overrides)
+	}
+	if r.Reduced {
+		setting += ", reduced"
+	}
+	return setting
+}
+
+// Mark says how a check came out.
+func (c Check) Mark() string {
+	switch {
+	case c.OK:
+		return "ok"
+	case c.Advisory:
+		return "missed (advisory)"
+	}
+	return "MISSED"
+}
+
+func (f Finding) String() string {
+	text := f.Detail
+	if f.Rule != 0 {
+		text = fmt.Sprintf("rule %d at %v s: %s", f.Rule, f.At, text)
+	}
+	if f.Advisory {
+		text += " (advisory)"
+	}
+	return text
+}
+
+// WriteText writes a summary for people, with the verdict last.
+func (r *Report) WriteText(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	row := func(cells ...any) {
+		texts := make([]string, len(cells))
+		for i, cell := range cells {
+			texts[i] = fmt.Sprint(cell)
+		}
+		fmt.Fprintln(t, strings.Join(texts, "\t"))
+	}
+	table := func(rows int, heads ...any) {
+		if rows > 0 {
+			row()
+			row(heads...)
+		}
+	}
+	table(len(r.Phases), "phase", "final/s", "p50 ms", "p99 ms", "bundle p99", "read p99", "block ms", "CPU µs/tx", "of it node", "peak MiB", "unanswered")
+	for _, p := range r.Phases {
+		row(p.Name, p.FinalPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory, p.Sent-p.Answered)
+	}
+	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did")
+	for _, f := range r.Faults {
+		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights))
+	}
+	for _, s := range r.Spikes {
+		row(s.Phase, fmt.Sprintf("%s spikes in %s", s.Kind, s.Apps), fmt.Sprint(s.Stalls, " stalls"))
+	}
+	troubled := slices.DeleteFunc(slices.Clone(r.Phases), func(p Phase) bool { return len(p.Setbacks) == 0 })
+	table(len(troubled), "phase", "setbacks")
+	for _, p := range troubled {
+		row(p.Name, Counts(p.Setbacks))
+	}
+	table(len(r.Checks), "phase", "selection", "limit", "bound", "measured", "")
+	for _, c := range r.Checks {
+		row(c.Phase, c.Selection, c.Limit, c.Bound, c.Measured, c.Mark())
+	}
+	row()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	for _, f := range r.Violations {
+		fmt.Fprintln(w, "VIOLATION of", f)
+	}
+	for _, f := range r.NotRun {
+		fmt.Fprintln(w, "NOT RUN:", f)
+	}
+	_, err := fmt.Fprintf(w, "%s: %s (%s; one crypto/ed25519 verification took %v µs)\n", r.Workload, r.Verdict, r.Setting(), r.VerifyMicros)
+	return err
+}
+
+// Victims names the fault's validators, which are consecutive.
+func (f Fault) Victims() string {
+	if len(f.Validators) == 1 {
+		return fmt.Sprint("validator ", f.Validators[0])
+	}
+	return fmt.Sprintf("validators %d to %d", f.Validators[0], f.Validators[len(f.Validators)-1])
+}
+
+// Counts lists counts with their names, the greatest first.
+func Counts(counts map[string]uint64) string {
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
+	})
+	for i, name := range names {
+		names[i] = fmt.Sprint(counts[name], " ", name)
+	}
+	return strings.Join(names, "; ")
+}
