@@ -81,5 +81,21 @@ func (x *Executor) Query(ctx context.Context, part format.Part, request protocol
 	if _, err := x.QueryHeight(ctx, part, request.Height); err != nil {
 		return protocol.QueryResponse{}, err
 	}
-	return x.apps[part].process.Query(ctx, request)
+	response, err := x.apps[part].process.Query(ctx, request)
+	if errors.Is(err, protocol.ErrHeightNotKept) {
+		if info, err := x.apps[part].process.Info(ctx); err == nil {
+			// A replay may have skipped a height above the oldest.
+			return response, &NotKeptError{Oldest: max(info.Oldest, request.Height+1)}
+		}
+	}
+	return response, err
 }
+
+// A NotKeptError is a [protocol.ErrHeightNotKept] that says where to try instead.
+type NotKeptError struct{ Oldest format.Height }
+
+func (e *NotKeptError) Error() string {
+	return fmt.Sprintf("%v: the oldest is %d", protocol.ErrHeightNotKept, e.Oldest)
+}
+
+func (e *NotKeptError) Unwrap() error { return protocol.ErrHeightNotKept }
