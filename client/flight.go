@@ -41,6 +41,9 @@ type flight struct {
 // probeSerial marks a sending that is no attempt. See turn.probe.
 const probeSerial = -1
 
+var errFewWitnesses = errors.New("every endpoint says that the transaction expired unordered, " +
+	"but they hold too little power to make it safe to sign anew")
+
 // launch signs a flight if need be, and makes its first attempt.
 func (c *Client) launch(f *flight) {
 	if f.Bytes != nil {
@@ -65,6 +68,10 @@ func (f *flight) sign() (*format.Tx, error) {
 		return nil, errors.New("the submission has neither Bytes nor Sign")
 	}
 	return f.Sign()
+}
+
+func (f *flight) unwatch(s *session) {
+	f.watching = slices.DeleteFunc(f.watching, func(other *session) bool { return other == s })
 }
 
 // identify returns a transaction's ID. Bytes that are no transaction get a
@@ -151,7 +158,7 @@ func (t *turn) timeOut(f *flight) {
 
 // disconnect handles the end of a session that the flight was sent on.
 func (t *turn) disconnect(f *flight, s *session, err error) {
-	f.watching = slices.DeleteFunc(f.watching, func(other *session) bool { return other == s })
+	f.unwatch(s)
 	if f.session == s {
 		t.fail(f, err)
 	}
@@ -163,10 +170,7 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 	if i := slices.Index(f.watching, s); i >= 0 {
 		f.watching = slices.Delete(f.watching, i, i+1)
 	}
-	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRED {
-		t.testify(f, s.link.index)
-	}
-	if f.over || sent.serial != f.serial {
+	if sent.serial != f.serial {
 		return
 	}
 	switch t.weigh(f, refusal) {
@@ -185,13 +189,8 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 
 // weigh checks a refusal against what the client can find out for itself.
 func (t *turn) weigh(f *flight, refusal *Error) blame {
-	switch refusal.Code {
-	case apiv1.ErrorCode_ERROR_CODE_EXPIRED, apiv1.ErrorCode_ERROR_CODE_PRUNED:
-		return blameData // one node's word settles neither
-	case apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR:
-		if f.id.Expiry() <= t.Height()+t.genesis.Window {
-			return blameEndpoint // it is behind
-		}
+	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR && f.id.Expiry() <= t.Height()+t.genesis.Window {
+		return blameEndpoint // it is behind
 	}
 	blame := blameFor(refusal)
 	if blame == blameRequest && t.admissible(f.Bytes) {
@@ -200,19 +199,18 @@ func (t *turn) weigh(f *flight, refusal *Error) blame {
 	return blame
 }
 
-// lapse handles a session's notice that the flight expired after admission.
+// lapse records a session's word that the flight expired unordered, and signs
+// anew once enough power agrees.
 func (t *turn) lapse(f *flight, s *session) {
-	f.watching = slices.DeleteFunc(f.watching, func(other *session) bool { return other == s })
-	t.testify(f, s.link.index)
-}
-
-// testify records an endpoint's word that the flight expired unordered, and
-// signs anew once enough power agrees.
-func (t *turn) testify(f *flight, endpoint int) {
+	endpoint := s.link.index
+	f.unwatch(s)
 	f.unordered.add(&t.roster, endpoint)
 	switch {
 	case f.unordered.convincing(&t.roster):
 		t.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
+	case f.unordered.unanimous(&t.roster):
+		f.lastErr = errFewWitnesses
+		t.giveUp(f)
 	case t.Height() < f.id.Expiry():
 		t.suspectStale() // or else the endpoint lies
 	case f.probed != f.serial:

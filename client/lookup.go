@@ -83,7 +83,7 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 		return nil, unverifiable("%d fates for one ID", len(reply.GetFates()))
 	}
 	told := reply.GetFates()[0]
-	fate := &Fate{Height: format.Height(reply.GetHeight())}
+	fate := &Fate{Height: format.Height(told.GetHeight())}
 	switch told.GetState() {
 	case apiv1.Fate_STATE_UNKNOWN:
 		fate.State = Unknown
@@ -100,7 +100,7 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 	default:
 		return nil, unverifiable("a fate without a state")
 	}
-	return fate, r.check(reply.GetHeight())
+	return fate, r.check(told.GetHeight())
 }
 
 func (r reading) receipt(id format.ID, encoded []byte, certificates []*apiv1.Certificate) (*Receipt, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -66,6 +67,9 @@ func (c *Client) Megablocks(ctx context.Context, transactions bool, o ReadOption
 		defer f.hangUp()
 		for {
 			block, err := f.next(ctx)
+			if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED && ctx.Err() == nil {
+				continue // the chain stands still, which is no reason to stop following it
+			}
 			if err == nil {
 				err = c.date(ctx, block, o.Route)
 			}

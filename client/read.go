@@ -244,13 +244,13 @@ func nilIfEmpty(b []byte) []byte {
 type Trace struct {
 	Height  format.Height // the state that it ran on
 	Outcome format.Outcome
-	Legs    []LegTrace // the legs that were accepted, in order
+	Legs    []LegTrace // the legs that ran, in order
 }
 
 // A LegTrace is what one leg did.
 type LegTrace struct {
 	Application string
-	Purse       format.Purse // after the leg
+	Purse       format.Purse // after the leg; empty if it was rejected
 	Writes      []Write
 }
 

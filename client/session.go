@@ -201,7 +201,10 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 		}
 	}
 	clear(admitted)
-	return c.handleLapsed(s, reply.GetLapsed())
+	return errors.Join(
+		c.eachFlight(reply.GetLapsed(), func(t *turn, f *flight) { t.lapse(f, s) }),
+		c.eachFlight(reply.GetPruned(), func(_ *turn, f *flight) { f.unwatch(s) }),
+	)
 }
 
 func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) error {
@@ -232,15 +235,16 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 	return nil
 }
 
-func (c *Client) handleLapsed(s *session, lapsed [][]byte) error {
-	for _, raw := range lapsed {
+// eachFlight visits the flights of the IDs in a reply.
+func (c *Client) eachFlight(ids [][]byte, visit func(*turn, *flight)) error {
+	for _, raw := range ids {
 		if len(raw) != len(format.ID{}) {
 			return unverifiable("an ID of %d bytes", len(raw))
 		}
 		id := format.ID(raw)
 		t := c.begin(id)
 		for f := t.shard.flights[id]; f != nil; f = f.twin {
-			t.lapse(f, s)
+			visit(&t, f)
 		}
 		t.end()
 	}

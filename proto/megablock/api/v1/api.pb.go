@@ -90,7 +90,7 @@ type Fate_State int32
 
 const (
 	Fate_STATE_UNSPECIFIED Fate_State = 0
-	// No height up to the reply's has ordered it.
+	// No height has ordered it.
 	Fate_STATE_UNKNOWN Fate_State = 1
 	// It is ordered, and its receipt will follow.
 	Fate_STATE_PENDING Fate_State = 2
@@ -220,7 +220,9 @@ type Fate struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	State Fate_State             `protobuf:"varint,2,opt,name=state,proto3,enum=megablock.api.v1.Fate_State" json:"state,omitempty"`
 	// Set when final.
-	Receipt       *Receipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The height as of which the state is true.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Fate) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Fate) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 // A Receipt says how and where a transaction ended.
@@ -646,8 +655,10 @@ type SubmitStreamResponse struct {
 	Answered    uint64        `protobuf:"varint,3,opt,name=answered,proto3" json:"answered,omitempty"`
 	Settlements []*Settlement `protobuf:"bytes,4,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	// The IDs of admitted transactions whose expiry passed before any height
-	// ordered them.
+	// ordered them, and of those whose fate lies in pruned heights. On a stream,
+	// these take the place of the errors EXPIRED and PRUNED.
 	Lapsed        [][]byte `protobuf:"bytes,5,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Pruned        [][]byte `protobuf:"bytes,6,rep,name=pruned,proto3" json:"pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +724,13 @@ func (x *SubmitStreamResponse) GetSettlements() []*Settlement {
 func (x *SubmitStreamResponse) GetLapsed() [][]byte {
 	if x != nil {
 		return x.Lapsed
+	}
+	return nil
+}
+
+func (x *SubmitStreamResponse) GetPruned() [][]byte {
+	if x != nil {
+		return x.Pruned
 	}
 	return nil
 }
@@ -1015,7 +1033,7 @@ type DryRunResponse struct {
 	// The height whose state it ran on.
 	Height  uint64   `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Outcome *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// The legs that were accepted, in order.
+	// The legs that ran, in order.
 	Legs          []*LegTrace `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1076,7 +1094,8 @@ func (x *DryRunResponse) GetLegs() []*LegTrace {
 type LegTrace struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Application string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
-	// The canonical purse after the leg, and the same for people.
+	// The canonical purse after the leg, and the same for people. It is empty
+	// after a leg that was rejected.
 	Purse         []byte   `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
 	PurseText     string   `protobuf:"bytes,3,opt,name=purse_text,json=purseText,proto3" json:"purse_text,omitempty"`
 	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
@@ -2110,11 +2129,12 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0eSTATUS_APPLIED\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eSTATUS_REFUSED\x10\x03\x12\x12\n" +
-	"\x0eSTATUS_EXPIRED\x10\x04\"\xe8\x01\n" +
+	"\x0eSTATUS_EXPIRED\x10\x04\"\x80\x02\n" +
 	"\x04Fate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x122\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1c.megablock.api.v1.Fate.StateR\x05state\x123\n" +
-	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\"g\n" +
+	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"g\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
@@ -2142,13 +2162,14 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x04fate\x18\x02 \x01(\v2\x16.megablock.api.v1.FateR\x04fate\x12?\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1d.megablock.api.v1.CertificateR\vcertificate\"9\n" +
 	"\x13SubmitStreamRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"\xd9\x01\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"\xf1\x01\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x125\n" +
 	"\brefusals\x18\x02 \x03(\v2\x19.megablock.api.v1.RefusalR\brefusals\x12\x1a\n" +
 	"\banswered\x18\x03 \x01(\x04R\banswered\x12>\n" +
 	"\vsettlements\x18\x04 \x03(\v2\x1c.megablock.api.v1.SettlementR\vsettlements\x12\x16\n" +
-	"\x06lapsed\x18\x05 \x03(\fR\x06lapsed\"T\n" +
+	"\x06lapsed\x18\x05 \x03(\fR\x06lapsed\x12\x16\n" +
+	"\x06pruned\x18\x06 \x03(\fR\x06pruned\"T\n" +
 	"\aRefusal\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.megablock.api.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bordinals\x18\x02 \x03(\x04R\bordinals\"b\n" +

@@ -429,7 +429,11 @@ type Disagreement struct {
 	Application string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
 	Height      uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// What differs, and where the evidence was saved.
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The same for programs: the first transaction on which the node differs from
+	// a peer, if any could say, and the file on the node's machine.
+	Transaction   string `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Evidence      string `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +492,20 @@ func (x *Disagreement) GetHeight() uint64 {
 func (x *Disagreement) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Disagreement) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *Disagreement) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
 	}
 	return ""
 }
@@ -592,12 +610,14 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x04R\abacklog\"\xdb\x01\n" +
+	"\abacklog\x18\x04 \x01(\x04R\abacklog\"\x99\x02\n" +
 	"\fDisagreement\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.megablock.api.v1.Disagreement.KindR\x04kind\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"@\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12 \n" +
+	"\vtransaction\x18\x05 \x01(\tR\vtransaction\x12\x1a\n" +
+	"\bevidence\x18\x06 \x01(\tR\bevidence\"@\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_DISSENT\x10\x01\x12\x10\n" +

@@ -1,0 +1,172 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxLookups bounds the IDs in one GetReceipts.
+	maxLookups = 256
+	// A watched transaction that lapses is noticed within sweepInterval, or four
+	// block intervals if sooner. Every fullSweep sweeps, so is a pending
+	// one whose result a snapshot has skipped.
+	sweepInterval = time.Second
+	fullSweep     = 30
+)
+
+// lapsed reports whether a transaction can never be ordered.
+func lapsed(id format.ID, f history.Fate) bool {
+	return f.State == history.Unknown && f.AsOf >= id.Expiry()
+}
+
+// asOf returns the height at which a fate is true. A transaction that the
+// network has settled, in a sub-block that this node has yet to run, was last
+// pending at the height before.
+func asOf(f history.Fate) format.Height {
+	if f.State == history.Pending && f.Height != 0 {
+		return f.Height - 1
+	}
+	return f.AsOf
+}
+
+func (s *Server) lookUpInTurn(ctx context.Context, id format.ID) (history.Fate, error) {
+	release, err := s.take(ctx, reads, maxQueueWait)
+	if err != nil {
+		return history.Fate{}, err
+	}
+	defer release()
+	return s.history.Lookup(id)
+}
+
+// resolve looks up a watched transaction, and tells its watchers if that is the
+// end of it.
+func (s *Server) resolve(id format.ID) error {
+	f, err := s.history.Lookup(id)
+	if err != nil {
+		return err
+	}
+	var d due
+	if f.State == history.Final {
+		c, err := s.history.Certificate(f.Height)
+		if err != nil {
+			return err
+		}
+		// An old sub-block has to be hashed first, which must not hold up a sender.
+		d = due{settled: &history.Settled{Certificate: c}, made: new(f.Receipt(true))}
+	}
+	s.watches.conclude(id, f, d)
+	return nil
+}
+
+// sweep ends the watches that no announcement will, until ctx ends.
+func (s *Server) sweep(ctx context.Context) {
+	ticker := time.NewTicker(min(sweepInterval, 4*s.genesis.BlockInterval.Duration))
+	defer ticker.Stop()
+	for round := 1; ; round++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, id := range s.watches.sweep(s.height(), round%fullSweep == 0) {
+			if ctx.Err() != nil {
+				return
+			}
+			if err := s.resolve(id); err != nil {
+				s.faultLog.Do(func() { s.log.Error("cannot look up a watched transaction", "id", id, "error", err) })
+			}
+		}
+	}
+}
+
+// GetReceipts implements the service.
+func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1.GetReceiptsRequest]) (*connect.Response[apiv1.GetReceiptsResponse], error) {
+	proofs, err := s.newProver(request.Msg.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Msg.GetIds()) > maxLookups {
+		return nil, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "ask for at most %d IDs at once", maxLookups)
+	}
+	var (
+		response = &apiv1.GetReceiptsResponse{}
+		least    = format.Height(request.Msg.GetMinHeight())
+		deadline = time.Now().Add(maxHeightWait)
+	)
+	for _, text := range request.Msg.GetIds() {
+		var id format.ID
+		if err := id.UnmarshalText([]byte(text)); err != nil {
+			return nil, malformed("ID: %v", err)
+		}
+		var f history.Fate
+		err := s.awaitHistory(ctx, least, deadline, reads, func() (err error) {
+			if f, err = s.history.Lookup(id); err != nil {
+				return err
+			}
+			// A receipt is true at every later height. Anything else may be stale.
+			if f.State != history.Final && (asOf(f) < least || s.behind()) {
+				return history.ErrNotYet
+			}
+			response.Fates = append(response.Fates, s.describeFate(id, f, proofs.wanted))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if f.State != history.Final {
+			continue
+		}
+		if c, err := proofs.certificate(f.Height); err != nil {
+			return nil, err
+		} else if c != nil {
+			response.Certificates = append(response.Certificates, c)
+		}
+	}
+	response.Height = uint64(s.height())
+	return connect.NewResponse(response), nil
+}
+
+var states = [...]apiv1.Fate_State{
+	history.Unknown: apiv1.Fate_STATE_UNKNOWN,
+	history.Pending: apiv1.Fate_STATE_PENDING,
+	history.Pruned:  apiv1.Fate_STATE_PRUNED,
+	history.Final:   apiv1.Fate_STATE_FINAL,
+}
+
+func (s *Server) describeFate(id format.ID, f history.Fate, prove bool) *apiv1.Fate {
+	described := &apiv1.Fate{Id: id.String(), State: states[f.State], Height: uint64(asOf(f))}
+	if f.State != history.Final {
+		return described
+	}
+	r := f.Receipt(prove)
+	described.Receipt = &apiv1.Receipt{
+		Outcome: describeOutcome(r.Outcome), Height: uint64(r.Height), Application: s.application(r.Part),
+		Ordered: uint64(r.Ordered), Index: uint32(r.Index),
+	}
+	if prove {
+		described.Receipt.Proof = r.Append(nil)
+	}
+	return described
+}
+
+func describeOutcome(o format.Outcome) *apiv1.Outcome {
+	return &apiv1.Outcome{
+		Status: apiv1.Outcome_STATUS_APPLIED + apiv1.Outcome_Status(o.Status),
+		Leg:    uint32(o.Leg), Code: o.Code, Reason: o.Reason,
+	}
+}
+
+// application returns a part's name, which for the node's own is empty.
+func (s *Server) application(part format.Part) string {
+	if part == format.NodePart {
+		return ""
+	}
+	return s.genesis.Applications[part].Name
+}

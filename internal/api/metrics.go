@@ -1,0 +1,50 @@
+package api
+
+import (
+	"path"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	admitted, receipts prometheus.Counter
+	refusals           *prometheus.CounterVec
+	calls              *prometheus.HistogramVec
+	admission          prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, watches *watchList) *metrics {
+	with := promauto.With(registerer)
+	seconds := prometheus.ExponentialBuckets(0.0001, 3, 12)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "megablock_api_receipts_owed", Help: "Submissions that await their receipts.",
+	}, func() float64 { return float64(watches.len()) })
+	return &metrics{
+		admitted: with.NewCounter(prometheus.CounterOpts{
+			Name: "megablock_api_admitted_total", Help: "Transactions handed to the lane.",
+		}),
+		receipts: with.NewCounter(prometheus.CounterOpts{
+			Name: "megablock_api_receipts_total", Help: "Receipts sent on submit streams.",
+		}),
+		refusals: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "megablock_api_refusals_total", Help: "Calls and transactions refused.",
+		}, []string{"code"}),
+		calls: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "megablock_api_call_seconds", Help: "Duration of unary calls.", Buckets: seconds,
+		}, []string{"method"}),
+		admission: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "megablock_api_admission_seconds", Help: "Time to admit one group of transactions.", Buckets: seconds,
+		}),
+	}
+}
+
+func (m *metrics) refused(why refusal, count int) {
+	m.refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(why.code.String(), "ERROR_CODE_"))).Add(float64(count))
+}
+
+func (m *metrics) called(procedure string, took time.Duration) {
+	m.calls.WithLabelValues(path.Base(procedure)).Observe(took.Seconds())
+}

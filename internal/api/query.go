@@ -1,0 +1,228 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/protocol"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxApplicationWait bounds an application's work on a query or a dry run.
+	maxApplicationWait = time.Second
+	maxQuestionBytes   = 16 << 10
+)
+
+func queries(part format.Part) resource {
+	return func(q *quotas) *semaphore.Weighted { return q.queries[part] }
+}
+
+func (s *Server) part(application string) (format.Part, error) {
+	part, ok := s.genesis.Part(application)
+	if !ok {
+		return 0, refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "there is no application %.40q", application)
+	}
+	return part, nil
+}
+
+// Query implements the service.
+func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.QueryRequest]) (*connect.Response[apiv1.QueryResponse], error) {
+	proofs, err := s.newProver(request.Msg.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	part, err := s.part(request.Msg.GetApplication())
+	if err != nil {
+		return nil, err
+	}
+	question, readable, err := readQuestion(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {
+		return nil, err
+	}
+	question.Prove = proofs.wanted
+	answer, err := s.query(ctx, part, question)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.QueryResponse{Height: uint64(question.Height), Value: answer.Value}
+	if readable {
+		if values, err := format.ParseValues(answer.Value); err == nil {
+			response.ValueText = values.String()
+		}
+	}
+	for _, read := range answer.Reads {
+		response.Reads = append(response.Reads, &apiv1.Read{Key: read.Key, Value: read.Value, Proof: read.Proof})
+	}
+	response.Certificate, err = proofs.certificate(question.Height)
+	return connect.NewResponse(response), err
+}
+
+// queryHeight waits briefly until an application can answer a request, and
+// returns the height at which it will.
+func (s *Server) queryHeight(ctx context.Context, part format.Part, request heightRequest) (format.Height, error) {
+	height, exact, err := wanted(request)
+	if err != nil {
+		return 0, err
+	}
+	if s.behind() && (!exact || height > s.height()) {
+		return 0, errCatchingUp
+	}
+	newest, err := s.awaitApplication(ctx, part, height)
+	if exact {
+		return height, err
+	}
+	return newest, err
+}
+
+func (s *Server) awaitApplication(ctx context.Context, part format.Part, least format.Height) (format.Height, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxHeightWait)
+	defer cancel()
+	newest, err := s.executor.QueryHeight(ctx, part, least)
+	if err != nil && ctx.Err() != nil {
+		return 0, notReached(least)
+	}
+	return newest, err
+}
+
+func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest) (answer protocol.QueryResponse, err error) {
+	release, err := s.take(ctx, queries(part), maxQueueWait)
+	if err != nil {
+		return answer, err
+	}
+	defer release()
+	c, err := s.history.Certificate(question.Height)
+	if err != nil {
+		return answer, err
+	}
+	question.Time = c.Manifest.Time
+	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
+	defer cancel()
+	answer, err = s.executor.Query(ctx, part, question)
+	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok {
+		return answer, prunedBelow(max(gone.Oldest, s.history.Oldest()))
+	}
+	return answer, s.applicationError(err)
+}
+
+// applicationError keeps the error of a call to an application if it has a
+// code. Any other is the application's fault, and must not count against the
+// node, whose other applications are as good as ever.
+func (s *Server) applicationError(err error) error {
+	_, turnedAway := errors.AsType[*execute.TurnedAwayError](err)
+	if err == nil || turnedAway || errors.Is(err, protocol.ErrBadQuery) || errors.Is(err, execute.ErrDissenting) {
+		return err
+	}
+	s.log.Debug("an application did not answer", "error", err)
+	return errUnavailable
+}
+
+// readQuestion returns the key or call of a request, and whether it was given
+// in readable form.
+func readQuestion(request *apiv1.QueryRequest) (question protocol.QueryRequest, readable bool, err error) {
+	question = protocol.QueryRequest{Key: request.GetKey(), Call: request.GetCall()}
+	switch size := len(question.Key) + len(question.Call) + len(request.GetKeyText()) + len(request.GetCallText()); {
+	case size == 0:
+		return question, false, malformed("give one of key, call, key_text and call_text")
+	case size > maxQuestionBytes:
+		return question, false, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a key or call has at most %d bytes", maxQuestionBytes)
+	case request.GetKeyText() != "":
+		question.Key, err = readCall(request.GetKeyText())
+	case request.GetCallText() != "":
+		question.Call, err = readCall(request.GetCallText())
+	default:
+		return question, false, nil
+	}
+	if err != nil {
+		return question, false, malformed("%v", err)
+	}
+	return question, true, nil
+}
+
+// wordPattern matches quoted text, or a run of anything but space.
+var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\S+`)
+
+// readCall encodes the readable form of a [format.Call].
+func readCall(text string) ([]byte, error) {
+	words := wordPattern.FindAllString(text, -1)
+	if len(words) == 0 || !format.ValidName(words[0]) {
+		return nil, fmt.Errorf("%.40q does not start with a name", strings.TrimSpace(text))
+	}
+	args := make(format.Values, len(words)-1)
+	for i, word := range words[1:] {
+		var err error
+		if args[i], err = format.ReadValue(word); err != nil {
+			return nil, err
+		}
+	}
+	return format.EncodeCall(words[0], args...), nil
+}
+
+// DryRun implements the service.
+func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryRunRequest]) (*connect.Response[apiv1.DryRunResponse], error) {
+	tx, why := parseTx(request.Msg.GetTransaction())
+	if why.refused() {
+		return nil, why
+	}
+	if tx.Network() != s.genesis.Network {
+		return nil, execute.ErrWrongNetwork
+	}
+	if s.behind() {
+		return nil, errCatchingUp
+	}
+	least := format.Height(request.Msg.GetMinHeight())
+	var first format.Part
+	for i, leg := range tx.Legs {
+		part, err := s.part(leg.App)
+		if err == nil {
+			_, err = s.awaitApplication(ctx, part, least)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if i == 0 {
+			first = part
+		}
+	}
+	release, err := s.take(ctx, queries(first), maxQueueWait)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
+	defer cancel()
+	trace, err := s.executor.DryRun(ctx, tx)
+	if err != nil {
+		return nil, s.applicationError(err)
+	}
+	if trace.Height < least {
+		return nil, notReached(least)
+	}
+	return connect.NewResponse(describeTrace(trace)), nil
+}
+
+func describeTrace(trace execute.Trace) *apiv1.DryRunResponse {
+	response := &apiv1.DryRunResponse{Height: uint64(trace.Height), Outcome: describeOutcome(trace.Outcome)}
+	for _, leg := range trace.Legs {
+		described := &apiv1.LegTrace{
+			Application: leg.App, Purse: leg.Out.Append(nil), PurseText: strings.ToValidUTF8(leg.Out.String(), "?"),
+		}
+		for _, write := range leg.Writes {
+			described.Writes = append(described.Writes, &apiv1.Write{Key: write.Key, Value: write.Value})
+		}
+		response.Legs = append(response.Legs, described)
+	}
+	return response
+}

@@ -1,0 +1,218 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/history"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxHeightWait is how long a read waits for the node to reach its height.
+	// The client has seen that height committed, so it is normally a matter of
+	// milliseconds.
+	maxHeightWait = time.Second
+	// A node that is more than maxLag heights, and more than maxLagTime, behind
+	// the network does not pass off what it has as the newest.
+	maxLag     = 3
+	maxLagTime = 2 * time.Second
+	// maxHeldHeights bounds the certificates that a request says it has.
+	maxHeldHeights = 64
+)
+
+// behind reports whether the node is catching up.
+func (s *Server) behind() bool {
+	tolerance := max(maxLag, format.Height(maxLagTime/s.genesis.BlockInterval.Duration))
+	return s.config.Engine.Newest() > s.height()+tolerance
+}
+
+// awaitHistory runs read, in its turn at a resource, until that no longer fails
+// with [history.ErrNotYet]. It gives up at the deadline, or at once if the node
+// is far behind. The height is for the refusal to name.
+func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) error {
+	for {
+		grown := s.history.Grown()
+		release, err := s.take(ctx, r, maxQueueWait)
+		if err != nil {
+			return err
+		}
+		err = read()
+		release()
+		if !errors.Is(err, history.ErrNotYet) {
+			return err
+		}
+		if s.behind() {
+			return errCatchingUp
+		}
+		select {
+		case <-grown:
+		case <-time.After(time.Until(deadline)):
+			return notReached(height)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// A heightRequest names a height as the reads of the API do.
+type heightRequest interface {
+	GetHeight() uint64
+	GetMinHeight() uint64
+}
+
+// wanted returns the lowest height that can answer a request, and whether only
+// that one can.
+func wanted(request heightRequest) (height format.Height, exact bool, err error) {
+	switch height, least := request.GetHeight(), request.GetMinHeight(); {
+	case height == 0:
+		return format.Height(max(least, 1)), false, nil
+	case height < least:
+		return 0, false, malformed("height %d is below min_height %d", height, least)
+	default:
+		return format.Height(height), true, nil
+	}
+}
+
+// certificateFor returns the certificate of the height that answers a request.
+func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
+	height, exact, err := wanted(request)
+	if err != nil {
+		return nil, err
+	}
+	if !exact && s.behind() {
+		return nil, errCatchingUp
+	}
+	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), reads, func() (err error) {
+		if !exact {
+			height = max(height, s.height())
+		}
+		c, err = s.history.Certificate(height)
+		return err
+	})
+	return c, err
+}
+
+// A prover supplies the certificates of one reply: those that the client wants
+// and lacks, each once.
+type prover struct {
+	history *history.Store
+	wanted  bool
+	held    []uint64
+}
+
+func (s *Server) newProver(request *apiv1.Proof) (*prover, error) {
+	if len(request.GetHeldHeights()) > maxHeldHeights {
+		return nil, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "name at most %d held heights", maxHeldHeights)
+	}
+	return &prover{history: s.history, wanted: request != nil, held: request.GetHeldHeights()}, nil
+}
+
+func (p *prover) certificate(height format.Height) (*apiv1.Certificate, error) {
+	if !p.wanted || slices.Contains(p.held, uint64(height)) {
+		return nil, nil
+	}
+	c, err := p.history.Certificate(height)
+	if err != nil {
+		return nil, err
+	}
+	p.held = append(p.held, uint64(height))
+	return &apiv1.Certificate{Height: uint64(height), Encoding: c.Bytes}, nil
+}
+
+// GetRoots implements the service.
+func (s *Server) GetRoots(ctx context.Context, request *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
+	proofs, err := s.newProver(request.Msg.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.certificateFor(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	m := c.Manifest
+	response := &apiv1.GetRootsResponse{Height: uint64(m.Height), TimeUnixMs: m.Time, CombinedRoot: m.Root.String()}
+	add := func(part format.Part, sub format.SubBlock) {
+		response.Parts = append(response.Parts, &apiv1.PartRoots{
+			Application: s.application(part), StateRoot: sub.Root.String(), ResultsRoot: sub.Results.String(),
+		})
+	}
+	for part, sub := range m.Apps {
+		add(format.Part(part), sub)
+	}
+	add(format.NodePart, m.Node)
+	response.Certificate, err = proofs.certificate(m.Height)
+	return connect.NewResponse(response), err
+}
+
+// GetMegablock implements the service.
+func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv1.GetMegablockRequest]) (*connect.Response[apiv1.GetMegablockResponse], error) {
+	c, err := s.certificateFor(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	// The reply is encoded and written after this returns, and counts until then.
+	release, err := s.take(ctx, megablocks, maxQueueWait)
+	if err != nil {
+		return nil, err
+	}
+	callOf(ctx).after = release
+	response := &apiv1.GetMegablockResponse{Height: uint64(c.Height)}
+	err = s.awaitHistory(ctx, c.Height, time.Now().Add(maxHeightWait), reads, func() (err error) {
+		response.Megablock, err = s.megablock(c.Height, request.Msg.GetWithTransactions())
+		return err
+	})
+	return connect.NewResponse(response), err
+}
+
+// StreamMegablocks implements the service.
+func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[apiv1.StreamMegablocksRequest], stream *connect.ServerStream[apiv1.StreamMegablocksResponse]) error {
+	height := format.Height(request.Msg.GetFromHeight())
+	if height == 0 {
+		height = max(s.height(), 1)
+	}
+	// The headers go now, since the first megablock may be a while.
+	if err := stream.Send(nil); err != nil {
+		return err
+	}
+	for {
+		err := s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() error {
+			block, err := s.megablock(height, request.Msg.GetWithTransactions())
+			if err != nil {
+				return err
+			}
+			response := &apiv1.StreamMegablocksResponse{Height: uint64(height), Megablock: block}
+			return callOf(ctx).send(func() error { return stream.Send(response) })
+		})
+		switch {
+		case err == nil:
+			height++
+		case !errors.Is(err, notReached(height)):
+			return err
+		}
+	}
+}
+
+func (s *Server) megablock(height format.Height, withTransactions bool) (*apiv1.Megablock, error) {
+	block, err := s.history.Megablock(height, withTransactions)
+	if err != nil {
+		return nil, err
+	}
+	described := &apiv1.Megablock{Certificate: block.Certificate.Bytes, Transcript: block.Transcript}
+	for _, sub := range block.Parts {
+		part := &apiv1.SubBlock{Application: s.application(sub.Part), Results: sub.Results.Append(nil)}
+		for _, segment := range sub.Segments {
+			part.Segments = append(part.Segments, &apiv1.Segment{
+				Height: uint64(segment.Ordered), TimeUnixMs: segment.Time, Transactions: segment.Txs,
+			})
+		}
+		described.Parts = append(described.Parts, part)
+	}
+	return described, nil
+}

@@ -1,0 +1,238 @@
+// Package api serves a node's public interface: gRPC, gRPC-Web and JSON on one
+// port. docs/api.md is the guide for its users.
+//
+// Nothing here decides anything. Submissions go to the lane, and receipts and
+// reads come from history and the executor, so every answer is one that
+// consensus has committed. The package's own work is to get receipts out the
+// moment that they exist, and to keep any one client from starving the others.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+const (
+	// maxRequestBytes bounds a message: room for a batch of 256 KiB and one more
+	// of the largest transactions.
+	maxRequestBytes = 512 << 10
+	maxHeaderBytes  = 16 << 10
+	// receiveWindow lets one stream carry 50 MB/s over a round trip of 80 ms.
+	receiveWindow = 4<<20 - 1
+
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// unaryTimeout bounds a unary call from its first byte to its last.
+	unaryTimeout = maxReceiptWait + maxSendWait
+	// A connection that is silent this long is pinged, and dropped after as long
+	// again.
+	pingTimeout = 15 * time.Second
+)
+
+// An Executor answers for the node's current state. See [execute.Executor].
+type Executor interface {
+	Height() format.Height
+	Await(ctx context.Context, height format.Height) error
+	Admit(txs []*format.Tx) []error
+	QueryHeight(ctx context.Context, part format.Part, least format.Height) (format.Height, error)
+	Query(ctx context.Context, part format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error)
+	DryRun(ctx context.Context, tx *format.Tx) (execute.Trace, error)
+	Ready() bool
+	Status() execute.Status
+}
+
+// A Lane checks signatures and sends transactions on their way. It returns one
+// error, or nil, for each.
+type Lane interface {
+	Submit(ctx context.Context, txs []*format.Tx) []error
+}
+
+// An Engine follows consensus. See [engine.Engine].
+type Engine interface {
+	Newest() format.Height
+	Status() engine.Status
+}
+
+// A Network knows which validators the node is connected to.
+type Network interface {
+	Self() mesh.Peer
+	Up(peer mesh.Peer) bool
+}
+
+// Config is what a [Server] works with.
+type Config struct {
+	Genesis  *genesis.Genesis
+	History  *history.Store
+	Executor Executor
+	Lane     Lane
+	Engine   Engine
+	Network  Network
+
+	Validator string // this node's name in the genesis; empty for a follower
+	Release   string
+
+	TLS     *tls.Config           // nil serves plain HTTP/1.1 and HTTP/2
+	Logger  *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}
+
+// A Server is the API of one node.
+type Server struct {
+	config      Config
+	genesis     *genesis.Genesis
+	genesisHash string
+	history     *history.Store
+	executor    Executor
+	lane        Lane
+	log         *slog.Logger
+	faultLog    rate.Sometimes
+	metrics     *metrics
+
+	watches       watchList
+	quotas        *quotas
+	allInboxBytes atomic.Int64
+}
+
+// New returns a server, which does nothing until it is run.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, genesis: config.Genesis, history: config.History, executor: config.Executor, lane: config.Lane,
+		genesisHash: config.Genesis.Hash().String(),
+		log:         config.Logger,
+		faultLog:    rate.Sometimes{Interval: time.Second},
+		watches:     watchList{watches: map[format.ID]watch{}},
+		quotas:      newQuotas(len(config.Genesis.Applications), maxCalls, maxSubmitStreams, maxReads, maxMegablocks, maxQueries),
+	}
+	if s.log == nil {
+		s.log = slog.New(slog.DiscardHandler)
+	}
+	s.metrics = newMetrics(config.Metrics, &s.watches)
+	return s
+}
+
+// Handler returns the service and the health checks, for [Server.Run].
+func (s *Server) Handler() http.Handler {
+	path, service := apiv1connect.NewNodeServiceHandler(s,
+		connect.WithInterceptors(coder{s}),
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCompressMinBytes(math.MaxInt), // hashes and signatures do not compress
+	)
+	mux := http.NewServeMux()
+	mux.Handle(path, s.metered(service))
+	mux.Handle("GET /readyz", s.metered(http.HandlerFunc(s.serveReadiness)))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "live\n") })
+	return mux
+}
+
+// Run serves handler, which is [Server.Handler] or a decorator of it, until ctx
+// ends. When it returns, no call uses the node any more.
+func (s *Server) Run(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	defer s.history.Subscribe(s.watches.announce)()
+	group, running := errgroup.WithContext(ctx)
+	server := s.httpServer(running, handler)
+	group.Go(func() error {
+		if server.TLSConfig != nil {
+			return server.ServeTLS(listener, "", "")
+		}
+		return server.Serve(listener)
+	})
+	group.Go(func() error {
+		s.sweep(running)
+		return server.Close()
+	})
+	err := group.Wait()
+	// Taking every place waits for the calls under way, and admits no more.
+	_ = s.quotas.calls.Acquire(context.WithoutCancel(ctx), maxCalls)
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+func (s *Server) httpServer(ctx context.Context, handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:   handler,
+		Protocols: &protocols,
+		TLSConfig: s.config.TLS.Clone(),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxConnectionCalls,
+			MaxReceiveBufferPerConnection: receiveWindow,
+			MaxReceiveBufferPerStream:     receiveWindow,
+			SendPingTimeout:               pingTimeout,
+			PingTimeout:                   pingTimeout,
+			WriteByteTimeout:              maxSendWait,
+		},
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, s.newConnectionQuotas())
+		},
+		ConnState: (&doorman{hosts: map[string]int{}}).observe,
+		// What strangers do to a connection is no news to the operator.
+		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
+	}
+}
+
+// metered counts each call against the quotas, before its body is read.
+func (s *Server) metered(next http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &call{body: r.Body, controller: http.NewResponseController(w)}
+		if c.quotas, _ = r.Context().Value(connectionKey{}).(*quotas); c.quotas == nil {
+			c.quotas = s.newConnectionQuotas() // a decorator made the request up
+		}
+		ctx := context.WithValue(r.Context(), callKey{}, c)
+		release, err := s.take(ctx, calls, 0)
+		if err != nil {
+			_ = refusals.Write(w, r, s.refusalError(s.refusalFor(err)))
+			return
+		}
+		defer release()
+		defer func() {
+			if c.after != nil {
+				c.after()
+			}
+		}()
+		switch r.URL.Path {
+		case apiv1connect.NodeServiceSubmitStreamProcedure, apiv1connect.NodeServiceStreamMegablocksProcedure:
+		default:
+			deadline := time.Now().Add(unaryTimeout)
+			_, _ = c.controller.SetReadDeadline(deadline), c.controller.SetWriteDeadline(deadline)
+		}
+		next.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
+// height returns the newest height in history.
+func (s *Server) height() format.Height {
+	height, _ := s.history.Last()
+	return height
+}

@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/mesh"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// GetStatus implements the service.
+func (s *Server) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	release, err := s.take(ctx, reads, maxQueueWait)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return connect.NewResponse(s.status()), nil
+}
+
+// serveReadiness tells a load balancer whether to send submissions here.
+func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	if s.executor.Ready() {
+		fmt.Fprintf(w, "ready at height %d\n", s.height())
+		return
+	}
+	http.Error(w, fmt.Sprintf("not ready at height %d: %s", s.height(), s.status().GetDetail()), http.StatusServiceUnavailable)
+}
+
+func (s *Server) status() *apiv1.GetStatusResponse {
+	executor, engine, height := s.executor.Status(), s.config.Engine.Status(), s.height()
+	newest := max(height, executor.Newest, s.config.Engine.Newest())
+	status := &apiv1.GetStatusResponse{
+		Height: uint64(height), Network: s.genesis.Network, GenesisHash: s.genesisHash,
+		Validator: s.config.Validator, Release: s.config.Release,
+		Ready: executor.Ready, Voting: engine.Voting, Detail: engine.Reason,
+		NetworkHeight: uint64(newest), Lag: uint64(newest - height), OldestHeight: uint64(s.history.Oldest()),
+		Peers: s.peers(),
+	}
+	dissenting := ""
+	for _, app := range executor.Applications {
+		status.Applications = append(status.Applications, &apiv1.ApplicationStatus{
+			Name: app.Name, Connected: app.Running, Height: uint64(app.Height), Backlog: uint64(app.Singles + app.Bundles),
+		})
+		if app.Dissenting {
+			dissenting = app.Name
+			status.Disagreements = append(status.Disagreements, disagreement(apiv1.Disagreement_KIND_DISSENT, app))
+		}
+		if app.Disputed {
+			status.Disagreements = append(status.Disagreements, disagreement(apiv1.Disagreement_KIND_DISPUTE, app))
+		}
+	}
+	for _, e := range engine.Equivocations {
+		status.Equivocations = append(status.Equivocations, &apiv1.Equivocation{
+			Validator: s.genesis.Validators[e.Validator].Name, Height: uint64(e.Height), Round: uint32(e.Round), Kind: e.Step,
+		})
+	}
+	switch {
+	case dissenting != "":
+		status.Phase, status.Detail = apiv1.Phase_PHASE_DISSENTING, dissenting+" computed a result that differs from the committed one"
+	case executor.Ready:
+		status.Phase = apiv1.Phase_PHASE_LIVE
+	case status.Lag > 0:
+		status.Phase, status.Detail = apiv1.Phase_PHASE_REPLAYING, fmt.Sprintf("%d heights behind", status.Lag)
+	default:
+		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, "waiting for the applications"
+	}
+	return status
+}
+
+func (s *Server) peers() (up uint32) {
+	network := s.config.Network
+	for i := range s.genesis.Validators {
+		if peer := mesh.Peer(i); peer != network.Self() && network.Up(peer) {
+			up++
+		}
+	}
+	return up
+}
+
+func disagreement(kind apiv1.Disagreement_Kind, app execute.ApplicationStatus) *apiv1.Disagreement {
+	d := &apiv1.Disagreement{Kind: kind, Application: app.Name}
+	if alarm := app.Alarm; alarm != nil {
+		d.Height, d.Evidence = uint64(alarm.Height), strings.ToValidUTF8(alarm.Evidence, "?")
+		if alarm.Transaction != (format.ID{}) {
+			d.Transaction = alarm.Transaction.String()
+		}
+		d.Detail = "evidence in " + d.Evidence
+		if d.Transaction != "" {
+			d.Detail = "first differs on transaction " + d.Transaction + "; " + d.Detail
+		}
+	}
+	return d
+}

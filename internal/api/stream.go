@@ -1,0 +1,348 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxBatchTransactions bounds one message of a submit stream.
+	maxBatchTransactions = 4096
+	// A stream's inbox holds what it has sent and the node has not looked at:
+	// about a third of a second of signature checks. What does not fit is
+	// refused, so that overload shows as refusals and not as silence.
+	maxInboxTransactions = 16384
+	maxInboxBytes        = 8 << 20
+	maxAllInboxBytes     = 256 << 20
+	// admitGroup is about how many of a stream's transactions are admitted at
+	// once, and so how finely streams take turns at the lane.
+	admitGroup = 1024
+	// maxUntoldRefusals ends a stream that sends much faster than it reads.
+	maxUntoldRefusals = 1 << 18
+
+	// admissionDelay lets admissions share a message. Refusals and receipts
+	// never wait.
+	admissionDelay = 25 * time.Millisecond
+	// replyBytes is the size at which a reply leaves, so that the client verifies
+	// the first receipts while the node encodes the next.
+	replyBytes = 128 << 10
+	// streamCertificates is the modulus by which a stream leaves certificates out.
+	streamCertificates = 256
+)
+
+// A submitStream serves one SubmitStream call, with a goroutine for each thing
+// that can block: receiving, admitting, looking up old transactions, and sending.
+type submitStream struct {
+	*Server
+	wire    *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]
+	call    *call
+	watcher *watcher
+
+	// The wake-ups of admit, recall and send. The watcher has another for send.
+	received, doubtful, admitted chan struct{}
+
+	mu         sync.Mutex
+	inbox      []inboxBatch
+	inboxCount int
+	inboxBytes int
+	next       uint64 // the ordinal of the next transaction to arrive
+	closed     bool   // the client will send no more
+	refused    map[refusal][]uint64
+	untold     int
+	lookups    map[format.ID]struct{} // watched already, so the watch list bounds them
+
+	// These belong to send.
+	told         uint64
+	certificates [streamCertificates]format.Height
+}
+
+// An inboxBatch stays in the inbox until it has been answered.
+type inboxBatch struct {
+	first uint64
+	txs   [][]byte
+	bytes int
+}
+
+// SubmitStream implements the service.
+func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+	release, err := s.take(ctx, streams, 0)
+	if err != nil {
+		return err
+	}
+	defer release()
+	st := &submitStream{
+		Server: s, wire: wire, call: callOf(ctx), watcher: s.watches.open(),
+		received: make(chan struct{}, 1), doubtful: make(chan struct{}, 1), admitted: make(chan struct{}, 1),
+		refused: map[refusal][]uint64{}, lookups: map[format.ID]struct{}{},
+	}
+	defer s.watches.close(st.watcher)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(st.receive)
+	group.Go(func() error { return st.repeat(ctx, st.received, st.admitNext) })
+	group.Go(func() error { return st.repeat(ctx, st.doubtful, st.recallNext) })
+	group.Go(func() error { return st.send(ctx) })
+	<-ctx.Done()
+	st.call.body.Close() // ends a Receive
+	err = group.Wait()
+	s.allInboxBytes.Add(-int64(st.inboxBytes))
+	if errors.Is(err, errNothingOwed) {
+		return nil
+	}
+	return err
+}
+
+var errNothingOwed = errors.New("the stream is complete")
+
+// repeat calls step after each wake-up, until it has nothing more to do.
+func (st *submitStream) repeat(ctx context.Context, wake <-chan struct{}, step func(context.Context) (bool, error)) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-wake:
+		}
+		for more := true; more && ctx.Err() == nil; {
+			var err error
+			if more, err = step(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (st *submitStream) receive() error {
+	for {
+		request, err := st.wire.Receive()
+		if errors.Is(err, io.EOF) {
+			st.mu.Lock()
+			st.closed = true
+			st.mu.Unlock()
+			signal(st.watcher.wake)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := st.enqueue(request.GetTransactions()); err != nil {
+			return err
+		}
+	}
+}
+
+func (st *submitStream) enqueue(txs [][]byte) error {
+	if len(txs) > maxBatchTransactions {
+		return refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a message holds at most %d transactions", maxBatchTransactions)
+	}
+	if len(txs) == 0 {
+		return nil
+	}
+	batch := inboxBatch{txs: txs}
+	for _, tx := range txs {
+		batch.bytes += len(tx) + 24 // with its slice
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.untold > maxUntoldRefusals {
+		return errSlowReader
+	}
+	batch.first = st.next
+	st.next += uint64(len(txs))
+	if st.inboxCount >= maxInboxTransactions || st.inboxBytes >= maxInboxBytes ||
+		allowance(maxAllInboxBytes, maxSubmitStreams, int(st.allInboxBytes.Load()), st.inboxBytes) == 0 {
+		for ordinal := batch.first; ordinal < st.next; ordinal++ {
+			st.refuse(ordinal, errBusy)
+		}
+		signal(st.watcher.wake)
+		return nil
+	}
+	st.inbox = append(st.inbox, batch)
+	st.account(batch, +1)
+	signal(st.received)
+	return nil
+}
+
+// account and refuse need st.mu.
+func (st *submitStream) account(batch inboxBatch, sign int) {
+	st.inboxCount += sign * len(batch.txs)
+	st.inboxBytes += sign * batch.bytes
+	st.allInboxBytes.Add(int64(sign * batch.bytes))
+}
+
+func (st *submitStream) refuse(ordinal uint64, why refusal) {
+	st.refused[why] = append(st.refused[why], ordinal)
+	st.untold++
+}
+
+// admitNext answers the batches at the front of the inbox.
+func (st *submitStream) admitNext(ctx context.Context) (more bool, err error) {
+	var (
+		txs     [][]byte
+		batches int
+	)
+	st.mu.Lock()
+	for ; batches < len(st.inbox) && len(txs) < admitGroup; batches++ {
+		txs = append(txs, st.inbox[batches].txs...)
+	}
+	st.mu.Unlock()
+	if batches == 0 {
+		return false, nil
+	}
+	admissions := st.admit(ctx, st.watcher, txs)
+
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, batch := range st.inbox[:batches] {
+		for i, a := range admissions[:len(batch.txs)] {
+			if a.refused() {
+				st.refuse(batch.first+uint64(i), a.refusal)
+			} else if a.old {
+				st.lookups[a.id] = struct{}{}
+			}
+		}
+		admissions = admissions[len(batch.txs):]
+		st.account(batch, -1)
+	}
+	st.inbox = slices.Delete(st.inbox, 0, batches)
+	if len(st.lookups) > 0 {
+		signal(st.doubtful)
+	}
+	if st.untold > 0 {
+		signal(st.watcher.wake)
+	}
+	signal(st.admitted)
+	return len(st.inbox) > 0, nil
+}
+
+// recallNext looks up one transaction that was ordered or had expired before
+// it arrived. That may read the disk, so it shares the quota of reads.
+func (st *submitStream) recallNext(ctx context.Context) (more bool, err error) {
+	release, err := st.take(ctx, reads, maxQueueWait)
+	if err != nil {
+		return true, nil // the turn will come; meanwhile the watches hold the stream back
+	}
+	defer release()
+	id, ok := st.takeLookup()
+	if !ok {
+		return false, nil
+	}
+	return true, st.resolve(id)
+}
+
+func (st *submitStream) takeLookup() (id format.ID, ok bool) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for id := range st.lookups {
+		delete(st.lookups, id)
+		return id, true
+	}
+	return id, false
+}
+
+// send tells the client whatever there is to tell, until nothing more is owed.
+func (st *submitStream) send(ctx context.Context) error {
+	delay := time.NewTimer(admissionDelay)
+	delay.Stop()
+	for admitted := st.admitted; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-admitted:
+			admitted = nil
+			delay.Reset(admissionDelay)
+			continue
+		case <-delay.C:
+			admitted = st.admitted
+		case <-st.watcher.wake:
+		}
+		reply, drained := st.answers()
+		news, owed := st.watches.collect(st.watcher)
+		if err := st.tell(reply, news); err != nil {
+			return err
+		}
+		if drained && !owed {
+			return errNothingOwed
+		}
+	}
+}
+
+// answers takes the refusals, and reports whether the client has closed its
+// side and everything that it sent is answered.
+func (st *submitStream) answers() (reply *apiv1.SubmitStreamResponse, drained bool) {
+	reply = &apiv1.SubmitStreamResponse{Height: uint64(st.height())}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if reply.Answered = st.next; len(st.inbox) > 0 {
+		reply.Answered = st.inbox[0].first
+	}
+	for why, ordinals := range st.refused {
+		st.metrics.refused(why, len(ordinals))
+		reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: st.describe(why), Ordinals: ordinals})
+	}
+	clear(st.refused)
+	st.untold = 0
+	return reply, st.closed && len(st.inbox) == 0
+}
+
+// tell sends a reply with the news, in as many messages as that takes.
+func (st *submitStream) tell(reply *apiv1.SubmitStreamResponse, n news) error {
+	byHeight := func(a, b due) int { return cmp.Compare(a.height(), b.height()) }
+	if !slices.IsSortedFunc(n.receipts, byHeight) {
+		slices.SortStableFunc(n.receipts, byHeight)
+	}
+	st.metrics.receipts.Add(float64(len(n.receipts)))
+	for n.len() > 0 || len(reply.Refusals) > 0 || reply.Answered != st.told {
+		reply.Settlements, n.receipts = st.settlements(n.receipts)
+		reply.Lapsed, n.lapsed = packIDs(n.lapsed)
+		reply.Pruned, n.pruned = packIDs(n.pruned)
+		reply.Height = uint64(st.height())
+		if err := st.call.send(func() error { return st.wire.Send(reply) }); err != nil {
+			return err
+		}
+		st.told, reply.Refusals = reply.Answered, nil
+	}
+	return nil
+}
+
+// settlements encodes about replyBytes of receipts, and returns the rest.
+func (st *submitStream) settlements(dues []due) (packed []*apiv1.Settlement, rest []due) {
+	const receiptBytes = 640 // ample for a path of 16 steps
+	var (
+		buffer  = make([]byte, 0, min(len(dues)*receiptBytes, replyBytes+receiptBytes))
+		current *apiv1.Settlement
+		extra   int
+	)
+	for ; len(dues) > 0 && len(buffer)+extra < replyBytes; dues = dues[1:] {
+		if height := dues[0].height(); current.GetHeight() != uint64(height) {
+			current = &apiv1.Settlement{Height: uint64(height)}
+			packed = append(packed, current)
+			if slot := &st.certificates[height%streamCertificates]; *slot != height {
+				current.Certificate = dues[0].settled.Certificate.Bytes
+				*slot, extra = height, extra+len(current.Certificate)
+			}
+		}
+		start := len(buffer)
+		buffer = dues[0].receipt().Append(buffer)
+		current.Receipts = append(current.Receipts, buffer[start:])
+	}
+	return packed, dues
+}
+
+func packIDs(ids []format.ID) (packed [][]byte, rest []format.ID) {
+	n := min(len(ids), replyBytes/len(format.ID{}))
+	for i := range n {
+		packed = append(packed, ids[i][:])
+	}
+	return packed, ids[n:]
+}

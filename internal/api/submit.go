@@ -1,0 +1,159 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxReceiptWait is how long Submit waits for a receipt.
+	maxReceiptWait = 30 * time.Second
+	// maxWindowWait is how long admission waits for the executor to finish the
+	// height that it has just written to history.
+	maxWindowWait = time.Second
+)
+
+// An admission is what became of one submitted transaction. Unless it was
+// refused, it is being watched.
+type admission struct {
+	refusal
+	id format.ID
+	// old means that it had been ordered, or had expired, before it came. Its
+	// result may have been announced already, so it must be looked up.
+	old bool
+}
+
+func parseTx(encoded []byte) (*format.Tx, refusal) {
+	if len(encoded) > format.MaxTxBytes {
+		return nil, errTxTooLarge
+	}
+	tx, err := format.ParseTx(encoded)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	return tx, refusal{}
+}
+
+// admit passes transactions through the checks, cheapest first, and into the
+// lane. Signatures come last, so a duplicate or a refusal costs none.
+func (s *Server) admit(ctx context.Context, w *watcher, encoded [][]byte) []admission {
+	start := time.Now()
+	admissions := make([]admission, len(encoded))
+	// txs are the transactions still in the running, and owners their admissions.
+	txs, owners := make([]*format.Tx, 0, len(encoded)), make([]*admission, 0, len(encoded))
+	for i := range encoded {
+		var tx *format.Tx
+		if tx, admissions[i].refusal = parseTx(encoded[i]); tx != nil {
+			admissions[i].id = tx.ID
+			txs, owners = append(txs, tx), append(owners, &admissions[i])
+		}
+	}
+	watched := s.watches.add(w, txs, start)
+	for _, a := range owners[watched:] {
+		a.refusal = errBusy
+	}
+	txs, owners = txs[:watched], owners[:watched]
+
+	var (
+		unwatch []format.ID
+		full    bool
+	)
+	sift := func(errs []error) {
+		kept := 0
+		for i, a := range owners {
+			switch err := errs[i]; {
+			case err == nil:
+				txs[kept], owners[kept] = txs[i], a
+				kept++
+			case errors.Is(err, execute.ErrOrdered), errors.Is(err, execute.ErrExpired):
+				a.old = true
+			default:
+				a.refusal, unwatch = s.refusalFor(err), append(unwatch, a.id)
+				full = full || a.code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED
+			}
+		}
+		txs, owners = txs[:kept], owners[:kept]
+	}
+	if sift(s.check(ctx, txs)); len(txs) > 0 {
+		sift(s.lane.Submit(ctx, txs))
+	}
+	s.watches.remove(w, unwatch...)
+	if full {
+		s.watches.crowded(time.Now())
+	}
+	s.metrics.admitted.Add(float64(len(txs)))
+	s.metrics.admission.Observe(time.Since(start).Seconds())
+	return admissions
+}
+
+// check asks the executor about transactions that are being watched. History
+// may have announced a height that the executor's replay window lacks yet, and
+// a duplicate from that height must not pass for new.
+func (s *Server) check(ctx context.Context, txs []*format.Tx) []error {
+	if announced := s.height(); s.executor.Height() < announced {
+		ctx, cancel := context.WithTimeout(ctx, maxWindowWait)
+		defer cancel()
+		if s.executor.Await(ctx, announced) != nil {
+			return slices.Repeat([]error{errCatchingUp}, len(txs))
+		}
+	}
+	return s.executor.Admit(txs)
+}
+
+// Submit implements the service.
+func (s *Server) Submit(ctx context.Context, request *connect.Request[apiv1.SubmitRequest]) (*connect.Response[apiv1.SubmitResponse], error) {
+	proofs, err := s.newProver(request.Msg.GetProof())
+	if err != nil {
+		return nil, err
+	}
+	w, f := newWatcher(), history.Fate{State: history.Unknown, AsOf: s.height()}
+	a := s.admit(ctx, w, [][]byte{request.Msg.GetTransaction()})[0]
+	if a.refused() {
+		return nil, a.refusal
+	}
+	defer s.watches.remove(w, a.id)
+
+	if a.old {
+		f, err = s.lookUpInTurn(ctx, a.id)
+	}
+	if err == nil && request.Msg.GetWait() && (f.State == history.Pending || f.State == history.Unknown && !lapsed(a.id, f)) {
+		awaitNews(ctx, w)
+		f, err = s.lookUpInTurn(ctx, a.id)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case f.State == history.Pruned:
+		return nil, prunedBelow(s.history.Oldest())
+	case lapsed(a.id, f):
+		return nil, errExpired
+	}
+	response := &apiv1.SubmitResponse{Height: uint64(f.AsOf), Fate: s.describeFate(a.id, f, proofs.wanted)}
+	if f.State == history.Final {
+		response.Certificate, err = proofs.certificate(f.Height)
+	}
+	return connect.NewResponse(response), err
+}
+
+// awaitNews waits for a watcher to be woken. It stops short of the caller's
+// deadline, so that the caller hears how things stand.
+func awaitNews(ctx context.Context, w *watcher) {
+	wait := maxReceiptWait
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, time.Until(deadline)*9/10)
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(wait):
+	case <-w.wake:
+	}
+}
