@@ -1,0 +1,261 @@
+package format_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+)
+
+var rewrite = flag.Bool("rewrite", false, "write testdata/vectors.txt anew; that changes the protocol")
+
+var (
+	key  = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	call = format.EncodeCall("transfer", format.Address{0: 2}.Value(), format.Text("USD"), format.Uint(300), format.Bytes([]byte{0xff}))
+
+	single = must(format.Draft{Network: "tidewater", Salt: 7, Expiry: 60, Legs: []format.Leg{{App: "ledger", Call: call}}}.Sign(key))
+	bundle = must(format.Draft{
+		Network: "tidewater", Salt: 8, Expiry: 300, Memo: []byte("memo"),
+		Legs: []format.Leg{{App: "lending", Call: []byte{1}}, {App: "exchange", Call: []byte{2}}},
+	}.Sign(key))
+	batch = format.NewBatch(3, 1, format.Hash{0: 9}, []*format.Tx{single, bundle})
+	cut   = format.Cut{{Lane: 3, Tip: batch.Digest, Count: 1}}
+
+	purse      = format.Purse{}.WithAmount("USD", 1000).WithAmount("EUR", 5).WithObligation(format.Obligation{Issuer: "lending", Terms: "flash"})
+	rejection  = format.Reject(1, "slippage", "too little")
+	transcript = format.Transcript{{Bundle: format.Position{Ordered: 5, Index: 1}, Purses: []format.Purse{purse}, Outcome: rejection}}
+
+	results = format.Results{
+		{Ordered: 4, List: []format.Result{{ID: format.ID{31: 1}}}},
+		{Ordered: 5, List: []format.Result{{ID: single.ID}, {ID: format.ID{31: 2}, Outcome: format.Reject(0, "funds", "")}, {ID: format.ID{31: 3}}}},
+	}
+	manifest = sealed(format.Manifest{
+		Height: 5, Time: 1_800_000_000_000, Cut: cut, Transcript: transcript.Digest(), Overruns: []format.Position{{Ordered: 2, Index: 200}},
+		Apps: []format.SubBlock{{Segments: 2, Root: format.Hash{0: 1}, Results: results.Root()}, {Legs: 1, Root: format.Hash{0: 2}}},
+		Node: format.SubBlock{Root: format.Hash{0: 3}, Results: format.Hash{0: 4}},
+	})
+	receipt = results.Receipt(5, 0, 1, 0)
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func sealed(m format.Manifest) *format.Manifest {
+	m.Root = m.CombinedRoot()
+	return &m
+}
+
+func TestVectors(t *testing.T) {
+	var got strings.Builder
+	for _, v := range []struct {
+		name  string
+		bytes []byte
+	}{
+		{"seed", key.Seed()},
+		{"call", call},
+		{"single", single.Bytes},
+		{"single.id", single.ID[:]},
+		{"bundle", bundle.Bytes},
+		{"bundle.id", bundle.ID[:]},
+		{"batch", batch.Bytes},
+		{"batch.digest", batch.Digest[:]},
+		{"purse", purse.Append(nil)},
+		{"transcript", transcript.Encode()},
+		{"results", results.Append(nil)},
+		{"manifest", manifest.Encode()},
+		{"manifest.root", manifest.Root[:]},
+		{"receipt", receipt.Append(nil)},
+	} {
+		fmt.Fprintf(&got, "%s %s\n", v.name, hex.EncodeToString(v.bytes))
+	}
+	const path = "testdata/vectors.txt"
+	if *rewrite {
+		if err := os.WriteFile(path, []byte(got.String()), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if diff := cmp.Diff(string(must(os.ReadFile(path))), got.String()); diff != "" {
+		t.Errorf("an encoding has changed (-frozen +now):\n%s", diff)
+	}
+}
+
+// fuzzCanonical checks that whatever a decoder accepts is the one encoding of its value.
+func fuzzCanonical[T any](f *testing.F, parse func([]byte) (T, error), encode func(T) []byte, seeds ...[]byte) {
+	for _, seed := range seeds {
+		if _, err := parse(seed); err != nil {
+			f.Fatalf("seed refused: %v", err)
+		}
+		f.Add(seed)
+		f.Add(seed[:len(seed)-1])
+		f.Add(append(slices.Clone(seed), 0))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		value, err := parse(b)
+		if err != nil {
+			if !errors.Is(err, format.ErrMalformed) {
+				t.Fatalf("error %v is not ErrMalformed", err)
+			}
+			return
+		}
+		if again := encode(value); !bytes.Equal(again, b) {
+			t.Fatalf("accepted %x, whose value encodes as %x", b, again)
+		}
+	})
+}
+
+func FuzzTx(f *testing.F) {
+	fuzzCanonical(f, format.ParseTx, func(tx *format.Tx) []byte {
+		tx.Verify()
+		// Signing the same network and legs must give the same bytes up to the memo.
+		again := must(format.Draft{Network: tx.Network(), Expiry: tx.ID.Expiry(), Legs: tx.Legs}.Sign(key)).Signed()
+		const expiryAt = 41
+		return slices.Concat(tx.Bytes[:expiryAt], again[expiryAt:len(again)-1], tx.Bytes[len(again)-1:])
+	}, single.Bytes, bundle.Bytes)
+}
+
+func FuzzBatch(f *testing.F) {
+	fuzzCanonical(f, format.ParseBatch, func(b *format.Batch) []byte { return format.NewBatch(b.Lane, b.Seq, b.Prev, b.Txs).Bytes }, batch.Bytes)
+}
+
+func FuzzCut(f *testing.F) {
+	fuzzCanonical(f, format.ParseCut, func(c format.Cut) []byte { return c.Append(nil) }, cut.Append(nil))
+}
+
+func FuzzPurse(f *testing.F) {
+	fuzzCanonical(f, format.ParsePurse, func(p format.Purse) []byte { return p.Append(nil) }, purse.Append(nil))
+}
+
+func FuzzTranscript(f *testing.F) {
+	fuzzCanonical(f, format.ParseTranscript, format.Transcript.Encode, transcript.Encode())
+}
+
+func FuzzManifest(f *testing.F) {
+	fuzzCanonical(f, format.ParseManifest, (*format.Manifest).Encode, manifest.Encode())
+}
+
+func FuzzResults(f *testing.F) {
+	fuzzCanonical(f, format.ParseResults, func(r format.Results) []byte { return r.Append(nil) }, results.Append(nil))
+}
+
+func FuzzReceipt(f *testing.F) {
+	fuzzCanonical(f, format.ParseReceipt, func(r format.Receipt) []byte {
+		_ = r.Verify(manifest)
+		return r.Append(nil)
+	}, receipt.Append(nil))
+}
+
+func FuzzCall(f *testing.F) {
+	fuzzCanonical(f, format.ParseCall, func(c format.Call) []byte {
+		for i, arg := range c.Args {
+			c.Args[i] = must(format.ReadValue(arg.String()))
+		}
+		return c.Append(nil)
+	}, call, format.EncodeCall("m", format.Text("12"), format.Text(""), format.Text("0x"), format.Text("a b")))
+}
+
+func TestSignatureCoversEveryByte(t *testing.T) {
+	if !bundle.Verify() || !ed25519.Verify(key.Public().(ed25519.PublicKey), bundle.Signed(), bundle.Signature()) {
+		t.Fatal("a right signature is refused")
+	}
+	for i := range bundle.Bytes {
+		changed := slices.Clone(bundle.Bytes)
+		changed[i] ^= 1
+		tx, err := format.ParseTx(changed)
+		if err != nil {
+			continue
+		}
+		if tx.Verify() {
+			t.Errorf("the signature holds with byte %d changed", i)
+		}
+		if signed := i < len(bundle.Signed()); signed == (tx.ID == bundle.ID) {
+			t.Errorf("byte %d: signed is %t, and the ID unchanged is too", i, signed)
+		}
+	}
+}
+
+func TestDraftLimits(t *testing.T) {
+	leg := format.Leg{App: "ledger"}
+	for want, draft := range map[string]format.Draft{
+		"no legs":              {Network: "n"},
+		"too many legs":        {Network: "n", Legs: slices.Repeat([]format.Leg{leg}, format.MaxLegs+1)},
+		"bad network name":     {Network: "a b", Legs: []format.Leg{leg}},
+		"bad application name": {Network: "n", Legs: []format.Leg{{}}},
+		"bytes, not":           {Network: "n", Legs: []format.Leg{leg}, Memo: make([]byte, format.MaxTxBytes)},
+	} {
+		if _, err := draft.Sign(key); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestReceiptsProveExactlyTheirResult(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var results format.Results
+		for i, size := range rapid.SliceOfN(rapid.IntRange(1, 20), 1, 6).Draw(t, "sizes") {
+			segment := &format.SegmentResults{Ordered: format.Height(i + 1), List: make([]format.Result, size)}
+			for j := range segment.List {
+				segment.List[j].ID = format.ID{byte(i), byte(j)}
+			}
+			results = append(results, segment)
+		}
+		m := sealed(format.Manifest{Height: 9, Apps: []format.SubBlock{{}, {Results: results.Root()}}})
+		segment := rapid.IntRange(0, len(results)-1).Draw(t, "segment")
+		receipt := results.Receipt(9, 1, segment, rapid.IntRange(0, len(results[segment].List)-1).Draw(t, "index"))
+		if err := receipt.Verify(m); err != nil {
+			t.Fatal(err)
+		}
+		for name, forge := range map[string]func(*format.Receipt){
+			"ID":      func(r *format.Receipt) { r.ID[31]++ },
+			"outcome": func(r *format.Receipt) { r.Outcome = rejection },
+			"height":  func(r *format.Receipt) { r.Height++ },
+			"part":    func(r *format.Receipt) { r.Part = 0 },
+			"segment": func(r *format.Receipt) { r.Ordered++ },
+			"index":   func(r *format.Receipt) { r.Index++ },
+			"path":    func(r *format.Receipt) { r.Path = append(r.Path, format.Sibling{}) },
+		} {
+			forged := receipt
+			if forge(&forged); forged.Verify(m) == nil {
+				t.Errorf("a receipt with another %s verifies", name)
+			}
+		}
+	})
+}
+
+func TestPurseStaysCanonical(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var p format.Purse
+		want := map[string]uint64{}
+		for range rapid.IntRange(0, 20).Draw(t, "changes") {
+			before, encoded := p, p.Append(nil)
+			asset, amount := rapid.SampledFrom([]string{"A", "B", "C"}).Draw(t, "asset"), rapid.Uint64Range(0, 2).Draw(t, "amount")
+			o := format.Obligation{Issuer: asset}
+			p, want[asset] = p.WithAmount(asset, amount).WithObligation(o), amount
+			if amount > 0 || len(p.Obligations) > format.MaxObligations {
+				p = p.WithoutObligation(o)
+			}
+			if !p.Valid() || !bytes.Equal(before.Append(nil), encoded) {
+				t.Fatalf("%v became %v", before, p)
+			}
+		}
+		for asset, amount := range want {
+			if p.Amount(asset) != amount {
+				t.Fatalf("%v holds not %d %s", p, amount, asset)
+			}
+		}
+	})
+}
