@@ -34,6 +34,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -222,6 +223,18 @@ func (e *Engine) Learn(c *certificate.Certificate) {
 
 // Newest returns the highest height for which this node has seen a certificate.
 func (e *Engine) Newest() format.Height { return e.ahead.newest() }
+
+// Proposes reports whether a round is a validator's turn, and is under way or about
+// to be: the current round or the next, or one of the first two of the next height.
+// It does not block.
+func (e *Engine) Proposes(validator mesh.Peer, height format.Height, round int) bool {
+	now := e.inbox.view().Turn
+	if height == now.Height+1 {
+		now = wire.Turn{Height: height}
+	}
+	return height == now.Height && (round == now.Round || round == now.Round+1) &&
+		e.roster.proposer(wire.Turn{Height: height, Round: round}) == int(validator)
+}
 
 // A Status is a glance at an engine.
 type Status struct {
