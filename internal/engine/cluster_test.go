@@ -78,20 +78,13 @@ func newCluster(t testing.TB, followers int, powers ...int64) *cluster {
 	for i := range len(powers) + followers {
 		n := &node{chain: &fakeChain{self: i}, dir: t.TempDir(), wrap: func(n mesh.Network) mesh.Network { return n }}
 		c.nodes = append(c.nodes, n)
-		c.must(signer.Create(n.signerFile()))
+		check(c.t, signer.Create(n.signerFile()))
 	}
 	t.Cleanup(func() { c.stop(c.all()...) })
 	return c
 }
 
 func (n *node) signerFile() string { return filepath.Join(n.dir, "signer") }
-
-func (c *cluster) must(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
 
 func (c *cluster) all() (indices []int) {
 	for i := range c.nodes {
@@ -120,7 +113,7 @@ func (c *cluster) start(indices ...int) {
 	for _, i := range indices {
 		n := c.nodes[i]
 		e, err := New(c.config(i))
-		c.must(err)
+		check(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var tasks sync.WaitGroup
 		tasks.Go(func() {
@@ -239,10 +232,10 @@ func (c *cluster) awaitVoting(i int) {
 // copyDisk returns a function that puts a stopped node's disk back as it is now.
 func (c *cluster) copyDisk(i int) (restore func()) {
 	dir, backup := c.nodes[i].dir, c.t.TempDir()
-	c.must(os.CopyFS(backup, os.DirFS(dir)))
+	check(c.t, os.CopyFS(backup, os.DirFS(dir)))
 	return func() {
-		c.must(os.RemoveAll(dir))
-		c.must(os.CopyFS(dir, os.DirFS(backup)))
+		check(c.t, os.RemoveAll(dir))
+		check(c.t, os.CopyFS(dir, os.DirFS(backup)))
 	}
 }
 

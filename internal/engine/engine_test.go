@@ -114,12 +114,12 @@ func TestLockSurvivesTotalCrash(t *testing.T) {
 			c.stop(c.all()...)
 			crashed.Store(true)
 			for i, n := range c.nodes {
-				c.must(damage(i, filepath.Join(n.dir, "engine", "wal", "wal")))
+				check(t, damage(i, filepath.Join(n.dir, "engine", "wal", "wal")))
 			}
 			c.start(c.all()...)
 			c.advance(2, c.all()...)
 			first, err := c.nodes[0].Certificate(1)
-			c.must(err)
+			check(t, err)
 			if s, _ := c.statement(0, signer.Position{Height: 1, Round: first.Round, Step: signer.Precommit}); s.Block != locked {
 				t.Errorf("decided %v, after all had locked on %v", s.Block, locked)
 			}
@@ -200,7 +200,7 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 0, 1, 1, 1, 1)
-			forget := func() { c.must(os.RemoveAll(c.nodes[3].dir)) }
+			forget := func() { check(t, os.RemoveAll(c.nodes[3].dir)) }
 			c.start(c.all()...)
 			c.advance(2, c.all()...)
 			if disk == "old copy" {
@@ -244,7 +244,7 @@ func TestLostEngineDirectory(t *testing.T) {
 	c.start(c.all()...)
 	c.advance(3, c.all()...)
 	c.stop(2, 3)
-	c.must(os.RemoveAll(filepath.Join(c.nodes[2].dir, "engine")))
+	check(t, os.RemoveAll(filepath.Join(c.nodes[2].dir, "engine")))
 	c.start(2)
 	c.advance(3, 0, 1, 2)
 }
@@ -283,8 +283,8 @@ func TestDiskFailureEndsRun(t *testing.T) {
 	config := c.config(0)
 	config.Logger = nil
 	e, err := New(config)
-	c.must(err)
-	c.must(os.Remove(filepath.Join(config.Dir, "certificates")))
+	check(t, err)
+	check(t, os.Remove(filepath.Join(config.Dir, "certificates")))
 	if err := e.Run(t.Context(), c.nodes[0].chain); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("Run: %v", err)
 	}
@@ -300,7 +300,7 @@ func TestPanicEndsRun(t *testing.T) {
 	config := c.config(0)
 	config.Logger = nil
 	e, err := New(config)
-	c.must(err)
+	check(t, err)
 	if err := e.Run(t.Context(), panickingChain{c.nodes[0].chain}); err == nil || !strings.Contains(err.Error(), "a bug") {
 		t.Errorf("Run: %v", err)
 	}

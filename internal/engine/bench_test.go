@@ -1,0 +1,150 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A fabric is a mesh in memory, on which every message takes the same time.
+type fabric struct {
+	delay    time.Duration
+	ports    []*port
+	messages atomic.Int64
+}
+
+type port struct {
+	*fabric
+	self     mesh.Peer
+	down     atomic.Bool
+	handlers sync.Map // by topic
+	answer   atomic.Pointer[func(context.Context, mesh.Peer, []byte) ([]byte, error)]
+}
+
+func (p *port) Self() mesh.Peer { return p.self }
+
+func (p *port) Up(peer mesh.Peer) bool {
+	return !p.down.Load() && !p.ports[peer].down.Load() && p.ports[peer].answer.Load() != nil
+}
+
+func (p *port) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	if p.Up(to) {
+		p.messages.Add(1)
+		handler, _ := p.ports[to].handlers.Load(topic)
+		time.AfterFunc(p.delay, func() { handler.(func(mesh.Peer, []byte))(p.self, message) })
+	}
+}
+
+func (p *port) Broadcast(topic mesh.Topic, message []byte) {
+	for to := range mesh.Peer(len(p.ports)) {
+		if to != p.self {
+			p.Send(to, topic, message)
+		}
+	}
+}
+
+func (p *port) BroadcastSoon(topic mesh.Topic, message []byte) { p.Broadcast(topic, message) }
+
+func (p *port) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
+	p.handlers.Store(topic, handler)
+}
+
+func (p *port) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
+	if !p.Up(to) {
+		return nil, errors.New("the link is down")
+	}
+	p.messages.Add(2)
+	<-time.After(p.delay)
+	defer func() { <-time.After(p.delay) }()
+	return (*p.ports[to].answer.Load())(ctx, p.self, request)
+}
+
+func (p *port) Serve(_ mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	p.answer.Store(&answer)
+}
+
+// BenchmarkHeights runs many engines in one process, 80 ms apart, with chains that take
+// 30 ms to propose and to verify. An operation is one height: try -benchtime 40x.
+func BenchmarkHeights(b *testing.B) {
+	scattered := rand.New(rand.NewPCG(1, 1)).Perm(100)[:33]
+	adjacent := make([]int, 33)
+	for i := range adjacent {
+		adjacent[i] = i
+	}
+	for _, c := range []struct {
+		name       string
+		validators int
+		interval   time.Duration
+		down       []int
+	}{
+		{"4/100ms", 4, 100 * time.Millisecond, nil},
+		{"4/250ms", 4, 250 * time.Millisecond, nil},
+		{"100/1s", 100, time.Second, nil},
+		{"100/1s/adjacent-third-down", 100, time.Second, adjacent},
+		{"100/1s/scattered-third-down", 100, time.Second, scattered},
+	} {
+		b.Run(c.name, func(b *testing.B) { benchmarkHeights(b, c.validators, c.interval, c.down) })
+	}
+}
+
+func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down []int) {
+	c, f := newCluster(b, 0, slices.Repeat([]int64{1}, validators)...), &fabric{delay: 40 * time.Millisecond}
+	c.genesis.BlockInterval.Duration = interval
+	for i := range validators {
+		f.ports = append(f.ports, &port{fabric: f, self: mesh.Peer(i)})
+	}
+	ctx, cancel := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	for i, n := range c.nodes {
+		config := c.config(i)
+		config.Network, n.chain.work = f.ports[i], 30*time.Millisecond
+		n.Engine = must(New(config))
+		running.Go(func() {
+			if err := n.Run(ctx, n.chain); err != nil {
+				b.Error(err)
+			}
+		})
+	}
+	observer := 0
+	for slices.Contains(down, observer) {
+		observer++
+	}
+	c.advance(3, observer)
+	for _, i := range down {
+		f.ports[i].down.Store(true)
+	}
+	c.advance(2, observer)
+
+	var gaps, decisions []time.Duration
+	e, rounds, messages, cpu, last := c.nodes[observer], 0, f.messages.Load(), cpuTime(), time.Now()
+	for height := e.store.height() + 1; b.Loop(); height++ {
+		rounds += must(e.Await(ctx, height)).Round + 1
+		gaps, decisions, last = append(gaps, time.Since(last)), append(decisions, time.Since(e.inbox.proposedAt(height))), time.Now()
+	}
+	each := float64(b.N * (validators - len(down)))
+	slices.Sort(decisions)
+	b.ReportMetric(float64(slices.Min(gaps).Milliseconds()), "min-gap-ms")
+	b.ReportMetric(float64(slices.Max(gaps).Milliseconds()), "max-gap-ms")
+	b.ReportMetric(float64(decisions[b.N/2].Milliseconds()), "p50-arrival-to-decision-ms")
+	b.ReportMetric(float64(rounds)/float64(b.N), "rounds/op")
+	b.ReportMetric(float64(f.messages.Load()-messages)/each, "messages/validator/op")
+	b.ReportMetric(float64((cpuTime()-cpu).Milliseconds())/each, "cpu-ms/validator/op")
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		panic(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

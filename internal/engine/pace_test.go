@@ -1,0 +1,81 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine/wire"
+)
+
+func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
+
+func TestNextSlot(t *testing.T) {
+	for name, c := range map[string]struct{ slot, arrival, want time.Time }{
+		"building and sending do not stretch the interval": {at(5000), at(5150), at(6000)},
+		"nor does a slow proposal":                         {at(5000), at(5700), at(6000)},
+		"a stall is not made up":                           {at(5000), at(20000), at(20250)},
+		"a node that runs late falls in":                   {at(5000), at(4600), at(5600)},
+		"a node that has just joined falls in":             {time.Time{}, at(5150), at(6150)},
+	} {
+		if got := nextSlot(c.slot, c.arrival, time.Second); !got.Equal(c.want) {
+			t.Errorf("%s: got %d, want %d", name, got.UnixMilli(), c.want.UnixMilli())
+		}
+	}
+}
+
+func TestDeadline(t *testing.T) {
+	since, slot := at(1000), at(1800)
+	for name, c := range map[string]struct {
+		wait
+		want time.Time
+	}{
+		"a height opens at its slot":               {wait{what: awaitSlot, paced: true}, slot},
+		"or at once, if its proposer is absent":    {wait{what: awaitSlot}, since},
+		"who is not waited for":                    {wait{what: awaitProposal, pointless: true}, since},
+		"nor is the next, if absent too":           {wait{what: awaitPrecommits, pointless: true}, since},
+		"the first who is present gets the slot":   {wait{what: awaitPrecommits, pointless: true, paced: true}, slot},
+		"and its time counts from there":           {wait{what: awaitProposal, round: 1}, slot.Add(proposeWait + proposeGrowth)},
+		"rounds that keep failing slow down":       {wait{what: awaitPrevotes, round: briskRounds, pointless: true}, since.Add(restGrowth)},
+		"but never wait more than the named bound": {wait{what: awaitPrevotes, round: 1 << 30}, since.Add(maxWait)},
+	} {
+		c.since, c.slot = since, slot
+		if got := c.deadline(); !got.Equal(c.want) {
+			t.Errorf("%s: got %d, want %d", name, got.UnixMilli(), c.want.UnixMilli())
+		}
+	}
+}
+
+func TestTurnsFollowPower(t *testing.T) {
+	r := newRoster(testGenesis(1, 50, 7, 1, 20, 21))
+	for name, turn := range map[string]func(int) wire.Turn{
+		"heights": func(i int) wire.Turn { return wire.Turn{Height: 123_456 + format.Height(i)} },
+		"rounds":  func(i int) wire.Turn { return wire.Turn{Height: 9, Round: i} },
+	} {
+		turns := make([]float64, r.size())
+		for i := range 1000 {
+			turns[r.proposer(turn(i))]++
+		}
+		for validator, got := range turns {
+			if want := 10 * float64(r.power(validator)); math.Abs(got-want) > 3 {
+				t.Errorf("validator %d has %v turns in 1000 %s, want %v", validator, got, name, want)
+			}
+		}
+	}
+}
+
+func TestNeighboursNeverHoldTwoTurns(t *testing.T) {
+	r := newRoster(testGenesis(slices.Repeat([]int64{1}, 100)...))
+	for height := range format.Height(1000) {
+		for round := range 3 {
+			proposer := r.proposer(wire.Turn{Height: height, Round: round})
+			for _, next := range []wire.Turn{{Height: height + 1, Round: round}, {Height: height, Round: round + 1}} {
+				if apart := (r.proposer(next) - proposer + 100) % 100; apart < 33 || apart > 67 {
+					t.Fatalf("the proposer of %+v is %d places from the one before", next, apart)
+				}
+			}
+		}
+	}
+}

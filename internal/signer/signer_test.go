@@ -1,0 +1,167 @@
+package signer
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+)
+
+var (
+	key    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	blocks = []Block{{}, {Parts: 1, Hash: format.Hash{'a'}}, {Parts: 1, Hash: format.Hash{'b'}}}
+)
+
+func signBytes(s Statement) []byte {
+	clear(s.Signature[:])
+	return s.Append(nil)
+}
+
+type failer interface {
+	Helper()
+	Fatal(...any)
+}
+
+func check(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func create(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "data", "signer")
+	check(t, Create(path))
+	return path
+}
+
+func open(t *testing.T, path string) *Signer {
+	s, err := Open(path, key, signBytes)
+	check(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func statement(height format.Height, round int, step Step, block Block) Statement {
+	return Statement{Position: Position{height, round, step}, Block: block}
+}
+
+func TestRules(t *testing.T) {
+	none, a, b := blocks[0], blocks[1], blocks[2]
+	path := create(t)
+	for i, c := range []struct {
+		want     Statement
+		released bool
+		block    Block
+		err      error
+	}{
+		{want: statement(5, 0, Prevote, a), block: a},
+		{want: statement(5, 0, Prevote, b), block: a},
+		{want: statement(5, 0, Propose, a), err: ErrPast},
+		{want: statement(5, 0, Precommit, a), block: a},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 1, Prevote, b), block: a},
+		{want: statement(5, 1, Precommit, none), block: none},
+		{want: statement(5, 2, Prevote, none), block: a}, // a nil polka would release the others' locks
+		{want: statement(5, 3, Prevote, b), released: true, block: b},
+		{want: statement(5, 3, Precommit, b), block: b},
+		{want: statement(5, 4, Prevote, a), block: b},
+		{want: statement(6, 0, Prevote, a), block: a},
+		{want: statement(5, 9, Precommit, a), err: ErrPast},
+	} {
+		got, err := open(t, path).Sign(c.want, c.released) // each after a restart
+		if !errors.Is(err, c.err) || got.Block != c.block {
+			t.Fatalf("step %d: signed %v with error %v", i, got.Block, err)
+		}
+		if err == nil && !ed25519.Verify(key.Public().(ed25519.PublicKey), signBytes(got), got.Signature[:]) {
+			t.Fatalf("step %d: bad signature", i)
+		}
+	}
+}
+
+func TestCreateNeverReplaces(t *testing.T) {
+	if err := Create(create(t)); !errors.Is(err, os.ErrExist) {
+		t.Errorf("error %v", err)
+	}
+}
+
+func TestLostRecord(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"deleted":   func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"cut short": func(path string) error { return os.Truncate(path, pageBytes+1) },
+		"zeroed":    func(path string) error { return os.WriteFile(path, make([]byte, 2*pageBytes), 0o600) },
+	} {
+		path := create(t)
+		check(t, lose(path))
+		expect := func(height format.Height, want error) {
+			t.Helper()
+			if _, err := open(t, path).Sign(statement(height, 0, Prevote, blocks[1]), false); !errors.Is(err, want) {
+				t.Errorf("%s, at height %d: error %v", name, height, err)
+			}
+		}
+		expect(100, ErrAbstaining)
+		expect(100, ErrAbstaining) // the file that Open has made is no licence
+		check(t, open(t, path).Abstain(9))
+		check(t, open(t, path).Abstain(3))
+		expect(9, ErrAbstaining)
+		expect(10, nil)
+	}
+}
+
+func TestFailedWriteReleasesNothing(t *testing.T) {
+	s := open(t, create(t))
+	check(t, s.Close())
+	for range 2 {
+		if got, err := s.Sign(statement(1, 0, Prevote, blocks[1]), false); !errors.Is(err, ErrDisk) || got != (Statement{}) {
+			t.Errorf("got %+v with error %v", got, err)
+		}
+	}
+}
+
+// The power fails during some writes. Any part of such a write may have reached the
+// disk, and its signature has not left.
+func TestNeverSignsTwice(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		path := create(t)
+		s, left := open(t, path), map[Position]Statement{}
+		for i := range 12 {
+			want := statement(
+				format.Height(1+i/8), rapid.IntRange(0, 1+i/4).Draw(r, "round"),
+				Step(rapid.IntRange(0, 2).Draw(r, "step")), rapid.SampledFrom(blocks).Draw(r, "block"))
+			before, err := os.ReadFile(path)
+			check(r, err)
+			got, refusal := s.Sign(want, false)
+			if rapid.IntRange(0, 3).Draw(r, "crash") == 0 {
+				after, err := os.ReadFile(path)
+				check(r, err)
+				from := rapid.IntRange(0, 1).Draw(r, "page")*pageBytes + rapid.IntRange(0, 600).Draw(r, "tear")
+				copy(after[from:], before[from:])
+				check(r, os.WriteFile(path, after, 0o600))
+				if s = open(t, path); s.Record().Lost {
+					r.Fatal("a torn write has lost the record")
+				}
+			} else if earlier, ok := left[want.Position]; refusal == nil && ok && earlier != got {
+				r.Fatalf("signed twice: %v", want.Position)
+			} else if refusal == nil {
+				left[want.Position] = got
+			}
+		}
+	})
+}
+
+func BenchmarkSign(b *testing.B) {
+	path := filepath.Join(b.TempDir(), "signer")
+	check(b, Create(path))
+	s, err := Open(path, key, signBytes)
+	check(b, err)
+	defer s.Close()
+	for height := format.Height(1); b.Loop(); height++ {
+		_, err := s.Sign(statement(height, 0, Precommit, blocks[1]), false)
+		check(b, err)
+	}
+}
