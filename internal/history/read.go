@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/order"
@@ -22,14 +23,6 @@ type summary struct {
 	volume int64
 	// batches lists the cut's. It is empty at a restored height whose work is done.
 	batches []format.Hash
-}
-
-func newSummary(c *certificate.Certificate, record *order.Record, batches []*format.Batch) *summary {
-	s := &summary{time: c.Time, oldest: record.Oldest, batches: make([]format.Hash, len(batches))}
-	for i, batch := range batches {
-		s.batches[i] = batch.Digest
-	}
-	return s
 }
 
 func (s *summary) bytes() int { return 32 + len(s.batches)*len(format.Hash{}) }
@@ -128,18 +121,26 @@ func (s *Store) Batches(height format.Height) ([]*format.Batch, error) {
 		return nil, err
 	}
 	return s.batches.get(height, func() ([]*format.Batch, error) {
-		batches := make([]*format.Batch, len(digests))
-		for i, digest := range digests {
-			entry, err := s.log.Get(digest)
-			if err == nil {
-				batches[i], err = format.ParseBatch(entry.Bytes)
-			}
-			if err != nil {
-				return nil, s.explain(height, fmt.Errorf("batch %s: %w", digest, err))
-			}
+		batches, err := loadBatches(s.log, digests)
+		if err != nil {
+			return nil, s.explain(height, err)
 		}
 		return batches, nil
 	})
+}
+
+func loadBatches(log *batchlog.Log, digests []format.Hash) ([]*format.Batch, error) {
+	batches := make([]*format.Batch, len(digests))
+	for i, digest := range digests {
+		entry, err := log.Get(digest)
+		if err == nil {
+			batches[i], err = format.ParseBatch(entry.Bytes)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("batch %s: %w", digest, err)
+		}
+	}
+	return batches, nil
 }
 
 // Transcript implements [execute.History].

@@ -23,23 +23,30 @@ type Snapshot map[format.Height]Past
 type Past struct {
 	Certificate *certificate.Certificate
 	Record      *order.Record
-	Batches     []*format.Batch // needed only if work that they brought still waits
+	// Batches is needed only if work that they brought still waits. They must be
+	// synced in the batch log, until this height.
+	Batches []format.Hash
 }
 
-// Record implements [order.Archive].
-func (s Snapshot) Record(height format.Height) (*order.Record, error) {
-	if s[height].Record == nil {
-		return nil, fmt.Errorf("the snapshot lacks height %d", height)
-	}
-	return s[height].Record, nil
+func (p Past) summary() *summary {
+	return &summary{time: p.Certificate.Time, oldest: p.Record.Oldest, batches: p.Batches}
 }
 
-// Batches implements [order.Archive].
-func (s Snapshot) Batches(height format.Height) ([]*format.Batch, error) {
-	if len(s[height].Batches) == 0 {
-		return nil, fmt.Errorf("the snapshot lacks the batches of height %d", height)
+// staged is an [order.Archive] of a snapshot that is not installed yet.
+type staged struct {
+	snapshot Snapshot
+	log      *batchlog.Log
+}
+
+func (s staged) Record(height format.Height) (*order.Record, error) {
+	if s.snapshot[height].Record == nil {
+		return nil, fmt.Errorf("it lacks height %d", height)
 	}
-	return s[height].Batches, nil
+	return s.snapshot[height].Record, nil
+}
+
+func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
+	return loadBatches(s.log, s.snapshot[height].Batches)
 }
 
 // Install replaces all of history with a snapshot that is ahead of it, once that
@@ -53,23 +60,20 @@ func (s *Store) Install(snapshot Snapshot) error {
 		return fmt.Errorf("install a snapshot that is not ahead of history, which ends at %d", held.last)
 	}
 	top := snapshot[heights[len(heights)-1]]
-	state, err := order.Restore(s.genesis, top.Certificate.Manifest, snapshot)
+	state, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s.log})
 	if err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
-	if err := s.logBatches(snapshot); err != nil {
-		return err
-	}
 
 	open, base := openIDs(state.Backlog()), state.Height()
-	next := extent{floor: heights[0], base: base, last: base, tip: *newSummary(top.Certificate, top.Record, top.Batches)}
+	next := extent{floor: heights[0], base: base, last: base, tip: *top.summary()}
 	fill := func(b *pebble.Batch) {
 		_ = b.DeleteRange(key(0), key(held.last+s.genesis.Window+1), nil)
 		for _, height := range heights {
 			past, e := snapshot[height], entries{}
 			set(b, key(height, kindCertificate), past.Certificate.Bytes)
 			set(b, key(height, kindRecord), past.Record.Encode())
-			set(b, key(height, kindSummary), newSummary(past.Certificate, past.Record, past.Batches).encode())
+			set(b, key(height, kindSummary), past.summary().encode())
 			e.addPlacement(past.Record.Placement, func(id *format.ID) bool { return open[*id] })
 			e.write(b, height)
 		}
@@ -90,17 +94,6 @@ func (s *Store) Install(snapshot Snapshot) error {
 }
 
 func (e extent) encodeBase() []byte { return codec.AppendUint(codec.AppendUint(nil, e.base), e.floor) }
-
-func (s *Store) logBatches(snapshot Snapshot) error {
-	for height, past := range snapshot {
-		for _, batch := range past.Batches {
-			if err := s.log.Put(batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: height}); err != nil {
-				return err
-			}
-		}
-	}
-	return s.log.Sync()
-}
 
 // openIDs returns the transactions that are ordered and not settled.
 func openIDs(backlog order.Backlog) map[format.ID]bool {

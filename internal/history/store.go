@@ -242,10 +242,10 @@ func (s *Store) Append(block *execute.Megablock, record *order.Record, results f
 		return fmt.Errorf("append height %d to history, which ends at %d", height, held.last)
 	}
 	encoded := record.Encode()
-	tip := newSummary(c, record, block.Batches)
+	tip := &summary{time: c.Time, oldest: record.Oldest}
 	tip.volume = held.tip.volume + int64(len(c.Bytes)+len(encoded)+len(block.Transcript))
 	for _, batch := range block.Batches {
-		tip.volume += int64(len(batch.Bytes))
+		tip.batches, tip.volume = append(tip.batches, batch.Digest), tip.volume+int64(len(batch.Bytes))
 	}
 
 	err = s.db.commit(func(b *pebble.Batch) {

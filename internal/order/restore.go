@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -74,40 +76,78 @@ func Restore(g *genesis.Genesis, m *format.Manifest, archive Archive) (*State, e
 	return s, nil
 }
 
-// readBacklog loads the work that a head names, one height at a time.
-func readBacklog(g *genesis.Genesis, head []byte, archive Archive) (Backlog, error) {
-	r := codec.NewReader(head)
-	height := format.Height(r.Uint())
-	r.Take(len(format.Hash{}))
-	backlog := Backlog{Queues: make([][]*Segment, len(g.Applications)), Holdings: bundle.ReadHoldings(g, r)}
+// An outline is a decoded head.
+type outline struct {
+	chain    format.Hash
+	holdings bundle.Holdings
+	parts    map[format.Height][]format.Part // the segments that wait, by the height that ordered them
+	indexes  map[format.Height][]int         // and the bundles
+}
 
-	parts, indexes, oldest := map[format.Height][]format.Part{}, map[format.Height][]int{}, height+1
-	for part := range backlog.Queues {
+func readHead(g *genesis.Genesis, head []byte) (outline, error) {
+	r := codec.NewReader(head)
+	o := outline{parts: map[format.Height][]format.Part{}, indexes: map[format.Height][]int{}}
+	r.Uint()
+	r.Fill(o.chain[:])
+	o.holdings = bundle.ReadHoldings(g, r)
+	for part := range g.Applications {
 		for range r.Count(math.MaxInt32, 1, "segments") {
 			ordered := format.Height(r.Uint())
-			parts[ordered], oldest = append(parts[ordered], format.Part(part)), min(oldest, ordered)
+			o.parts[ordered] = append(o.parts[ordered], format.Part(part))
 		}
 	}
 	for range r.Count(math.MaxInt32, 2, "bundles") {
 		ordered := format.Height(r.Uint())
-		indexes[ordered], oldest = append(indexes[ordered], r.Int(math.MaxInt32, "index")), min(oldest, ordered)
+		o.indexes[ordered] = append(o.indexes[ordered], r.Int(math.MaxInt32, "index"))
 	}
-	if r.Err() != nil {
-		return Backlog{}, r.Err()
-	}
+	return o, r.Err()
+}
 
-	for ordered := oldest; ordered <= height; ordered++ {
-		if len(parts[ordered])+len(indexes[ordered]) == 0 {
-			continue
-		}
+// waiting returns the heights that ordered work which still waits, oldest first.
+func (o outline) waiting() []format.Height {
+	heights := slices.AppendSeq(slices.Collect(maps.Keys(o.parts)), maps.Keys(o.indexes))
+	slices.Sort(heights)
+	return slices.Compact(heights)
+}
+
+// Verify checks a record from a peer against the certified manifest of its
+// height, and returns the heights whose batches the state after it still needs.
+// It cannot check Settled, so such a record is no good for a [Recall] of its own
+// height.
+func (r *Record) Verify(g *genesis.Genesis, m *format.Manifest) (waiting []format.Height, err error) {
+	if !bytes.Equal(r.Manifest.Encode(), m.Encode()) || format.Sum(r.head) != m.Node.Root {
+		return nil, fmt.Errorf("the record does not match the manifest of height %d", m.Height)
+	}
+	head, err := readHead(g, r.head)
+	if err != nil {
+		return nil, err
+	}
+	waiting, oldest := head.waiting(), windowStart(m.Height, g.Window)
+	if len(waiting) > 0 {
+		oldest = min(oldest, waiting[0])
+	}
+	if r.Placement.extend(r.before) != head.chain || r.Oldest != oldest {
+		return nil, fmt.Errorf("the record does not match the node's root at height %d", m.Height)
+	}
+	return waiting, nil
+}
+
+// readBacklog loads the work that a head names, one height at a time.
+func readBacklog(g *genesis.Genesis, head []byte, archive Archive) (Backlog, error) {
+	o, err := readHead(g, head)
+	if err != nil {
+		return Backlog{}, err
+	}
+	backlog := Backlog{Queues: make([][]*Segment, len(g.Applications)), Holdings: o.holdings}
+	for _, ordered := range o.waiting() {
 		cut, err := loadCut(g, archive, ordered)
 		if err != nil {
 			return Backlog{}, err
 		}
-		for _, part := range parts[ordered] {
+		for _, part := range o.parts[ordered] {
 			backlog.Queues[part] = append(backlog.Queues[part], cut.segment(part))
 		}
-		for _, index := range indexes[ordered] {
+		for _, index := range o.indexes[ordered] {
 			b, err := cut.bundle(index)
 			if err != nil {
 				return Backlog{}, err

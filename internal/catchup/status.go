@@ -1,0 +1,156 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// A Phase is what a node is doing to reach the tip.
+type Phase uint8
+
+// The phases, in the order in which a node far behind goes through them.
+const (
+	Starting  Phase = iota // a follower has yet to hear where the network is
+	Restoring              // the node's state or an application is being restored from a snapshot
+	Replaying
+	Live
+)
+
+func (p Phase) String() string { return [...]string{"starting", "restoring", "replaying", "live"}[p] }
+
+// Status says how far the node's own state is behind. An application that replays
+// may be further behind still: the executor knows.
+type Status struct {
+	Phase    Phase
+	Height   format.Height // the last in history
+	Newest   format.Height // the highest known to be decided
+	TimeLeft time.Duration // an estimate for this phase, or zero if there is none
+	Detail   string        // in words: what is being restored, or what is in the way
+}
+
+// Lag returns how many decided heights the node lacks.
+func (s Status) Lag() format.Height { return s.Newest - s.Height }
+
+// Status returns the source's status.
+func (s *Source) Status() Status {
+	height, _ := s.config.History.Last()
+	return s.progress.status(time.Now(), height, s.Newest(), s.config.Engine != nil)
+}
+
+// sampleEvery is over how long the pace of a replay is measured.
+const sampleEvery = time.Second
+
+// progress turns events into a [Status].
+type progress struct {
+	mu        sync.Mutex
+	heard     bool
+	restores  map[format.Part]*restore
+	obstacles map[format.Part]string
+
+	sampled    time.Time
+	sampledLag format.Height
+	gain       float64 // by how many heights a second the lag shrinks, smoothed
+}
+
+type restore struct {
+	name       string
+	began      time.Time
+	done, left int // pieces
+}
+
+// hear notes that a validator has said where it is.
+func (p *progress) hear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heard = true
+}
+
+// advance notes a height that leaves the node lag heights behind.
+func (p *progress) advance(now time.Time, lag format.Height) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	elapsed := now.Sub(p.sampled)
+	switch gain := (float64(p.sampledLag) - float64(lag)) / elapsed.Seconds(); {
+	case lag < liveLag || p.sampledLag < liveLag:
+		p.gain = 0
+	case elapsed < sampleEvery:
+		return
+	case p.gain == 0:
+		p.gain = gain
+	default:
+		p.gain += (gain - p.gain) / 4
+	}
+	p.sampled, p.sampledLag = now, lag
+}
+
+func (p *progress) begin(part format.Part, name string, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.restores == nil {
+		p.restores = map[format.Part]*restore{}
+	}
+	p.restores[part] = &restore{name: name, began: now}
+}
+
+// step notes that one more piece of a restore is in, and how many are left.
+func (p *progress) step(part format.Part, left int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.restores[part].done++
+	p.restores[part].left = left
+}
+
+func (p *progress) end(part format.Part) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.restores, part)
+	if part == format.NodePart {
+		p.sampledLag = 0 // the jump says nothing of the replay's pace
+	}
+}
+
+// setObstacle notes what keeps a part from catching up, or that nothing does, and
+// reports whether that is news.
+func (p *progress) setObstacle(part format.Part, obstacle string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.obstacles == nil {
+		p.obstacles = map[format.Part]string{}
+	}
+	news := p.obstacles[part] != obstacle
+	if p.obstacles[part] = obstacle; obstacle == "" {
+		delete(p.obstacles, part)
+	}
+	return news
+}
+
+func (p *progress) status(now time.Time, height, newest format.Height, hasEngine bool) Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := Status{Phase: Live, Height: height, Newest: newest}
+	details := slices.Sorted(maps.Values(p.obstacles))
+	switch {
+	case len(p.restores) > 0:
+		var names []string
+		for _, r := range p.restores {
+			if names = append(names, r.name); r.done > 0 {
+				s.TimeLeft = max(s.TimeLeft, now.Sub(r.began)*time.Duration(r.left)/time.Duration(r.done))
+			}
+		}
+		slices.Sort(names)
+		s.Phase, details = Restoring, append(details, "restoring "+strings.Join(names, ", "))
+	case s.Lag() > liveLag:
+		if s.Phase = Replaying; p.gain > 0 {
+			s.TimeLeft = time.Duration(min(float64(s.Lag())/p.gain, 1e9) * float64(time.Second))
+		}
+	case !hasEngine && !p.heard:
+		s.Phase, details = Starting, append(details, "no validator has answered yet")
+	}
+	s.Detail = strings.Join(details, "; ")
+	return s
+}
