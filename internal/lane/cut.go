@@ -8,9 +8,15 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// pieces sorts batches of one lane into chains, each oldest first. It leaves
-// out those that would make more than maxRuns. It reorders its argument.
-func pieces(batches []*held) [][]*held {
+// pieces sorts a lane's valid, unordered batches that pass a test into chains,
+// each oldest first. It leaves out those that would make more than maxRuns.
+func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
+	var batches []*held
+	for _, h := range p.lanes[lane].unordered {
+		if h.status == valid && test(h) {
+			batches = append(batches, h)
+		}
+	}
 	slices.SortStableFunc(batches, func(a, b *held) int { return cmp.Compare(a.Seq, b.Seq) })
 	var chains [][]*held
 	for _, h := range batches {
@@ -22,17 +28,6 @@ func pieces(batches []*held) [][]*held {
 		}
 	}
 	return chains
-}
-
-// pieces returns the chains of a lane's valid, unordered batches that pass a test.
-func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
-	var batches []*held
-	for _, h := range p.lanes[lane].unordered {
-		if h.status == valid && test(h) {
-			batches = append(batches, h)
-		}
-	}
-	return pieces(batches)
 }
 
 // cut returns what to propose in a round.
@@ -47,7 +42,7 @@ func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
 			return (!doubted[lane] || common[h]) && (round == 0 || now.Sub(h.arrived) >= flight)
 		}))
 	}
-	return fairCut(offers, p.limits.cut>>min(round, 4))
+	return fairCut(offers, p.limits.total>>min(round, 4))
 }
 
 // fairCut takes batches from the lanes' chains until the cut has the given

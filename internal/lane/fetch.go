@@ -19,7 +19,7 @@ const (
 	historyHedge = 1500 * time.Millisecond
 	// fetchTimeout is when it is given up on.
 	fetchTimeout = 10 * time.Second
-	// fetchPause follows a wave of requests that brought nothing.
+	// fetchPause follows a wave of requests that brought nothing, and grows with each.
 	fetchPause = 25 * time.Millisecond
 	// A wave asks this many peers for a part each, and this many requests of one
 	// fetch may be open.
@@ -32,8 +32,8 @@ const (
 // A source says how to fetch.
 type source struct {
 	topic mesh.Topic
-	first mesh.Peer // has the data if it is honest; may be nobody
-	grace time.Duration
+	first mesh.Peer     // has the data if it is honest; may be nobody
+	grace time.Duration // zero if the data is not expected to arrive unasked
 	hedge time.Duration
 }
 
@@ -50,49 +50,61 @@ func (l *Lanes) fetch(ctx context.Context, q quest, from source) error {
 	defer requests.Wait()
 	defer cancel()
 
+	type reply struct {
+		wave    int
+		offered [][]byte
+	}
 	var (
-		replies    = make(chan [][]byte, maxRequests)
-		offered    [][]byte
-		before     []want
-		open, wave int
-		due        = time.NewTimer(from.grace)
+		replies = make(chan reply, maxRequests)
+		last    reply
+		asked   []want // by the latest wave
+		wave    int
+		open    int // requests
+		awaited int // those of them that are the latest wave's
+		due     = time.NewTimer(from.grace)
 	)
 	defer due.Stop()
 	for {
-		l.mu.Lock()
-		changed := l.changes()
-		l.mu.Unlock()
-		wants, err := q.advance(offered)
+		var arrived <-chan struct{}
+		if from.grace > 0 {
+			l.mu.Lock()
+			arrived = l.changes()
+			l.mu.Unlock()
+		}
+		wants, err := q.advance(last.offered)
 		if err != nil || len(wants) == 0 {
 			return err
 		}
-		if len(offered) > 0 && open == 0 && !slices.Equal(wants, before) {
+		if last.wave > 0 && awaited == 0 && !slices.Equal(wants, asked) {
 			due.Reset(0)
 		}
-		offered = nil
+		last = reply{}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-changed:
-		case offered = <-replies:
-			if open--; open == 0 {
-				due.Reset(fetchPause)
-			}
-		case <-due.C:
-			for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
-				if peer, ok := l.choose(from, wave); ok && open < maxRequests {
-					open++
-					requests.Go(func() { replies <- l.ask(ctx, peer, from, part) })
+		case <-arrived:
+		case last = <-replies:
+			if open--; last.wave == wave {
+				if awaited--; awaited == 0 {
+					due.Reset(min(time.Duration(wave)*fetchPause, from.hedge))
 				}
 			}
-			before, wave = wants, wave+1
+		case <-due.C:
+			asked, wave, awaited = wants, wave+1, 0
+			for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
+				if peer, ok := l.choose(from, wave); ok && open < maxRequests {
+					open, awaited = open+1, awaited+1
+					wave := wave
+					requests.Go(func() { replies <- reply{wave, l.ask(ctx, peer, from, part)} })
+				}
+			}
 			due.Reset(from.hedge)
 		}
 	}
 }
 
 func (l *Lanes) choose(from source, wave int) (mesh.Peer, bool) {
-	if wave%2 == 0 && from.first != nobody && int(from.first) != l.self && l.network.Up(from.first) {
+	if wave%2 == 1 && from.first != nobody && int(from.first) != l.self && l.network.Up(from.first) {
 		return from.first, true
 	}
 	return l.anyPeer()
@@ -102,11 +114,11 @@ func (l *Lanes) choose(from source, wave int) (mesh.Peer, bool) {
 func (l *Lanes) ask(ctx context.Context, peer mesh.Peer, from source, wants []want) [][]byte {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	began := time.Now()
+	defer time.AfterFunc(from.hedge, func() { l.shun(peer) }).Stop()
 	reply, err := l.network.Call(ctx, peer, from.topic, encodeWants(wants))
 	offered, malformed := parseOffers(reply)
 	l.metrics.fetchedBytes.Add(float64(len(reply)))
-	if time.Since(began) > from.hedge || err == nil && (malformed != nil || !answers(offered, wants)) {
+	if err == nil && (malformed != nil || !answers(offered, wants)) {
 		l.shun(peer)
 	}
 	return offered

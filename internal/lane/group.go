@@ -6,7 +6,7 @@ import (
 )
 
 // groupTxs is how many signatures are worth verifying without waiting for more.
-// Four times as many would save an eighth of the CPU, and add the time to gather them.
+// More would save little CPU, and add the time to gather them.
 const groupTxs = 384
 
 // schedule queues a batch of a lane for verification. It reports whether that
@@ -57,23 +57,22 @@ func (p *pool) nextGroup(now time.Time) (group []*held, due time.Time) {
 	if due = p.backlogAt.Add(p.limits.linger); p.backlogTxs < groupTxs && now.Before(due) {
 		return nil, due
 	}
-	for p.backlogTxs > 0 && txs < groupTxs {
-		if lane := &p.lanes[p.turn]; len(lane.backlog) > 0 {
-			if lane.tainted && len(group) > 0 {
-				break
-			}
-			h := shift(&lane.backlog)
-			p.backlogTxs -= len(h.Txs)
-			if claim(h); lane.tainted && len(group) > 0 {
-				txs = groupTxs
-			}
-		}
+	limit := groupTxs
+	if p.backlogTxs < 2*groupTxs {
+		limit = p.backlogTxs // leave no small group behind
+	}
+	for idle := 0; idle < len(p.lanes) && txs < limit; {
+		lane := &p.lanes[p.turn]
 		p.turn = (p.turn + 1) % len(p.lanes)
+		if idle++; len(lane.backlog) == 0 || lane.tainted && len(group) > 0 {
+			continue
+		}
+		h := shift(&lane.backlog)
+		idle, p.backlogTxs = 0, p.backlogTxs-len(h.Txs)
+		if claim(h); lane.tainted && len(group) > 0 {
+			break
+		}
 	}
-	if p.backlogTxs < groupTxs && !now.Before(due) {
-		return group, time.Time{} // what is left is overdue, and goes next
-	}
-	p.backlogAt = now
 	return group, time.Time{}
 }
 

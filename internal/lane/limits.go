@@ -28,15 +28,14 @@ const (
 
 // limits are the bounds that follow from a network's size, pace and capacity.
 type limits struct {
-	// total is the unordered weight of all lanes together in a network that runs at capacity.
+	// total is the unordered weight of all lanes together in a network that runs
+	// at capacity. It is also where a cut ends.
 	total int
 	// share is the unordered weight that a lane may always have, and most is what
 	// it may have while the others leave room.
 	share, most int
 	// shareRate is the weight a second that a lane carries before it hands off.
 	shareRate int
-	// cut bounds the weight of a cut.
-	cut int
 
 	// period is the least time between a validator's batches. It keeps the
 	// messages that a validator sends, and receives, at 2,000 a second or fewer.
@@ -59,7 +58,6 @@ func newLimits(validators int, interval time.Duration, capacity int) limits {
 		share:     total / validators,
 		most:      min(total, 4*total/validators),
 		shareRate: capacity * txWeight / validators,
-		cut:       total,
 		period:    min(period, interval/4),
 		linger:    min(10*time.Millisecond, interval/50),
 		patience:  patience,

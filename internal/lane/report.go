@@ -2,6 +2,7 @@ package lane
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -77,7 +78,7 @@ func newReports(g *genesis.Genesis) *reports {
 func (rs *reports) note(from int, r report, now time.Time) { rs.latest[from], rs.heard[from] = r, now }
 
 // current yields the reports that still count, each with its sender's power.
-func (rs *reports) current(now time.Time) func(yield func(report, int64) bool) {
+func (rs *reports) current(now time.Time) iter.Seq2[report, int64] {
 	return func(yield func(report, int64) bool) {
 		for i, r := range rs.latest {
 			if now.Sub(rs.heard[i]) < reportLife && !yield(r, rs.genesis.Validators[i].Power) {

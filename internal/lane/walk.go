@@ -57,9 +57,10 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 	for i := range w.runs {
 		t := &w.runs[i]
 		for t.Count > 0 {
-			s := w.lanes.find(t.Tip, !t.notInLog)
+			offer := offers[t.Tip]
+			s := w.lanes.find(t.Tip, offer == nil && !t.notInLog)
 			if s.batch == nil {
-				s = step{batch: offers[t.Tip], fetched: true}
+				s = step{batch: offer, fetched: true}
 			}
 			if t.notInLog = s.batch == nil; t.notInLog {
 				wants = append(wants, w.want(t))

@@ -1,0 +1,418 @@
+package lane
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/meshtest"
+)
+
+// A network is lanes on a real mesh and real logs. The test plays consensus.
+type network struct {
+	testing.TB
+	*meshtest.Cluster
+	genesis  *genesis.Genesis
+	capacity int
+	nodes    []*node
+	height   format.Height
+	ordered  map[format.ID]int // how often
+}
+
+type node struct {
+	*Lanes
+	dir  string
+	stop func()
+	mute atomic.Bool // its broadcasts are lost
+}
+
+type mutable struct {
+	mesh.Network
+	mute *atomic.Bool
+}
+
+func (m mutable) Broadcast(topic mesh.Topic, message []byte) {
+	if !m.mute.Load() {
+		m.Network.Broadcast(topic, message)
+	}
+}
+
+func newNetwork(t testing.TB, validators, followers, capacity int) *network {
+	n := &network{
+		TB: t, Cluster: meshtest.New(t, validators, followers), capacity: capacity,
+		genesis: testGenesis(validators, time.Second), ordered: map[format.ID]int{},
+	}
+	for i := range validators + followers {
+		n.nodes = append(n.nodes, n.run(i, t.TempDir()))
+	}
+	n.Start()
+	return n
+}
+
+func (n *network) run(i int, dir string) *node {
+	log, err := batchlog.Open(dir, batchlog.Options{})
+	n.must(err)
+	node := &node{dir: dir}
+	node.Lanes = New(Config{Genesis: n.genesis, Network: mutable{n.Mesh(i), &node.mute}, Log: log, Height: n.height, Capacity: n.capacity})
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 2)
+	go func() { done <- log.Run(ctx) }()
+	go func() { done <- node.Run(ctx) }()
+	node.stop = sync.OnceFunc(func() {
+		cancel()
+		n.must(errors.Join(<-done, <-done, log.Close()))
+	})
+	n.Cleanup(node.stop)
+	return node
+}
+
+func (n *network) restart(i int) {
+	n.Stop(i)
+	n.nodes[i].stop()
+	n.nodes[i] = n.run(i, n.nodes[i].dir)
+	n.Start()
+}
+
+func (n *network) must(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *network) submit(i int, txs []*format.Tx) []*format.Tx {
+	n.Helper()
+	n.must(errors.Join(n.nodes[i].Submit(n.Context(), txs)...))
+	return txs
+}
+
+// decide has one validator propose a height and the voters accept it. Without
+// voters, all validators vote.
+func (n *network) decide(proposer int, voters ...int) *format.Manifest {
+	n.Helper()
+	n.height++
+	m := &format.Manifest{Height: n.height, Cut: n.nodes[proposer].Cut(0)}
+	var batches []*format.Batch
+	for i := range n.genesis.Validators {
+		if len(voters) == 0 || slices.Contains(voters, i) {
+			var err error
+			batches, err = n.nodes[i].Batches(n.Context(), m.Cut, mesh.Peer(proposer))
+			n.must(err)
+			defer n.nodes[i].Ordered(n.height, batches)
+		}
+	}
+	for _, b := range batches {
+		for _, tx := range b.Txs {
+			n.ordered[tx.ID]++
+		}
+	}
+	return m
+}
+
+// settle decides heights until all of txs are ordered.
+func (n *network) settle(txs []*format.Tx, proposer int, voters ...int) {
+	n.Helper()
+	meshtest.Await(n, "the transactions to be ordered", func() bool {
+		n.decide(proposer, voters...)
+		return !slices.ContainsFunc(txs, func(tx *format.Tx) bool { return n.ordered[tx.ID] == 0 })
+	})
+}
+
+// awaitCut waits until a validator would propose that many transactions.
+func (n *network) awaitCut(i, txs int) {
+	n.Helper()
+	meshtest.Await(n, "batches to arrive", func() bool {
+		batches, err := n.nodes[i].ReadBatches(n.nodes[i].Cut(0))
+		n.must(err)
+		count := 0
+		for _, b := range batches {
+			count += len(b.Txs)
+		}
+		return count == txs
+	})
+}
+
+func (n *network) await(what string, i int, condition func(*Lanes) bool) {
+	n.Helper()
+	meshtest.Await(n, what, func() bool {
+		n.nodes[i].mu.Lock()
+		defer n.nodes[i].mu.Unlock()
+		return condition(n.nodes[i].Lanes)
+	})
+}
+
+func value(c prometheus.Counter) int {
+	var metric dto.Metric
+	_ = c.Write(&metric)
+	return int(metric.GetCounter().GetValue())
+}
+
+func TestAdmittedTransactionsAreOrderedOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 0)
+	var txs []*format.Tx
+	for i := range 4 {
+		txs = append(txs, n.submit(i, n.submit(i, newTxs(500)))...)
+	}
+	n.awaitCut(2, len(txs))
+	n.decide(2)
+	n.decide(1)
+	for _, tx := range txs {
+		if n.ordered[tx.ID] != 1 {
+			t.Fatalf("ordered %d times", n.ordered[tx.ID])
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 0)
+	for i := range 2 {
+		good := signAs("test", 1)
+		got := n.nodes[i].Submit(t.Context(), []*format.Tx{forged(good), good, signAs("other", 1), forged(good), good})
+		if want := []error{ErrBadSignature, nil, ErrWrongNetwork, ErrBadSignature, nil}; !slices.Equal(got, want) {
+			t.Errorf("node %d: %v", i, got)
+		}
+		if got := n.nodes[i].Submit(t.Context(), []*format.Tx{forged(good)}); !errors.Is(got[0], ErrBadSignature) {
+			t.Errorf("node %d: a proven ID vouched for another signature: %v", i, got)
+		}
+		n.settle([]*format.Tx{good}, 0)
+	}
+}
+
+func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 0)
+	txs := newTxs(1)
+	for i := range 4 {
+		n.submit(i, txs)
+		n.awaitCut(0, i+1)
+	}
+	if got := value(n.nodes[0].metrics.signatures); got != 1 {
+		t.Errorf("verified %d signatures", got)
+	}
+}
+
+func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 100)
+	txs := newTxs(200)
+	verdicts := n.nodes[0].Submit(t.Context(), txs)
+	admitted := slices.IndexFunc(verdicts, func(err error) bool { return err != nil })
+	if refusal, ok := errors.AsType[*OverloadedError](verdicts[199]); !ok || refusal.RetryAfter <= 0 || admitted != 130 {
+		t.Fatalf("admitted %d, and then %v", admitted, verdicts[199])
+	}
+	if got := value(n.nodes[0].metrics.signatures); got != admitted {
+		t.Errorf("verified %d signatures", got)
+	}
+	n.submit(1, newTxs(30)) // another lane keeps its share
+	n.awaitCut(0, admitted)
+	n.settle(txs[:admitted], 0)
+	n.submit(0, txs[admitted:admitted+50])
+}
+
+func TestReceiverBoundsALanesCredit(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 100)
+	l := n.nodes[0].Lanes
+	for _, b := range newChain(3, 200, newTxs(50)) {
+		l.receiveBatch(3, b.Bytes)
+	}
+	l.receiveBatch(2, newChain(1, 1, newTxs(1))[0].Bytes)
+	n.await("nothing", 0, func(l *Lanes) bool {
+		if l.pool.weight > 2*l.limits.most+2*format.MaxTxBytes || l.pool.lanes[1].weight > 0 {
+			t.Errorf("holds a weight of %d", l.pool.weight)
+		}
+		return true
+	})
+}
+
+func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
+	t.Parallel()
+	for name, bad := range map[string]*format.Tx{"signature": forged(signAs("test", 1)), "network": signAs("other", 1)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 4, 0, 0)
+			b := newChain(3, 1, append(newTxs(20), bad))[0]
+			good := n.submit(1, newTxs(20))
+			n.nodes[0].receiveBatch(3, b.Bytes)
+			n.await("the lane to be tainted", 0, func(l *Lanes) bool { return l.pool.lanes[3].tainted })
+
+			// Validator 2 has to fetch it, and so cannot blame the lane's owner.
+			for _, i := range []int{2, 0} {
+				if _, err := n.nodes[i].Batches(t.Context(), format.Cut{{Lane: 3, Tip: b.Digest, Count: 1}}, 0); !errors.Is(err, ErrInvalid) {
+					t.Errorf("validator %d: %v", i, err)
+				}
+			}
+			n.await("no blame", 2, func(l *Lanes) bool { return !l.pool.lanes[3].tainted })
+			// Nor does it get into the log as a transcript.
+			n.nodes[2].receiveTranscript(0, b.Bytes)
+			if _, err := n.nodes[2].Transcript(t.Context(), b.Digest, 0); !errors.Is(err, ErrInvalid) {
+				t.Errorf("as a transcript: %v", err)
+			}
+			if n.settle(append(good, n.submit(3, newTxs(5))...), 0); n.ordered[b.Txs[0].ID] > 0 {
+				t.Error("part of an invalid batch was ordered")
+			}
+		})
+	}
+}
+
+func TestInvalidCuts(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 0, 0)
+	b := newChain(1, 1, newTxs(100))[0]
+	n.nodes[0].receiveBatch(1, b.Bytes)
+	run := format.Run{Lane: 1, Tip: b.Digest, Count: 1}
+	for name, cut := range map[string]format.Cut{
+		"no such lane": {{Lane: 2, Count: 1}},
+		"another lane": {{Lane: 0, Tip: b.Digest, Count: 1}},
+		"too large":    slices.Repeat(format.Cut{run}, format.MaxCutBytes/len(b.Bytes)+1),
+	} {
+		if _, err := n.nodes[0].Batches(t.Context(), cut, 1); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 0)
+	chain := newChain(3, 6, newTxs(1))
+	for _, b := range chain[:3] {
+		n.nodes[0].receiveBatch(3, b.Bytes)
+	}
+	n.awaitCut(0, 3)
+	n.decide(0)
+	for _, b := range chain[3:] {
+		n.nodes[0].receiveBatch(3, b.Bytes)
+	}
+	n.await("complaints", 0, func(l *Lanes) bool {
+		doubted, _ := l.reports.assess(l.pool, time.Now())
+		return doubted[3] && l.pool.lanes[3].unordered[2].status == valid && len(l.pool.cut(0, l.reports, time.Now())) == 0
+	})
+	n.nodes[1].receiveBatch(3, chain[3].Bytes)
+	n.nodes[2].receiveBatch(3, chain[3].Bytes)
+	n.awaitCut(0, 1)
+}
+
+func TestLaneCatchesUpAfterAPartition(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 0)
+	n.Isolate(3)
+	n.submit(3, newTxs(10))
+	meshtest.Await(t, "the links to go down", func() bool { return !n.Mesh(3).Up(0) && !n.Mesh(0).Up(3) })
+	n.submit(3, newTxs(10))
+	n.Heal()
+	n.awaitCut(0, 20)
+}
+
+func TestLostBatchesAreSentAgain(t *testing.T) {
+	t.Parallel()
+	for _, heights := range []format.Height{0, 1000} {
+		n := newNetwork(t, 4, 0, 0)
+		n.nodes[3].mute.Store(true)
+		txs := n.submit(3, newTxs(10))
+		n.awaitCut(3, len(txs))
+		n.nodes[3].mute.Store(false)
+		n.height += heights // a long skip makes them stale, and they are batched anew
+		n.settle(txs, 0)
+		n.await("the intake to empty", 3, func(l *Lanes) bool { return len(l.intake.inFlight)+l.intake.waiting == 0 })
+	}
+}
+
+func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3, 0, 0)
+	n.awaitCut(0, len(n.submit(1, newTxs(10))))
+	cut, transcript := n.nodes[0].Cut(0), format.Transcript{{}}
+	n.nodes[0].Publish(transcript.Encode())
+	_, err := n.nodes[2].Batches(t.Context(), cut, 0)
+	n.must(err)
+	_, err = n.nodes[2].Transcript(t.Context(), transcript.Digest(), 0)
+	n.must(err)
+	n.nodes[0].dir, n.nodes[1].dir = t.TempDir(), t.TempDir()
+	for i := range 3 {
+		n.restart(i)
+	}
+	batches, err := n.nodes[0].Batches(t.Context(), cut, 1)
+	n.must(err)
+	got, err := n.nodes[0].Transcript(t.Context(), transcript.Digest(), 1)
+	if err != nil || len(batches[0].Txs) != 10 || !bytes.Equal(got, transcript.Encode()) {
+		t.Errorf("got %v, %x, %v", batches, got, err)
+	}
+	n.settle(n.submit(1, newTxs(10)), 0)
+}
+
+func TestDecidedDataComesPastLiarsAndStaysPastPruning(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 1, 0)
+	txs := newTxs(300)
+	var cut format.Cut
+	for lane := 1; lane < 4; lane++ {
+		chain := newChain(lane, 40, txs) // more than one reply holds
+		for _, b := range chain {
+			n.must(n.nodes[0].log.Put(batchlog.Entry{Digest: b.Digest, Bytes: b.Bytes, Until: 1}))
+		}
+		cut = append(cut, format.Run{Lane: lane, Tip: chain[39].Digest, Count: 40})
+	}
+	transcript := format.Transcript{{}}
+	n.nodes[0].Publish(transcript.Encode())
+	n.Mesh(1).Serve(TopicFetchHistory, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+		return encodeOffers([][]byte{newChain(1, 1, txs[:1])[0].Bytes}, 0), nil
+	})
+	n.Mesh(2).Serve(TopicFetchHistory, func(ctx context.Context, _ mesh.Peer, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	m := &format.Manifest{Height: 5000, Cut: cut, Transcript: transcript.Digest()}
+	if _, _, err := n.nodes[4].Read(m); !errors.Is(err, batchlog.ErrNotFound) {
+		t.Errorf("read before fetching: %v", err)
+	}
+	for _, i := range []int{4, 0} { // the follower fetches; validator 0 has old copies
+		_, _, err := n.nodes[i].Decided(t.Context(), m)
+		n.must(err)
+	}
+	for _, i := range []int{4, 0} {
+		n.restart(i)
+		n.must(n.nodes[i].log.Prune(m.Height))
+		batches, got, err := n.nodes[i].Read(m)
+		if err != nil || len(batches) != 120 || batches[0].Seq != 1 || !bytes.Equal(got, transcript.Encode()) {
+			t.Errorf("node %d: %d batches, %x, %v", i, len(batches), got, err)
+		}
+		if entry, _ := n.nodes[i].log.Get(cut[0].Tip); entry.Until < m.Height || value(n.nodes[i].metrics.signatures) > 0 {
+			t.Errorf("node %d keeps a batch until %d", i, entry.Until)
+		}
+	}
+}
+
+func TestGatewayHandsOffAndTakesBack(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, handOffValidators, 0, 4000)
+	var swallowed atomic.Int64
+	n.Mesh(2).Handle(TopicHandOff, func(mesh.Peer, []byte) { swallowed.Add(1) })
+	txs := n.submit(0, newTxs(1500))
+	meshtest.Await(t, "a hand-off to be lost", func() bool { return swallowed.Load() > 0 })
+	n.settle(txs, 1)
+	if got := value(n.nodes[0].metrics.handedOff); got < len(txs)/4 {
+		t.Errorf("handed off %d of %d", got, len(txs))
+	}
+	meshtest.Await(t, "the gateway's books to close", func() bool {
+		n.decide(1)
+		l := n.nodes[0]
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return len(l.intake.inFlight)+len(l.intake.handed)+l.intake.handedWeight+l.intake.waiting == 0 && !l.shunned[2].IsZero()
+	})
+}

@@ -1,0 +1,265 @@
+package lane
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+var (
+	epoch = time.Unix(1e9, 0)
+	salt  atomic.Uint64
+)
+
+func testGenesis(validators int, interval time.Duration) *genesis.Genesis {
+	g := &genesis.Genesis{Network: "test", BlockInterval: genesis.Duration{Duration: interval}}
+	for range validators {
+		g.Validators = append(g.Validators, genesis.Validator{Power: 1})
+	}
+	return g
+}
+
+func signAs(network string, sender int) *format.Tx {
+	seed := format.Sum(fmt.Append(nil, sender))
+	draft := format.Draft{Network: network, Salt: salt.Add(1), Expiry: 1 << 40, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
+	tx, err := draft.Sign(ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:])))
+	if err != nil {
+		panic(err)
+	}
+	return tx
+}
+
+func newTxs(n int) (txs []*format.Tx) {
+	for i := range n {
+		txs = append(txs, signAs("test", i))
+	}
+	return txs
+}
+
+// forged returns tx with the same ID and a wrong signature.
+func forged(tx *format.Tx) *format.Tx {
+	b := slices.Clone(tx.Bytes)
+	b[len(b)-10] ^= 1
+	tx, _ = format.ParseTx(b)
+	return tx
+}
+
+// newChain returns a fresh chain of batches that all hold txs.
+func newChain(lane, length int, txs []*format.Tx) (chain []*format.Batch) {
+	prev := format.Sum(fmt.Append(nil, salt.Add(1)))
+	for seq := range uint64(length) {
+		b := format.NewBatch(lane, seq+1, prev, txs)
+		chain, prev = append(chain, b), b.Digest
+	}
+	return chain
+}
+
+func testPool(validators int) (*pool, *reports) {
+	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second))
+}
+
+func (p *pool) addValid(batches ...*format.Batch) {
+	for _, b := range batches {
+		h := p.extend(b, epoch)
+		h.status, h.until = valid, 1
+	}
+}
+
+// named returns the batches of a cut, all of which the pool must hold.
+func (p *pool) named(cut format.Cut) (batches []*format.Batch) {
+	for _, run := range cut {
+		for tip, n := run.Tip, run.Count; n > 0; n-- {
+			batches, tip = append(batches, p.all[tip].Batch), p.all[tip].Prev
+		}
+	}
+	return batches
+}
+
+// Whatever subset of whatever chains arrives, in any order, cuts order each batch once.
+func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
+	txs := newTxs(2)
+	rapid.Check(t, func(t *rapid.T) {
+		p, rs := testPool(3)
+		p.limits.total = rapid.IntRange(1, 20*txWeight).Draw(t, "cut weight")
+		var made []*format.Batch
+		for _, lane := range rapid.SliceOfN(rapid.IntRange(0, 2), 1, 6).Draw(t, "chains") {
+			made = append(made, newChain(lane, 12, txs)...)
+		}
+		p.limits.stale = format.Height(2 * len(made))
+		arrived := rapid.Permutation(made).Draw(t, "order")[:rapid.IntRange(0, len(made)).Draw(t, "arrived")]
+		p.addValid(arrived...)
+		seen := map[format.Hash]bool{}
+		for len(seen) < len(arrived) {
+			cut, err := format.ParseCut(p.cut(0, rs, epoch).Append(nil))
+			if err != nil || len(cut) == 0 {
+				t.Fatalf("cut %v, %v, with %d batches left", cut, err, len(arrived)-len(seen))
+			}
+			batches := p.named(cut)
+			p.order(p.height+1, batches)
+			for _, b := range batches {
+				if seen[b.Digest] || p.isNew(b.Digest) {
+					t.Fatal("a batch was or could be ordered twice")
+				}
+				seen[b.Digest] = true
+			}
+		}
+		if p.weight != 0 {
+			t.Fatalf("weight %d is left", p.weight)
+		}
+	})
+}
+
+func TestCutIsFair(t *testing.T) {
+	p, rs := testPool(3)
+	txs := newTxs(4)
+	for lane, length := range []int{100, 3, 50} {
+		p.addValid(newChain(lane, length, txs)...)
+	}
+	p.limits.total = 23 * p.lanes[0].unordered[0].weight
+	counts := func(cut format.Cut) (counts []int) {
+		for _, run := range cut {
+			counts = append(counts, run.Count)
+		}
+		return counts
+	}
+	if got := counts(p.cut(0, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
+		t.Errorf("first round: %v", got)
+	}
+	if got := counts(p.cut(1, rs, epoch)); got != nil {
+		t.Errorf("a later round took fresh batches: %v", got)
+	}
+	if got := p.named(p.cut(1, rs, epoch.Add(flight))); len(got) != 12 {
+		t.Errorf("a later round took %d batches", len(got))
+	}
+}
+
+func TestDoubtedLaneIsCutWhereAQuorumHoldsIt(t *testing.T) {
+	p, rs := testPool(4)
+	chain := newChain(3, 5, newTxs(1))
+	p.addValid(chain...)
+	tell := func(from int, complains bool, batches []*format.Batch) {
+		theirs, reports := testPool(4)
+		theirs.addValid(batches...)
+		reports.note(1, report{complaints: []int{3}}, epoch)
+		if complains {
+			reports.fetched[3] = epoch
+		}
+		r, err := parseReport(reports.compose(theirs, epoch).encode(), 4)
+		if err != nil {
+			t.Fatal(err)
+		}
+		rs.note(from, r, epoch)
+	}
+	expect := func(when string, now time.Time, want int) {
+		t.Helper()
+		if got := len(p.named(p.cut(0, rs, now))); got != want {
+			t.Errorf("%s: cut %d batches, want %d", when, got, want)
+		}
+	}
+	tell(0, false, chain)
+	tell(1, true, []*format.Batch{chain[0], chain[1], chain[3]})
+	expect("a quarter complains", epoch, 5)
+	tell(2, true, nil)
+	expect("half complain", epoch, 0)
+	rs.latest[1].spans = bytes.Repeat(rs.latest[1].spans, 2)
+	expect("one repeats its spans", epoch, 0)
+	tell(2, true, chain[:4])
+	expect("three hold some", epoch, 3)
+	expect("the reports are old", epoch.Add(reportLife), 5)
+}
+
+func TestGroups(t *testing.T) {
+	p, _ := testPool(3)
+	txs := newTxs(groupTxs / 4)
+	add := func(lane, length int) (batches []*held) {
+		for _, b := range newChain(lane, length, txs) {
+			h := p.extend(b, epoch)
+			p.schedule(h, epoch)
+			batches = append(batches, h)
+		}
+		return batches
+	}
+	expect := func(why string, now time.Time, want ...int) {
+		t.Helper()
+		group, _ := p.nextGroup(now)
+		var lanes []int
+		for _, h := range group {
+			lanes = append(lanes, h.Lane)
+		}
+		if slices.Sort(lanes); !slices.Equal(lanes, want) {
+			t.Errorf("%s: a group from lanes %v, want %v", why, lanes, want)
+		}
+	}
+	late := epoch.Add(p.limits.linger)
+	first := add(0, 1)
+	expect("a small group lingers", epoch)
+	expect("but not for long", late, 0)
+
+	p.judge(first[0], false)
+	add(0, 2)
+	add(1, 2)
+	expect("the tainted lane spoils no group", late, 1, 1)
+	expect("and goes alone", late, 0)
+	expect("batch by batch", late, 0)
+
+	flood := add(1, 50)
+	add(2, 2)
+	expect("lanes take turns", epoch, 1, 1, 2, 2)
+	p.want(flood[49:])
+	expect("a proposal goes first", epoch, 1)
+}
+
+func TestIntakeKeepsItsCredit(t *testing.T) {
+	limits := newLimits(16, time.Second, 1000)
+	in, txs := newIntake(limits), newTxs(limits.most/txWeight+10)
+	for _, c := range []struct{ own, others, want int }{
+		{0, 0, limits.most},
+		{0, 10 * limits.total, limits.share},
+		{limits.share, limits.total, 0},
+		{txWeight, limits.total - 2*limits.share, 2*limits.share - txWeight},
+	} {
+		got := in.reserve(txs, c.own, c.others)
+		if weight := weighAll(got); weight < c.want || weight >= c.want+txWeight || len(in.reserve(txs, c.own, c.others)) > 0 {
+			t.Errorf("%+v: reserved %d", c, weight)
+		}
+		refused := make([]error, len(got))
+		fill(refused, ErrBadSignature)
+		in.admit(got, refused, false)
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	f.Add(report{complaints: []int{1, 3}, spans: make([]byte, spanBytes)}.encode())
+	f.Add(encodeWants([]want{{count: 3}}))
+	f.Add(encodeOffers([][]byte{{1}, {2, 3}}, 3))
+	p, rs := testPool(4)
+	p.addValid(newChain(1, 3, newTxs(1))...)
+	f.Add(report{complaints: []int{1}, spans: append(p.lanes[1].unordered[2].Digest[:8:8], 0, 9)}.encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		again := b
+		if r, err := parseReport(b, 4); err == nil {
+			for from := range 3 {
+				rs.note(from, r, epoch)
+			}
+			p.named(p.cut(0, rs, epoch))
+			again = r.encode()
+		} else if wants, err := parseWants(b); err == nil {
+			again = encodeWants(wants)
+		} else if offers, err := parseOffers(b); err == nil {
+			again = encodeOffers(offers, 0)
+		}
+		if !bytes.Equal(again, b) {
+			t.Errorf("%x is also %x", again, b)
+		}
+	})
+}
