@@ -132,7 +132,7 @@ func (g *Generator) closeBooks() record.Client {
 			}
 		}
 	}
-	result := record.Client{Share: g.Share, Edges: g.Timeline.Edges(), Cells: total.cells.List()}
+	result := record.Client{Share: g.Share, Shares: g.Shares, Edges: g.Timeline.Edges(), Cells: total.cells.List()}
 	result.NotRun = total.lapses
 	for phase, page := range total.phases {
 		result.Setbacks = append(result.Setbacks, page.setbacks)

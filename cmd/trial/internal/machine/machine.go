@@ -46,16 +46,14 @@ func Inspect(pid int) (Process, bool) {
 	}, !dead
 }
 
-// Divide gives each of so many validators cores of its own, and returns the
-// rest, of which there is at least one.
+// Divide gives each of so many validators cores of its own, and returns the rest.
 func Divide(validators, each int) (theirs [][]int, rest []int, err error) {
 	rest, err = Cores()
 	if err != nil {
 		return nil, nil, err
 	}
-	if validators*each >= len(rest) {
-		return nil, nil, fmt.Errorf("%d validators with %d cores each, and the generator, need more than this machine's %d",
-			validators, each, len(rest))
+	if validators*each > len(rest) {
+		return nil, nil, fmt.Errorf("%d validators with %d cores each need more than this machine's %d", validators, each, len(rest))
 	}
 	for range validators {
 		theirs, rest = append(theirs, rest[:each]), rest[each:]

@@ -38,7 +38,6 @@ type Run struct {
 	Start         time.Time
 	Genesis       format.Hash
 	BlockInterval time.Duration
-	Shares        int // how many clients divide the load
 }
 
 // Findings are what a part has against the run.
@@ -81,10 +80,10 @@ type Lapse struct {
 
 // A Client is the record of one share of the load.
 type Client struct {
-	Share int
-	Edges []time.Duration // where each phase began, and last the drain
-	Cells []Cell
-	Roots []Root // of the verified megablocks that the checker replayed
+	Share, Shares int
+	Edges         []time.Duration // where each phase began, and last the drain
+	Cells         []Cell
+	Roots         []Root // of the verified megablocks that the checker replayed
 	// Setbacks counts, for each phase and by reason, the attempts that brought no
 	// answer and the rejections that nobody intended. It explains, and judges nothing.
 	Setbacks []map[string]uint64
@@ -199,5 +198,5 @@ func load(path string) (*Record, error) {
 
 func (r Run) equal(other Run) bool {
 	return string(r.File) == string(other.File) && string(r.Overrides) == string(other.Overrides) &&
-		r.Start.Equal(other.Start) && r.Genesis == other.Genesis && r.Shares == other.Shares
+		r.Start.Equal(other.Start) && r.Genesis == other.Genesis
 }

@@ -44,7 +44,7 @@ func TestNoAnswerIsInfiniteLatency(t *testing.T) {
 }
 
 func TestRecordsOfOneRunMerge(t *testing.T) {
-	run := Run{File: []byte("{}"), Start: time.Unix(100, 0), Shares: 1}
+	run := Run{File: []byte("{}"), Start: time.Unix(100, 0)}
 	cells := Cells{}
 	cells.Of(Class{Slot: time.Second}).Answer(time.Second, 2*time.Second)
 	save := func(r Record) string {

@@ -27,6 +27,9 @@ const (
 	AppCommand  = "hooked-app"
 )
 
+// HomeVariable names the validator's home in the environment of its processes.
+const HomeVariable = "MEGABLOCK_HOME"
+
 // A Keeper runs one validator through a workload. Call [Keeper.AwaitReady],
 // [Keeper.Run] and [Keeper.Close] in that order.
 type Keeper struct {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/trial/internal/link"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/internal/config"
@@ -52,10 +53,10 @@ func (p *Plan) delay(from, to int) time.Duration {
 	return p.Workload.Network.Delay(from, to)
 }
 
-// Endpoints returns the URL at which a client in a region reaches each
-// validator, and adds the relays that this takes.
-func (p *Plan) Endpoints(region int, relays *Relays) ([]string, error) {
-	var urls []string
+// Endpoints returns where a client in a region reaches each validator, and adds
+// the relays that this takes.
+func (p *Plan) Endpoints(region int, relays *Relays) ([]client.Endpoint, error) {
+	var endpoints []client.Endpoint
 	for validator, site := range p.Sites {
 		address := site.API
 		if delay := p.delay(region, validator); delay > 0 {
@@ -66,15 +67,36 @@ func (p *Plan) Endpoints(region int, relays *Relays) ([]string, error) {
 				return nil, err
 			}
 		}
-		urls = append(urls, "http://"+address)
+		endpoints = append(endpoints, client.Endpoint{URL: "http://" + address, Validator: p.Network.Nodes[validator].Name})
 	}
-	return urls, nil
+	return endpoints, nil
+}
+
+// relayed reports whether anything ever acts on the connections that one
+// validator dials to another.
+func (p *Plan) relayed(all faults, from, to int) bool {
+	return from != to && (p.delay(from, to) > 0 || all.cut(from, to) || all.cut(to, from) || len(all.on(from, workload.Degrade)) > 0)
+}
+
+// Descriptors estimates the file descriptors that keeping some validators takes.
+func (p *Plan) Descriptors(validators []int) int {
+	// A listener, and both ends of a connection for each of the mesh's three classes.
+	const perRelay, perValidator = 7, 32
+	all, count := faultsOf(p.Workload), perValidator*len(validators)
+	for _, from := range validators {
+		for to := range p.Sites {
+			if p.relayed(all, from, to) {
+				count += perRelay
+			}
+		}
+	}
+	return count
 }
 
 // links is one validator's side of the network. Distance and partitions act on
 // the connections that it dials, in both directions, so every connection has
 // one keeper. Its own degradation acts on those and on all that it accepts.
-// A connection that nothing ever acts on is direct.
+// Other connections are direct.
 type links struct {
 	plan            *Plan
 	self            int
@@ -102,7 +124,7 @@ func newLinks(plan *Plan, self int, all faults, c *config.Config) (l *links, err
 	}
 	c.Mesh.Dial = map[string]string{}
 	for peer, site := range plan.Sites {
-		if peer == self || out == nil && plan.delay(self, peer) == 0 && !all.cut(self, peer) && !all.cut(peer, self) {
+		if !plan.relayed(all, self, peer) {
 			continue
 		}
 		forth, back := append(link.Route{&l.to[peer]}, out...), append(link.Route{&l.from[peer]}, in...)

@@ -96,7 +96,7 @@ func (f *family) start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(f.command[0], f.command[1:]...)
-	cmd.Env = append(os.Environ(), "MEGABLOCK_HOME="+string(f.home))
+	cmd.Env = append(os.Environ(), HomeVariable+"="+string(f.home))
 	cmd.Stdout, cmd.Stderr = log, log
 	if f.ended, err = machine.Start(cmd, f.cores); err != nil {
 		return fmt.Errorf("start a validator: %w", err)

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/cmd/trial/internal/report"
+)
+
+// options are the flags of the commands that run something.
+type options struct {
+	overrides report.Overrides
+
+	binary, scratch, keep, profile string
+
+	// On many machines:
+	hosts  []string
+	start  time.Time
+	linger time.Duration
+}
+
+// runFlags are those that change the run, and so must be the same on every machine.
+func (o *options) runFlags(cmd *cobra.Command) {
+	f, v := cmd.Flags(), &o.overrides
+	f.SortFlags = false
+	number := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
+	f.Func("validators", "the `number` of validators", optional(&v.Validators, strconv.Atoi))
+	f.Func("rate", "the base `rate`, in requests a second", optional(&v.Rate, number))
+	f.Func("accounts", "the `number` of accounts at genesis", optional(&v.Accounts, strconv.Atoi))
+	f.Func("seed", "the `seed` of every random draw", optional(&v.Seed, func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }))
+	f.Func("regions", "the `number` of regions", optional(&v.Regions, strconv.Atoi))
+	f.Func("rtt-ms", "the round trip between regions, in `ms`; 0 connects validators directly", optional(&v.RTT, number))
+	f.Func("power-zipf", "give validator i voting power in proportion to (i+1)^-`x`", optional(&v.PowerZipf, number))
+	f.Func("shorten", "cap every long phase at so many `seconds`, and drop its min_heights", optional(&v.Shorten, number))
+	f.StringSliceVar(&v.Only, "only", nil, "keep just these `phases`")
+	f.IntVar(&v.Cores, "cores", 0, "confine each validator with its applications to `C` cores of their own")
+	f.StringVar(&v.BlockInterval, "block-interval", "", "the genesis's block interval, a `duration` such as 200ms")
+	f.StringVar(&v.Retention, "retention", "", "how much history each validator keeps, a `size or age`")
+	f.BoolVar(&v.NoSnapshots, "no-snapshots", false, "make validators catch up by replay alone")
+}
+
+func optional[T any](field **T, parse func(string) (T, error)) func(string) error {
+	return func(text string) error {
+		value, err := parse(text)
+		*field = &value
+		return err
+	}
+}
+
+// machineFlags are those that concern one machine alone.
+func (o *options) machineFlags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&o.binary, "binary", "", "the megablock `program` to run (default: build it from this module)")
+	f.StringVar(&o.scratch, "scratch", "", "the `directory` under which homes and data live until the end (default: the system's)")
+	f.StringVar(&o.keep, "keep", "", "keep the logs, the metrics of each phase and the record in this `directory`")
+	f.StringVar(&o.profile, "profile", "", "save profiles of the first validator and the generator, from the heaviest phase, in this `directory`")
+}
+
+// networkFlags are those by which the parts of a run on many machines agree.
+func (o *options) networkFlags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.Func("hosts", "each validator's HOST[:PORT] in order, as a comma-separated `list`, or @FILE with one a line", func(list string) error {
+		if path, ok := strings.CutPrefix(list, "@"); ok {
+			text, err := os.ReadFile(path)
+			o.hosts = strings.Fields(string(text))
+			return err
+		}
+		o.hosts = strings.Split(list, ",")
+		return nil
+	})
+	f.Func("start", "when the first phase begins: a `time` in Unix seconds or RFC 3339", func(text string) (err error) {
+		if unix, err := strconv.ParseInt(text, 10, 64); err == nil {
+			o.start = time.Unix(unix, 0)
+			return nil
+		}
+		if o.start, err = time.Parse(time.RFC3339, text); err != nil {
+			return fmt.Errorf("want Unix seconds, or a time such as %s", time.Now().Format(time.RFC3339))
+		}
+		return nil
+	})
+	f.BoolVar(&o.overrides.RealDelay, "real-delay", false, "the machines' own network separates the regions, so add no delay")
+	f.DurationVar(&o.linger, "linger", 15*time.Second, "how long after the drain validators stay up, and the final audit may take")
+	_ = cmd.MarkFlagRequired("hosts")
+	_ = cmd.MarkFlagRequired("start")
+}

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/cmd/trial/internal/load"
+	"tidewater.example/megablock/cmd/trial/internal/machine"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/rig"
+	"tidewater.example/megablock/cmd/trial/internal/schedule"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+)
+
+const (
+	// On one machine the network gets this long to come up, and the audit this
+	// long after the drain. Neither is waited out.
+	localStartTime = 5 * time.Minute
+	localAuditTime = 2 * time.Minute
+	// runUp is the time from a network that is ready to its first phase, in which
+	// the generator signs ahead.
+	runUp = 1500 * time.Millisecond
+	// gcPercent trades memory for a generator that is seldom held up.
+	gcPercent = 200
+)
+
+// A part is what one machine does in a run: some validators, a share of the
+// load, or on one machine all of both.
+type part struct {
+	options
+	validators    []int
+	clients       bool
+	share, shares int
+
+	workload *workload.Workload
+	log      *slog.Logger
+	dir      string // removed at the end
+	accounts *load.Accounts
+	plan     *rig.Plan
+	keepers  []*rig.Keeper
+	timeline *schedule.Timeline
+	record   record.Record
+}
+
+// local reports whether the whole run is on this machine.
+func (p *part) local() bool { return p.hosts == nil }
+
+// run does the part and cleans up. Whatever goes wrong is in the record.
+func (p *part) run(ctx context.Context, progress io.Writer) *record.Record {
+	p.log = newLogger(progress)
+	debug.SetGCPercent(gcPercent)
+	err := p.perform(ctx, progress)
+	if ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
+	if errors.Is(err, rig.ErrDied) {
+		p.record.Violations = append(p.record.Violations, record.Violation{Rule: record.RuleSurvival, Detail: err.Error()})
+		err = errors.New("the network did not come up")
+	}
+	if err := errors.Join(err, p.cleanUp()); err != nil {
+		p.record.NotRun = append(p.record.NotRun, record.Lapse{At: -1, Detail: err.Error()})
+	}
+	if p.keep != "" {
+		if err := p.record.Save(filepath.Join(p.keep, "record")); err != nil {
+			p.log.Error("the record was not kept", "error", err)
+		}
+	}
+	return &p.record
+}
+
+func (p *part) perform(ctx context.Context, progress io.Writer) (err error) {
+	for _, dir := range []string{p.scratch, p.keep, p.profile} {
+		if dir != "" {
+			err = errors.Join(err, os.MkdirAll(dir, 0o755))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if p.dir, err = os.MkdirTemp(p.scratch, "trial-"); err != nil {
+		return err
+	}
+	if p.dir, err = filepath.Abs(p.dir); err != nil {
+		return err
+	}
+	p.log.Info("preparing", "workload", p.workload.Name, "validators", p.workload.Validators, "accounts", p.workload.Accounts, "in", p.dir)
+	if err := p.layOut(); err != nil {
+		return err
+	}
+	if err := p.startValidators(ctx); err != nil {
+		return err
+	}
+
+	// What runs beside the work ends with it, and stops it by failing.
+	ctx, stop := context.WithCancel(ctx)
+	beside, ctx := errgroup.WithContext(ctx)
+	err = p.work(ctx, beside, progress)
+	stopped := ctx.Err() != nil
+	stop()
+	if failure := beside.Wait(); stopped || err == nil {
+		return failure
+	}
+	return err
+}
+
+func (p *part) work(ctx context.Context, beside *errgroup.Group, progress io.Writer) (err error) {
+	var side *clientSide
+	if p.clients {
+		if side, err = p.newClientSide(ctx, beside); err != nil {
+			return err
+		}
+		defer side.close()
+	}
+	if err := p.awaitNetwork(ctx, side); err != nil {
+		return err
+	}
+	if p.local() {
+		p.start = time.Now().Add(runUp)
+	}
+	p.timeline = schedule.New(p.workload, p.start)
+	p.log.Info("ready", "starts in", -p.timeline.Now().Round(100*time.Millisecond), "lasts", p.workload.Duration.Duration())
+	p.watch(ctx, beside)
+	if side == nil {
+		return p.timeline.Reach(ctx, len(p.workload.Phases), p.workload.Drain.Duration()+p.linger)
+	}
+	return p.send(ctx, beside, side, progress)
+}
+
+// awaitNetwork waits until this machine's validators vote, and its clients know the height.
+func (p *part) awaitNetwork(ctx context.Context, side *clientSide) error {
+	deadline := p.start
+	if p.local() {
+		deadline = time.Now().Add(localStartTime)
+	} else if time.Until(deadline) < runUp {
+		return fmt.Errorf("the start, %v, came before this machine was prepared: give a later one", p.start)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := p.awaitValidators(ctx); err != nil || side == nil {
+		return err
+	}
+	if !p.local() {
+		// A client avoids a validator that it finds down, so it must not look too early.
+		select {
+		case <-time.After(time.Until(p.start) - 2*runUp):
+		case <-ctx.Done():
+		}
+	}
+	return side.sync(ctx)
+}
+
+func (p *part) awaitValidators(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, keeper := range p.keepers {
+		group.Go(func() error { return keeper.AwaitReady(ctx) })
+	}
+	return group.Wait()
+}
+
+// watch sets going all that follows the timeline, but for the load.
+func (p *part) watch(ctx context.Context, beside *errgroup.Group) {
+	for _, keeper := range p.keepers {
+		beside.Go(func() error { return keeper.Run(ctx, p.timeline) })
+	}
+	do := func(task func()) { beside.Go(func() error { task(); return nil }) }
+	if len(p.keepers) > 0 {
+		do(func() { p.record.VerifyMicros = machine.SampleVerify(ctx) })
+	}
+	if len(p.timeline.Edges()) <= len(p.workload.Phases) {
+		do(func() { p.plan.WatchHeight(ctx, p.timeline) })
+	}
+	if p.profile != "" {
+		do(func() {
+			if err := p.takeProfiles(ctx); err != nil {
+				p.log.Warn("no profile", "error", err)
+			}
+		})
+	}
+}
+
+// cleanUp ends every process, and removes all that is not to be kept.
+func (p *part) cleanUp() error {
+	var errs []error
+	for i, keeper := range p.keepers {
+		rec, err := keeper.Close()
+		p.record.Validators, errs = append(p.record.Validators, rec), append(errs, err)
+		if p.keep != "" {
+			home := p.home(p.validators[i])
+			kept := filepath.Join(p.keep, filepath.Base(string(home)))
+			errs = append(errs, os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(home.Path("logs"))))
+		}
+	}
+	return errors.Join(append(errs, os.RemoveAll(p.dir))...)
+}

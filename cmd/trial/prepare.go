@@ -1,0 +1,190 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/cmd/trial/internal/load"
+	"tidewater.example/megablock/cmd/trial/internal/machine"
+	"tidewater.example/megablock/cmd/trial/internal/rig"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/testnet"
+)
+
+const productPackage = "tidewater.example/megablock/cmd/megablock"
+
+// read loads the workload and applies the flags to it.
+func (p *part) read(path string) (err error) {
+	if p.record.Run.File, err = os.ReadFile(path); err != nil {
+		return err
+	}
+	if p.workload, err = workload.Parse(p.record.Run.File); err != nil {
+		return fmt.Errorf("%s:\n%w", path, err)
+	}
+	if !p.local() && p.overrides.Validators == nil && len(p.hosts) != p.workload.Validators {
+		p.overrides.Validators = new(len(p.hosts))
+	}
+	if _, err := p.workload.Override(p.overrides.Overrides); err != nil {
+		return err
+	}
+	count := p.workload.Validators
+	switch {
+	case !p.local() && len(p.hosts) != count:
+		return fmt.Errorf("--hosts names %d validators, and --validators %d", len(p.hosts), count)
+	case slices.ContainsFunc(p.validators, func(i int) bool { return i < 0 || i >= count }):
+		return fmt.Errorf("--index must lie in 0..%d", count-1)
+	case p.clients && (p.share < 0 || p.share >= p.shares):
+		return errors.New("--share must be at least 0, and less than --shares")
+	}
+	p.record.Run.Start = p.start
+	p.record.Run.Overrides, err = json.Marshal(p.overrides)
+	return err
+}
+
+// layOut derives the accounts and the network, which come out the same on every machine.
+func (p *part) layOut() (err error) {
+	w := p.workload
+	for _, phase := range w.Phases {
+		for _, fault := range phase.Faults {
+			if _, whole := w.Members(fault.Who); !whole {
+				return fmt.Errorf("phase %s: the validators from %v on lack the power that %s needs", phase.Name, fault.Who.From, fault)
+			}
+		}
+	}
+	if w.Accounts > apps.MaxAccounts {
+		return fmt.Errorf("a genesis can fund %d accounts at most", apps.MaxAccounts)
+	}
+	p.accounts = load.NewAccounts(w)
+	p.plan = &rig.Plan{Workload: w, Accounts: p.accounts.Addresses, RealDelay: p.overrides.RealDelay, Log: p.log}
+	if p.local() {
+		p.plan.Sites, err = rig.LocalSites(w.Validators)
+	} else {
+		p.plan.Sites, err = rig.HostSites(p.hosts)
+	}
+	if err != nil {
+		return err
+	}
+	keys := w.Derive("validators")
+	spec := testnet.Spec{
+		Name: "trial", Seed: hex.EncodeToString(keys[:]), Time: p.genesisTime(),
+		Applications: apps.Genesis(len(p.accounts.Addresses)), Accounts: p.accounts.Addresses,
+	}
+	if interval := p.overrides.BlockInterval; interval != "" {
+		if spec.BlockInterval, err = time.ParseDuration(interval); err != nil {
+			return fmt.Errorf("--block-interval: %w", err)
+		}
+	}
+	for i, power := range w.Powers() {
+		site := p.plan.Sites[i]
+		spec.Nodes = append(spec.Nodes, testnet.NodeSpec{Power: power, Mesh: site.Mesh, API: site.API, Admin: site.Admin})
+	}
+	if p.plan.Network, err = testnet.New(spec); err != nil {
+		return err
+	}
+	g := p.plan.Network.Genesis
+	p.record.Run.Genesis, p.record.Run.BlockInterval = g.Hash(), g.BlockInterval.Duration
+	return p.configure()
+}
+
+// genesisTime is long enough before the start that no validator waits for it,
+// and makes runs with different starts different networks.
+func (p *part) genesisTime() time.Time {
+	if p.local() {
+		return time.Now().UTC().Truncate(time.Second)
+	}
+	return p.start.UTC().Add(-time.Hour)
+}
+
+func (p *part) configure() error {
+	for i := range p.plan.Network.Nodes {
+		history := &p.plan.Network.Nodes[i].Config.History
+		history.Snapshots = !p.overrides.NoSnapshots
+		if retention := p.overrides.Retention; retention != "" {
+			if err := history.Retention.UnmarshalText([]byte(retention)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// startValidators starts this machine's validators, and leaves this process the
+// cores that they do not get.
+func (p *part) startValidators(ctx context.Context) (err error) {
+	if len(p.validators) == 0 {
+		return nil
+	}
+	if err := p.checkDescriptors(); err != nil {
+		return err
+	}
+	if p.plan.StandIn, err = os.Executable(); err != nil {
+		return err
+	}
+	if p.plan.Product, err = p.product(ctx); err != nil {
+		return err
+	}
+	cores := make([][]int, len(p.validators))
+	if p.overrides.Cores > 0 {
+		var rest []int
+		if cores, rest, err = machine.Divide(len(p.validators), p.overrides.Cores); err != nil {
+			return err
+		}
+		if len(rest) == 0 && p.clients {
+			return errors.New("--cores leaves no core for the generator")
+		}
+		if len(rest) > 0 {
+			if err := machine.Confine(rest); err != nil {
+				return err
+			}
+		}
+	}
+	for i, index := range p.validators {
+		keeper, err := rig.Start(p.plan, index, p.home(index), cores[i])
+		if err != nil {
+			return err
+		}
+		p.keepers = append(p.keepers, keeper)
+	}
+	return nil
+}
+
+func (p *part) home(validator int) config.Home {
+	return config.Home(filepath.Join(p.dir, p.plan.Network.Nodes[validator].Name))
+}
+
+// checkDescriptors refuses a network whose relays this process cannot hold.
+func (p *part) checkDescriptors() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if need := p.plan.Descriptors(p.validators); uint64(need) > limit.Cur {
+		return fmt.Errorf("the relays need about %d file descriptors, and a process may have %d: use fewer validators, --rtt-ms 0, or more machines", need, limit.Cur)
+	}
+	return nil
+}
+
+// product returns the path of the megablock binary.
+func (p *part) product(ctx context.Context) (string, error) {
+	if p.binary != "" {
+		return filepath.Abs(p.binary)
+	}
+	path := filepath.Join(p.dir, "megablock")
+	build := exec.CommandContext(ctx, "go", "build", "-o", path, productPackage)
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build megablock (run from within its module, or give --binary): %w\n%s", err, bytes.TrimSpace(output))
+	}
+	return path, nil
+}

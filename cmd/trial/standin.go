@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/cmd/trial/internal/hook"
+	"tidewater.example/megablock/cmd/trial/internal/rig"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/internal/config"
+)
+
+// The commands here are for the rig alone. It runs them in place of the
+// product's, with the validator's home in the environment.
+
+func standInHome() (config.Home, *hook.Panel, error) {
+	home := config.Home(os.Getenv(rig.HomeVariable))
+	if home == "" {
+		return "", nil, errors.New("only a running trial starts this command")
+	}
+	panel, err := hook.OpenPanel(home)
+	return home, panel, err
+}
+
+func hookedAppCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: rig.AppCommand + " NAME", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			index := slices.Index(apps.Names(), args[0])
+			if index < 0 {
+				return fmt.Errorf("no application is called %s", args[0])
+			}
+			home, panel, err := standInHome()
+			if err != nil {
+				return err
+			}
+			return appkit.Run(cmd.Context(), hook.Wrap(apps.All()[index], workload.App(index), home, panel), nil)
+		},
+	}
+}
+
+func byzantineNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: rig.NodeCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, _, err := standInHome(); err != nil {
+				return err
+			}
+			return errors.ErrUnsupported
+		},
+	}
+}
