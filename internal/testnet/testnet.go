@@ -47,6 +47,13 @@ type NodeSpec struct {
 	Mesh, API, Admin string
 }
 
+// Config returns the default configuration, listening where the spec says.
+func (s NodeSpec) Config() config.Config {
+	c := config.Default()
+	c.Mesh.Listen, c.API.Listen, c.Admin.Listen = listenAt(s.Mesh), listenAt(s.API), s.Admin
+	return c
+}
+
 // A Network is a laid-out network. The caller may adjust the genesis and the
 // configurations before it writes any home.
 type Network struct {
@@ -71,8 +78,7 @@ func New(spec Spec) (*Network, error) {
 	n := &Network{Genesis: g, accounts: spec.Accounts}
 	var followers []format.Address
 	for i, s := range spec.Nodes {
-		node := Node{Config: config.Default(), NodeKey: Key(spec.Seed, fmt.Sprint("node ", i))}
-		node.Config.Mesh.Listen, node.Config.API.Listen, node.Config.Admin.Listen = listenAt(s.Mesh), listenAt(s.API), s.Admin
+		node := Node{Config: s.Config(), NodeKey: Key(spec.Seed, fmt.Sprint("node ", i))}
 		switch {
 		case s.Power == 0:
 			node.Name = fmt.Sprint("follower", len(followers))

@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/supervise"
+	"tidewater.example/megablock/internal/testnet"
+)
+
+const (
+	maxDevValidators = 100
+	// devStartTimeout allows for 1,300 processes, or for a busy small machine.
+	devStartTimeout = 5 * time.Minute
+	// nodeGrace outlasts the grace that a node gives its own applications.
+	nodeGrace    = 20 * time.Second
+	logTailLines = 10
+	demoLoan     = 100_000_000 // 100 USD
+)
+
+type devFlags struct {
+	once       bool
+	validators int
+	interval   time.Duration
+	apps       []string
+	dir        string
+	load       int
+}
+
+func (c *cli) devCommand() *cobra.Command {
+	var f devFlags
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a network on this machine, and settle a bundle on it",
+		Long: `It starts validators on free ports, each with the twelve applications as processes beside it,
+settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes all that it made.`,
+		Example: "  megablock dev --validators 7 --app counter='./counter -v'",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return c.dev(cmd.Context(), f) },
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&f.once, "once", false, "exit after the bundle's receipt")
+	flags.IntVar(&f.validators, "validators", 4, fmt.Sprintf("how many validators, up to %d", maxDevValidators))
+	flags.DurationVar(&f.interval, "block-interval", time.Second, "the least time between megablocks")
+	flags.StringArrayVar(&f.apps, "app", nil, "add an application, or replace one of the twelve: `NAME=COMMAND`")
+	flags.StringVar(&f.dir, "dir", "", "put the homes in this new `directory`, and keep them afterwards")
+	flags.IntVar(&f.load, "load", 0, "keep sending transactions; --load=RATE sets how many a second")
+	flags.Lookup("load").NoOptDefVal = "100"
+	return cmd
+}
+
+func (c *cli) dev(ctx context.Context, f devFlags) (err error) {
+	if f.dir == "" {
+		if f.dir, err = os.MkdirTemp("", "megablock-dev-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(f.dir)
+	}
+	network, err := writeDevNetwork(f)
+	if err != nil {
+		return err
+	}
+	c.note("Starting %d validators, with homes and logs in %s", f.validators, network.Home)
+
+	running, stop := context.WithCancel(ctx)
+	var nodes sync.WaitGroup
+	defer nodes.Wait()
+	defer stop()
+	// A node that ends during the start fails it. Later, killing one is an
+	// experiment that the others should survive.
+	starting, fail := context.WithCancelCause(running)
+	defer fail(nil)
+	for _, node := range network.Nodes {
+		nodes.Go(func() {
+			if err := runDevNode(running, node, f.validators); err != nil && starting.Err() == nil {
+				fail(fmt.Errorf("%w. Its log ends:\n%s", err, logTail(nodeLog(node))))
+			} else if err != nil {
+				c.note("%v. Start it again with: %s start --home %s", err, programName(), node.Home)
+			}
+		})
+	}
+
+	s, err := openSession(network.Home, dialFlags{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	receipt, err := c.settleDemo(starting, s, network)
+	if err != nil {
+		if cause := context.Cause(starting); cause != nil {
+			err = cause
+		}
+		return err
+	}
+	fail(nil)
+	if err := c.show(devView{network, receipt, f.once}); err != nil || f.once {
+		return err
+	}
+	return s.sendLoad(running, f.load)
+}
+
+func writeDevNetwork(f devFlags) (view networkView, err error) {
+	if f.validators < 1 || f.validators > maxDevValidators {
+		return view, fmt.Errorf("--validators must be 1 to %d: for more, use 'megablock testnet' and several machines", maxDevValidators)
+	}
+	commands := map[string]config.Application{}
+	for _, flag := range f.apps {
+		name, line, _ := strings.Cut(flag, "=")
+		command := strings.Fields(line)
+		if !format.ValidName(name) || len(command) == 0 {
+			return view, fmt.Errorf("--app %s: write NAME=COMMAND", flag)
+		}
+		if command[0], err = findProgram(command[0]); err != nil {
+			return view, fmt.Errorf("--app %s: %w", name, err)
+		}
+		commands[name] = config.Application{Command: command}
+	}
+	powers, err := nodePowers(f.validators, 0, nil)
+	if err != nil {
+		return view, err
+	}
+	spec := testnet.Spec{Name: "dev", BlockInterval: f.interval}
+	if spec.Nodes, err = testnet.LocalNodes(powers...); err != nil {
+		return view, err
+	}
+	dir, err := filepath.Abs(f.dir)
+	if err != nil {
+		return view, err
+	}
+	return writeNetwork(dir, spec, commands)
+}
+
+func nodeLog(node nodeView) string { return node.Home.Path("node.log") }
+
+func runDevNode(ctx context.Context, node nodeView, validators int) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// Every process would otherwise start as many threads as the machine has cores.
+	share := max(2, runtime.GOMAXPROCS(0)/validators)
+	return supervise.Process{
+		Name:    node.Name,
+		Command: []string{self, "start", "--home", string(node.Home)},
+		Env:     []string{fmt.Sprint("GOMAXPROCS=", share)},
+		Log:     nodeLog(node),
+		Grace:   nodeGrace,
+	}.Run(ctx)
+}
+
+func logTail(path string) string {
+	log, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return strings.Join(lines[max(0, len(lines)-logTailLines):], "\n")
+}
+
+// settleDemo waits for the network, and then borrows, swaps and repays.
+func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (receiptView, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, devStartTimeout, errors.New("the network did not start: run it with --dir to keep the logs"))
+	defer cancel()
+	var urls []string
+	for _, node := range network.Nodes {
+		urls = append(urls, node.API)
+	}
+	if err := c.awaitReady(ctx, newProber(urls, nil)); err != nil {
+		return receiptView{}, err
+	}
+	key, err := loadAccountKey(s.home, fundedNames[0])
+	if err != nil {
+		return receiptView{}, err
+	}
+	receipt, err := s.submit(ctx, client.Transaction{Key: key, Legs: apps.BorrowSwapRepay(demoLoan, demoLoan)})
+	if err != nil {
+		return receiptView{}, err
+	}
+	return receipt, receipt.failure()
+}
+
+type devView struct {
+	networkView
+	Receipt receiptView `json:"receipt"`
+
+	once bool
+}
+
+// devExamples are printed for pasting, and run by the end-to-end tests.
+var devExamples = []string{
+	"tx --from alice ledger transfer @bob USD 100",
+	"tx --from bob --dry-run ledger withdraw USD 5000, exchange swap 0 USD all 1, ledger deposit @carol EUR all",
+	"query ledger account @bob",
+	"status",
+}
+
+func (v devView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "\n@%s borrowed, swapped and repaid in one bundle:\n", fundedNames[0])
+	v.Receipt.writeText(w)
+	if v.once {
+		return
+	}
+	fmt.Fprintln(w, "\nnode\tAPI and web page\tmetrics")
+	for _, node := range v.Nodes {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", node.Name, node.API, node.Metrics)
+	}
+	fmt.Fprintln(w, "\nFunded accounts:")
+	v.Accounts.writeText(w)
+	fmt.Fprintf(w, "\nTry these in another terminal, and stop the network with Ctrl-C:\n  export MEGABLOCK_HOME=%s\n", v.Home)
+	for _, example := range devExamples {
+		fmt.Fprintf(w, "  %s %s\n", programName(), example)
+	}
+}
+
+// findProgram makes a program's path absolute, so that a node finds it from
+// wherever it is started.
+func findProgram(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/testnet"
+)
+
+type account struct {
+	Name    string         `json:"name"`
+	Address format.Address `json:"address"`
+}
+
+func (a account) writeText(w io.Writer) { fmt.Fprintf(w, "@%s\t%s\n", a.Name, a.Address) }
+
+type accounts []account
+
+func (as accounts) writeText(w io.Writer) {
+	for _, a := range as {
+		a.writeText(w)
+	}
+}
+
+func (c *cli) keysCommand() *cobra.Command {
+	list := func(*cobra.Command, []string) error {
+		all, err := loadAccounts(c.home)
+		if err != nil {
+			return err
+		}
+		return c.show(all)
+	}
+	cmd := &cobra.Command{
+		Use:   "keys",
+		Short: "List and create the named keys that sign transactions",
+		Long:  "Each key is a private file under keys/accounts in the home. Write @NAME for its address in any command.",
+		Args:  cobra.NoArgs,
+		RunE:  list,
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "list",
+		Short: "List the keys and their addresses",
+		Args:  cobra.NoArgs,
+		RunE:  list,
+	}, &cobra.Command{
+		Use:   "new NAME",
+		Short: "Create a key",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			created, err := saveAccount(c.home, args[0], testnet.Key("", ""))
+			if err != nil {
+				return err
+			}
+			return c.show(created)
+		},
+	})
+	return cmd
+}
+
+func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account, error) {
+	if !format.ValidName(name) {
+		return account{}, fmt.Errorf("%q cannot name a key: use up to %d letters, digits, '_' or '-'", name, format.MaxNameBytes)
+	}
+	err := config.SaveKey(home.AccountKeyFile(name), key)
+	if errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%s already has a key named %s: choose another name", home, name)
+	}
+	return account{name, config.AddressOf(key)}, err
+}
+
+func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
+	key, err := config.LoadKey(home.AccountKeyFile(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no key named %s: see 'megablock keys'", home, name)
+	}
+	return key, err
+}
+
+// loadAccounts returns the home's named keys, sorted by name.
+func loadAccounts(home config.Home) (accounts, error) {
+	files, err := os.ReadDir(filepath.Dir(home.AccountKeyFile("any")))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	all := accounts{}
+	for _, file := range files {
+		if name, ok := strings.CutSuffix(file.Name(), ".key"); ok {
+			key, err := loadAccountKey(home, name)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, account{name, config.AddressOf(key)})
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,114 @@
+// Megablock runs a validator whose applications share one consensus, and talks
+// to a network of them. Start with:
+//
+//	megablock dev
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/internal/config"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
+	if err := c.command().ExecuteContext(ctx); err != nil {
+		c.showError(err)
+		os.Exit(1)
+	}
+}
+
+// A cli holds what all commands share.
+type cli struct {
+	stdout, stderr io.Writer
+
+	home config.Home
+	json bool
+}
+
+func (c *cli) command() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:           "megablock",
+		Short:         "Many applications, one consensus, and bundles that are atomic across them",
+		Version:       release(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(c.stdout)
+	root.SetErr(c.stderr)
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
+	})
+	root.PersistentFlags().StringVar((*string)(&c.home), "home", defaultHome(),
+		"the `directory` with the genesis, keys and configuration; or set MEGABLOCK_HOME")
+	root.PersistentFlags().BoolVar(&c.json, "json", false, "print JSON")
+
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Try it:", c.devCommand())
+	group("Use a network:", c.txCommand(), c.queryCommand(), c.receiptCommand(), c.rootsCommand(), c.blockCommand(), c.keysCommand())
+	group("Run a node:", c.initCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.replayCommand())
+	root.AddCommand(c.versionCommand())
+	return root
+}
+
+func defaultHome() string {
+	user, _ := os.UserHomeDir() // without one, the working directory will do
+	return cmp.Or(os.Getenv("MEGABLOCK_HOME"), filepath.Join(user, ".megablock"))
+}
+
+// release returns the version that the Go toolchain stamped on this program.
+func release() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+type versionView struct {
+	Release string `json:"release"`
+	Go      string `json:"go"`
+}
+
+func (v versionView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "megablock %s, built with %s\n", v.Release, v.Go)
+}
+
+func (c *cli) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return c.show(versionView{release(), runtime.Version()})
+		},
+	}
+}
+
+// programName returns how to run this program again, for commands to paste.
+func programName() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/megablock"
+	}
+	return os.Args[0]
+}

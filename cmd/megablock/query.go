@@ -1,0 +1,195 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+)
+
+type answerView struct {
+	Height format.Height `json:"height"`
+	Found  bool          `json:"found"`
+	Value  string        `json:"value"`
+	// Computed marks the answer of a named query: only the reads behind it are proven.
+	Computed bool       `json:"computed,omitempty"`
+	Verified *proofView `json:"verified"`
+}
+
+func (v answerView) writeText(w io.Writer) {
+	value := v.Value
+	if !v.Found {
+		value = "none: there is no such key (for a named query, add --call)"
+	}
+	fmt.Fprintf(w, "value\t%s\nheight\t%d\n", value, v.Height)
+	switch {
+	case v.Verified == nil:
+		fmt.Fprintf(w, "verified\tno: this is one node's word\n")
+	case v.Computed:
+		fmt.Fprintf(w, "verified\tonly the state that it was computed from: %s\n", v.Verified)
+	default:
+		fmt.Fprintf(w, "verified\t%s\n", v.Verified)
+	}
+}
+
+func (c *cli) queryCommand() *cobra.Command {
+	var (
+		options        client.ReadOptions
+		call, unproven bool
+	)
+	cmd := c.asks(&cobra.Command{
+		Use:   "query APPLICATION KEY [ARGUMENT...]",
+		Short: "Read an application's state, and verify the proof",
+		Long:  "A key is written like a leg of 'megablock tx'. docs/applications.md lists the keys and queries of the twelve.",
+		Example: `  megablock query ledger account @alice
+  megablock query --height 12 exchange pool 0
+  megablock query --call exchange quote 0 USD 5000`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		question, err := s.accounts.readLeg(words(args))
+		if err != nil {
+			return nil, err
+		}
+		if err := s.checkApplication(question.App); err != nil {
+			return nil, err
+		}
+		q := client.Query{Application: question.App, Key: question.Call, Unproven: unproven}
+		if call {
+			q.Key, q.Call = nil, question.Call
+		}
+		answer, err := s.Query(ctx, q, options)
+		if err != nil {
+			return nil, err
+		}
+		return answerView{answer.Height, call || answer.Value != nil, s.accounts.valueText(answer.Value), call, s.proof(answer.Certificate)}, nil
+	})
+	registerHeights(cmd, &options)
+	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key")
+	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")
+	return cmd
+}
+
+type headerView struct {
+	Height   format.Height `json:"height"`
+	Time     time.Time     `json:"time"`
+	Verified *proofView    `json:"verified"`
+}
+
+func (s *session) header(certificate *client.Certificate) headerView {
+	m := certificate.Manifest
+	return headerView{m.Height, time.UnixMilli(m.Time).UTC(), s.proof(certificate)}
+}
+
+func (v headerView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "height\t%d\ntime\t%s\nverified\t%s\n\n", v.Height, v.Time.Format(time.RFC3339Nano), v.Verified)
+}
+
+type rootsView struct {
+	headerView
+	Parts []partView `json:"parts"`
+}
+
+type partView struct {
+	Name    string      `json:"name"`
+	Root    format.Hash `json:"state_root"`
+	Results format.Hash `json:"results_root"`
+}
+
+func (v rootsView) writeText(w io.Writer) {
+	v.headerView.writeText(w)
+	for _, part := range v.Parts {
+		fmt.Fprintf(w, "%s\t%s\n", part.Name, part.Root)
+	}
+	fmt.Fprintf(w, "(combined)\t%s\n", v.Verified.Root)
+}
+
+// atHeight reads the optional HEIGHT argument.
+func atHeight(args []string) (client.ReadOptions, error) {
+	if len(args) == 0 {
+		return client.ReadOptions{}, nil
+	}
+	height, err := strconv.ParseUint(args[0], 10, 64)
+	if err != nil || height == 0 {
+		return client.ReadOptions{}, fmt.Errorf("%q is not a height: they count from 1", args[0])
+	}
+	return client.ReadOptions{Height: format.Height(height)}, nil
+}
+
+func (c *cli) rootsCommand() *cobra.Command {
+	return c.asks(&cobra.Command{
+		Use:   "roots [HEIGHT]",
+		Short: "Print the combined root of a height, and each application's",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		options, err := atHeight(args)
+		if err != nil {
+			return nil, err
+		}
+		certificate, err := s.Roots(ctx, options)
+		if err != nil {
+			return nil, err
+		}
+		v, m := rootsView{headerView: s.header(certificate)}, certificate.Manifest
+		for i, sub := range m.Apps {
+			v.Parts = append(v.Parts, partView{s.partName(format.Part(i)), sub.Root, sub.Results})
+		}
+		v.Parts = append(v.Parts, partView{s.partName(format.NodePart), m.Node.Root, m.Node.Results})
+		return v, nil
+	})
+}
+
+type blockView struct {
+	headerView
+	Transactions []settledView `json:"transactions"` // in the order of a serial run
+}
+
+type settledView struct {
+	ID format.ID `json:"id"`
+	outcomeView
+	Sender string   `json:"sender,omitempty"` // empty if it never ran
+	Legs   []string `json:"legs,omitempty"`
+}
+
+func (v blockView) writeText(w io.Writer) {
+	v.headerView.writeText(w)
+	for _, tx := range v.Transactions {
+		fmt.Fprintf(w, "%s\t%s\t%.13s\t%s\n", tx.ID, tx.Status, tx.Sender, strings.Join(tx.Legs, ", "))
+	}
+	fmt.Fprintf(w, "transactions: %d\n", len(v.Transactions))
+}
+
+func (c *cli) blockCommand() *cobra.Command {
+	return c.asks(&cobra.Command{
+		Use:     "block [HEIGHT]",
+		Aliases: []string{"megablock"},
+		Short:   "List what a megablock settled",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		options, err := atHeight(args)
+		if err != nil {
+			return nil, err
+		}
+		block, err := s.Megablock(ctx, true, options)
+		if err != nil {
+			return nil, err
+		}
+		v := blockView{s.header(block.Certificate), []settledView{}}
+		for _, list := range append(block.Singles, block.Bundles, block.Unrun) {
+			for _, settled := range list {
+				tx := settledView{ID: settled.ID, outcomeView: viewOutcome(settled.Outcome)}
+				if settled.Tx != nil {
+					tx.Sender, tx.Legs = s.accounts.withNames(settled.Tx.Sender().Value().String()), s.legTexts(settled.Tx.Legs)
+				}
+				v.Transactions = append(v.Transactions, tx)
+			}
+		}
+		return v, nil
+	})
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tidewater.example/megablock/format"
+)
+
+// wordPattern matches a word of the readable form: quoted text, a run of other
+// characters, or the comma between two legs.
+var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^\s,]+|,`)
+
+// words splits arguments into words, so that it does not matter how the shell
+// grouped them.
+func words(args []string) []string {
+	return wordPattern.FindAllString(strings.Join(args, " "), -1)
+}
+
+// readLegs reads legs such as "ledger withdraw USD 5, exchange deposit @bob USD all".
+func (as accounts) readLegs(words []string) ([]format.Leg, error) {
+	var legs []format.Leg
+	for {
+		end := slices.Index(words, ",")
+		if end < 0 {
+			end = len(words)
+		}
+		leg, err := as.readLeg(words[:end])
+		if err != nil {
+			return nil, fmt.Errorf("leg %d: %w", len(legs), err)
+		}
+		legs = append(legs, leg)
+		if end == len(words) {
+			return legs, nil
+		}
+		words = words[end+1:]
+	}
+}
+
+// readLeg reads an application's name and what to tell it: a method with its
+// arguments or, for an application that is not written on appkit, one quoted
+// text or 0x byte string, which goes as it is.
+func (as accounts) readLeg(words []string) (format.Leg, error) {
+	if len(words) < 2 {
+		return format.Leg{}, errors.New("name an application and a method, as in: ledger transfer @bob USD 100")
+	}
+	app, method, rest := words[0], words[1], words[2:]
+	if raw, err := format.ReadValue(method); len(rest) == 0 && err == nil && (raw.Kind == format.KindBytes || method[0] == '"') {
+		return format.Leg{App: app, Call: []byte(raw.Data)}, nil
+	}
+	if !format.ValidName(method) {
+		return format.Leg{}, fmt.Errorf("%s cannot name a method", method)
+	}
+	args := make(format.Values, len(rest))
+	for i, word := range rest {
+		var err error
+		if args[i], err = as.readValue(word); err != nil {
+			return format.Leg{}, err
+		}
+	}
+	return format.Leg{App: app, Call: format.EncodeCall(method, args...)}, nil
+}
+
+func (as accounts) readValue(word string) (format.Value, error) {
+	name, isAddress := strings.CutPrefix(word, "@")
+	if !isAddress || !format.ValidName(name) {
+		return format.ReadValue(word)
+	}
+	for _, a := range as {
+		if a.Name == name {
+			return a.Address.Value(), nil
+		}
+	}
+	return format.Value{}, fmt.Errorf("no key is named %s: see 'megablock keys', or write the address in hexadecimal", name)
+}
+
+// callText returns a call or a state key in readable form.
+func (as accounts) callText(encoded []byte) string {
+	call, err := format.ParseCall(encoded)
+	if err != nil {
+		return rawText(encoded)
+	}
+	return as.withNames(call.String())
+}
+
+// valueText returns a state value in readable form.
+func (as accounts) valueText(encoded []byte) string {
+	values, err := format.ParseValues(encoded)
+	if err != nil {
+		return rawText(encoded)
+	}
+	return as.withNames(values.String())
+}
+
+func (as accounts) withNames(text string) string {
+	for _, a := range as {
+		text = strings.ReplaceAll(text, "@"+a.Address.String(), "@"+a.Name)
+	}
+	return text
+}
+
+// rawText returns bytes in the form that readLeg passes on as they are.
+func rawText(b []byte) string {
+	if slices.ContainsFunc(b, func(c byte) bool { return c < ' ' || c > '~' }) {
+		return "0x" + hex.EncodeToString(b)
+	}
+	return fmt.Sprintf("%q", b)
+}

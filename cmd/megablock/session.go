@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/config"
+)
+
+// A session is a client of the network that a home's genesis describes.
+type session struct {
+	*client.Client
+	home     config.Home
+	genesis  *genesis.Genesis
+	accounts accounts
+}
+
+// dialFlags say how to reach a network.
+type dialFlags struct {
+	nodes   []string
+	ca      string
+	timeout time.Duration
+}
+
+func (f *dialFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.nodes, "node", nil, "the `URLs` to ask, in place of those that the home gives")
+	cmd.Flags().StringVar(&f.ca, "ca", "", "a PEM `file` of the certificates to trust for https")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to wait")
+}
+
+func (f *dialFlags) urls() []string {
+	urls := make([]string, len(f.nodes))
+	for i, node := range f.nodes {
+		if urls[i] = node; !strings.Contains(node, "://") {
+			urls[i] = "http://" + node
+		}
+	}
+	return urls
+}
+
+func (f *dialFlags) tls() (*tls.Config, error) {
+	if f.ca == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(f.ca)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", f.ca)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+func loadGenesis(home config.Home) (*genesis.Genesis, error) {
+	g, err := genesis.Load(home.GenesisFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s has no genesis.json: set --home or MEGABLOCK_HOME to the directory that 'megablock dev' printed, or copy a network's genesis there", home)
+	}
+	return g, err
+}
+
+func openSession(home config.Home, flags dialFlags) (*session, error) {
+	s := &session{home: home}
+	var err error
+	if s.genesis, err = loadGenesis(home); err != nil {
+		return nil, err
+	}
+	if s.accounts, err = loadAccounts(home); err != nil {
+		return nil, err
+	}
+	options := client.Config{Genesis: s.genesis}
+	if options.TLS, err = flags.tls(); err != nil {
+		return nil, err
+	}
+	for _, url := range flags.urls() {
+		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url})
+	}
+	s.Client, err = client.New(options)
+	return s, err
+}
+
+// asks completes a command that puts one question to the network. The function
+// may return a view together with an error, to show it and yet fail.
+func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session, args []string) (view, error)) *cobra.Command {
+	var flags dialFlags
+	flags.register(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := openSession(c.home, flags)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
+		defer cancel()
+		result, err := ask(ctx, s, args)
+		if result != nil {
+			return errors.Join(c.show(result), err)
+		}
+		return withRemedy(err)
+	}
+	return cmd
+}
+
+func withRemedy(err error) error {
+	if errors.Is(err, client.ErrUnverifiable) {
+		return fmt.Errorf("%w\nEither the node lies, or this home has another network's genesis: compare it with 'megablock status'", err)
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrGaveUp) {
+		return fmt.Errorf("%w\nSee 'megablock status' for whether the network is up, or allow a longer --timeout", err)
+	}
+	return err
+}
+
+// registerHeights adds the flags of a read.
+func registerHeights(cmd *cobra.Command, o *client.ReadOptions) {
+	cmd.Flags().Uint64Var((*uint64)(&o.Height), "height", 0, "read at exactly this height (default the newest)")
+	cmd.Flags().Uint64Var((*uint64)(&o.MinHeight), "min-height", 0, "never read below this height, such as a receipt's")
+	cmd.MarkFlagsMutuallyExclusive("height", "min-height")
+}
+
+// A proofView says whose signatures were checked.
+type proofView struct {
+	Root       format.Hash `json:"combined_root"`
+	Signers    []string    `json:"signers"`
+	Power      int64       `json:"power"`
+	TotalPower int64       `json:"total_power"`
+}
+
+func (s *session) proof(certificate *client.Certificate) *proofView {
+	if certificate == nil {
+		return nil
+	}
+	proof := &proofView{Root: certificate.Manifest.Root, TotalPower: s.genesis.TotalPower()}
+	for _, i := range certificate.Signers {
+		proof.Signers = append(proof.Signers, s.genesis.Validators[i].Name)
+		proof.Power += s.genesis.Validators[i].Power
+	}
+	return proof
+}
+
+func (p *proofView) String() string {
+	return fmt.Sprintf("root %.12s, signed by %d validators with %d of %d voting power", p.Root, len(p.Signers), p.Power, p.TotalPower)
+}
+
+// partName names a part. The node's own is in brackets, as no application can be.
+func (s *session) partName(part format.Part) string {
+	if part == format.NodePart {
+		return "(node)"
+	}
+	return s.genesis.Applications[part].Name
+}
+
+func (s *session) checkApplication(name string) error {
+	if _, ok := s.genesis.Part(name); ok {
+		return nil
+	}
+	names := make([]string, len(s.genesis.Applications))
+	for i, app := range s.genesis.Applications {
+		names[i] = app.Name
+	}
+	return fmt.Errorf("this network has no application %q: choose from %s", name, strings.Join(names, ", "))
+}

@@ -1,0 +1,269 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tidewater.example/megablock/internal/config"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+const (
+	statusTimeout = 5 * time.Second // for one node to answer once
+	statusPoll    = 200 * time.Millisecond
+	barWidth      = 30
+)
+
+func (c *cli) statusCommand() *cobra.Command {
+	var (
+		flags dialFlags
+		wait  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show a node's phase, height and alarms",
+		Long: "It asks the node of this home or, from a client's home, every validator in the genesis.\n" +
+			"It fails if no node answers.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			urls, err := c.statusURLs(flags)
+			if err != nil {
+				return err
+			}
+			trust, err := flags.tls()
+			if err != nil {
+				return err
+			}
+			ctx := cmd.Context()
+			if !wait || cmd.Flags().Changed("timeout") {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, flags.timeout)
+				defer cancel()
+			}
+			return c.showStatus(ctx, newProber(urls, trust), wait)
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until ready, for as long as it takes unless --timeout is given")
+	return cmd
+}
+
+func (c *cli) showStatus(ctx context.Context, p prober, wait bool) error {
+	if wait {
+		if err := c.awaitReady(ctx, p); err != nil {
+			return err
+		}
+	}
+	all := p.probe(ctx)
+	if all.count(func(s nodeStatus) bool { return s.err == nil }) == 0 {
+		return fmt.Errorf("%s does not answer: start it, or name another with --node (%w)", all[0].url, all[0].err)
+	}
+	if len(all) == 1 {
+		return c.show(all[0])
+	}
+	return c.show(all)
+}
+
+func (c *cli) statusURLs(flags dialFlags) ([]string, error) {
+	if len(flags.nodes) > 0 {
+		return flags.urls(), nil
+	}
+	own, err := config.Load(c.home.ConfigFile())
+	if err == nil {
+		return []string{localURL(own.API)}, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	g, err := loadGenesis(c.home)
+	if err != nil {
+		return nil, err
+	}
+	urls := make([]string, len(g.Validators))
+	for i, v := range g.Validators {
+		urls[i] = v.API
+	}
+	return urls, nil
+}
+
+// localURL returns where this machine reaches its own node's API.
+func localURL(api config.API) string {
+	host, port, _ := net.SplitHostPort(api.Listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "localhost"
+	}
+	if api.TLSKey != "" {
+		return "https://" + net.JoinHostPort(host, port)
+	}
+	return "http://" + net.JoinHostPort(host, port)
+}
+
+// A prober asks nodes for their status, which needs no genesis.
+type prober struct {
+	urls []string
+	http *http.Client
+}
+
+func newProber(urls []string, trust *tls.Config) prober {
+	return prober{urls, &http.Client{Timeout: statusTimeout, Transport: &http.Transport{TLSClientConfig: trust}}}
+}
+
+func (p prober) probe(ctx context.Context) networkStatus {
+	all := make(networkStatus, len(p.urls))
+	var asking sync.WaitGroup
+	for i, url := range p.urls {
+		asking.Go(func() {
+			reply, err := apiv1connect.NewNodeServiceClient(p.http, url).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+			if all[i] = (nodeStatus{url: url, err: err}); err == nil {
+				all[i].GetStatusResponse = reply.Msg
+			}
+		})
+	}
+	asking.Wait()
+	return all
+}
+
+// awaitReady shows progress until every node is ready: in place on a terminal,
+// and otherwise as a line now and then.
+func (c *cli) awaitReady(ctx context.Context, p prober) error {
+	const quiet = 5 * time.Second
+	live, printed := isTerminal(c.stderr), time.Now()
+	if live {
+		defer fmt.Fprint(c.stderr, eraseLine)
+	}
+	for poll := time.Tick(statusPoll); ; {
+		all := p.probe(ctx)
+		ready := all.count(nodeStatus.GetReady)
+		if ready == len(all) {
+			return nil
+		}
+		line := fmt.Sprintf("%s %d of %d nodes ready", bar(uint64(ready), uint64(len(all))), ready, len(all))
+		if len(all) == 1 {
+			line = all[0].progress()
+		}
+		if live {
+			fmt.Fprint(c.stderr, eraseLine, line)
+		} else if !c.json && time.Since(printed) >= quiet {
+			fmt.Fprintln(c.stderr, line)
+			printed = time.Now()
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return fmt.Errorf("not ready (%s): %w", line, context.Cause(ctx))
+		}
+	}
+}
+
+const eraseLine = "\r\x1b[K"
+
+func bar(done, total uint64) string {
+	filled := int(barWidth * float64(min(done, total)) / float64(max(total, 1)))
+	return "[" + strings.Repeat("█", filled) + strings.Repeat("·", barWidth-filled) + "]"
+}
+
+// A nodeStatus holds either a reply or an error.
+type nodeStatus struct {
+	url string
+	*apiv1.GetStatusResponse
+	err error
+}
+
+func (s nodeStatus) MarshalJSON() ([]byte, error) {
+	if s.err != nil {
+		var b strings.Builder
+		err := writeJSON(&b, map[string]string{"url": s.url, "error": s.err.Error()})
+		return []byte(b.String()), err
+	}
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(s.GetStatusResponse)
+}
+
+func (s nodeStatus) phase() string {
+	if s.err != nil {
+		return "no answer"
+	}
+	return strings.ToLower(strings.TrimPrefix(s.Phase.String(), "PHASE_"))
+}
+
+func (s nodeStatus) progress() string {
+	if s.GetLag() == 0 {
+		return strings.TrimSuffix(s.phase()+": "+s.GetDetail(), ": ")
+	}
+	line := fmt.Sprintf("%s %s, height %d of %d", bar(s.Height, s.NetworkHeight), s.phase(), s.Height, s.NetworkHeight)
+	if s.TimeLeftMs > 0 {
+		line += fmt.Sprintf(", about %v left", (time.Duration(s.TimeLeftMs) * time.Millisecond).Round(time.Second))
+	}
+	return line
+}
+
+func (s nodeStatus) writeText(w io.Writer) {
+	fmt.Fprintf(w, "node\t%s at %s, %s\n", cmp.Or(s.Validator, "a follower"), s.url, s.Release)
+	fmt.Fprintf(w, "network\t%s, genesis %.12s, %d peers\n", s.Network, s.GenesisHash, s.Peers)
+	fmt.Fprintf(w, "phase\t%s\nready\t%s\nvoting\t%s\n", s.phase(), yesNo(s.Ready), yesNo(s.Voting))
+	if s.Detail != "" {
+		fmt.Fprintf(w, "because\t%s\n", s.Detail)
+	}
+	fmt.Fprintf(w, "height\t%d, kept from %d\n", s.Height, s.OldestHeight)
+	if !s.Ready && s.Lag > 0 {
+		fmt.Fprintf(w, "progress\t%s\n", s.progress())
+	}
+	fmt.Fprintln(w, "\napplication\trunning\theight\tbacklog")
+	for _, app := range s.Applications {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", app.Name, yesNo(app.Connected), app.Height, app.Backlog)
+	}
+	s.writeAlarms(w)
+}
+
+func (s nodeStatus) writeAlarms(w io.Writer) {
+	for _, d := range s.GetDisagreements() {
+		kind := strings.ToLower(strings.TrimPrefix(d.Kind.String(), "KIND_"))
+		fmt.Fprintf(w, "\nALARM from %s: %s on %s at height %d. %s\n", s.url, kind, d.Application, d.Height, d.Detail)
+	}
+	for _, e := range s.GetEquivocations() {
+		fmt.Fprintf(w, "\nALARM from %s: %s signed two %ss at height %d, round %d.\n", s.url, e.Validator, e.Kind, e.Height, e.Round)
+	}
+}
+
+type networkStatus []nodeStatus
+
+func (all networkStatus) count(is func(nodeStatus) bool) (n int) {
+	for _, s := range all {
+		if is(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (all networkStatus) writeText(w io.Writer) {
+	fmt.Fprintln(w, "node\tAPI\tphase\theight\tlag\tready\tvoting")
+	for _, s := range all {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
+			cmp.Or(s.GetValidator(), "-"), s.url, s.phase(), s.GetHeight(), s.GetLag(), yesNo(s.GetReady()), yesNo(s.GetVoting()))
+	}
+	for _, s := range all {
+		s.writeAlarms(w)
+	}
+}
+
+func yesNo(b bool) string {
+	if b {
+		return "yes"
+	}
+	return "no"
+}

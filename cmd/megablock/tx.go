@@ -1,0 +1,248 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+)
+
+func (c *cli) txCommand() *cobra.Command {
+	var (
+		from, memo       string
+		dryRun, signOnly bool
+	)
+	cmd := c.asks(&cobra.Command{
+		Use:   "tx --from NAME APPLICATION METHOD [ARGUMENT...] [, APPLICATION METHOD ...]",
+		Short: "Send a single or a bundle, and print its verified receipt",
+		Long: `Commas separate the legs of a bundle, which applies in all its applications or in none.
+An argument is a number, a word, "quoted text", @NAME or @HEX for an address, or 0xHEX for bytes.
+For an application that is not written on appkit, give just its name and one "text" or 0xHEX.
+The command fails unless the transaction applies.`,
+		Example: `  megablock tx --from alice ledger transfer @bob USD 100
+  megablock tx --from alice ledger withdraw USD 5000, exchange swap 0 USD all 1, ledger deposit @bob EUR all`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		t, err := s.readTransaction(from, args)
+		if err != nil {
+			return nil, err
+		}
+		t.Memo = []byte(memo)
+		switch {
+		case dryRun:
+			return s.dryRun(ctx, t)
+		case signOnly:
+			return s.signOnly(ctx, t)
+		}
+		receipt, err := s.submit(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		return receipt, receipt.failure()
+	})
+	cmd.Flags().StringVar(&from, "from", "", "the `name` of the key that signs")
+	cmd.Flags().StringVar(&memo, "memo", "", "text to sign and store with it")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what each leg would do, and send nothing")
+	cmd.Flags().BoolVar(&signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "sign-only")
+	return cmd
+}
+
+func (s *session) readTransaction(from string, args []string) (t client.Transaction, err error) {
+	if from == "" {
+		return t, errors.New("name the sender with --from: 'megablock keys' lists the names")
+	}
+	if t.Key, err = loadAccountKey(s.home, from); err != nil {
+		return t, err
+	}
+	if t.Legs, err = s.accounts.readLegs(words(args)); err != nil {
+		return t, err
+	}
+	for _, leg := range t.Legs {
+		if err := s.checkApplication(leg.App); err != nil {
+			return t, err
+		}
+	}
+	return t, nil
+}
+
+func (s *session) submit(ctx context.Context, t client.Transaction) (receiptView, error) {
+	receipt, err := s.Submit(ctx, t)
+	if sent, ok := errors.AsType[*client.SubmitError](err); ok {
+		err = fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", sent.Err, sent.ID)
+	}
+	if err != nil {
+		return receiptView{}, err
+	}
+	return s.receipt(receipt, t.Legs), nil
+}
+
+type outcomeView struct {
+	Status string `json:"status"`
+	Leg    *uint8 `json:"leg,omitempty"`
+	Code   string `json:"code,omitempty"`
+	Reason string `json:"reason,omitempty"`
+
+	outcome format.Outcome
+}
+
+func viewOutcome(o format.Outcome) outcomeView {
+	v := outcomeView{Status: o.Status.String(), Code: o.Code, Reason: o.Reason, outcome: o}
+	if o.Status == format.Rejected {
+		v.Leg = &o.Leg
+	}
+	return v
+}
+
+func (v outcomeView) failure() error {
+	if v.outcome.Status == format.Applied {
+		return nil
+	}
+	return fmt.Errorf("the transaction changed nothing: %s", v.outcome)
+}
+
+type receiptView struct {
+	ID format.ID `json:"id"`
+	outcomeView
+	Height   format.Height `json:"height"`
+	Legs     []string      `json:"legs,omitempty"`
+	Verified *proofView    `json:"verified"`
+}
+
+func (s *session) receipt(r *client.Receipt, legs []format.Leg) receiptView {
+	return receiptView{r.ID, viewOutcome(r.Outcome), r.Height, s.legTexts(legs), s.proof(r.Certificate)}
+}
+
+func (s *session) legTexts(legs []format.Leg) (texts []string) {
+	for _, leg := range legs {
+		texts = append(texts, leg.App+" "+s.accounts.callText(leg.Call))
+	}
+	return texts
+}
+
+func (v receiptView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "id\t%s\n", v.ID)
+	for i, leg := range v.Legs {
+		fmt.Fprintf(w, "leg %d\t%s\n", i, leg)
+	}
+	fmt.Fprintf(w, "outcome\t%s\nheight\t%d\nverified\t%s\n", v.outcome, v.Height, v.Verified)
+}
+
+type traceView struct {
+	outcomeView
+	Height format.Height  `json:"height"`
+	Legs   []legTraceView `json:"legs"`
+}
+
+type legTraceView struct {
+	Call   string      `json:"call"`
+	Purse  string      `json:"purse,omitempty"` // after the leg, if it was accepted
+	Writes []writeView `json:"writes,omitempty"`
+}
+
+type writeView struct {
+	Key   string `json:"key"`
+	Value string `json:"value"` // empty for a deletion
+}
+
+func (s *session) dryRun(ctx context.Context, t client.Transaction) (view, error) {
+	trace, err := s.DryRun(ctx, t, client.ReadOptions{})
+	if err != nil {
+		return nil, err
+	}
+	v := traceView{outcomeView: viewOutcome(trace.Outcome), Height: trace.Height}
+	for i, call := range s.legTexts(t.Legs) {
+		leg := legTraceView{Call: call}
+		if i < len(trace.Legs) {
+			leg.Purse = trace.Legs[i].Purse.String()
+			for _, write := range trace.Legs[i].Writes {
+				leg.Writes = append(leg.Writes, writeView{s.accounts.callText(write.Key), s.accounts.valueText(write.Value)})
+			}
+		}
+		v.Legs = append(v.Legs, leg)
+	}
+	return v, v.failure()
+}
+
+func (v traceView) writeText(w io.Writer) {
+	for i, leg := range v.Legs {
+		fmt.Fprintf(w, "leg %d\t%s\n", i, leg.Call)
+		for _, write := range leg.Writes {
+			if write.Value == "" {
+				fmt.Fprintf(w, "  deletes\t%s\n", write.Key)
+			} else {
+				fmt.Fprintf(w, "  sets\t%s = %s\n", write.Key, write.Value)
+			}
+		}
+		if leg.Purse != "" {
+			fmt.Fprintf(w, "  purse\t%s\n", leg.Purse)
+		}
+	}
+	fmt.Fprintf(w, "dry run\t%s, on top of height %d\n", v.outcome, v.Height)
+}
+
+// A signedView is the JSON form of the API's SubmitRequest.
+type signedView struct {
+	Transaction []byte `json:"transaction"`
+	Wait        bool   `json:"wait"`
+}
+
+func (v signedView) writeText(w io.Writer) { _ = writeJSON(w, v) }
+
+func (s *session) signOnly(ctx context.Context, t client.Transaction) (view, error) {
+	if _, err := s.Sync(ctx); err != nil { // the expiry depends on the height
+		return nil, err
+	}
+	tx, err := s.Sign(t)
+	if err != nil {
+		return nil, err
+	}
+	return signedView{tx.Bytes, true}, nil
+}
+
+// A fateView describes a transaction that has no receipt.
+type fateView struct {
+	ID      format.ID     `json:"id"`
+	Status  string        `json:"status"`
+	Height  format.Height `json:"height"`
+	Certain bool          `json:"certain"`
+	Advice  string        `json:"advice"`
+}
+
+func (v fateView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "id\t%s\nstatus\t%s as of height %d\nadvice\t%s\n", v.ID, v.Status, v.Height, v.Advice)
+}
+
+func (c *cli) receiptCommand() *cobra.Command {
+	return c.asks(&cobra.Command{
+		Use:   "receipt ID",
+		Short: "Find out what has become of a transaction",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		var id format.ID
+		if err := id.UnmarshalText([]byte(args[0])); err != nil {
+			return nil, fmt.Errorf("%q is not a transaction's ID: %w", args[0], err)
+		}
+		fate, err := s.Lookup(ctx, id, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain}
+		switch {
+		case fate.State == client.Final:
+			return s.receipt(fate.Receipt, nil), nil
+		case fate.State == client.Pruned:
+			v.Advice = "ask a node that keeps an archive, with --node"
+		case fate.Lapsed(id):
+			v.Status, v.Advice = "lapsed", "it was never ordered and never can be, so it is safe to sign anew"
+		default:
+			v.Advice = "it may yet settle: ask again, and do not sign it anew"
+		}
+		return v, nil
+	})
+}

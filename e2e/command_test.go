@@ -1,0 +1,162 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/testnet"
+)
+
+type receiptJSON struct {
+	ID, Status string
+	Height     int
+	Legs       []string
+	Verified   struct{ Power int }
+}
+
+func TestDevOnce(t *testing.T) {
+	takeSlot(t)
+	dev := runJSON[struct {
+		Home    string
+		Nodes   []struct{}
+		Receipt receiptJSON
+	}](t, "dev", "--once")
+	if r := dev.Receipt; len(dev.Nodes) != 4 || r.Status != "applied" || len(r.Legs) != 3 || r.Verified.Power < 3 {
+		t.Errorf("dev --once printed %+v", dev)
+	}
+	if _, err := os.Stat(dev.Home); err == nil {
+		t.Errorf("%s was left behind", dev.Home)
+	}
+}
+
+func TestDevAsANewUser(t *testing.T) {
+	takeSlot(t)
+	// The path is too long for a socket, and one application is given by command.
+	dir := filepath.Join(t.TempDir(), strings.Repeat("deep", 25))
+	log := filepath.Join(t.TempDir(), "dev.log")
+	t.Cleanup(func() { inspectLogs(t, dir) })
+	dev := spawn(t, log, nil, "dev", "--dir", dir, "--validators", "2", "--block-interval", blockInterval.String(),
+		"--load=10", "--app", "oracle="+megablock+" app oracle")
+	var printed string
+	await(t, "dev to print its commands", func() bool {
+		text, _ := os.ReadFile(log)
+		printed = string(text)
+		return strings.HasSuffix(printed, " status\n") || t.Failed()
+	})
+	wantText(t, printed, "applied", "@alice", "MEGABLOCK_HOME="+dir)
+	in := func(line string) []string { return append(strings.Fields(line), "--home", dir) }
+
+	pasted := regexp.MustCompile(`(?m)^  `+regexp.QuoteMeta(megablock)+` (.*)$`).FindAllStringSubmatch(printed, -1)
+	if len(pasted) < 3 {
+		t.Fatalf("too few commands to paste in:\n%s", printed)
+	}
+	for _, command := range pasted {
+		run(t, in(command[1])...)
+	}
+
+	run(t, in("keys new dave")...)
+	wantText(t, run(t, in("query ledger account @dave")...), "no such key", "signed by 2 validators")
+	const bundle = " ledger withdraw USD 700, lending deposit @dave USD all"
+	wantText(t, run(t, in("tx --dry-run --from alice"+bundle)...), "account @dave = 700 ", "applied")
+	sent := runJSON[receiptJSON](t, in("tx --from alice"+bundle)...)
+	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --min-height ", sent.Height))...), " 700 0 0 0 ")
+	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --height ", sent.Height-1))...), "no such key")
+	wantText(t, run(t, in("query --call ledger balance @dave USD")...), "computed from")
+	wantText(t, run(t, in(fmt.Sprint("block ", sent.Height))...), sent.ID, "@alice", bundle)
+	wantText(t, run(t, in(fmt.Sprint("roots ", sent.Height))...), "loyalty", "(combined)")
+	if found := runJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {
+		t.Errorf("tx printed %+v, and receipt %+v", sent, found)
+	}
+	runFailing(t, "funds", in("tx --from dave ledger transfer @alice USD 1")...)
+	runFailing(t, "choose from ledger", in("tx --from dave leger transfer @alice USD 1")...)
+	runFailing(t, `{"error":`, in("--json tx --from nobody ledger transfer @alice USD 1")...)
+
+	urls := regexp.MustCompile(`validator0 +(\S+) +(\S+)`).FindStringSubmatch(printed)
+	request := run(t, in("tx --sign-only --from alice ledger transfer @dave USD 1")...)
+	wantText(t, body(t)(http.Post(urls[1]+"/megablock.api.v1.NodeService/Submit", "application/json", strings.NewReader(request))), "STATUS_APPLIED")
+	wantText(t, body(t)(http.Get(urls[2])), "megablock_supervise_restarts_total")
+
+	pidFiles, _ := filepath.Glob(filepath.Join(dir, "*/run/*.pid"))
+	if len(pidFiles) != 2*13 {
+		t.Errorf("found %d pid files, want one for each node and application", len(pidFiles))
+	}
+	var pids []int
+	for _, file := range pidFiles {
+		pids = append(pids, awaitPID(t, file))
+	}
+	dev.doomed.Store(true)
+	check(t, syscall.Kill(awaitPID(t, dev.pidFile), syscall.SIGINT))
+	wantText(t, dev.awaitExit(t), "exit status 0")
+	for i, pid := range pids {
+		if alive(pid) {
+			t.Errorf("the process of %s was left behind", pidFiles[i])
+		}
+	}
+}
+
+func body(t *testing.T) func(*http.Response, error) string {
+	return func(reply *http.Response, err error) string {
+		t.Helper()
+		check(t, err)
+		defer reply.Body.Close()
+		text, err := io.ReadAll(reply.Body)
+		check(t, err)
+		return string(text)
+	}
+}
+
+func TestOperatorsAssembleANetwork(t *testing.T) {
+	takeSlot(t)
+	dir := t.TempDir()
+	t.Cleanup(func() { inspectLogs(t, dir) })
+	specs, err := testnet.LocalNodes(1, 1)
+	check(t, err)
+	treasury := filepath.Join(dir, "treasury")
+	treasurer := runJSON[struct{ Address string }](t, "keys", "new", "treasurer", "--home", treasury)
+
+	assemble := []string{"genesis", "--network", "assembled", "--fund", treasurer.Address, "--out", filepath.Join(dir, "out")}
+	var homes []config.Home
+	for i, spec := range specs {
+		home := config.Home(filepath.Join(dir, fmt.Sprint("operator", i)))
+		run(t, "init", "--home", string(home), "--name", filepath.Base(string(home)), "--mesh", spec.Mesh, "--api", spec.API, "--admin", spec.Admin)
+		runFailing(t, "already holds a node", "init", "--home", string(home))
+		homes, assemble = append(homes, home), append(assemble, home.Path("validator.json"))
+	}
+	for _, file := range runJSON[struct{ Files []string }](t, assemble...).Files {
+		content, err := os.ReadFile(file)
+		check(t, err)
+		for _, home := range append(homes, config.Home(treasury)) {
+			check(t, os.WriteFile(home.Path(filepath.Base(file)), content, 0o644))
+		}
+	}
+
+	runFailing(t, "does not answer", "status", "--home", string(homes[0]))
+	for _, home := range homes {
+		spawn(t, home.Path("node.log"), nil, "start", "--home", string(home))
+	}
+	wantText(t, run(t, "status", "--wait", "--home", string(homes[0])), "operator0", "live", "ledger")
+	run(t, "tx", "--home", treasury, "--timeout", patience.String(), "--from", "treasurer", "ledger burn USD 5")
+}
+
+func TestTestnetRepeatsFromASeed(t *testing.T) {
+	t.Parallel()
+	layOut := func() string {
+		dir := t.TempDir()
+		wantText(t, run(t, "testnet", "--out", dir, "--seed", "s", "--hosts", "a.example,b.example", "--powers", "5,3,1", "--followers", "1"),
+			"http://b.example:26657", "http://a.example:26667", "follower0")
+		text, err := os.ReadFile(filepath.Join(dir, "validator2/genesis.json"))
+		check(t, err)
+		return string(text)
+	}
+	if first, again := layOut(), layOut(); first != again {
+		t.Errorf("one seed gave two networks:\n%s\n%s", first, again)
+	}
+}

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/supervise"
+)
+
+const (
+	// An application executes on one goroutine. More threads than this only wake
+	// each other up, and a dozen applications share the machine.
+	maxApplicationProcs = 4
+
+	// How long WithApplication waits for the application to load its state.
+	applicationStartTimeout = 10 * time.Minute
+	applicationPoll         = 50 * time.Millisecond
+)
+
+// link returns where an application listens, and the process to run for it,
+// which is nil if the operator runs it.
+func (s *settings) link(name string, defaultCommand []string) (protocol.Endpoint, *supervise.Process, error) {
+	app := s.config.Applications[name]
+	if path, ok := strings.CutPrefix(app.Address, "unix:"); ok {
+		return protocol.Endpoint{Address: "unix:" + s.home.Path(path)}, nil, nil
+	}
+	if app.Address != "" {
+		return protocol.Endpoint{Address: app.Address, Key: s.nodeKey, Peer: app.Key}, nil, nil
+	}
+	socket, err := s.home.Socket(name)
+	if err != nil {
+		return protocol.Endpoint{}, nil, err
+	}
+	variables := map[string]string{
+		"MEGABLOCK_APPLICATION": name,
+		"MEGABLOCK_LISTEN":      "unix:" + socket,
+		"MEGABLOCK_DATA":        s.data.Application(name),
+		"MEGABLOCK_GENESIS":     s.home.GenesisFile(),
+		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(s.config.History.Archive),
+		"GOMAXPROCS":            strconv.Itoa(min(runtime.GOMAXPROCS(0), maxApplicationProcs)),
+	}
+	p := &supervise.Process{
+		Name:    name,
+		Command: slices.Clone(app.Command),
+		Dir:     string(s.home),
+		Log:     s.home.LogFile(name),
+		PIDFile: s.home.ApplicationPIDFile(name),
+	}
+	if len(p.Command) == 0 {
+		p.Command = append(slices.Clone(defaultCommand), name)
+	}
+	for variable, value := range variables {
+		p.Env = append(p.Env, variable+"="+value)
+		for i := range app.Command {
+			p.Command[i] = strings.ReplaceAll(p.Command[i], "$"+variable, value)
+		}
+	}
+	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(s.data.Application(name), 0o700)
+}
+
+// startApplications starts the applications that the node supervises, and dials
+// all of them. It waits for none. They stop after the parts that call them.
+func (n *node) startApplications() error {
+	supervisor := supervise.New(n.log, n.metrics)
+	ctx, cancel := context.WithCancel(context.Background())
+	var children sync.WaitGroup
+	n.onClose(func() error {
+		cancel()
+		children.Wait()
+		return nil
+	})
+	for _, app := range n.genesis.Applications {
+		endpoint, process, err := n.link(app.Name, n.options.AppCommand)
+		if err != nil {
+			return err
+		}
+		client, err := protocol.Dial(endpoint)
+		if err != nil {
+			return fmt.Errorf("application %s: %w", app.Name, err)
+		}
+		n.onClose(client.Close)
+		n.applications = append(n.applications, client)
+		if process != nil {
+			children.Go(func() { supervisor.Keep(ctx, *process) })
+		}
+	}
+	return nil
+}
+
+// WithApplication calls use with one application of a stopped node, which it
+// runs or reaches just as the node would.
+func WithApplication(ctx context.Context, options Options, name string, use func(protocol.Application) error) error {
+	s, err := loadSettings(options.Home)
+	if err != nil {
+		return err
+	}
+	if _, ok := s.genesis.Part(name); !ok {
+		return fmt.Errorf("the genesis in %s has no application %q", s.home, name)
+	}
+	unlock, err := s.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	endpoint, process, err := s.link(name, options.AppCommand)
+	if err != nil {
+		return err
+	}
+
+	var child sync.WaitGroup
+	defer child.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if process != nil {
+		child.Go(func() {
+			if err := process.Run(ctx); err != nil {
+				cancel(fmt.Errorf("%w: see %s", err, process.Log))
+			}
+		})
+	}
+	client, err := protocol.Dial(endpoint)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := awaitApplication(ctx, client); err != nil {
+		return fmt.Errorf("%s at %s: %w", name, endpoint.Address, err)
+	}
+	return use(client)
+}
+
+func awaitApplication(ctx context.Context, app protocol.Application) error {
+	ctx, cancel := context.WithTimeout(ctx, applicationStartTimeout)
+	defer cancel()
+	for poll := time.Tick(applicationPoll); ; {
+		if _, err := app.Info(ctx); ctx.Err() == nil && !errors.Is(err, protocol.ErrUnavailable) {
+			return err
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/supervise"
+)
+
+// settings is the checked content of a home.
+type settings struct {
+	home    config.Home // absolute
+	config  config.Config
+	data    config.Data
+	genesis *genesis.Genesis
+
+	nodeKey      ed25519.PrivateKey
+	consensusKey ed25519.PrivateKey // nil on a follower
+	validator    string             // its name, or empty on a follower
+}
+
+func (s *settings) isValidator() bool { return s.consensusKey != nil }
+
+// LoadConfig reads a home's configuration.
+func LoadConfig(home config.Home) (config.Config, error) {
+	c, err := config.Load(home.ConfigFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no node: create one with 'megablock init', or name another with --home", home)
+	}
+	return c, err
+}
+
+func loadSettings(home config.Home) (*settings, error) {
+	dir, err := filepath.Abs(string(home))
+	if err != nil {
+		return nil, err
+	}
+	s := &settings{home: config.Home(dir)}
+	if s.config, err = LoadConfig(s.home); err != nil {
+		return nil, err
+	}
+	s.data = s.home.Data(s.config)
+	if s.genesis, err = genesis.Load(s.home.GenesisFile()); err != nil {
+		return nil, fmt.Errorf("%w: copy the network's genesis there", err)
+	}
+	if err := s.loadKeys(); err != nil {
+		return nil, err
+	}
+	for name := range s.config.Applications {
+		if _, ok := s.genesis.Part(name); !ok {
+			return nil, fmt.Errorf("config.toml has [applications.%s], but the genesis has no such application: correct or remove it", name)
+		}
+	}
+	for name := range s.config.Mesh.Dial {
+		if !slices.ContainsFunc(s.genesis.Validators, func(v genesis.Validator) bool { return v.Name == name }) {
+			return nil, fmt.Errorf("config.toml has mesh.dial.%s, but the genesis has no such validator: correct or remove it", name)
+		}
+	}
+	return s, nil
+}
+
+func (s *settings) loadKeys() (err error) {
+	if s.nodeKey, err = config.LoadKey(s.home.NodeKeyFile()); err != nil {
+		return err
+	}
+	address := config.AddressOf(s.nodeKey)
+	i := slices.IndexFunc(s.genesis.Validators, func(v genesis.Validator) bool { return v.NodeKey == address })
+	s.consensusKey, err = config.LoadKey(s.home.ConsensusKeyFile())
+	switch {
+	case i < 0 && errors.Is(err, fs.ErrNotExist):
+		return nil // a follower
+	case err != nil:
+		return err
+	case i < 0 || s.genesis.Validators[i].ConsensusKey != config.AddressOf(s.consensusKey):
+		return fmt.Errorf("%s lists no validator with this home's keys: copy the right genesis there, or to run as a follower move %s away",
+			s.home.GenesisFile(), s.home.ConsensusKeyFile())
+	}
+	s.validator = s.genesis.Validators[i].Name
+	return nil
+}
+
+// lock keeps a second node out of the home and the data directory, which would
+// otherwise vote with the same key. It writes the pid file.
+func (s *settings) lock() (unlock func() error, err error) {
+	if err := errors.Join(os.MkdirAll(s.home.RunDir(), 0o700), os.MkdirAll(string(s.data), 0o700)); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(string(s.data))
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = fmt.Errorf("another node is using %s: stop it first (see %s)", s.data, s.home.NodePIDFile())
+	}
+	if err == nil {
+		err = supervise.WritePID(s.home.NodePIDFile(), os.Getpid())
+	}
+	if err != nil {
+		dir.Close()
+		return nil, err
+	}
+	return func() error {
+		os.Remove(s.home.NodePIDFile())
+		return dir.Close()
+	}, nil
+}
+
+// claimData ties the data directory to the genesis, or checks that it is tied.
+// The mark is the name of an empty file, which a power loss cannot tear.
+func (s *settings) claimData() error {
+	const prefix = "genesis-"
+	want := prefix + s.genesis.Hash().String()
+	entries, err := os.ReadDir(string(s.data))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if hash, ok := strings.CutPrefix(entry.Name(), prefix); ok && entry.Name() != want {
+			return fmt.Errorf("the data in %s belongs to genesis %.12s, but %s is %.12s: put that genesis back, or give this one a new home",
+				s.data, hash, s.home.GenesisFile(), s.genesis.Hash())
+		}
+	}
+	if err := os.WriteFile(filepath.Join(string(s.data), want), nil, 0o644); err != nil {
+		return err
+	}
+	// Stores sync their own directories, but not those that lead to them.
+	for _, dir := range s.data.Dirs() {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	return errors.Join(config.SyncDir(string(s.data)), config.SyncDir(filepath.Dir(string(s.data))))
+}

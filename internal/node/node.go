@@ -1,0 +1,303 @@
+// Package node puts a validator or a follower together from a home directory,
+// and runs it. It holds wiring, and nothing else.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+const (
+	// gcPercent trades memory for fewer collections. The node's heap is mostly
+	// batches on their way through. GOGC overrides it.
+	gcPercent = 200
+
+	// stopTimeout bounds the wait for the parts to stop, so that a node whose
+	// disk hangs still ends.
+	stopTimeout = 30 * time.Second
+)
+
+// Options say which node to run.
+type Options struct {
+	Home    config.Home
+	Logger  *slog.Logger
+	Release string // reported in its status
+	// AppCommand, with a name appended, serves each application that the
+	// configuration does not mention.
+	AppCommand []string
+
+	// The decorators are optional.
+	WrapNetwork func(mesh.Network) mesh.Network
+	WrapChain   func(engine.Chain) engine.Chain
+	WrapHandler func(http.Handler) http.Handler
+}
+
+// Run runs a node, as the main business of this process. It returns nil once ctx
+// has ended or the halt height is saved. After any other end the node cannot
+// safely go on, and the process must exit.
+func Run(ctx context.Context, options Options) (err error) {
+	s, err := loadSettings(options.Home)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	n := &node{settings: s, options: options, log: options.Logger, metrics: newRegistry()}
+	for _, step := range []func() error{n.claimHome, n.openPorts, n.openStores, n.startApplications, n.connectMesh, n.assemble} {
+		if err := step(); err != nil {
+			return errors.Join(err, n.close())
+		}
+	}
+	return n.run(ctx)
+}
+
+// A node is filled in step by step, in the order of its fields.
+type node struct {
+	*settings
+	options Options
+	log     *slog.Logger
+	metrics *prometheus.Registry
+
+	parts   []part         // what runs, once all is open
+	closers []func() error // what to close after that, last first
+
+	meshPort, apiPort net.Listener
+	apiTLS            *tls.Config
+	batches           *batchlog.Log
+	history           *history.Store
+	applications      []protocol.Application
+	network           mesh.Network
+}
+
+// A part runs until its context ends. If it returns sooner, the node ends.
+type part struct {
+	name string
+	run  func(context.Context) error
+}
+
+func (n *node) add(name string, run func(context.Context) error) {
+	n.parts = append(n.parts, part{name, run})
+}
+
+func (n *node) onClose(close func() error) { n.closers = append(n.closers, close) }
+
+func (n *node) close() (err error) {
+	for _, close := range slices.Backward(n.closers) {
+		err = errors.Join(err, close())
+	}
+	return err
+}
+
+func (n *node) claimHome() error {
+	unlock, err := n.lock()
+	if err != nil {
+		return err
+	}
+	n.onClose(unlock)
+	return n.claimData()
+}
+
+// openPorts comes early, so that a port in use is found before anything starts.
+func (n *node) openPorts() (err error) {
+	if n.isValidator() { // nobody dials a follower
+		if n.meshPort, err = n.listen("mesh.listen", n.config.Mesh.Listen); err != nil {
+			return err
+		}
+	}
+	if n.apiPort, err = n.listen("api.listen", n.config.API.Listen); err != nil {
+		return err
+	}
+	if c := n.config.API; c.TLSKey != "" {
+		pair, err := tls.LoadX509KeyPair(n.home.Path(c.TLSCertificate), n.home.Path(c.TLSKey))
+		if err != nil {
+			return fmt.Errorf("%w: check api.tls_certificate and api.tls_key in config.toml", err)
+		}
+		n.apiTLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
+	}
+	if n.config.Admin.Listen != "" {
+		port, err := n.listen("admin.listen", n.config.Admin.Listen)
+		if err != nil {
+			return err
+		}
+		n.add("admin", func(ctx context.Context) error { return serveAdmin(ctx, port, n.metrics) })
+	}
+	return nil
+}
+
+func (n *node) openStores() (err error) {
+	if n.batches, err = batchlog.Open(n.data.Batches(), batchlog.Options{Logger: n.log, Metrics: n.metrics}); err != nil {
+		return n.withRemedy("batch log", err)
+	}
+	n.onClose(n.batches.Close)
+	n.add("batch log", n.batches.Run)
+
+	var retention history.Retention // the zero value keeps everything
+	if c := n.config.History; !c.Archive {
+		retention = history.Retention{Bytes: c.Retention.Bytes, Age: c.Retention.Age}
+	}
+	n.history, err = history.Open(history.Config{
+		Genesis: n.genesis, Dir: n.data.History(), Log: n.batches, Retention: retention, Logger: n.log, Metrics: n.metrics,
+	})
+	if err != nil {
+		return n.withRemedy("history", err)
+	}
+	n.onClose(n.history.Close)
+	n.add("history", n.history.Run)
+
+	if last, _ := n.history.Last(); n.config.HaltHeight != 0 && last >= n.config.HaltHeight {
+		return fmt.Errorf("the node stands at height %d: once the upgrade is in place, set halt_height to 0 in config.toml", last)
+	}
+	return nil
+}
+
+func (n *node) connectMesh() error {
+	c := mesh.Config{Genesis: n.genesis.Hash(), Key: n.nodeKey, Logger: n.log, Metrics: n.metrics}
+	for _, v := range n.genesis.Validators {
+		address, overridden := n.config.Mesh.Dial[v.Name]
+		if !overridden {
+			address = v.Mesh
+		}
+		c.Validators = append(c.Validators, mesh.Validator{Key: ed25519.PublicKey(v.NodeKey[:]), Address: address})
+	}
+	for _, key := range n.config.Mesh.Followers {
+		c.Followers = append(c.Followers, key[:])
+	}
+	m, err := mesh.New(c)
+	if err != nil {
+		return err
+	}
+	n.network = decorate[mesh.Network](m, n.options.WrapNetwork)
+	n.add("mesh", func(ctx context.Context) error { return m.Run(ctx, n.meshPort) })
+	return nil
+}
+
+// assemble makes the parts that move transactions. The engine signs nothing
+// until the executor says that the rest of them are ready.
+func (n *node) assemble() error {
+	last, _ := n.history.Last()
+	lanes := lane.New(lane.Config{Genesis: n.genesis, Network: n.network, Log: n.batches, Height: last, Logger: n.log, Metrics: n.metrics})
+
+	engineConfig := engine.Config{Genesis: n.genesis, Dir: n.data.Engine(), Network: n.network, Logger: n.log, Metrics: n.metrics}
+	if n.isValidator() {
+		engineConfig.Key, engineConfig.SignerFile = n.consensusKey, n.data.SignerFile()
+	}
+	consensus, err := engine.New(engineConfig)
+	if err != nil {
+		return n.withRemedy("consensus", err)
+	}
+
+	source := catchup.New(catchup.Config{
+		Genesis: n.genesis, Network: n.network, History: n.history, Log: n.batches, Engine: consensus, Lanes: lanes,
+		Applications: n.applications, Snapshots: n.config.History.Snapshots && !n.config.History.Archive,
+		Logger: n.log, Metrics: n.metrics,
+	})
+
+	executorConfig := execute.Config{
+		Genesis: n.genesis, Applications: n.applications, History: n.history, Source: n.haltSource(source),
+		Archive: n.config.History.Archive, EvidenceDir: n.data.Evidence(), Logger: n.log, Metrics: n.metrics,
+	}
+	if n.isValidator() {
+		executorConfig.Network, executorConfig.Lanes, executorConfig.Proposes = n.network, lanes, consensus.Proposes
+	}
+	executor, err := execute.New(executorConfig)
+	if err != nil {
+		return n.withRemedy("executor", err)
+	}
+	chain := decorate(n.haltChain(executor), n.options.WrapChain)
+
+	server := api.New(api.Config{
+		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes, Engine: consensus, Network: n.network,
+		Validator: n.validator, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
+	})
+	handler := decorate(server.Handler(), n.options.WrapHandler)
+
+	n.add("lanes", lanes.Run)
+	n.add("catch-up", source.Run)
+	n.add("executor", executor.Run)
+	n.add("API", func(ctx context.Context) error { return server.Run(ctx, n.apiPort, handler) })
+	n.add("consensus", func(ctx context.Context) error { return consensus.Run(ctx, chain) })
+	if n.config.HaltHeight != 0 {
+		n.add("halt", func(ctx context.Context) error { return n.awaitHalt(ctx, executor) })
+	}
+	return nil
+}
+
+func decorate[T any](plain T, wrap func(T) T) T {
+	if wrap == nil {
+		return plain
+	}
+	return wrap(plain)
+}
+
+// run runs every part until ctx ends or one of them returns, and closes the node.
+func (n *node) run(ctx context.Context) error {
+	height, _ := n.history.Last()
+	n.log.Info("started", "network", n.genesis.Network, "validator", n.validator, "height", height, "api", n.config.API.Listen)
+
+	group, running := errgroup.WithContext(ctx)
+	for _, p := range n.parts {
+		group.Go(func() error {
+			err := p.run(running)
+			switch {
+			case running.Err() != nil:
+				return nil
+			case errors.Is(err, errHalted):
+				return err
+			case err == nil:
+				err = errors.New("ended by itself")
+			}
+			return n.withRemedy(p.name, err)
+		})
+	}
+	<-running.Done()
+	cause := context.Cause(running)
+	if ctx.Err() != nil || errors.Is(cause, errHalted) {
+		n.log.Info("stopping", "reason", cause)
+		cause = nil
+	} else {
+		n.log.Error("the node cannot go on", "error", cause)
+	}
+
+	closed := make(chan error, 1)
+	go func() {
+		_ = group.Wait() // its error is the cause
+		closed <- n.close()
+	}()
+	select {
+	case err := <-closed:
+		return errors.Join(cause, err)
+	case <-time.After(stopTimeout):
+		return errors.Join(cause, fmt.Errorf("gave up a clean stop after %v", stopTimeout))
+	}
+}
+
+// withRemedy explains a failure of a part that owns some of the data directory.
+func (n *node) withRemedy(part string, err error) error {
+	return fmt.Errorf("%s: %w\nCheck that the disk under %s is sound and has room, and start again. "+
+		"If this repeats and the other validators are well, empty that directory: the node then fetches everything from them", part, err, n.data)
+}
