@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -181,6 +182,7 @@ func (v *oneRecord) Delete([]byte)       { v.value = nil }
 
 func BenchmarkTransferWithoutAStore(b *testing.B) {
 	accounts := NewTable[Address, [4]uint64]("account")
+	assets := []string{"USD", "EUR", "GBP", "CHF"}
 	type payment struct {
 		to     Address
 		asset  string
@@ -188,10 +190,11 @@ func BenchmarkTransferWithoutAStore(b *testing.B) {
 	}
 	app := &App{Run: Methods{"transfer": Method(func(leg *Leg, a payment) error {
 		from := accounts.Get(leg, leg.Sender)
-		from[0] = Sub(from[0], a.amount)
+		id := slices.Index(assets, a.asset)
+		from[id] = Sub(from[id], a.amount)
 		accounts.Set(leg, leg.Sender, from)
 		to := accounts.Get(leg, a.to)
-		to[0] = Add(to[0], a.amount)
+		to[id] = Add(to[id], a.amount)
 		accounts.Set(leg, a.to, to)
 		return nil
 	})}.Run}

@@ -195,3 +195,17 @@ func TestTheLargestGenesisFits(t *testing.T) {
 	}
 	t.Logf("the supply of USD is %d", supply)
 }
+
+func TestLookup(t *testing.T) {
+	for _, name := range append(apps.Names(), "casino") {
+		if app, ok := apps.Lookup(name); ok != (name != "casino") || ok && app.Name != name {
+			t.Errorf("%s: got %q, %v", name, app.Name, ok)
+		}
+	}
+}
+
+func TestRegularsGetMoreBack(t *testing.T) {
+	const purchase = "bob: ledger withdraw USD 100; loyalty purchase 0 all\n"
+	start(t).Play(t, strings.Repeat("bob: loyalty visit 0 0\n", 99)+purchase+"bob: loyalty visit 0 0\n"+purchase+
+		"read loyalty card 0 => @alice 100 15")
+}
