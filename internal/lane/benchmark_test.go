@@ -3,6 +3,7 @@
 package lane
 
 import (
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -19,6 +20,16 @@ func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// timeStandardVerify shows how fast the machine is at the moment.
+func timeStandardVerify(tx *format.Tx) time.Duration {
+	const times = 100
+	began, sender := time.Now(), tx.Sender()
+	for range times {
+		ed25519.Verify(sender[:], tx.Signed(), tx.Signature())
+	}
+	return time.Since(began) / times
 }
 
 // BenchmarkLanes offers four validators b.N transactions at a fixed rate, with
@@ -68,13 +79,16 @@ func benchmarkLanes(b *testing.B, rate int, badShare float64) {
 		})
 	}
 	var ordered int64
-	var slowest time.Duration
-	for height := 1; answered.Load() < int64(b.N/validators*validators) || ordered < admitted.Load(); height++ {
+	var slowest, yardstick time.Duration
+	height := 1
+	for ; answered.Load() < int64(b.N/validators*validators) || ordered < admitted.Load(); height++ {
 		time.Sleep(time.Until(began.Add(time.Duration(height) * time.Second)))
 		txs, took := n.decideAtOnce(height)
 		ordered, slowest = ordered+int64(txs), max(slowest, took)
+		yardstick += timeStandardVerify(loads[0][0])
 	}
 	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/validators/float64(max(ordered, 1)), "cpu-µs/tx")
+	b.ReportMetric(float64(yardstick.Microseconds())/float64(height-1), "stdlib-verify-µs")
 	b.ReportMetric(float64(ordered)/float64(b.N), "ordered/offered")
 	b.ReportMetric(slowest.Seconds()*1000, "worst-ms-cut-to-synced")
 	clients.Wait()

@@ -107,7 +107,8 @@ func (l *Lanes) choose(from source, wave int) (mesh.Peer, bool) {
 	if wave%2 == 1 && from.first != nobody && int(from.first) != l.self && l.network.Up(from.first) {
 		return from.first, true
 	}
-	return l.anyPeer()
+	// If the fetch drags on, perhaps only a shunned peer has the data.
+	return l.anyPeer(wave%4 == 0)
 }
 
 // ask returns what a peer offers for wants, if anything.
@@ -124,9 +125,9 @@ func (l *Lanes) ask(ctx context.Context, peer mesh.Peer, from source, wants []wa
 	return offered
 }
 
-// anyPeer returns a validator that is up, at random. It mostly prefers those
-// that are not shunned, but not always: only a shunned one may have the data.
-func (l *Lanes) anyPeer() (mesh.Peer, bool) {
+// anyPeer returns a validator that is up, at random. Unless desperate it prefers
+// those that are not shunned.
+func (l *Lanes) anyPeer(desperate bool) (mesh.Peer, bool) {
 	var up, trusted []mesh.Peer
 	now := time.Now()
 	l.mu.Lock()
@@ -138,7 +139,7 @@ func (l *Lanes) anyPeer() (mesh.Peer, bool) {
 			}
 		}
 	}
-	if len(trusted) > 0 && rand.IntN(32) > 0 {
+	if len(trusted) > 0 && !desperate {
 		up = trusted
 	}
 	if len(up) == 0 {

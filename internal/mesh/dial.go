@@ -94,15 +94,11 @@ func (l *link) connect(ctx context.Context, pace *rate.Limiter, complain func(er
 		default:
 		}
 		attempts.Go(attempt)
-		var prompt <-chan struct{}
-		if l.class == Votes { // in other classes every queued message is a prompt
-			prompt = l.redial
-		}
 		select {
 		case c := <-won:
 			return c
 		case <-ctx.Done():
-		case <-prompt:
+		case <-l.redial:
 		case <-time.After(dialPeriod):
 		}
 	}

@@ -72,7 +72,7 @@ func (l *link) push(f frame, urgent bool) bool {
 	}
 	l.queue = append(l.queue, f)
 	l.bytes += size
-	if l.route == nil {
+	if l.route == nil && len(l.queue) == 1 {
 		signal(l.redial)
 	}
 	if urgent {
