@@ -28,6 +28,8 @@ func mustParse(t *testing.T) *Workload {
 
 func TestEveryShippedWorkloadParses(t *testing.T) {
 	files, _ := filepath.Glob("../../../../workloads/*.json")
+	short, _ := filepath.Glob("../../../../workloads/short/*.json")
+	files = append(files, short...)
 	if len(files) == 0 {
 		t.Fatal("no workloads found")
 	}

@@ -1,0 +1,213 @@
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
+)
+
+const (
+	second                 = time.Second
+	ledger, exchange       = workload.App(0), workload.App(1)
+	unanswered, turnedAway = -1, -2 // in place of a latency
+	file                   = `{"schema":1,"name":"t","seed":1,"rate":20,"validators":4,"accounts":10,
+"network":{"regions":1,"rtt_ms":0},"duration_s":40,"streams":{"main":{"mix":{"ledger":1,"exchange":1}}},
+"phases":[{"name":"a","seconds":10,"load":{"main":1}},{"name":"b","seconds":20,"load":{"main":1}%s},
+{"name":"c","seconds":10,"load":{"main":1}}],"pass":[%s]}`
+)
+
+// A scenario is a made-up run of 40 s. Each tenth of a second has a request to
+// the ledger and one to the exchange, and each second a height.
+type scenario struct {
+	phase, pass string                                                  // JSON, for phase b and the checks
+	latency     func(app workload.App, due time.Duration) time.Duration // default 500 ms
+	change      func(*record.Record)
+}
+
+func (s scenario) judge(t *testing.T) *Report {
+	t.Helper()
+	cells := record.Cells{}
+	for due := time.Duration(0); due < 40*second; due += record.Grain {
+		for _, app := range []workload.App{ledger, exchange} {
+			cell, latency := cells.Of(record.Class{Slot: due, Apps: workload.AppsOf(app)}), second/2
+			if s.latency != nil {
+				latency = s.latency(app, due)
+			}
+			if cell.Sent++; latency == turnedAway {
+				cell.Refused++
+			} else if latency != unanswered {
+				cell.Sound++
+				cell.Answer(due, due+latency)
+			}
+		}
+	}
+	rec := &record.Record{
+		Run:     record.Run{File: fmt.Appendf(nil, file, s.phase, s.pass), Overrides: []byte("{}")},
+		Clients: []record.Client{{Shares: 1, Edges: []time.Duration{0, 10 * second, 30 * second, 40 * second}, Cells: cells.List(), Setbacks: make([]map[string]uint64, 3)}},
+	}
+	for index := range 4 {
+		v := record.Validator{Index: index, Roots: []record.Root{{Height: 1, Digest: 7}}}
+		for tick := range 81 {
+			v.Samples = append(v.Samples, record.Sample{
+				Tick: tick, Height: format.Height(1 + tick/2), Serving: true, Voting: true, Prompt: true,
+				NodeMillis: 2, AppsMillis: uint32(index), MemoryMiB: 512,
+			})
+		}
+		rec.Validators = append(rec.Validators, v)
+	}
+	if s.change != nil {
+		s.change(rec)
+	}
+	r, err := Judge(rec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// during gives the exchange's requests of some stretch another latency.
+func during(from, to, latency time.Duration) func(workload.App, time.Duration) time.Duration {
+	return func(app workload.App, due time.Duration) time.Duration {
+		if app == exchange && due >= from && due < to {
+			return latency
+		}
+		return second / 2
+	}
+}
+
+// halted holds back every receipt that would come in some stretch.
+func halted(from, to time.Duration) func(workload.App, time.Duration) time.Duration {
+	return func(_ workload.App, due time.Duration) time.Duration {
+		if due+second/2 > from && due < to {
+			return to - due + second/2
+		}
+		return second / 2
+	}
+}
+
+func struck(began, ended time.Duration, count uint64) func(*record.Record) {
+	return func(rec *record.Record) {
+		rec.Validators[0].Strikes = []record.Strike{{Phase: 1, Victim: true, Due: 10 * second, Began: began, Ended: ended, Count: count}}
+	}
+}
+
+func lagging(fromTick, toTick int) func(*record.Record) {
+	return func(rec *record.Record) {
+		for tick := fromTick; tick < toTick; tick++ {
+			rec.Validators[0].Samples[tick].Height -= 3
+		}
+	}
+}
+
+func TestEachLimitMeasuresWhatTheSchemaSays(t *testing.T) {
+	const kill, spike = `,"faults":[{"action":"kill"}]`, `,"spikes":[{"apps":"all","kind":"local","per_s":0.1,"ms":2000}]`
+	spiked := func(rec *record.Record) {
+		rec.Validators[3].Spikes = []record.Spike{{Phase: 1, App: exchange, Began: 18 * second, Ended: 20 * second}}
+	}
+	for name, c := range map[string]struct {
+		scenario
+		measured float64
+		ok       bool
+	}{
+		"p99 at its bound":       {scenario{pass: `"p99_ms":500`}, 500, true},
+		"1% may be slow":         {scenario{pass: `"p99_ms":500`, latency: during(20*second, 20400*time.Millisecond, 9*second)}, 500, true},
+		"but no more":            {scenario{pass: `"p99_ms":500`, latency: during(20*second, 20500*time.Millisecond, 9*second)}, 9000, false},
+		"another application":    {scenario{pass: `"apps":["ledger"],"max_ms":500`, latency: during(0, 40*second, 9*second)}, 500, true},
+		"skipped start":          {scenario{pass: `"skip_s":5,"max_ms":500`, latency: during(0, 15*second, 9*second)}, 500, true},
+		"no answer is infinite":  {scenario{pass: `"max_ms":500`, latency: during(20*second, 21*second, unanswered)}, math.Inf(1), false},
+		"only the answered":      {scenario{pass: `"only":"answered","max_ms":500`, latency: during(20*second, 21*second, unanswered)}, 500, true},
+		"refusals are no answer": {scenario{pass: `"min_answered":1`, latency: during(20*second, 24*second, turnedAway)}, 0.9, false},
+		"nor are they silence":   {scenario{pass: `"max_silent":0`, latency: during(20*second, 24*second, turnedAway)}, 0, true},
+		"silence":                {scenario{pass: `"max_silent":0.01`, latency: during(20*second, 24*second, unanswered)}, 0.1, false},
+		"goodput by arrival":     {scenario{pass: `"min_goodput":1`, latency: halted(20*second, 35*second)}, 0.505, false},
+		"a gap inside":           {scenario{pass: `"max_gap_ms":3000`, latency: halted(15*second, 18*second)}, 3500, false},
+		"a gap to the end":       {scenario{pass: `"max_gap_ms":3000`, latency: halted(28*second, 39*second)}, 2000, true},
+		"receipts came":          {scenario{pass: `"no_receipts":true`, latency: halted(11*second, 30*second)}, 12, false},
+		"before the fault held":  {scenario{kill, `"no_receipts":true`, halted(11*second, 30*second), struck(10550*time.Millisecond, 30*second, 1)}, 0, true},
+		"bystanders":             {scenario{spike, `"only":"bystanders","max_ms":500`, during(15*second, 23*second, 4*second), spiked}, 500, true},
+		"beyond the exposure":    {scenario{spike, `"only":"bystanders","max_ms":500`, during(23*second, 24*second, 4*second), spiked}, 4000, false},
+		"exposed":                {scenario{spike, `"only":"exposed","max_ms":500`, during(15*second, 16*second, 4*second), spiked}, 4000, false},
+		"rejoined":               {scenario{pass: `"rejoin_s":5`, change: lagging(20, 30)}, 5, true},
+		"fell behind again":      {scenario{pass: `"rejoin_s":5`, change: lagging(50, 51)}, 15.5, false},
+		"never rejoined":         {scenario{pass: `"rejoin_s":100`, change: lagging(20, 70)}, math.Inf(1), false},
+		"under a fault": {scenario{phase: kill, pass: `"rejoin_s":0`, change: func(rec *record.Record) {
+			lagging(20, 70)(rec)
+			struck(10*second, 30*second, 1)(rec)
+		}}, 0, true},
+		"memory": {scenario{pass: `"max_memory_gib":1`, change: func(rec *record.Record) { rec.Validators[2].Samples[40].MemoryMiB = 1536 }}, 1.5, false},
+	} {
+		c.pass = `{"phases":["b"],` + c.pass + `}`
+		r := c.judge(t)
+		if len(r.Checks) != 1 || float64(r.Checks[0].Measured) != c.measured || r.Checks[0].OK != c.ok || (r.Verdict == Passed) != c.ok {
+			t.Errorf("%s: %s with %+v %v, want %v measured", name, r.Verdict, r.Checks, r.NotRun, c.measured)
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	died := func(at time.Duration) func(*record.Record) {
+		return func(rec *record.Record) {
+			rec.Validators[1].Violations = []record.Violation{{Rule: record.RuleSurvival, At: at}}
+		}
+	}
+	for name, c := range map[string]struct {
+		scenario
+		want Verdict
+	}{
+		"nothing wrong":          {scenario{}, Passed},
+		"no matching requests":   {scenario{pass: `{"only":"bundles","max_ms":1}`}, Passed},
+		"differing roots":        {scenario{change: func(rec *record.Record) { rec.Validators[2].Roots[0].Digest++ }}, Failed},
+		"roots unlike the chain": {scenario{change: func(rec *record.Record) { rec.Clients[0].Roots = []record.Root{{Height: 1}} }}, Failed},
+		"a death":                {scenario{phase: `,"advisory":true`, change: died(9 * second)}, Failed},
+		"an advisory death":      {scenario{phase: `,"advisory":true`, change: died(35 * second)}, Passed},
+		"an advisory miss":       {scenario{phase: `,"advisory":true`, pass: `{"phases":["c"],"max_ms":1}`}, Passed},
+		"an idle fault":          {scenario{phase: `,"faults":[{"action":"wipe"}]`, change: struck(10*second, 30*second, 0)}, NotRun},
+		"an idle spike":          {scenario{phase: `,"spikes":[{"apps":"all","kind":"leg","per_s":1,"ms":1}]`}, NotRun},
+		"too few heights":        {scenario{phase: `,"min_heights":21`}, NotRun},
+		"no answers":             {scenario{latency: func(workload.App, time.Duration) time.Duration { return unanswered }}, NotRun},
+		"a validator missing":    {scenario{change: func(rec *record.Record) { rec.Validators = rec.Validators[1:] }}, NotRun},
+		"a share missing":        {scenario{change: func(rec *record.Record) { rec.Clients[0].Shares = 2 }}, NotRun},
+		"no client":              {scenario{change: func(rec *record.Record) { rec.Clients = nil }}, NotRun},
+		"sound requests rejected": {scenario{change: func(rec *record.Record) {
+			for i := range 3 {
+				rec.Clients[0].Cells[i].Rejected++
+			}
+		}}, NotRun},
+	} {
+		r := c.judge(t)
+		var text, page strings.Builder
+		if r.Verdict != c.want || r.WriteText(&text) != nil || r.WriteHTML(&page) != nil || strings.Contains(page.String(), "NaN") {
+			t.Errorf("%s: %s, want %s\n%s", name, r.Verdict, c.want, &text)
+		}
+	}
+}
+
+func TestTheJSONHasTheSchemasFields(t *testing.T) {
+	var text strings.Builder
+	if err := (scenario{pass: `{"max_ms":1}`, latency: during(0, second, unanswered)}).judge(t).WriteJSON(&text); err != nil {
+		t.Fatal(err)
+	}
+	var got struct {
+		Violations []any
+		Checks     []struct{ Measured float64 }
+		Phases     []map[string]any
+	}
+	if err := json.Unmarshal([]byte(text.String()), &got); err != nil || got.Violations == nil || got.Checks[0].Measured != 1e308 {
+		t.Fatalf("%v\n%s", err, &text)
+	}
+	for field, want := range map[string]float64{
+		"final_per_s": 20, "p50_ms": 500, "p99_ms": 500, "bundle_p99_ms": 0,
+		"block_interval_ms": 1000, "cpu_us_per_tx": 350, "peak_memory_mib": 512,
+	} {
+		if got := got.Phases[1][field]; got != want {
+			t.Errorf("%s = %v, want %v", field, got, want)
+		}
+	}
+}
