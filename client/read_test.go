@@ -1,0 +1,208 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/protocol"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+func note(name string) client.Query {
+	return client.Query{Application: apitest.Notes, Key: apitest.NoteKey(name)}
+}
+
+// written returns a network whose note "a" is "old" at height 2 and "new" at 4.
+// The second write is ordered at height 3, and settles late beside a bundle.
+func written(t testing.TB) (n *network, late *format.Tx) {
+	n = newNetwork(t, 1, 1, 1, 1)
+	n.Offer(n.Sign(0, 5, apitest.Write("a", "old")), n.Sign(0, 5, apitest.Write("b", "other")))
+	n.Commit(apitest.Plan{})
+	late = n.Sign(0, 5, apitest.Write("a", "new"))
+	n.Offer(late)
+	n.Commit(apitest.Plan{Stall: true})
+	n.Offer(n.Sign(0, 5, sink, sink), n.Sign(0, 5, format.Leg{App: "nobody"}))
+	n.Commit(apitest.Plan{})
+	return n, late
+}
+
+func TestQuery(t *testing.T) {
+	n, _ := written(t)
+	c := n.client()
+	for _, want := range []struct {
+		name      string
+		ask, at   format.Height
+		value     []byte
+		certified bool
+	}{
+		{"a", 0, 4, format.Text("new").Append(nil), true},
+		{"a", 3, 3, format.Text("old").Append(nil), true},
+		{"a", 1, 1, nil, true},
+		{"nothing", 0, 4, nil, true},
+		{"a", 0, 4, format.Text("new").Append(nil), false},
+	} {
+		q := note(want.name)
+		q.Unproven = !want.certified
+		got, err := c.Query(t.Context(), q, client.ReadOptions{Height: want.ask})
+		if err != nil || got.Height != want.at || !bytes.Equal(got.Value, want.value) || (got.Certificate != nil) != want.certified {
+			t.Errorf("%+v: got %+v, %v", want, got, err)
+		}
+	}
+}
+
+func TestReadGoesWhereTheApplicationIs(t *testing.T) {
+	for _, fault := range []error{execute.ErrUnavailable, execute.ErrDissenting, protocol.ErrBadQuery} {
+		n, _ := written(t)
+		n.nodes[0].Set(apitest.Health{Application: fault})
+		if _, err := n.client().Query(t.Context(), note("a"), client.ReadOptions{Route: fromFirst}); err != nil {
+			t.Errorf("%v: %v", fault, err)
+		}
+	}
+}
+
+func TestRejectedQueryIsBelievedFromAThird(t *testing.T) {
+	n, _ := written(t)
+	setbacks := 0
+	q := client.Query{Application: apitest.Notes, Call: format.EncodeCall("nonsense")}
+	_, err := n.client().Query(t.Context(), q, client.ReadOptions{Setback: func(client.Setback) { setbacks++ }})
+	if !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED) || setbacks != 2 {
+		t.Errorf("got %v from %d validators", err, setbacks)
+	}
+}
+
+func TestForgedReadsAreCaught(t *testing.T) {
+	type reader func(*client.Client, client.ReadOptions, *format.Tx) (right bool, err error)
+	ctx := t.Context()
+	query := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
+		a, err := c.Query(ctx, note("a"), o)
+		return err == nil && bytes.HasSuffix(a.Value, []byte("new")), err
+	}
+	past := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
+		o.Height = 2
+		a, err := c.Query(ctx, note("a"), o)
+		return err == nil && bytes.HasSuffix(a.Value, []byte("old")), err
+	}
+	roots := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
+		r, err := c.Roots(ctx, o)
+		return err == nil && r.Manifest.Height == 4, err
+	}
+	fate := func(c *client.Client, o client.ReadOptions, tx *format.Tx) (bool, error) {
+		f, err := c.Lookup(ctx, tx.ID, o)
+		return err == nil && f.State == client.Final && f.Receipt.ID == tx.ID, err
+	}
+	block := func(c *client.Client, o client.ReadOptions, tx *format.Tx) (bool, error) {
+		m, err := c.Megablock(ctx, true, o)
+		return err == nil && m.Singles[0][0].Tx.ID == tx.ID && len(m.Bundles) == 1, err
+	}
+	model, _ := written(t)
+	other := model.Sign(0, 5, apitest.Write("b", "other"))
+	future := &format.Manifest{Height: 1000, Apps: make([]format.SubBlock, 2)}
+	future.Root = future.CombinedRoot()
+
+	for name, c := range map[string]struct {
+		read  reader
+		forge func(proto.Message)
+	}{
+		"value":        {query, lie(func(r *apiv1.QueryResponse) { r.Value = []byte("x") })},
+		"proven value": {query, lie(func(r *apiv1.QueryResponse) { r.Value, r.Reads[0].Value = []byte("x"), []byte("x") })},
+		"absence":      {query, lie(func(r *apiv1.QueryResponse) { r.Value, r.Reads[0].Value = nil, nil })},
+		"no proof":     {query, lie(func(r *apiv1.QueryResponse) { r.Value, r.Reads = nil, nil })},
+		"another key":  {query, lie(func(r *apiv1.QueryRequest) { r.Question = &apiv1.QueryRequest_KeyText{KeyText: "note b"} })},
+		"absent key":   {query, lie(func(r *apiv1.QueryRequest) { r.Question = &apiv1.QueryRequest_KeyText{KeyText: "note z"} })},
+		"stale":        {query, lie(func(r *apiv1.QueryRequest) { r.Height, r.MinHeight = 2, 0 })},
+		"too new":      {past, lie(func(r *apiv1.QueryRequest) { r.Height = 4 })},
+		"relabelled": {query, func(m proto.Message) {
+			lie(func(r *apiv1.QueryRequest) { r.Height, r.MinHeight = 2, 0 })(m)
+			lie(func(r *apiv1.QueryResponse) { r.Height = 4 })(m)
+		}},
+		"root":        {roots, lie(func(r *apiv1.GetRootsResponse) { r.CombinedRoot = format.Hash{}.String() })},
+		"stale roots": {roots, lie(func(r *apiv1.GetRootsRequest) { r.Height, r.MinHeight = 2, 0 })},
+		"no quorum": {roots, lie(func(r *apiv1.GetRootsResponse) {
+			r.Height, r.CombinedRoot = 1000, future.Root.String()
+			r.Certificate = &apiv1.Certificate{Encoding: certificatetest.Sign(model.Genesis, future, 1, 0, 1)}
+		})},
+		"another receipt": {fate, lie(func(r *apiv1.GetReceiptsRequest) { r.Ids[0] = other.ID.String() })},
+		"stale fate": {fate, lie(func(r *apiv1.GetReceiptsResponse) {
+			r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_PENDING, Height: 3}
+		})},
+		"transcript":    {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Transcript = nil })},
+		"results":       {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0] = r.Megablock.Parts[1] })},
+		"transaction":   {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0].Segments[0].Transactions[0] = other.Bytes })},
+		"hidden bundle": {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[2].Segments[0].Transactions[1] = nil })},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, tx := written(t)
+			n.corrupt(t, c.forge)
+			var setbacks []client.Setback
+			reader := n.client()
+			right, err := c.read(reader, client.ReadOptions{Route: fromFirst, Setback: func(s client.Setback) { setbacks = append(setbacks, s) }}, tx)
+			if !right || len(setbacks) != 1 || !errors.Is(setbacks[0].Err, client.ErrUnverifiable) || reader.Height() != 4 {
+				t.Errorf("right: %v, %v, after %v, at height %d", right, err, setbacks, reader.Height())
+			}
+		})
+	}
+}
+
+func TestLookupOutvotesALiar(t *testing.T) {
+	n, settled := written(t)
+	pending, unsent := n.Sign(1, 5, sink), n.Sign(2, 5, sink)
+	n.Offer(pending)
+	n.Commit(apitest.Plan{Stall: true})
+	n.corrupt(t, lie(func(r *apiv1.GetReceiptsResponse) {
+		r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}
+	}))
+	c := n.client()
+	for id, want := range map[format.ID]client.State{settled.ID: client.Final, pending.ID: client.Pending, unsent.ID: client.Unknown} {
+		got, err := c.Lookup(t.Context(), id, client.ReadOptions{Route: fromFirst})
+		if err != nil || got.State != want || !got.Certain || got.Height > 5 || got.Lapsed(id) != (want == client.Unknown) {
+			t.Errorf("got %+v, %v; want %v", got, err, want)
+		}
+	}
+
+	lonely, err := client.New(client.Config{Genesis: n.Genesis, Endpoints: []client.Endpoint{{URL: n.nodes[1].URL}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lonely.Close()
+	if got, err := lonely.Lookup(t.Context(), unsent.ID, client.ReadOptions{}); err != nil || got.Certain || got.Lapsed(unsent.ID) {
+		t.Errorf("from a quarter of the power: got %+v, %v", got, err)
+	}
+}
+
+func TestMegablocksResumeElsewhere(t *testing.T) {
+	n, late := written(t)
+	next := format.Height(1)
+	for m, err := range n.client().Megablocks(t.Context(), true, client.ReadOptions{Height: next, Route: fromFirst}) {
+		if err != nil || m.Height != next {
+			t.Fatalf("got %v, %v; want height %d", m, err, next)
+		}
+		switch next++; m.Height {
+		case 4:
+			single, bundle := m.Singles[0][0], m.Bundles[0]
+			if single.Tx.ID != late.ID || single.Height != 3 || single.Time != 3000 || bundle.Time != 4000 || len(m.Unrun) != 1 {
+				t.Errorf("got %+v", m)
+			}
+			n.Commit(apitest.Plan{})
+		case 5:
+			n.nodes[0].Stop()
+			n.Commit(apitest.Plan{})
+		case 6:
+			return
+		}
+	}
+}
+
+func TestDryRunSendsNoSignature(t *testing.T) {
+	trace, err := newNetwork(t, 1).client().DryRun(t.Context(), bundle, client.ReadOptions{})
+	if err != nil || trace.Outcome.Status != format.Applied || len(trace.Legs) != 2 || trace.Legs[1].Purse.Amount("USD") != 1 {
+		t.Errorf("got %+v, %v", trace, err)
+	}
+}

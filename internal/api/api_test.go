@@ -1,0 +1,286 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/lane"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+var sink = format.Leg{App: apitest.Sink}
+
+func start(t testing.TB) (*apitest.Chain, *apitest.Node) {
+	chain := apitest.NewChain(t, 1)
+	return chain, chain.Serve(nil)
+}
+
+// refusalIn returns the API's error in a failed call.
+func refusalIn(t *testing.T, err error) *apiv1.Error {
+	t.Helper()
+	failure, ok := errors.AsType[*connect.Error](err)
+	if !ok || len(failure.Details()) != 1 {
+		t.Fatalf("got %v, want a refusal", err)
+	}
+	detail, err := failure.Details()[0].Value()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return detail.(*apiv1.Error)
+}
+
+func wantRefusal(t *testing.T, err error, code apiv1.ErrorCode) *apiv1.Error {
+	t.Helper()
+	refusal := refusalIn(t, err)
+	if refusal.GetCode() != code {
+		t.Fatalf("got %v, want %v", refusal, code)
+	}
+	return refusal
+}
+
+func TestSubmitRefusals(t *testing.T) {
+	chain, node := start(t)
+	good := chain.Sign(0, 5, sink).Bytes
+	forged := bytes.Clone(good)
+	forged[len(forged)-40] ^= 1
+	foreign, _ := format.Draft{Network: "other", Expiry: 5, Legs: []format.Leg{sink}}.Sign(apitest.Key)
+	backlog := &execute.TurnedAwayError{Outcome: format.Outcome{Status: format.Refused}}
+
+	const never, later, elsewhere = apiv1.Retry_RETRY_NEVER, apiv1.Retry_RETRY_LATER, apiv1.Retry_RETRY_ELSEWHERE
+	for _, c := range []struct {
+		code   string
+		retry  apiv1.Retry
+		tx     []byte
+		health apitest.Health
+	}{
+		{"MALFORMED", never, good[1:], apitest.Health{}},
+		{"TOO_LARGE", never, make([]byte, format.MaxTxBytes+1), apitest.Health{}},
+		{"WRONG_NETWORK", never, foreign.Bytes, apitest.Health{}},
+		{"UNKNOWN_APPLICATION", never, chain.Sign(0, 5, format.Leg{App: "nobody"}).Bytes, apitest.Health{}},
+		{"BAD_SIGNATURE", never, forged, apitest.Health{}},
+		{"EXPIRED", never, chain.Sign(0, 1, sink).Bytes, apitest.Health{}},
+		{"EXPIRY_TOO_FAR", later, chain.Sign(0, 100, sink).Bytes, apitest.Health{}},
+		{"CATCHING_UP", elsewhere, good, apitest.Health{Unready: execute.ErrCatchingUp}},
+		{"DISSENTING", elsewhere, good, apitest.Health{Unready: execute.ErrDissenting}},
+		{"BACKLOG", later, good, apitest.Health{Unready: backlog}},
+		{"OVERLOADED", later, good, apitest.Health{Lane: &lane.OverloadedError{}}},
+		{"INTERNAL", elsewhere, good, apitest.Health{Lane: errors.New("a secret")}},
+	} {
+		t.Run(c.code, func(t *testing.T) {
+			node.Set(c.health)
+			_, err := node.Service.Submit(t.Context(), connect.NewRequest(&apiv1.SubmitRequest{Transaction: c.tx, Wait: true}))
+			got := wantRefusal(t, err, apiv1.ErrorCode(apiv1.ErrorCode_value["ERROR_CODE_"+c.code]))
+			if got.GetRetry() != c.retry || (got.GetRetryAfterMs() == 0) != (c.retry == never) ||
+				got.GetHeight() != 1 || strings.Contains(got.GetMessage(), "secret") {
+				t.Errorf("got %v", got)
+			}
+		})
+	}
+	if chain.Offered() != 0 {
+		t.Error("a refused transaction reached the lane")
+	}
+}
+
+// post makes a call as curl would, and returns the status and the reply.
+func post(t *testing.T, node *apitest.Node, method, body string) (status int, reply map[string]any) {
+	t.Helper()
+	response, err := http.Post(node.URL+"/megablock.api.v1.NodeService/"+method, "application/json", strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil {
+		t.Fatal(err)
+	}
+	return response.StatusCode, reply
+}
+
+func TestJSONAndGRPCShareThePort(t *testing.T) {
+	chain, node := start(t)
+	tx := chain.Sign(0, 5, apitest.Write("greeting", "hello there"))
+	submit := fmt.Sprintf(`{"transaction": %q, "wait": true}`, base64.StdEncoding.EncodeToString(tx.Bytes))
+	go func() {
+		apitest.Await(t, "the transaction is admitted", func() bool { return chain.Offered() == 1 })
+		chain.Commit(apitest.Plan{})
+	}()
+	for range 2 { // the second time it is a duplicate
+		if _, reply := post(t, node, "Submit", submit); !strings.Contains(fmt.Sprint(reply["fate"]), "STATUS_APPLIED") {
+			t.Fatalf("got %v", reply)
+		}
+	}
+	if _, reply := post(t, node, "Query", `{"application": "notes", "keyText": "note greeting"}`); reply["valueText"] != `"hello there"` || reply["height"] != "2" {
+		t.Errorf("got %v", reply)
+	}
+	if status, reply := post(t, node, "Query", `{"application": "nobody"}`); status != http.StatusBadRequest || !strings.Contains(fmt.Sprint(reply), "ERROR_CODE_UNKNOWN_APPLICATION") {
+		t.Errorf("got %d %v", status, reply)
+	}
+
+	grpc := apiv1connect.NewNodeServiceClient(chain.HTTPClient(), node.URL, connect.WithGRPC())
+	roots, err := grpc.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{}))
+	if err != nil || roots.Msg.GetHeight() != 2 || len(roots.Msg.GetParts()) != 3 || roots.Msg.GetCertificate() != nil {
+		t.Errorf("got %v, %v", roots, err)
+	}
+}
+
+func TestGarbageDisturbsNothing(t *testing.T) {
+	_, node := start(t)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprint(conn, "\x16\x03\x01 not a request\r\n\r\n")
+	_, _ = io.Copy(io.Discard, conn)
+	for _, body := range []string{"{", `{"transaction": "` + strings.Repeat("A", 600<<10) + `"}`} {
+		if status, reply := post(t, node, "Submit", body); status == http.StatusOK {
+			t.Errorf("got %v", reply)
+		}
+	}
+	if status, _ := post(t, node, "GetStatus", "{}"); status != http.StatusOK {
+		t.Errorf("got status %d afterwards", status)
+	}
+}
+
+func TestLivenessIsNotReadiness(t *testing.T) {
+	_, node := start(t)
+	for _, c := range []struct {
+		health apitest.Health
+		phase  apiv1.Phase
+		ready  int
+	}{
+		{apitest.Health{}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
+		{apitest.Health{Unready: execute.ErrCatchingUp}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
+		{apitest.Health{Unready: execute.ErrCatchingUp, Lag: 500}, apiv1.Phase_PHASE_REPLAYING, http.StatusServiceUnavailable},
+		{apitest.Health{Unready: execute.ErrDissenting}, apiv1.Phase_PHASE_DISSENTING, http.StatusServiceUnavailable},
+	} {
+		node.Set(c.health)
+		for path, want := range map[string]int{"/livez": http.StatusOK, "/readyz": c.ready} {
+			response, err := http.Get(node.URL + path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if response.Body.Close(); response.StatusCode != want {
+				t.Errorf("%v: %s gave %d, want %d", c.phase, path, response.StatusCode, want)
+			}
+		}
+		status, err := node.Service.GetStatus(t.Context(), connect.NewRequest(&apiv1.GetStatusRequest{}))
+		if err != nil || status.Msg.GetPhase() != c.phase || status.Msg.GetLag() != uint64(c.health.Lag) {
+			t.Errorf("%v: got %v, %v", c.phase, status, err)
+		}
+	}
+}
+
+func TestReadsAreNeverStale(t *testing.T) {
+	chain, node := start(t)
+	tx := chain.Sign(0, 5, apitest.Write("a", "new"))
+	reads := map[string]func(least uint64) (uint64, error){
+		"roots": func(least uint64) (uint64, error) {
+			r, err := node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{MinHeight: least}))
+			return heightOf(r, err)
+		},
+		"query": func(least uint64) (uint64, error) {
+			request := &apiv1.QueryRequest{Application: apitest.Notes, Question: &apiv1.QueryRequest_KeyText{KeyText: "note a"}, MinHeight: least}
+			r, err := node.Service.Query(t.Context(), connect.NewRequest(request))
+			return heightOf(r, err)
+		},
+		"receipts": func(least uint64) (uint64, error) {
+			r, err := node.Service.GetReceipts(t.Context(), connect.NewRequest(&apiv1.GetReceiptsRequest{Ids: []string{tx.ID.String()}, MinHeight: least}))
+			return heightOf(r, err)
+		},
+		"megablock": func(least uint64) (uint64, error) {
+			r, err := node.Service.GetMegablock(t.Context(), connect.NewRequest(&apiv1.GetMegablockRequest{MinHeight: least}))
+			return heightOf(r, err)
+		},
+		"dry run": func(least uint64) (uint64, error) {
+			r, err := node.Service.DryRun(t.Context(), connect.NewRequest(&apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: least}))
+			return heightOf(r, err)
+		},
+	}
+	for name, read := range reads {
+		t.Run(name, func(t *testing.T) {
+			next := uint64(chain.Height() + 1)
+			_, err := read(next)
+			wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
+
+			node.Set(apitest.Health{Lag: 500})
+			_, err = read(0)
+			wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_CATCHING_UP)
+
+			node.Set(apitest.Health{})
+			chain.Commit(apitest.Plan{})
+			if height, err := read(next); err != nil || height != next {
+				t.Errorf("got height %d, %v; want %d", height, err, next)
+			}
+		})
+	}
+}
+
+func heightOf[T any, P interface {
+	*T
+	GetHeight() uint64
+}](response *connect.Response[T], err error) (uint64, error) {
+	if err != nil {
+		return 0, err
+	}
+	return P(response.Msg).GetHeight(), nil
+}
+
+func TestFates(t *testing.T) {
+	chain, node := start(t)
+	tx := chain.Sign(0, 5, sink)
+	lookUp := func(least uint64) (*apiv1.GetReceiptsResponse, error) {
+		id := tx.ID.String()
+		request := &apiv1.GetReceiptsRequest{Ids: []string{id, id}, MinHeight: least, Proof: &apiv1.Proof{}}
+		response, err := node.Service.GetReceipts(t.Context(), connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg, nil
+	}
+	want := func(state apiv1.Fate_State, height uint64, certificates int) {
+		t.Helper()
+		got, err := lookUp(0)
+		if err != nil || got.GetFates()[1].GetState() != state || got.GetFates()[1].GetHeight() != height || len(got.GetCertificates()) != certificates {
+			t.Fatalf("got %v, %v; want %v as of %d", got, err, state, height)
+		}
+	}
+	want(apiv1.Fate_STATE_UNKNOWN, 1, 0)
+	chain.Offer(tx)
+	chain.Commit(apitest.Plan{Stall: true})
+	want(apiv1.Fate_STATE_PENDING, 2, 0)
+
+	// Height 3 settles it, but this node has not run that sub-block yet.
+	var store func()
+	chain.Commit(apitest.Plan{Withhold: &store})
+	want(apiv1.Fate_STATE_PENDING, 2, 0)
+	_, err := lookUp(3)
+	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
+	store()
+	want(apiv1.Fate_STATE_FINAL, 3, 1)
+
+	for chain.Height() < 200 {
+		chain.Commit(apitest.Plan{})
+	}
+	chain.Prune()
+	want(apiv1.Fate_STATE_PRUNED, 200, 0)
+	_, err = node.Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: 1}))
+	if oldest := wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_PRUNED).GetOldestHeight(); oldest != uint64(chain.History.Oldest()) {
+		t.Errorf("the error names height %d as the oldest, not %d", oldest, chain.History.Oldest())
+	}
+	_, err = node.Service.Submit(t.Context(), connect.NewRequest(&apiv1.SubmitRequest{Transaction: tx.Bytes}))
+	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_PRUNED) // not EXPIRED, which would invite paying twice
+}

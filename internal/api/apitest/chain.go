@@ -1,0 +1,282 @@
+// Package apitest runs real API servers over a chain that has no consensus: a
+// test decides when a height commits, and what each node's core answers.
+//
+// Ordering, history, certificates and state proofs are the real ones.
+package apitest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// The chain's applications. Notes has the method "write name text", which sets
+// the key "note name". Sink applies every single and keeps nothing. Bundles apply
+// without running.
+const (
+	Notes = "notes"
+	Sink  = "sink"
+)
+
+// Window is the genesis's replay window.
+const Window = 8
+
+// Key signs the tests' transactions.
+var Key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+type note struct{ Name, Text string }
+
+var notes = appkit.NewTable[string, string]("note")
+
+var notesApp = appkit.App{Name: Notes, Run: appkit.Methods{
+	"write": appkit.Method(func(leg *appkit.Leg, n note) error {
+		notes.Set(leg, n.Name, n.Text)
+		return nil
+	}),
+}.Run}
+
+// A Chain is the state that all nodes of a test share.
+type Chain struct {
+	Genesis *genesis.Genesis
+	History *history.Store
+
+	t    testing.TB
+	log  *batchlog.Log
+	host *appkit.Host
+
+	poolMu sync.Mutex
+	pool   []*format.Tx
+
+	mu      sync.RWMutex
+	state   *order.State
+	version protocol.Version
+}
+
+// NewChain returns a chain at height 1, whose validators have the given powers.
+func NewChain(t testing.TB, powers ...int64) *Chain {
+	g := &genesis.Genesis{
+		Network: "test", Time: time.UnixMilli(1), Window: Window,
+		BlockInterval: genesis.Duration{Duration: genesis.MinBlockInterval},
+		Validators:    certificatetest.Validators(powers...),
+		Applications:  []genesis.Application{{Name: Notes}, {Name: Sink}},
+	}
+	c := &Chain{Genesis: g, t: t, state: order.New(g)}
+	fs := vfs.NewMem()
+	c.log = must(batchlog.Open("log", batchlog.Options{FS: fs}))
+	t.Cleanup(func() { check(c.log.Close()) })
+	Go(t, c.log.Run)
+	c.History = must(history.Open(history.Config{
+		Genesis: g, Dir: "history", Log: c.log, FS: fs, Retention: history.Retention{Bytes: 1},
+	}))
+	t.Cleanup(func() { check(c.History.Close()) })
+	c.host = must(appkit.Open(notesApp, appkit.Options{Genesis: g}))
+	t.Cleanup(func() { check(c.host.Close()) })
+	c.version = must(c.host.Info(t.Context())).Version
+	c.Commit(Plan{})
+	return c
+}
+
+// Go runs f until the test ends, and waits for it then.
+func Go(t testing.TB, f func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- f(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+// Await waits until a condition holds.
+func Await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	poll, deadline := time.Tick(time.Millisecond), time.After(time.Minute)
+	for !holds() {
+		select {
+		case <-poll:
+		case <-deadline:
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// Sign returns a transaction of [Key].
+func (c *Chain) Sign(salt uint64, expiry format.Height, legs ...format.Leg) *format.Tx {
+	return must(format.Draft{Network: c.Genesis.Network, Salt: salt, Expiry: expiry, Legs: legs}.Sign(Key))
+}
+
+// Write returns a leg that writes a note.
+func Write(name, text string) format.Leg {
+	return format.Leg{App: Notes, Call: format.EncodeCall("write", format.Text(name), format.Text(text))}
+}
+
+// NoteKey returns the key of a note.
+func NoteKey(name string) []byte { return format.EncodeCall("note", format.Text(name)) }
+
+// Offer adds transactions to those that the next height orders.
+func (c *Chain) Offer(txs ...*format.Tx) {
+	c.poolMu.Lock()
+	defer c.poolMu.Unlock()
+	c.pool = append(c.pool, txs...)
+}
+
+// Offered returns how many transactions wait to be ordered.
+func (c *Chain) Offered() int {
+	c.poolMu.Lock()
+	defer c.poolMu.Unlock()
+	return len(c.pool)
+}
+
+// Height returns the last height committed.
+func (c *Chain) Height() format.Height {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.state.Height()
+}
+
+// A Plan says what a height leaves undone.
+type Plan struct {
+	// Lose drops what was offered. Stall orders it, and settles nothing.
+	Lose, Stall bool
+	// Withhold, unless nil, is given the step that stores the applications'
+	// results, to take when it likes.
+	Withhold *func()
+}
+
+// Produce commits a height at each interval,
+// until the test ends.
+func (c *Chain) Produce(interval time.Duration) {
+	Go(c.t, func(ctx context.Context) error {
+		for tick := time.Tick(interval); ; c.Commit(Plan{}) {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-tick:
+			}
+		}
+	})
+}
+
+// Commit orders and settles what was offered, and returns the new height.
+func (c *Chain) Commit(plan Plan) format.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	height := c.state.Height() + 1
+	manifest := &format.Manifest{Height: height, Time: 1000 * int64(height)}
+	batches := c.cut(manifest, plan.Lose)
+	ordering := c.state.Order(manifest.Time, batches)
+
+	var transcript format.Transcript
+	segments := make([]int, len(c.Genesis.Applications))
+	if !plan.Stall {
+		for part := range segments {
+			segments[part] = len(ordering.Queues[part])
+		}
+		for _, b := range ordering.Waiting {
+			transcript = append(transcript, format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))})
+		}
+	}
+	settlement := must(ordering.Settle(segments, transcript))
+	results := make([]format.Results, len(segments))
+	for part, work := range settlement.Work {
+		for _, segment := range work.Segments {
+			results[part] = append(results[part], c.run(segment))
+		}
+		manifest.Apps = append(manifest.Apps, format.SubBlock{Segments: segments[part], Results: results[part].Root()})
+	}
+	manifest.Apps[0].Root = must(c.host.Seal(context.Background(), c.version))
+	must(c.host.Commit(context.Background(), c.version, height))
+	manifest.Node, manifest.Transcript = settlement.Node, transcript.Digest()
+	manifest.Root = manifest.CombinedRoot()
+
+	block := &execute.Megablock{Manifest: manifest, Batches: batches, HeaderTime: manifest.Time + 1000}
+	block.Certificate = certificatetest.Sign(c.Genesis, manifest, block.HeaderTime)
+	if len(transcript) > 0 {
+		block.Transcript = transcript.Encode()
+		check(c.log.Put(batchlog.Entry{Digest: manifest.Transcript, Bytes: block.Transcript, Until: height}))
+	}
+	check(c.History.Append(block, settlement.Record(manifest, Window), settlement.Results))
+	c.state.Advance(settlement)
+	store := func() {
+		for part := range results {
+			check(c.History.AddResults(height, format.Part(part), results[part]))
+		}
+	}
+	if plan.Withhold != nil {
+		*plan.Withhold = store
+	} else {
+		store()
+	}
+	return height
+}
+
+func (c *Chain) cut(manifest *format.Manifest, lose bool) (batches []*format.Batch) {
+	c.poolMu.Lock()
+	txs := c.pool
+	c.pool = nil
+	c.poolMu.Unlock()
+	if lose {
+		return nil
+	}
+	for group := range slices.Chunk(txs, 1024) {
+		batch := format.NewBatch(0, 1, format.Hash{byte(manifest.Height)}, group)
+		check(c.log.Put(batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: manifest.Height}))
+		batches, manifest.Cut = append(batches, batch), append(manifest.Cut, format.Run{Tip: batch.Digest, Count: 1})
+	}
+	return batches
+}
+
+func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
+	results := &format.SegmentResults{Ordered: segment.Ordered, List: make([]format.Result, len(segment.Txs))}
+	for i, tx := range segment.Txs {
+		if results.List[i].ID = tx.ID; tx.Legs[0].App == Sink {
+			continue
+		}
+		response := must(c.host.Execute(context.Background(), protocol.ExecuteRequest{
+			Parent: c.version, Height: segment.Ordered, Time: segment.Time,
+			Items: []protocol.Item{{Sender: tx.Sender(), Single: true, Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}}},
+		}))
+		if c.version = response.Version; response.Results[0].Code != "" {
+			results.List[i].Outcome = format.Reject(0, response.Results[0].Code, response.Results[0].Reason)
+		}
+	}
+	return results
+}
+
+// Prune drops all the history that the store will let go of.
+func (c *Chain) Prune() {
+	c.History.Retain(c.Height())
+	check(c.History.Sync())
+	check(c.History.Prune())
+}
+
+// The fixture's own failures panic, since most are not on a test's goroutine.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}

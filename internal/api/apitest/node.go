@@ -1,0 +1,182 @@
+package apitest
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// A Node is an API server on a [Chain].
+type Node struct {
+	URL string
+	// Service is a plain client of it.
+	Service apiv1connect.NodeServiceClient
+	Stop    func()
+	// Submitted counts the transactions that have reached its lane.
+	Submitted atomic.Int64
+
+	chain  *Chain
+	health atomic.Pointer[Health]
+}
+
+// Health is what is wrong with a node's core. The zero value is sound.
+type Health struct {
+	Unready     error         // what the executor says of every submission
+	Lane        error         // what the lane says of every submission
+	Application error         // what the applications say of every query
+	Lag         format.Height // how far the network is ahead
+	// Hang, unless nil, holds up the lane until it is closed.
+	Hang chan struct{}
+	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
+	Lose, Trust bool
+}
+
+// Set changes the node's health.
+func (n *Node) Set(h Health) { n.health.Store(&h) }
+
+// Serve starts a node, with TLS unless that is nil.
+func (c *Chain) Serve(config *tls.Config) *Node {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	n := &Node{URL: "http://" + listener.Addr().String(), chain: c}
+	if config != nil {
+		n.URL = "https://" + listener.Addr().String()
+	}
+	n.Set(Health{})
+	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
+	server := api.New(api.Config{
+		Genesis: c.Genesis, History: c.History, TLS: config,
+		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Network: consensus{n},
+	})
+	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, server.Handler()) })
+	return n
+}
+
+// HTTPClient returns a client with an HTTP/2 connection of its own.
+func (c *Chain) HTTPClient() *http.Client {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{Protocols: &protocols}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+type executor struct{ *Node }
+
+func (x executor) Height() format.Height { return x.chain.Height() }
+func (x executor) Ready() bool           { return x.health.Load().Unready == nil }
+
+func (x executor) Await(ctx context.Context, height format.Height) error {
+	for grown := x.chain.History.Grown(); x.Height() < height; grown = x.chain.History.Grown() {
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (x executor) Admit(txs []*format.Tx) []error {
+	x.chain.mu.RLock()
+	defer x.chain.mu.RUnlock()
+	errs, state, unready := make([]error, len(txs)), x.chain.state, x.health.Load().Unready
+	for i, tx := range txs {
+		switch outcome := state.Admit(tx); {
+		case tx.Network() != x.chain.Genesis.Network:
+			errs[i] = execute.ErrWrongNetwork
+		case unready != nil:
+			errs[i] = unready
+		case tx.ID.Expiry() <= state.Height():
+			errs[i] = execute.ErrExpired
+		case !state.Timely(tx.ID.Expiry()):
+			errs[i] = execute.ErrTooEarly
+		case state.Has(tx.ID):
+			errs[i] = execute.ErrOrdered
+		case outcome.Status != format.Applied:
+			errs[i] = &execute.TurnedAwayError{Outcome: outcome}
+		}
+	}
+	return errs
+}
+
+func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
+	defer x.Submitted.Add(int64(len(txs)))
+	errs, health := make([]error, len(txs)), x.health.Load()
+	if health.Hang != nil {
+		select {
+		case <-health.Hang:
+		case <-ctx.Done():
+		}
+	}
+	admitted := make([]*format.Tx, 0, len(txs))
+	for i, tx := range txs {
+		switch {
+		case health.Lane != nil:
+			errs[i] = health.Lane
+		case !health.Trust && !tx.Verify():
+			errs[i] = lane.ErrBadSignature
+		case !health.Lose:
+			admitted = append(admitted, tx)
+		}
+	}
+	x.chain.Offer(admitted...)
+	return errs
+}
+
+func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.Height) (format.Height, error) {
+	if err := x.health.Load().Application; err != nil {
+		return 0, err
+	}
+	err := x.Await(ctx, least)
+	return x.Height(), err
+}
+
+func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
+	return x.chain.host.Query(ctx, request)
+}
+
+// DryRun pretends that each leg writes its call and leaves a coin.
+func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error) {
+	trace := execute.Trace{Height: x.Height()}
+	if tx.Verify() {
+		trace.Outcome = format.Reject(0, "signed", "the node could have submitted this")
+	}
+	for _, leg := range tx.Legs {
+		trace.Legs = append(trace.Legs, execute.LegTrace{
+			App: leg.App, Out: format.Purse{}.WithAmount("USD", 1), Writes: []protocol.Write{{Key: leg.Call}},
+		})
+	}
+	return trace, nil
+}
+
+func (x executor) Status() execute.Status {
+	status := execute.Status{Height: x.Height(), Ready: x.Ready()}
+	for _, app := range x.chain.Genesis.Applications {
+		status.Applications = append(status.Applications, execute.ApplicationStatus{
+			Name: app.Name, Running: true, Height: status.Height,
+			Dissenting: app.Name == Notes && errors.Is(x.health.Load().Unready, execute.ErrDissenting),
+		})
+	}
+	return status
+}
+
+type consensus struct{ *Node }
+
+func (c consensus) Newest() format.Height { return c.chain.Height() + c.health.Load().Lag }
+func (c consensus) Status() engine.Status {
+	return engine.Status{Voting: c.health.Load().Unready == nil}
+}
+func (consensus) Self() mesh.Peer   { return 0 }
+func (consensus) Up(mesh.Peer) bool { return true }

@@ -1,0 +1,236 @@
+package api_test
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// A stream is a submit stream with all that it has been told.
+type stream struct {
+	*connect.BidiStreamForClient[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]
+	t testing.TB
+
+	answered     uint64
+	refused      map[uint64]apiv1.ErrorCode
+	receipts     []format.Receipt
+	lapsed       []format.ID
+	certificates int
+}
+
+func openStream(t testing.TB, chain *apitest.Chain, node *apitest.Node) *stream {
+	service := apiv1connect.NewNodeServiceClient(chain.HTTPClient(), node.URL)
+	return &stream{BidiStreamForClient: service.SubmitStream(t.Context()), t: t, refused: map[uint64]apiv1.ErrorCode{}}
+}
+
+func (s *stream) send(txs ...[]byte) {
+	if err := s.Send(&apiv1.SubmitStreamRequest{Transactions: txs}); err != nil {
+		s.t.Errorf("send: %v", err)
+	}
+}
+
+func (s *stream) receive() error {
+	reply, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	for _, refusal := range reply.GetRefusals() {
+		for _, ordinal := range refusal.GetOrdinals() {
+			if ordinal < s.answered {
+				s.t.Errorf("transaction %d was refused after it was admitted", ordinal)
+			}
+			s.refused[ordinal] = refusal.GetError().GetCode()
+		}
+	}
+	s.answered = reply.GetAnswered()
+	for _, settlement := range reply.GetSettlements() {
+		if len(settlement.GetCertificate()) > 0 {
+			s.certificates++
+		}
+		for _, encoded := range settlement.GetReceipts() {
+			receipt, err := format.ParseReceipt(encoded)
+			if err != nil {
+				return err
+			}
+			s.receipts = append(s.receipts, receipt)
+		}
+	}
+	for _, id := range reply.GetLapsed() {
+		s.lapsed = append(s.lapsed, format.ID(id))
+	}
+	return nil
+}
+
+func (s *stream) until(done func() bool) {
+	s.t.Helper()
+	for !done() {
+		if err := s.receive(); err != nil {
+			s.t.Fatalf("receive: %v", err)
+		}
+	}
+}
+
+// finish closes the client's side, and reads until the node closes its own.
+func (s *stream) finish() {
+	err := s.CloseRequest()
+	for err == nil {
+		err = s.receive()
+	}
+	if !errors.Is(err, io.EOF) {
+		s.t.Errorf("the stream ended with %v", err)
+	}
+}
+
+func TestStreamAnswersEverything(t *testing.T) {
+	chain, node := start(t)
+	single, bundle := chain.Sign(0, 5, sink), chain.Sign(0, 5, sink, apitest.Write("a", "b"))
+	lost, stale := chain.Sign(1, 3, sink), chain.Sign(0, 1, sink)
+	forged := slices.Clone(single.Bytes) // it has the ID of the real one, and must not end its watch
+	forged[len(forged)-40] ^= 1
+
+	s := openStream(t, chain, node)
+	s.send(lost.Bytes)
+	s.until(func() bool { return s.answered == 1 })
+	chain.Commit(apitest.Plan{Lose: true})
+	s.send(forged, single.Bytes, nil, bundle.Bytes, forged, stale.Bytes)
+	s.until(func() bool { return s.answered == 7 })
+	chain.Commit(apitest.Plan{})
+	s.finish()
+
+	const bad, malformed = apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, apiv1.ErrorCode_ERROR_CODE_MALFORMED
+	if len(s.refused) != 3 || s.refused[1] != bad || s.refused[3] != malformed || s.refused[5] != bad {
+		t.Errorf("refused %v", s.refused)
+	}
+	if !slices.Equal(s.lapsed, []format.ID{stale.ID, lost.ID}) && !slices.Equal(s.lapsed, []format.ID{lost.ID, stale.ID}) {
+		t.Errorf("lapsed %v", s.lapsed)
+	}
+	certificate, _ := chain.History.Certificate(3)
+	if len(s.receipts) != 2 || s.certificates != 1 {
+		t.Fatalf("got %d receipts and %d certificates, want 2 and 1", len(s.receipts), s.certificates)
+	}
+	for _, receipt := range s.receipts {
+		if err := receipt.Verify(certificate.Manifest); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Copies arrive before, while and after their originals settle. No height
+// follows the last, so a receipt that slipped between the watch and the
+// announcement would never come.
+func TestCopyRacingItsOriginalGetsOneReceipt(t *testing.T) {
+	chain, node := start(t)
+	node.Set(apitest.Health{Lose: true, Trust: true})
+	s := openStream(t, chain, node)
+	const rounds, copies = 100, 20
+	for round := range rounds {
+		var txs []*format.Tx
+		for i := range copies {
+			legs := []format.Leg{sink, sink}[:1+i%2]
+			txs = append(txs, chain.Sign(uint64(i), chain.Height()+apitest.Window, legs...))
+		}
+		chain.Offer(txs...)
+		var commit sync.WaitGroup
+		commit.Go(func() { chain.Commit(apitest.Plan{}) })
+		for _, tx := range txs {
+			s.send(tx.Bytes)
+		}
+		commit.Wait()
+		s.until(func() bool { return len(s.receipts) >= (round+1)*copies })
+	}
+	if s.finish(); len(s.receipts) != rounds*copies {
+		t.Errorf("got %d receipts, want %d", len(s.receipts), rounds*copies)
+	}
+}
+
+func TestPendingOutlivesItsExpiry(t *testing.T) {
+	chain, node := start(t)
+	tx, marker := chain.Sign(0, 2, sink), chain.Sign(1, 2, sink)
+	chain.Offer(tx)
+	for range 2 * apitest.Window {
+		chain.Commit(apitest.Plan{Stall: true})
+	}
+	s := openStream(t, chain, node)
+	s.send(tx.Bytes, marker.Bytes)
+	s.until(func() bool { return len(s.lapsed) > 0 })
+	chain.Commit(apitest.Plan{})
+	if s.finish(); len(s.receipts) != 1 || !slices.Equal(s.lapsed, []format.ID{marker.ID}) {
+		t.Errorf("got receipts %v and lapsed %v", s.receipts, s.lapsed)
+	}
+}
+
+func TestFloodIsRefusedWhileTheLaneIsStuck(t *testing.T) {
+	chain, node := start(t)
+	hang := make(chan struct{})
+	node.Set(apitest.Health{Hang: hang, Lose: true, Trust: true})
+	batch := slices.Repeat([][]byte{chain.Sign(0, 5, sink).Bytes}, 1024)
+	s := openStream(t, chain, node)
+	const batches = 20
+	for range batches {
+		s.send(batch...)
+	}
+	s.until(func() bool { return len(s.refused) == (batches-16)*len(batch) })
+	if s.answered != 0 || s.refused[batches*1024-1] != apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		t.Errorf("answered %d, and refused the last with %v", s.answered, s.refused[batches*1024-1])
+	}
+	close(hang)
+	s.until(func() bool { return s.answered == batches*1024 })
+}
+
+func TestSlowReaderHoldsUpNobody(t *testing.T) {
+	chain, node := start(t)
+	node.Set(apitest.Health{Trust: true})
+	deaf, keen := openStream(t, chain, node), openStream(t, chain, node)
+	// Their receipts are more than HTTP/2 lets the node send unread.
+	const batches = 16
+	for i := range batches {
+		deaf.send(unsigned(chain, i*1024, 1024)...)
+	}
+	apitest.Await(t, "all are admitted", func() bool { return chain.Offered() == batches*1024 })
+	for i := range 3 {
+		keen.send(chain.Sign(uint64(i), 5, sink, sink).Bytes)
+		keen.until(func() bool { return keen.answered == uint64(i+1) })
+		chain.Commit(apitest.Plan{})
+		keen.until(func() bool { return len(keen.receipts) == i+1 })
+	}
+	node.Stop() // nor does it hold up the end
+}
+
+func TestOneConnectionHasFewStreams(t *testing.T) {
+	chain, node := start(t)
+	for opened := 0; ; opened++ {
+		s := &stream{BidiStreamForClient: node.Service.SubmitStream(t.Context()), t: t, refused: map[uint64]apiv1.ErrorCode{}}
+		_ = s.Send(&apiv1.SubmitStreamRequest{Transactions: [][]byte{nil}})
+		if err := s.receive(); err != nil {
+			wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_OVERLOADED)
+			break
+		}
+		if opened > 100 {
+			t.Fatal("one connection may open streams without bound")
+		}
+	}
+	other := openStream(t, chain, node)
+	other.send(nil)
+	other.finish()
+}
+
+// unsigned returns distinct transactions cheaply, for a lane that trusts them.
+func unsigned(chain *apitest.Chain, from, count int) [][]byte {
+	model := chain.Sign(0, chain.Height()+apitest.Window, format.Leg{App: apitest.Sink, Call: make([]byte, 80)}).Bytes
+	txs := make([][]byte, count)
+	for i := range txs {
+		n := from + i
+		txs[i] = slices.Clone(model)
+		copy(txs[i][33:], []byte{byte(n), byte(n >> 8), byte(n >> 16), byte(n >> 24)})
+	}
+	return txs
+}

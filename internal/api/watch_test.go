@@ -1,0 +1,107 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+)
+
+func txsWithIDs(from, count int) []*format.Tx {
+	txs := make([]*format.Tx, count)
+	for i := range txs {
+		n := from + i
+		txs[i] = &format.Tx{ID: format.ID{0: 1, 29: byte(n >> 16), 30: byte(n >> 8), 31: byte(n)}}
+	}
+	return txs
+}
+
+func settled(txs ...*format.Tx) history.Settled {
+	segment := &format.SegmentResults{}
+	for _, tx := range txs {
+		segment.List = append(segment.List, format.Result{ID: tx.ID})
+	}
+	return history.Settled{Results: format.Results{segment}}
+}
+
+// Every watch ends exactly once, whatever the order of events.
+func TestWatchListMatchesACount(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := &watchList{watches: map[format.ID]watch{}}
+		watchers, txs := []*watcher{l.open(), l.open(), l.open()}, txsWithIDs(0, 3)
+		var watching [3][3]int // by watcher and transaction
+		var told [3]int
+		for range 50 {
+			w, tx := rapid.IntRange(0, 2).Draw(t, "watcher"), rapid.IntRange(0, 2).Draw(t, "tx")
+			switch rapid.IntRange(0, 3).Draw(t, "event") {
+			case 0, 1:
+				watching[w][tx] += l.add(watchers[w], txs[tx:tx+1], time.Time{})
+			case 2:
+				l.remove(watchers[w], txs[tx].ID)
+				watching[w][tx] = max(watching[w][tx]-1, 0)
+			case 3:
+				l.announce(settled(txs[tx]))
+				for w := range watchers {
+					told[w], watching[w][tx] = told[w]+watching[w][tx], 0
+				}
+			}
+		}
+		total := 0
+		for w, watcher := range watchers {
+			owed := watching[w][0] + watching[w][1] + watching[w][2]
+			if total += owed; watcher.watches != owed || len(watcher.news.receipts) != told[w] {
+				t.Fatalf("watcher %d: owed %d and told %d, want %d and %d", w, watcher.watches, len(watcher.news.receipts), owed, told[w])
+			}
+		}
+		if l.len() != total {
+			t.Fatalf("%d watches, want %d", l.len(), total)
+		}
+		for _, w := range watchers {
+			l.close(w)
+		}
+		if l.sweep(0, false); l.len() != 0 || len(l.watches) != 0 {
+			t.Fatalf("%d watches are left after all streams ended", l.len())
+		}
+	})
+}
+
+func TestFloodLeavesRoomForATrickle(t *testing.T) {
+	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	flood, trickle := l.open(), l.open()
+	first := txsWithIDs(0, 10_000)
+	l.add(flood, first, now)
+	l.crowded(now)
+	l.announce(settled(first...))
+	l.collect(flood)
+
+	if n := l.add(flood, txsWithIDs(10_000, 50_000), now); n >= len(first) {
+		t.Errorf("the flood took %d places, of the %d that filled the lane", n, len(first))
+	}
+	if n := l.add(trickle, txsWithIDs(60_000, 100), now); n != 100 {
+		t.Errorf("the trickle got %d of 100 places", n)
+	}
+	if n := l.add(flood, txsWithIDs(70_000, 50_000), now.Add(crowdedFor)); n != 50_000 {
+		t.Errorf("the flood got %d of 50000 places once the lane had room", n)
+	}
+}
+
+func FuzzReadCall(f *testing.F) {
+	f.Add(`note "a \" b" 12 0xff`)
+	f.Fuzz(func(t *testing.T, text string) { _, _ = readCall(text) })
+}
+
+// BenchmarkWatch is the bookkeeping for one submission, when one validator takes
+// 40,000 a second.
+func BenchmarkWatch(b *testing.B) {
+	l, txs := &watchList{watches: map[format.ID]watch{}}, txsWithIDs(0, 40_000)
+	w, sub := l.open(), settled(txs...)
+	for b.Loop() {
+		l.add(w, txs, time.Time{})
+		l.announce(sub)
+		l.collect(w)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
+}
