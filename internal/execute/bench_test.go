@@ -1,0 +1,214 @@
+package execute
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// TestMain lets the test binary serve as an application's process.
+func TestMain(m *testing.M) {
+	if app, ok := apps.Lookup(os.Getenv("MEGABLOCK_APPLICATION")); ok {
+		appkit.Main(app)
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// A market is the exchange and the lending application, each in its own process.
+type market struct {
+	genesis  *genesis.Genesis
+	keys     []ed25519.PrivateKey
+	branches []branch
+}
+
+func newMarket(b *testing.B) *market {
+	const accounts = 1000
+	m, dir := new(market), b.TempDir()
+	var addresses []format.Address
+	for i := range accounts {
+		seed := format.Sum(fmt.Append(nil, i))
+		m.keys = append(m.keys, ed25519.NewKeyFromSeed(seed[:]))
+		addresses = append(addresses, format.Address(m.keys[i][ed25519.SeedSize:]))
+	}
+	list, err := genesis.SaveAccounts(filepath.Join(dir, "accounts"), addresses)
+	check(b, err)
+	m.genesis = &genesis.Genesis{
+		Network: "bench", Time: time.Now(), BlockInterval: genesis.Duration{Duration: time.Second}, Window: 60,
+		Validators:   []genesis.Validator{{Power: 1, ConsensusKey: addresses[0], NodeKey: addresses[0]}},
+		Applications: apps.Genesis(accounts), Accounts: list,
+	}
+	check(b, m.genesis.Save(filepath.Join(dir, "genesis.json")))
+
+	m.branches = make([]branch, len(m.genesis.Applications))
+	for _, name := range []string{"exchange", "lending"} {
+		address := "unix:" + filepath.Join(dir, name+".sock")
+		cmd := exec.CommandContext(b.Context(), os.Args[0])
+		cmd.Env = append(os.Environ(), "MEGABLOCK_APPLICATION="+name, "MEGABLOCK_LISTEN="+address,
+			"MEGABLOCK_DATA="+filepath.Join(dir, name), "MEGABLOCK_GENESIS="+filepath.Join(dir, "genesis.json"))
+		check(b, cmd.Start())
+		client, err := protocol.Dial(protocol.Endpoint{Address: address})
+		check(b, err)
+		b.Cleanup(func() { _, _ = client.Close(), cmd.Wait() })
+
+		info, err := client.Info(b.Context())
+		for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			info, err = client.Info(b.Context())
+		}
+		check(b, err)
+		part, _ := m.genesis.Part(name)
+		m.branches[part] = branch{session: newSession(b.Context(), &application{process: client}, info), version: info.Version}
+	}
+	return m
+}
+
+func check(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// bundles returns borrow-swap-repay bundles through the same pools, whose last leg
+// demands least of a loan of amount.
+func (m *market) bundles(b *testing.B, n int, least func(r *rand.Rand, amount uint64) uint64) (bundles []*bundle.Bundle) {
+	r := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	for i := range n {
+		amount := 100_000 + r.Uint64N(900_000)
+		draft := format.Draft{Network: "bench", Salt: uint64(i), Legs: apps.BorrowSwapRepay(amount, least(r, amount))}
+		tx, err := draft.Sign(m.keys[r.IntN(len(m.keys))])
+		check(b, err)
+		one, _ := bundle.New(m.genesis, format.Position{Index: i}, tx)
+		bundles = append(bundles, one)
+	}
+	return bundles
+}
+
+func (m *market) passes() *passes {
+	return newPasses(1, m.genesis.Time.UnixMilli(), bundle.NewHoldings(m.genesis), m.branches)
+}
+
+func (m *market) byPasses(ctx context.Context, bundles []*bundle.Bundle) (format.Transcript, int) {
+	p := m.passes()
+	defer p.release()
+	p.resolve(ctx, bundles, time.Now().Add(time.Hour), func(int) time.Duration { return time.Hour })
+	return p.resolver.Transcript(), p.count
+}
+
+// byLegs is the alternative: one call for each leg. An abort costs it no call,
+// since the next one rewinds.
+func (m *market) byLegs(b *testing.B, bundles []*bundle.Bundle) (transcript format.Transcript) {
+	p := m.passes()
+	defer p.release()
+	for _, one := range bundles {
+		entry, before := format.Entry{Bundle: one.Position}, map[format.Part]branch{}
+		var purse format.Purse
+		for leg, part := range one.Parts {
+			if _, saved := before[part]; !saved {
+				before[part], p.branches[part].owned = p.branches[part], false
+			}
+			item := protocol.Item{Sender: one.Tx.Sender(), Legs: []protocol.Leg{{Call: one.Tx.Legs[leg].Call, Purse: purse}}}
+			results, err := p.call(b.Context(), bundle.Call{Part: part, Items: []protocol.Item{item}}, time.Hour)
+			check(b, err)
+			if results[0].Code != "" {
+				entry.Outcome = format.Reject(leg, results[0].Code, results[0].Reason)
+				break
+			}
+			purse = results[0].Purses[0]
+			entry.Purses = append(entry.Purses, purse)
+		}
+		for part, dead := range before {
+			if entry.Outcome.Status != format.Applied {
+				dead, p.branches[part] = p.branches[part], dead
+			}
+			if dead.owned {
+				dead.session.release = append(dead.session.release, dead.version)
+			}
+		}
+		transcript = append(transcript, entry)
+	}
+	return transcript
+}
+
+// verify makes a verifier's one call to each application.
+func (m *market) verify(b *testing.B, bundles []*bundle.Bundle, transcript format.Transcript) (calls int) {
+	p := m.passes()
+	defer p.release()
+	_, err := bundle.Check(bundle.NewHoldings(m.genesis), bundles, transcript)
+	check(b, err)
+	var wg sync.WaitGroup
+	for part, share := range bundle.Split(len(m.branches), bundles, transcript) {
+		if share.Legs > 0 {
+			calls++
+			wg.Go(func() {
+				results, err := p.call(b.Context(), bundle.Call{Part: format.Part(part), Items: share.Items}, time.Hour)
+				if err != nil || bundle.Digest(results) != bundle.Digest(share.Claimed) {
+					b.Errorf("the transcript does not verify: %v", err)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return calls
+}
+
+// BenchmarkBundles resolves a second's worth of Tidewater's bundles through one
+// hot pair of pools, across real processes.
+func BenchmarkBundles(b *testing.B) {
+	const n = 1800
+	m := newMarket(b)
+	opening, _ := m.byPasses(b.Context(), m.bundles(b, 1, func(*rand.Rand, uint64) uint64 { return 0 }))
+	firstRate := float64(opening[0].Purses[1].Amount("USD")) / float64(opening[0].Purses[0].Amount("USD"))
+
+	for _, c := range []struct {
+		name  string
+		least func(*rand.Rand, uint64) uint64
+	}{
+		{"none-fails", func(*rand.Rand, uint64) uint64 { return 0 }},
+		{"fifth-fails-last", func(r *rand.Rand, amount uint64) uint64 { return amount * 2 * uint64(r.IntN(5)/4) }},
+		// The limits lie within the range over which these bundles move the price.
+		{"fails-by-price", func(r *rand.Rand, amount uint64) uint64 { return uint64(float64(amount) * (firstRate - r.Float64()*0.002)) }},
+	} {
+		bundles := m.bundles(b, n, c.least)
+		want := m.byLegs(b, bundles)
+		aborts := 0
+		for _, entry := range want {
+			aborts += min(int(entry.Outcome.Status), 1)
+		}
+		b.Run(c.name+"/call-per-leg", func(b *testing.B) {
+			for b.Loop() {
+				m.byLegs(b, bundles)
+			}
+			b.ReportMetric(float64(aborts), "aborts")
+		})
+		b.Run(c.name+"/passes", func(b *testing.B) {
+			for b.Loop() {
+				got, passes := m.byPasses(b.Context(), bundles)
+				if got.Digest() != want.Digest() {
+					b.Fatal("passes and single calls disagree")
+				}
+				b.ReportMetric(float64(passes), "passes")
+			}
+		})
+		b.Run(c.name+"/verify", func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(float64(m.verify(b, bundles, want)), "calls")
+			}
+			b.ReportMetric(float64(len(want.Encode())), "transcript-bytes")
+		})
+	}
+}

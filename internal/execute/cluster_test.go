@@ -1,0 +1,402 @@
+package execute_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// A cluster is real executors with real stores, in one synctest bubble. The test
+// plays consensus, and the cluster itself stands in for lanes and catching up.
+type cluster struct {
+	t       testingT
+	genesis *genesis.Genesis
+	nodes   []*node
+	txs     map[format.ID]*format.Tx
+
+	mu          sync.Mutex
+	grown       chan struct{}
+	blocks      []*execute.Megablock
+	unordered   format.Cut
+	batches     map[format.Hash]*format.Batch
+	transcripts map[format.Hash][]byte
+}
+
+const linkDelay = 20 * time.Millisecond
+
+func newCluster(t testingT, g *genesis.Genesis) *cluster {
+	c := &cluster{
+		t: t, genesis: g, txs: map[format.ID]*format.Tx{}, grown: make(chan struct{}),
+		batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
+	}
+	evidence := must(os.MkdirTemp("", "evidence"))
+	t.Cleanup(func() { _ = os.RemoveAll(evidence) })
+	for i := range g.Validators {
+		n := &node{cluster: c, self: mesh.Peer(i), evidence: must(os.MkdirTemp(evidence, "")), results: map[resultsKey]format.Results{}}
+		for _, name := range vaults {
+			p := new(process)
+			p.host.Store(openVault(t, g, name, vault))
+			n.processes = append(n.processes, p)
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	t.Cleanup(func() {
+		for _, n := range c.nodes {
+			n.stop()
+		}
+		time.Sleep(5 * time.Second) // lets whatever is stalled run out
+	})
+	for _, n := range c.nodes {
+		n.start()
+	}
+	synctest.Wait()
+	return c
+}
+
+// submit puts one transaction for each list of legs in a batch.
+func (c *cluster) submit(legs ...[]format.Leg) (ids []format.ID) {
+	var txs []*format.Tx
+	for _, legs := range legs {
+		tx := must(format.Draft{Network: "test", Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
+		txs, ids, c.txs[tx.ID] = append(txs, tx), append(ids, tx.ID), tx
+	}
+	batch := format.NewBatch(0, 1, format.Hash{}, txs)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.batches[batch.Digest], c.unordered = batch, append(c.unordered, format.Run{Tip: batch.Digest, Count: 1})
+	return ids
+}
+
+func (c *cluster) round(proposer int) engine.Round {
+	height := c.Newest() + 1
+	return engine.Round{Height: height, Proposer: mesh.Peer(proposer), Time: c.timeOf(height)}
+}
+
+func (c *cluster) timeOf(height format.Height) int64 {
+	return c.genesis.Time.UnixMilli() + 1000*int64(height-1)
+}
+
+func (c *cluster) propose(proposer int) *format.Manifest {
+	return must(format.ParseManifest(must(c.nodes[proposer].Propose(context.Background(), c.round(proposer)))))
+}
+
+// votes returns how many validators accept a proposal.
+func (c *cluster) votes(proposer int, m *format.Manifest) int64 {
+	var (
+		votes atomic.Int64
+		wg    sync.WaitGroup
+	)
+	time.Sleep(linkDelay)
+	for _, n := range c.nodes {
+		wg.Go(func() {
+			if n.Ready() && n.Verify(context.Background(), c.round(proposer), m.Encode()) {
+				votes.Add(1)
+			}
+		})
+	}
+	wg.Wait()
+	return votes.Load()
+}
+
+// decide plays a round that must succeed, and then lets a block interval pass.
+func (c *cluster) decide(proposer int) *format.Manifest {
+	c.t.Helper()
+	m := c.propose(proposer)
+	if votes := c.votes(proposer, m); votes < c.genesis.Quorum() {
+		c.t.Fatalf("height %d got %d votes", m.Height, votes)
+	}
+	c.commit(m)
+	return m
+}
+
+func (c *cluster) commit(m *format.Manifest) {
+	block := &execute.Megablock{Manifest: m, HeaderTime: c.timeOf(m.Height + 1), Batches: must(c.Batches(context.Background(), m.Cut, 0))}
+	c.mu.Lock()
+	block.Transcript = c.transcripts[m.Transcript]
+	c.blocks, c.unordered = append(c.blocks, block), c.unordered[len(m.Cut):]
+	close(c.grown)
+	c.grown = make(chan struct{})
+	c.mu.Unlock()
+	time.Sleep(c.genesis.BlockInterval.Duration)
+	synctest.Wait()
+}
+
+func (c *cluster) Cut(int) format.Cut {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.unordered)
+}
+
+func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batches []*format.Batch, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, run := range cut {
+		batches = append(batches, c.batches[run.Tip])
+	}
+	return batches, nil
+}
+
+func (c *cluster) Publish(transcript []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.transcripts[format.Sum(transcript)] = transcript
+}
+
+func (c *cluster) Transcript(_ context.Context, digest format.Hash, _ mesh.Peer) ([]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.transcripts[digest], nil
+}
+
+func (c *cluster) Ordered(format.Height, []*format.Batch) {}
+
+func (c *cluster) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+	for {
+		c.mu.Lock()
+		blocks, grown := c.blocks, c.grown
+		c.mu.Unlock()
+		if int(height) <= len(blocks) {
+			return blocks[height-1], nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *cluster) Newest() format.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return format.Height(len(c.blocks))
+}
+
+func (c *cluster) RestoreApplication(context.Context, format.Part, protocol.Application, format.Height) (bool, error) {
+	return false, nil
+}
+
+func (c *cluster) Results(_ context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
+	for _, n := range c.nodes {
+		if results := n.resultsAt(m.Height, part); results != nil {
+			return results, nil
+		}
+	}
+	return nil, errors.New("nobody has them")
+}
+
+// A node is one executor, and its history and network.
+type node struct {
+	*execute.Executor
+	cluster   *cluster
+	self      mesh.Peer
+	processes []*process
+	evidence  string
+	stop      func()
+
+	handlers, services sync.Map // by topic
+
+	mu      sync.Mutex
+	blocks  []*execute.Megablock
+	records [][]byte
+	results map[resultsKey]format.Results
+}
+
+type resultsKey struct {
+	height format.Height
+	part   format.Part
+}
+
+// start runs a new executor on the node's history and processes.
+func (n *node) start() {
+	config := execute.Config{
+		Genesis: n.cluster.genesis, History: n, Source: n.cluster, Network: n, Lanes: n.cluster,
+		Proposes:    func(mesh.Peer, format.Height, int) bool { return true },
+		EvidenceDir: n.evidence, Logger: slog.New(slog.DiscardHandler),
+	}
+	for _, p := range n.processes {
+		config.Applications = append(config.Applications, p)
+	}
+	x := must(execute.New(config))
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() { ended <- x.Run(ctx) }()
+	n.Executor, n.stop = x, sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			n.cluster.t.Fatalf("node %d: %v", n.self, err)
+		}
+	})
+}
+
+func (n *node) process(app string) *process { return n.processes[partOf(app)] }
+
+// restart replaces an application's process by a new one that has lost its data.
+func (n *node) restart(name string, app appkit.App) {
+	_ = n.process(name).host.Swap(openVault(n.cluster.t, n.cluster.genesis, name, app)).Close()
+}
+
+func (n *node) root(app string) format.Hash {
+	return must(n.process(app).Info(context.Background())).Root
+}
+
+func (n *node) resultsAt(height format.Height, part format.Part) format.Results {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.results[resultsKey{height, part}]
+}
+
+// outcome returns a transaction's outcome in brief, or "pending".
+func (n *node) outcome(id format.ID) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, results := range n.results {
+		for _, segment := range results {
+			if i := slices.IndexFunc(segment.List, func(r format.Result) bool { return r.ID == id }); i >= 0 {
+				return brief(segment.List[i].Outcome)
+			}
+		}
+	}
+	return "pending"
+}
+
+func (n *node) block(height format.Height) *execute.Megablock {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.blocks[height-1]
+}
+
+func (n *node) Record(height format.Height) (*order.Record, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return order.ParseRecord(n.records[height-1])
+}
+
+func (n *node) Batches(h format.Height) ([]*format.Batch, error) { return n.block(h).Batches, nil }
+func (n *node) Transcript(h format.Height) ([]byte, error)       { return n.block(h).Transcript, nil }
+func (n *node) Sync() error                                      { return nil }
+func (n *node) Retain(format.Height)                             {}
+
+func (n *node) Last() (format.Height, int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	height := format.Height(len(n.blocks))
+	return height, n.cluster.timeOf(height + 1)
+}
+
+func (n *node) Append(block *execute.Megablock, record *order.Record, results format.Results) error {
+	n.mu.Lock()
+	n.blocks, n.records = append(n.blocks, block), append(n.records, record.Encode())
+	n.mu.Unlock()
+	return n.AddResults(block.Manifest.Height, format.NodePart, results)
+}
+
+func (n *node) AddResults(height format.Height, part format.Part, results format.Results) error {
+	if sub, _ := n.block(height).Manifest.SubBlock(part); sub.Results != results.Root() {
+		return errors.New("results that do not match the manifest")
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.results[resultsKey{height, part}] = results
+	return nil
+}
+
+func (n *node) Self() mesh.Peer   { return n.self }
+func (n *node) Up(mesh.Peer) bool { return true }
+
+func (n *node) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	time.AfterFunc(linkDelay, func() {
+		if handler, ok := n.cluster.nodes[to].handlers.Load(topic); ok {
+			handler.(func(mesh.Peer, []byte))(n.self, message)
+		}
+	})
+}
+
+func (n *node) Broadcast(topic mesh.Topic, message []byte) {
+	for _, peer := range n.cluster.nodes {
+		if peer != n {
+			n.Send(peer.self, topic, message)
+		}
+	}
+}
+
+func (n *node) BroadcastSoon(topic mesh.Topic, message []byte) { n.Broadcast(topic, message) }
+
+func (n *node) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
+	n.handlers.Store(topic, handler)
+}
+
+func (n *node) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	answer, _ := n.cluster.nodes[to].services.Load(topic)
+	return answer.(func(context.Context, mesh.Peer, []byte) ([]byte, error))(ctx, n.self, request)
+}
+
+func (n *node) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	n.services.Store(topic, answer)
+}
+
+// A process is an application that a test can replace, stall and corrupt.
+type process struct {
+	protocol.Application // nil: the executor leaves snapshots to its source
+
+	host         atomic.Pointer[appkit.Host]
+	stalledUntil atomic.Int64 // Unix nanoseconds
+	tamper       atomic.Pointer[func(*protocol.Result)]
+
+	singles, legCalls, seals atomic.Int64
+}
+
+func (p *process) stall(d time.Duration) { p.stalledUntil.Store(time.Now().Add(d).UnixNano()) }
+
+func (p *process) Execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
+	select {
+	case <-time.After(time.Until(time.Unix(0, p.stalledUntil.Load()))):
+	case <-ctx.Done():
+		return protocol.ExecuteResponse{}, ctx.Err()
+	}
+	if request.Items[0].Single {
+		p.singles.Add(int64(len(request.Items)))
+	} else {
+		p.legCalls.Add(1)
+	}
+	if request.Seal {
+		p.seals.Add(1)
+	}
+	response, err := p.host.Load().Execute(ctx, request)
+	if tamper := p.tamper.Load(); tamper != nil {
+		for i := range response.Results {
+			(*tamper)(&response.Results[i])
+		}
+	}
+	return response, err
+}
+
+func (p *process) Info(ctx context.Context) (protocol.Info, error) { return p.host.Load().Info(ctx) }
+
+func (p *process) Seal(ctx context.Context, v protocol.Version) (format.Hash, error) {
+	p.seals.Add(1)
+	return p.host.Load().Seal(ctx, v)
+}
+
+func (p *process) Commit(ctx context.Context, v protocol.Version, h format.Height) (format.Height, error) {
+	return p.host.Load().Commit(ctx, v, h)
+}
+
+func (p *process) Query(ctx context.Context, q protocol.QueryRequest) (protocol.QueryResponse, error) {
+	return p.host.Load().Query(ctx, q)
+}

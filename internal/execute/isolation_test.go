@@ -1,0 +1,285 @@
+package execute_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+func touching(apps ...string) (legs []format.Leg) {
+	for _, app := range apps {
+		legs = append(legs, leg(app, "touch", 0, 1))
+	}
+	return legs
+}
+
+func (c *cluster) expect(n *node, ids []format.ID, want ...string) {
+	c.t.Helper()
+	for i, id := range ids {
+		if got := n.outcome(id); got != want[i] {
+			c.t.Fatalf("height %d, node %d: transaction %d is %s, want %s", c.Newest(), n.self, i, got, want[i])
+		}
+	}
+}
+
+func (c *cluster) auditAll() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		c.audit(n)
+	}
+}
+
+func TestSlowApplicationHoldsUpOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		for _, n := range c.nodes {
+			n.process("a").stall(3 * time.Second)
+		}
+		var all []format.ID
+		for proposer := range 3 {
+			ids := c.submit(touching("a"), touching("b"), touching("a", "b"), touching("b", "c"))
+			began := time.Now()
+			c.decide(proposer)
+			c.expect(c.nodes[3], ids, "pending", "applied", "pending", "applied")
+			// Time is the bubble's: this counts waits, not speed.
+			if waited := time.Since(began) - time.Second - linkDelay; proposer > 0 && waited > 0 {
+				t.Errorf("proposer %d waited %v for an application known to be behind", proposer, waited)
+			}
+			all = append(all, ids[0], ids[2])
+		}
+		if s := c.nodes[0].Status().Applications[1]; s.Segments != 3 || s.Singles != 3 || s.Bundles != 3 {
+			t.Errorf("status %+v", s)
+		}
+		all = append(all, c.submit(touching("a"))...)
+		c.decide(3)
+		c.expect(c.nodes[0], all, strings.Fields(strings.Repeat("applied ", 7))...)
+		for _, n := range c.nodes {
+			if ran := n.process("a").singles.Load(); ran != 4 {
+				t.Errorf("node %d ran %d singles for 4", n.self, ran)
+			}
+		}
+		c.auditAll()
+	})
+}
+
+func TestEveryValidatorLateOnAnotherApplication(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		for i, n := range c.nodes {
+			n.processes[i].stall(5 * time.Second)
+		}
+		for proposer := range 3 {
+			ids := c.submit(touching("mint"), touching("a"), touching("b"), touching("c"))
+			c.decide(proposer)
+			for _, n := range c.nodes {
+				c.expect(n, ids, "applied", "applied", "applied", "applied")
+			}
+		}
+		if height, _ := c.nodes[1].QueryHeight(t.Context(), partOf("a"), 0); height != 0 {
+			t.Errorf("a late copy answers at height %d", height)
+		}
+		time.Sleep(5 * time.Second)
+		c.auditAll()
+	})
+}
+
+func TestLateCopyNeedsAQuorumOfReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].process("a").stall(time.Minute)
+		c.nodes[3].process("a").stall(time.Minute)
+		ids := c.submit(touching("a"), touching("b"))
+		if votes := c.votes(0, c.propose(0)); votes != 2 {
+			t.Fatalf("%d votes for a result that two computed", votes)
+		}
+		c.decide(2)
+		c.decide(0) // it has the result, but not the reports
+		c.expect(c.nodes[0], ids, "pending", "applied")
+	})
+}
+
+func TestCostlyLegWaitsAloneAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		costly := c.submit([]format.Leg{leg("b", "touch", 0, 0), leg("a", "sleep", 0, 3)})
+		ids := c.submit(touching("a", "b"), touching("b", "c"), touching("a"))
+		if m := c.decide(0); len(m.Overruns) != 1 || m.Overruns[0].Index != 0 {
+			t.Errorf("overruns %v", m.Overruns)
+		}
+		c.expect(c.nodes[0], ids, "pending", "applied", "applied")
+		for i := range 20 {
+			c.expect(c.nodes[0], costly, "pending")
+			ids = append(ids[:1], c.submit(touching("a", "b"))...)
+			c.decide((i + 1) % 4)
+			c.expect(c.nodes[0], ids, "applied", "applied")
+		}
+		c.expect(c.nodes[0], costly, "0 expired")
+		c.auditAll()
+	})
+}
+
+func TestApplicationThatLostItsDataIsReplayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heights = 200
+		c := newCluster(t, vaultGenesis(2))
+		for i := range heights {
+			c.submit(touching("a"), []format.Leg{leg("mint", "give", 0, 1), leg("a", "moody", 0, 1)})
+			c.decide(i % 2)
+		}
+		p := c.nodes[1].process("a")
+		p.seals.Store(0)
+		c.nodes[1].restart("a", vault)
+		time.Sleep(5 * time.Second)
+		c.audit(c.nodes[1])
+		if seals := p.seals.Load(); seals >= heights {
+			t.Errorf("the replay hashed %d times", seals)
+		}
+	})
+}
+
+func TestNodeRestartsWithABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(2))
+		for _, n := range c.nodes {
+			n.process("a").stall(10 * time.Second)
+		}
+		ids := c.submit(touching("a"), touching("a", "b"), touching("b"))
+		first := c.decide(0)
+		for _, n := range c.nodes {
+			n.stop()
+			n.restart("b", vault)
+			n.start()
+		}
+		time.Sleep(10 * time.Second)
+		if err := c.nodes[0].Admit([]*format.Tx{c.txs[ids[2]]})[0]; !errors.Is(err, execute.ErrOrdered) {
+			t.Errorf("admission of an applied transaction says %v", err)
+		}
+		c.unordered = first.Cut // a proposer orders the same bytes again
+		c.decide(1)
+		c.expect(c.nodes[0], ids, "applied", "applied", "applied")
+		if again := c.nodes[0].resultsAt(2, partOf("b")); len(again) > 0 {
+			t.Error("a transaction ran twice")
+		}
+		c.auditAll()
+	})
+}
+
+func TestSinglesOnlyApplicationSettlesOneHeightLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Applications[partOf("c")].SinglesOnly = true
+		c := newCluster(t, g)
+		ids := c.submit(touching("c"), touching("a", "c"))
+		c.votes(0, c.propose(0))
+		if ran := c.nodes[1].process("c").singles.Load(); ran > 0 {
+			t.Fatal("it ran a segment whose order is not committed")
+		}
+		c.decide(1)
+		c.expect(c.nodes[0], ids, "pending", "1 singles_only")
+		c.decide(2)
+		c.expect(c.nodes[0], ids, "applied", "1 singles_only")
+	})
+}
+
+// wrongVault is a vault that writes something else when it is asked to "take".
+func wrongVault(mood uint64) appkit.App {
+	wrong := vault
+	wrong.Run = func(leg *appkit.Leg) error {
+		if leg.Method == "take" {
+			books.Set(leg, book{Mood: mood})
+		}
+		return vault.Run(leg)
+	}
+	return wrong
+}
+
+func (c *cluster) expectAlarm(n *node, height format.Height, culprit format.ID) *execute.Alarm {
+	c.t.Helper()
+	alarm := n.Status().Applications[partOf("a")].Alarm
+	if alarm == nil || alarm.Height != height || alarm.Transaction != culprit {
+		c.t.Fatalf("node %d has the alarm %+v, want height %d and transaction %s", n.self, alarm, height, culprit)
+	}
+	return alarm
+}
+
+func TestMinorityThatDiffersStopsUntilMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		ids := c.submit(touching("a"), []format.Leg{leg("a", "take", 0, 0)}, touching("a"))
+		m := c.decide(0)
+		c.decide(1)
+
+		_, err := odd.Query(t.Context(), partOf("a"), protocol.QueryRequest{Key: []byte{1}})
+		if odd.Ready() || !errors.Is(err, execute.ErrDissenting) {
+			t.Errorf("the dissenter is ready (%t) or answers (%v)", odd.Ready(), err)
+		}
+		comparison := must(execute.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", vault)))
+		if comparison.Replayed != m.Apps[1].Root || comparison.Differences[0].ID != ids[1] || !strings.Contains(comparison.String(), "take 0 0") {
+			t.Errorf("the replay shows %s", comparison)
+		}
+
+		odd.restart("a", wrongVault(600))
+		if time.Sleep(5 * time.Second); odd.Ready() {
+			t.Error("a restart without a repair lets it vote")
+		}
+		odd.restart("a", vault)
+		time.Sleep(5 * time.Second)
+		if s := odd.Status(); !s.Ready || s.Applications[1].Alarm != nil {
+			t.Errorf("status after the repair: %+v", s)
+		}
+		c.decide(3)
+		c.auditAll()
+	})
+}
+
+func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
+	for _, quarantine := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := vaultGenesis(4)
+			g.Quarantine = quarantine
+			c := newCluster(t, g)
+			c.nodes[2].restart("a", wrongVault(500))
+			c.nodes[3].restart("a", wrongVault(600))
+			time.Sleep(5 * time.Second)
+			ids := c.submit(touching("a"), []format.Leg{leg("a", "take", 0, 0)}, touching("b"))
+			m := c.propose(0)
+			if votes := c.votes(0, m); votes >= g.Quorum() {
+				t.Fatalf("%d votes for a disputed result", votes)
+			}
+			time.Sleep(5 * time.Second)
+			for _, n := range c.nodes {
+				c.expectAlarm(n, 1, ids[1])
+			}
+
+			// A proposer whose own copy is slow leaves the application out.
+			c.submit(touching("a"))
+			c.nodes[1].process("a").stall(time.Second)
+			without := c.propose(1)
+			if votes := c.votes(1, without); !without.Apps[1].IsEmpty() || (votes >= g.Quorum()) != quarantine {
+				t.Fatalf("quarantine %t: %d votes for %+v", quarantine, votes, without.Apps[1])
+			}
+			if quarantine {
+				c.commit(without)
+				c.decide(0)
+				c.expect(c.nodes[0], ids, "pending", "pending", "applied")
+			}
+
+			c.nodes[2].restart("a", vault)
+			c.nodes[3].restart("a", vault)
+			time.Sleep(5 * time.Second)
+			c.decide(2)
+			c.expect(c.nodes[0], ids, "applied", "applied", "applied")
+			c.auditAll()
+		})
+	}
+}
