@@ -23,8 +23,6 @@ import (
 )
 
 func main() {
-	// Every signal is caught to the end: a second one must not leave disks mounted.
-	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
 	root := &cobra.Command{
 		Use:           "trial",
 		Short:         "Load, faults and checks for a megablock network",
@@ -34,7 +32,7 @@ func main() {
 	cobra.EnableCommandSorting = false
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(runCommand(), validatorCommand(), clientCommand(), mergeCommand(), hookedAppCommand(), byzantineNodeCommand())
-	err := root.ExecuteContext(ctx)
+	err := root.ExecuteContext(untilSignal())
 	if verdict, ok := errors.AsType[verdictError](err); ok {
 		os.Exit(report.Verdict(verdict).ExitCode())
 	}
@@ -42,6 +40,18 @@ func main() {
 		fmt.Fprintln(os.Stderr, "trial:", err)
 		os.Exit(report.NotRun.ExitCode())
 	}
+}
+
+// untilSignal returns a context that a signal ends. No signal that can be
+// caught ends the process itself, which would leave disks mounted.
+func untilSignal() context.Context {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // as when the reader of the progress has gone
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), signals...)
+	return ctx
 }
 
 // A verdictError is a verdict other than passed, which has been reported already.
