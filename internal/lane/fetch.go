@@ -14,9 +14,8 @@ const (
 	// grace is how long proposed data may take to arrive unasked. The proposer's
 	// way round can be a little faster than the direct one.
 	grace = 25 * time.Millisecond
-	// A peer that has not answered after its hedge is not given up on, but another is asked too.
-	urgentHedge  = 400 * time.Millisecond
-	historyHedge = 1500 * time.Millisecond
+	// A peer that has not answered after hedge is not given up on, but another is asked too.
+	hedge = 400 * time.Millisecond
 	// fetchTimeout is when it is given up on.
 	fetchTimeout = 10 * time.Second
 	// fetchPause follows a wave of requests that brought nothing, and grows with each.
@@ -25,26 +24,12 @@ const (
 	// fetch may be open.
 	waveRequests = 4
 	maxRequests  = 3 * waveRequests
-
-	nobody mesh.Peer = -1
 )
 
-// A source says how to fetch.
-type source struct {
-	topic mesh.Topic
-	first mesh.Peer     // has the data if it is honest; may be nobody
-	grace time.Duration // zero if the data is not expected to arrive unasked
-	hedge time.Duration
-}
-
-func (l *Lanes) proposed(by mesh.Peer) source {
-	return source{topic: TopicFetch, first: by, grace: grace, hedge: urgentHedge}
-}
-
 // fetch finishes a quest. It asks in waves, each for all that is still missing.
-// Every other wave goes to the first source, and the rest to peers at random, so
+// Every other wave goes to the proposer, and the rest to peers at random, so
 // that none can stall the quest by silence, lies or a trickle.
-func (l *Lanes) fetch(ctx context.Context, q quest, from source) error {
+func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -61,16 +46,13 @@ func (l *Lanes) fetch(ctx context.Context, q quest, from source) error {
 		wave    int
 		open    int // requests
 		awaited int // those of them that are the latest wave's
-		due     = time.NewTimer(from.grace)
+		due     = time.NewTimer(grace)
 	)
 	defer due.Stop()
 	for {
-		var arrived <-chan struct{}
-		if from.grace > 0 {
-			l.mu.Lock()
-			arrived = l.changes()
-			l.mu.Unlock()
-		}
+		l.mu.Lock()
+		arrived := l.changes()
+		l.mu.Unlock()
 		wants, err := q.advance(last.offered)
 		if err != nil || len(wants) == 0 {
 			return err
@@ -86,37 +68,37 @@ func (l *Lanes) fetch(ctx context.Context, q quest, from source) error {
 		case last = <-replies:
 			if open--; last.wave == wave {
 				if awaited--; awaited == 0 {
-					due.Reset(min(time.Duration(wave)*fetchPause, from.hedge))
+					due.Reset(min(time.Duration(wave)*fetchPause, hedge))
 				}
 			}
 		case <-due.C:
 			asked, wave, awaited = wants, wave+1, 0
 			for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
-				if peer, ok := l.choose(from, wave); ok && open < maxRequests {
+				if peer, ok := l.choose(proposer, wave); ok && open < maxRequests {
 					open, awaited = open+1, awaited+1
 					wave := wave
-					requests.Go(func() { replies <- reply{wave, l.ask(ctx, peer, from, part)} })
+					requests.Go(func() { replies <- reply{wave, l.ask(ctx, peer, part)} })
 				}
 			}
-			due.Reset(from.hedge)
+			due.Reset(hedge)
 		}
 	}
 }
 
-func (l *Lanes) choose(from source, wave int) (mesh.Peer, bool) {
-	if wave%2 == 1 && from.first != nobody && int(from.first) != l.self && l.network.Up(from.first) {
-		return from.first, true
+func (l *Lanes) choose(proposer mesh.Peer, wave int) (mesh.Peer, bool) {
+	if wave%2 == 1 && int(proposer) != l.self && l.network.Up(proposer) {
+		return proposer, true
 	}
 	// If the fetch drags on, perhaps only a shunned peer has the data.
 	return l.anyPeer(wave%4 == 0)
 }
 
 // ask returns what a peer offers for wants, if anything.
-func (l *Lanes) ask(ctx context.Context, peer mesh.Peer, from source, wants []want) [][]byte {
+func (l *Lanes) ask(ctx context.Context, peer mesh.Peer, wants []want) [][]byte {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	defer time.AfterFunc(from.hedge, func() { l.shun(peer) }).Stop()
-	reply, err := l.network.Call(ctx, peer, from.topic, encodeWants(wants))
+	defer time.AfterFunc(hedge, func() { l.shun(peer) }).Stop()
+	reply, err := l.network.Call(ctx, peer, TopicFetch, encodeWants(wants))
 	offered, malformed := parseOffers(reply)
 	l.metrics.fetchedBytes.Add(float64(len(reply)))
 	if err == nil && (malformed != nil || !answers(offered, wants)) {
@@ -143,7 +125,7 @@ func (l *Lanes) anyPeer(desperate bool) (mesh.Peer, bool) {
 		up = trusted
 	}
 	if len(up) == 0 {
-		return nobody, false
+		return 0, false
 	}
 	return up[rand.IntN(len(up))], true
 }

@@ -49,10 +49,8 @@ var (
 	TopicHandOff = mesh.Topic{ID: 0x23, Class: mesh.Batches, MaxBytes: format.MaxBatchBytes}
 	// TopicSubmit is the call by which a follower passes submissions on.
 	TopicSubmit = mesh.Topic{ID: 0x24, Class: mesh.Batches, MaxBytes: format.MaxBatchBytes, Followers: true}
-	// TopicFetch is the call for data that a validator is waiting for.
+	// TopicFetch is the call for the data of a proposal.
 	TopicFetch = mesh.Topic{ID: 0x25, Class: mesh.Batches, MaxBytes: maxReplyBytes}
-	// TopicFetchHistory is the same call for data that is less urgent.
-	TopicFetchHistory = mesh.Topic{ID: 0x26, Class: mesh.Sync, MaxBytes: maxReplyBytes, Followers: true}
 )
 
 const (
@@ -76,17 +74,13 @@ type Config struct {
 	// Capacity is the transactions a second that the whole network should admit at
 	// most. Zero means [DefaultCapacity]. Validators should agree on it roughly.
 	Capacity int
-	// HistoryBytesPerSecond bounds what all peers that catch up get from this
-	// node together. Zero means [DefaultHistoryBytesPerSecond].
-	HistoryBytesPerSecond int
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Lanes is one node's view of every lane. A follower has no lane and is sent no
-// batches, but can pass submissions on and fetch what is decided. It is safe
-// for concurrent use.
+// batches: it only passes submissions on. It is safe for concurrent use.
 type Lanes struct {
 	genesis  *genesis.Genesis
 	network  mesh.Network
@@ -142,14 +136,13 @@ func New(config Config) *Lanes {
 	for range cap(l.admitters) {
 		l.admitters <- l.newChecker()
 	}
-	l.network.Serve(TopicFetchHistory, l.newServer(cmp.Or(config.HistoryBytesPerSecond, DefaultHistoryBytesPerSecond)).answer)
 	if l.isValidator() {
 		l.network.Handle(TopicBatch, l.receiveBatch)
 		l.network.Handle(TopicReport, l.receiveReport)
 		l.network.Handle(TopicTranscript, l.receiveTranscript)
 		l.network.Handle(TopicHandOff, l.receiveHandOff)
 		l.network.Serve(TopicSubmit, l.answerSubmit)
-		l.network.Serve(TopicFetch, l.newServer(urgentBytesPerSecond).answer)
+		l.network.Serve(TopicFetch, l.newServer().answer)
 	}
 	return l
 }

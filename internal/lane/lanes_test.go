@@ -98,34 +98,30 @@ func (n *network) submit(i int, txs []*format.Tx) []*format.Tx {
 	return txs
 }
 
-// decide has one validator propose a height and the voters accept it. Without
-// voters, all validators vote.
-func (n *network) decide(proposer int, voters ...int) *format.Manifest {
+// decide has one validator propose a height and all accept it.
+func (n *network) decide(proposer int) {
 	n.Helper()
 	n.height++
-	m := &format.Manifest{Height: n.height, Cut: n.nodes[proposer].Cut(0)}
+	cut := n.nodes[proposer].Cut(0)
 	var batches []*format.Batch
 	for i := range n.genesis.Validators {
-		if len(voters) == 0 || slices.Contains(voters, i) {
-			var err error
-			batches, err = n.nodes[i].Batches(n.Context(), m.Cut, mesh.Peer(proposer))
-			n.must(err)
-			defer n.nodes[i].Ordered(n.height, batches)
-		}
+		var err error
+		batches, err = n.nodes[i].Batches(n.Context(), cut, mesh.Peer(proposer))
+		n.must(err)
+		defer n.nodes[i].Ordered(n.height, batches)
 	}
 	for _, b := range batches {
 		for _, tx := range b.Txs {
 			n.ordered[tx.ID]++
 		}
 	}
-	return m
 }
 
 // settle decides heights until all of txs are ordered.
-func (n *network) settle(txs []*format.Tx, proposer int, voters ...int) {
+func (n *network) settle(txs []*format.Tx, proposer int) {
 	n.Helper()
 	meshtest.Await(n, "the transactions to be ordered", func() bool {
-		n.decide(proposer, voters...)
+		n.decide(proposer)
 		return !slices.ContainsFunc(txs, func(tx *format.Tx) bool { return n.ordered[tx.ID] == 0 })
 	})
 }
@@ -134,10 +130,10 @@ func (n *network) settle(txs []*format.Tx, proposer int, voters ...int) {
 func (n *network) awaitCut(i, txs int) {
 	n.Helper()
 	meshtest.Await(n, "batches to arrive", func() bool {
-		batches, err := n.nodes[i].ReadBatches(n.nodes[i].Cut(0))
-		n.must(err)
-		count := 0
-		for _, b := range batches {
+		l, count := n.nodes[i], 0
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, b := range l.pool.named(l.pool.cut(0, l.reports, time.Now())) {
 			count += len(b.Txs)
 		}
 		return count == txs
@@ -218,7 +214,6 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 		t.Errorf("verified %d signatures", got)
 	}
 	n.submit(1, newTxs(30)) // another lane keeps its share
-	n.awaitCut(0, admitted)
 	n.settle(txs[:admitted], 0)
 	n.submit(0, txs[admitted:admitted+50])
 }
@@ -231,12 +226,11 @@ func TestReceiverBoundsALanesCredit(t *testing.T) {
 		l.receiveBatch(3, b.Bytes)
 	}
 	l.receiveBatch(2, newChain(1, 1, newTxs(1))[0].Bytes)
-	n.await("nothing", 0, func(l *Lanes) bool {
-		if l.pool.weight > 2*l.limits.most+2*format.MaxTxBytes || l.pool.lanes[1].weight > 0 {
-			t.Errorf("holds a weight of %d", l.pool.weight)
-		}
-		return true
-	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pool.weight > 2*l.limits.most+2*format.MaxTxBytes || l.pool.lanes[1].weight > 0 {
+		t.Errorf("holds a weight of %d", l.pool.weight)
+	}
 }
 
 func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
@@ -355,46 +349,48 @@ func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
 	n.settle(n.submit(1, newTxs(10)), 0)
 }
 
-func TestDecidedDataComesPastLiarsAndStaysPastPruning(t *testing.T) {
+func TestDataComesPastALiarAndASilentProposer(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 4, 1, 0)
+	n := newNetwork(t, 4, 0, 0)
 	txs := newTxs(300)
 	var cut format.Cut
-	for lane := 1; lane < 4; lane++ {
+	for lane := range 2 {
 		chain := newChain(lane, 40, txs) // more than one reply holds
 		for _, b := range chain {
 			n.must(n.nodes[0].log.Put(batchlog.Entry{Digest: b.Digest, Bytes: b.Bytes, Until: 1}))
 		}
 		cut = append(cut, format.Run{Lane: lane, Tip: chain[39].Digest, Count: 40})
 	}
-	transcript := format.Transcript{{}}
-	n.nodes[0].Publish(transcript.Encode())
-	n.Mesh(1).Serve(TopicFetchHistory, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+	n.Mesh(1).Serve(TopicFetch, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
 		return encodeOffers([][]byte{newChain(1, 1, txs[:1])[0].Bytes}, 0), nil
 	})
-	n.Mesh(2).Serve(TopicFetchHistory, func(ctx context.Context, _ mesh.Peer, _ []byte) ([]byte, error) {
+	n.Mesh(2).Serve(TopicFetch, func(ctx context.Context, _ mesh.Peer, _ []byte) ([]byte, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	m := &format.Manifest{Height: 5000, Cut: cut, Transcript: transcript.Digest()}
-	if _, _, err := n.nodes[4].Read(m); !errors.Is(err, batchlog.ErrNotFound) {
-		t.Errorf("read before fetching: %v", err)
-	}
-	for _, i := range []int{4, 0} { // the follower fetches; validator 0 has old copies
-		_, _, err := n.nodes[i].Decided(t.Context(), m)
-		n.must(err)
-	}
-	for _, i := range []int{4, 0} {
-		n.restart(i)
-		n.must(n.nodes[i].log.Prune(m.Height))
-		batches, got, err := n.nodes[i].Read(m)
-		if err != nil || len(batches) != 120 || batches[0].Seq != 1 || !bytes.Equal(got, transcript.Encode()) {
-			t.Errorf("node %d: %d batches, %x, %v", i, len(batches), got, err)
-		}
-		if entry, _ := n.nodes[i].log.Get(cut[0].Tip); entry.Until < m.Height || value(n.nodes[i].metrics.signatures) > 0 {
-			t.Errorf("node %d keeps a batch until %d", i, entry.Until)
+	batches, err := n.nodes[3].Batches(t.Context(), cut, 2)
+	n.must(err)
+	for i, b := range batches {
+		if len(batches) != 80 || b.Lane != i/40 || b.Seq != uint64(i%40+1) {
+			t.Fatalf("batch %d of %d is number %d of lane %d", i, len(batches), b.Seq, b.Lane)
 		}
 	}
+}
+
+func TestOldBatchThatIsNamedAgainOutlivesPruning(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 0, 0)
+	n.awaitCut(0, len(n.submit(0, newTxs(1))))
+	cut := n.nodes[0].Cut(0)
+	n.decide(0)
+	n.height = 5000
+	n.restart(0)
+	_, err := n.nodes[0].Batches(t.Context(), cut, 0)
+	n.must(err)
+	n.restart(0)
+	n.must(n.nodes[0].log.Prune(n.height + 1))
+	_, err = n.nodes[0].log.Get(cut[0].Tip)
+	n.must(err)
 }
 
 func TestGatewayHandsOffAndTakesBack(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	// flight is about how long a cut takes to be decided, and so to return credit.
 	flight = 300 * time.Millisecond
 
+	// lookAhead is how far past the last ordered height a proposal can be.
+	lookAhead = 4
+
 	// maxUnordered bounds a lane's unordered batches by number, at the sender.
 	maxUnordered = 512
 	// maxRuns bounds one lane's runs in a cut. Gaps, restarts and forks make more than one.
@@ -73,6 +76,10 @@ func (l limits) credit(others int) int { return min(max(l.total-others, l.share)
 func (l limits) accepts(weight, batches int) bool {
 	return weight < 2*l.most+format.MaxTxBytes && batches < 2*maxUnordered
 }
+
+// until returns how long the log keeps what is written at height. It is long
+// enough that a batch which is ordered before it is stale is written only once.
+func (l limits) until(height format.Height) format.Height { return height + l.stale + 2*lookAhead }
 
 // weigh is never less than what the transaction adds to a batch's encoding.
 func weigh(tx *format.Tx) int { return max(len(tx.Bytes)+3, txWeight) }

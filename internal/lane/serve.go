@@ -3,7 +3,6 @@ package lane
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -12,11 +11,9 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// DefaultHistoryBytesPerSecond is ten times Tidewater's traffic.
-const DefaultHistoryBytesPerSecond = 64 << 20
-
 const (
-	urgentBytesPerSecond = 128 << 20
+	// servedBytesPerSecond bounds what all peers together can fetch from this node.
+	servedBytesPerSecond = 128 << 20
 	// maxWants bounds a request.
 	maxWants = 256
 	// A reply ends with the batch that takes it past replyBytes. A transcript can be larger.
@@ -73,16 +70,20 @@ func answers(offers [][]byte, wants []want) bool {
 	return slices.ContainsFunc(wants, func(w want) bool { return w.digest == first })
 }
 
-// A server answers one topic's fetches, at a bounded rate. Each peer has one
-// request at a time in the queue for that rate, so peers get equal shares.
+// A server answers fetches, at a bounded rate. Each peer has one request at a
+// time in the queue for that rate, so peers get equal shares.
 type server struct {
 	lanes  *Lanes
 	budget *rate.Limiter
-	turns  sync.Map // mesh.Peer to a chan struct{} that holds one
+	turns  []chan struct{} // by validator; each holds one
 }
 
-func (l *Lanes) newServer(bytesPerSecond int) *server {
-	return &server{lanes: l, budget: rate.NewLimiter(rate.Limit(bytesPerSecond), 2*maxReplyBytes)}
+func (l *Lanes) newServer() *server {
+	s := &server{lanes: l, budget: rate.NewLimiter(servedBytesPerSecond, 2*maxReplyBytes)}
+	for range l.genesis.Validators {
+		s.turns = append(s.turns, make(chan struct{}, 1))
+	}
+	return s
 }
 
 func (s *server) answer(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
@@ -90,10 +91,9 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, request []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	turn, _ := s.turns.LoadOrStore(from, make(chan struct{}, 1))
 	select {
-	case turn.(chan struct{}) <- struct{}{}:
-		defer func() { <-turn.(chan struct{}) }()
+	case s.turns[from] <- struct{}{}:
+		defer func() { <-s.turns[from] }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -110,8 +110,9 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, request []byte) ([]
 // collect returns as much of what is wanted as this node has and one reply holds.
 func (l *Lanes) collect(wants []want) (offers [][]byte, size int) {
 	if len(wants) == 1 && wants[0].count == 0 {
-		if transcript, err := l.ReadTranscript(wants[0].digest); err == nil {
-			return [][]byte{transcript}, len(transcript)
+		s := search{lanes: l, digest: wants[0].digest}
+		if missing, _ := s.advance(nil); len(missing) == 0 {
+			return [][]byte{s.found.Bytes}, len(s.found.Bytes)
 		}
 	}
 	for _, w := range wants {

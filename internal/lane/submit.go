@@ -128,7 +128,7 @@ func (l *Lanes) send(ctx context.Context) error {
 			l.network.Broadcast(TopicBatch, h.Bytes)
 			last, made = h.Batch, append(made, h)
 		}
-		if err := l.store(made, 0); err != nil {
+		if err := l.store(made); err != nil {
 			return err
 		}
 		if len(made)+len(handOffs) > 0 {

@@ -115,7 +115,7 @@ func (l *Lanes) verify(ctx context.Context) error {
 		}
 		l.metrics.verifySeconds.Observe(time.Since(began).Seconds())
 		// Stored first, or whoever waits for them would store them again.
-		if err := l.store(good, 0); err != nil {
+		if err := l.store(good); err != nil {
 			return err
 		}
 		l.mu.Lock()

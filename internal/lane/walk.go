@@ -124,18 +124,18 @@ func (l *Lanes) find(digest format.Hash, inLog bool) step {
 	return step{}
 }
 
-// adopt takes a finished walk's batches into the pool. Those of a cut that is
-// decided, not just proposed, need no verifying.
-func (l *Lanes) adopt(w *walk, proposed bool) (batches []*held) {
+// adopt takes a finished walk's batches into the pool. Those from the log were
+// verified or decided before they got there.
+func (l *Lanes) adopt(w *walk) (batches []*held) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for s := range w.steps {
 		h := l.pool.keep(s.batch)
-		if h.until = max(h.until, s.until); h.until > 0 || !proposed {
+		if h.until = max(h.until, s.until); h.until > 0 {
 			h.status = valid
 		}
-		if proposed && s.fetched && !h.unordered {
+		if s.fetched && !h.unordered {
 			l.reports.fetched[h.Lane] = now
 		}
 		batches = append(batches, h)
@@ -153,9 +153,6 @@ type search struct {
 }
 
 func (s *search) advance(offered [][]byte) ([]want, error) {
-	if s.digest == (format.Hash{}) {
-		return nil, nil
-	}
 	if !s.notInLog {
 		var err error
 		if s.found, err = s.lanes.log.Get(s.digest); err == nil {
