@@ -221,7 +221,8 @@ func (v *voter) attempt(i *intent) (done bool, err error) {
 	if i.Height < v.engine.Newest() {
 		return true, nil
 	}
-	sent := false
+	// What can never be signed must not hold up the first height that can be.
+	sent, done := false, i.Height <= v.signer.Record().Abstain
 	if v.objection(i.Height) == "" {
 		began := time.Now()
 		said, err := v.signer.Sign(i.Statement, v.released(i))
