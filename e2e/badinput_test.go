@@ -42,7 +42,7 @@ func TestBadRequestsDisturbNothing(t *testing.T) {
 		apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR:      sign(func(d *format.Draft) { d.Expiry = 1 << 40 }),
 		apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION: sign(func(d *format.Draft) { d.Legs = []format.Leg{client.Leg("casino", "bet")} }),
 	} {
-		_, err := ask(t, v.raw.Submit, &apiv1.SubmitRequest{Transaction: tx, Wait: true})
+		_, err := ask(v.raw.Submit, &apiv1.SubmitRequest{Transaction: tx, Wait: true})
 		if errorCode(err) != want {
 			t.Errorf("Submit() = %v, want %v", err, want)
 		}
@@ -116,5 +116,6 @@ func TestStartNamesTheRemedy(t *testing.T) {
 	runFailing(t, "megablock init", "start", "--home", t.TempDir())
 
 	start(v)
+	awaitReady(v)
 	b.checkNewest(v)
 }

@@ -139,11 +139,16 @@ func TestOperatorsAssembleANetwork(t *testing.T) {
 	}
 
 	runFailing(t, "does not answer", "status", "--home", string(homes[0]))
+	runFailing(t, "does not answer", "roots", "--home", treasury, "--timeout", patience.String())
 	for _, home := range homes {
 		spawn(t, home.Path("node.log"), nil, "start", "--home", string(home))
 	}
 	wantText(t, run(t, "status", "--wait", "--home", string(homes[0])), "operator0", "live", "ledger")
 	run(t, "tx", "--home", treasury, "--timeout", patience.String(), "--from", "treasurer", "ledger burn USD 5")
+
+	stranger := filepath.Join(dir, "stranger")
+	run(t, "init", "--home", stranger)
+	runFailing(t, "do not have the genesis", "roots", "--home", stranger, "--node", specs[0].API, "--timeout", patience.String())
 }
 
 func TestTestnetRepeatsFromASeed(t *testing.T) {

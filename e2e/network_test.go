@@ -185,6 +185,11 @@ func awaitPID(t *testing.T, file string) (pid int) {
 func start(nodes ...*node) {
 	for _, v := range nodes {
 		v.process = spawn(v.t, v.home.Path("node.log"), nil, "start", "--home", string(v.home))
+		v.t.Cleanup(func() {
+			if v.t.Failed() {
+				v.t.Logf("%s: %v", v.name, v.status())
+			}
+		})
 	}
 }
 
@@ -205,8 +210,8 @@ func kill(nodes ...*node) {
 	}
 }
 
-func ask[Q, R any](t *testing.T, method func(context.Context, *connect.Request[Q]) (*connect.Response[R], error), request *Q) (*R, error) {
-	reply, err := method(t.Context(), connect.NewRequest(request))
+func ask[Q, R any](method func(context.Context, *connect.Request[Q]) (*connect.Response[R], error), request *Q) (*R, error) {
+	reply, err := method(context.Background(), connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -215,7 +220,7 @@ func ask[Q, R any](t *testing.T, method func(context.Context, *connect.Request[Q
 
 // status returns nil if the node does not answer.
 func (v *node) status() *apiv1.GetStatusResponse {
-	status, _ := ask(v.t, v.raw.GetStatus, &apiv1.GetStatusRequest{})
+	status, _ := ask(v.raw.GetStatus, &apiv1.GetStatusRequest{})
 	return status
 }
 

@@ -49,10 +49,12 @@ func TestAnApplicationCanOutliveItsNode(t *testing.T) {
 	start(v)
 	spawn(t, v.home.LogFile("ledger"), nil, "app", "ledger", "--home", string(v.home))
 
+	awaitReady(v)
 	b := &books{network: n}
 	b.pay(n.client)
 	kill(v)
 	start(v)
+	awaitReady(v)
 	b.checkNewest(v)
 	b.checkReceipts(v)
 }
@@ -89,6 +91,7 @@ func TestAFollowerServesAndPassesSubmissionsOn(t *testing.T) {
 	n := newNetwork(t, 1, 1, 0)
 	follower := n.nodes[2]
 	start(n.nodes[:2]...)
+	awaitReady(n.nodes[:2]...)
 	b := &books{network: n}
 	b.pay(n.client)
 	start(follower)
@@ -117,6 +120,7 @@ func TestHaltHeight(t *testing.T) {
 		t.Errorf("the node halted at height %d, want %d", height, halt)
 	}
 	start(n.nodes[1:]...)
+	awaitReady(n.nodes...)
 	b := &books{network: n}
 	b.checkNewest(n.nodes...)
 	_, err := n.client.Roots(patient(t), client.ReadOptions{Height: halt + 1})

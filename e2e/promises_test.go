@@ -158,7 +158,7 @@ func TestAReadIsNeverOlderThanASeenHeight(t *testing.T) {
 
 	// answered asks the node itself, with no client to catch a stale reply.
 	answered := func() (bool, error) {
-		reply, err := ask(t, behind.raw.Query, &apiv1.QueryRequest{
+		reply, err := ask(behind.raw.Query, &apiv1.QueryRequest{
 			Application: "ledger",
 			Question:    &apiv1.QueryRequest_Key{Key: accountKey(payee)},
 			MinHeight:   uint64(seen),
@@ -172,7 +172,10 @@ func TestAReadIsNeverOlderThanASeenHeight(t *testing.T) {
 	t.Log("the node comes back, and cannot reach anyone who is ahead")
 	signal(syscall.SIGSTOP, others...)
 	start(behind)
-	await(t, "the node to answer", func() bool { return behind.status() != nil })
+	await(t, "the node to have its old ledger at hand", func() bool {
+		applications := behind.status().GetApplications()
+		return len(applications) > 0 && applications[0].Connected
+	})
 	ok, err := answered()
 	if code := errorCode(err); ok || code != apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED && code != apiv1.ErrorCode_ERROR_CODE_CATCHING_UP {
 		t.Errorf("a node that is behind replied %v", err)

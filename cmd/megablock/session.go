@@ -19,12 +19,16 @@ import (
 	"tidewater.example/megablock/internal/config"
 )
 
+// diagnoseAfter is how long a question may take before a command looks for a reason.
+const diagnoseAfter = 2 * time.Second
+
 // A session is a client of the network that a home's genesis describes.
 type session struct {
 	*client.Client
 	home     config.Home
 	genesis  *genesis.Genesis
 	accounts accounts
+	prober   prober
 }
 
 // dialFlags say how to reach a network.
@@ -40,11 +44,20 @@ func (f *dialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to wait")
 }
 
-func (f *dialFlags) urls() []string {
-	urls := make([]string, len(f.nodes))
-	for i, node := range f.nodes {
-		if urls[i] = node; !strings.Contains(node, "://") {
-			urls[i] = "http://" + node
+// urls returns the nodes that were named, or else the validators of the genesis.
+func (f *dialFlags) urls(g *genesis.Genesis) (urls []string) {
+	for _, node := range f.nodes {
+		if !strings.Contains(node, "://") {
+			node = "http://" + node
+		}
+		urls = append(urls, node)
+	}
+	if urls != nil {
+		return urls
+	}
+	for _, v := range g.Validators {
+		if v.API != "" {
+			urls = append(urls, v.API)
 		}
 	}
 	return urls
@@ -86,7 +99,8 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	if options.TLS, err = flags.tls(); err != nil {
 		return nil, err
 	}
-	for _, url := range flags.urls() {
+	s.prober = newProber(flags.urls(s.genesis), options.TLS)
+	for _, url := range s.prober.urls {
 		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url})
 	}
 	s.Client, err = client.New(options)
@@ -106,23 +120,42 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		defer s.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
 		defer cancel()
+		ctx, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		// The client would keep trying until the timeout, where a person wants to know.
+		diagnosis := time.AfterFunc(diagnoseAfter, func() {
+			if err := s.diagnose(ctx); err != nil {
+				giveUp(err)
+			}
+		})
+		defer diagnosis.Stop()
+
 		result, err := ask(ctx, s, args)
-		if result != nil {
+		switch _, sent := errors.AsType[*client.SubmitError](err); {
+		case result != nil:
 			return errors.Join(c.show(result), err)
+		case errors.Is(ctx.Err(), context.Canceled) && sent:
+			return errors.Join(context.Cause(ctx), err)
+		case errors.Is(ctx.Err(), context.Canceled):
+			return context.Cause(ctx)
+		case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrGaveUp):
+			return fmt.Errorf("%w\nSee 'megablock status' for whether the network is well, or allow a longer --timeout", err)
 		}
-		return withRemedy(err)
+		return err
 	}
 	return cmd
 }
 
-func withRemedy(err error) error {
-	if errors.Is(err, client.ErrUnverifiable) {
-		return fmt.Errorf("%w\nEither the node lies, or this home has another network's genesis: compare it with 'megablock status'", err)
+// diagnose returns an error if no node answers, or if all that do have another genesis.
+func (s *session) diagnose(ctx context.Context) error {
+	all, ours := s.prober.probe(ctx), s.genesis.Hash().String()
+	if all.count(func(n nodeStatus) bool { return n.GetGenesisHash() == ours }) > 0 {
+		return nil
 	}
-	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrGaveUp) {
-		return fmt.Errorf("%w\nSee 'megablock status' for whether the network is up, or allow a longer --timeout", err)
+	if err := all.silence(); err != nil {
+		return err
 	}
-	return err
+	return fmt.Errorf("the nodes do not have the genesis %.12s of %s: set --home to a directory with theirs", ours, s.home)
 }
 
 // registerHeights adds the flags of a read.

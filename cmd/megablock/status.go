@@ -59,7 +59,7 @@ func (c *cli) statusCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until ready, for as long as it takes unless --timeout is given")
+	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until it is ready and votes, for as long as it takes unless --timeout is given")
 	return cmd
 }
 
@@ -70,8 +70,8 @@ func (c *cli) showStatus(ctx context.Context, p prober, wait bool) error {
 		}
 	}
 	all := p.probe(ctx)
-	if all.count(func(s nodeStatus) bool { return s.err == nil }) == 0 {
-		return fmt.Errorf("%s does not answer: start it, or name another with --node (%w)", all[0].url, all[0].err)
+	if err := all.silence(); err != nil {
+		return err
 	}
 	if len(all) == 1 {
 		return c.show(all[0])
@@ -81,7 +81,7 @@ func (c *cli) showStatus(ctx context.Context, p prober, wait bool) error {
 
 func (c *cli) statusURLs(flags dialFlags) ([]string, error) {
 	if len(flags.nodes) > 0 {
-		return flags.urls(), nil
+		return flags.urls(nil), nil
 	}
 	own, err := config.Load(c.home.ConfigFile())
 	if err == nil {
@@ -94,11 +94,7 @@ func (c *cli) statusURLs(flags dialFlags) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	urls := make([]string, len(g.Validators))
-	for i, v := range g.Validators {
-		urls[i] = v.API
-	}
-	return urls, nil
+	return flags.urls(g), nil
 }
 
 // localURL returns where this machine reaches its own node's API.
@@ -148,7 +144,7 @@ func (c *cli) awaitReady(ctx context.Context, p prober) error {
 	}
 	for poll := time.Tick(statusPoll); ; {
 		all := p.probe(ctx)
-		ready := all.count(nodeStatus.GetReady)
+		ready := all.count(nodeStatus.serving)
 		if ready == len(all) {
 			return nil
 		}
@@ -192,6 +188,9 @@ func (s nodeStatus) MarshalJSON() ([]byte, error) {
 	}
 	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(s.GetStatusResponse)
 }
+
+// serving reports whether the node is ready and, if it is a validator, votes.
+func (s nodeStatus) serving() bool { return s.GetReady() && (s.Voting || s.Validator == "") }
 
 func (s nodeStatus) phase() string {
 	if s.err != nil {
@@ -248,6 +247,21 @@ func (all networkStatus) count(is func(nodeStatus) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// silence returns an error if no node answered.
+func (all networkStatus) silence() error {
+	if len(all) == 0 {
+		return errors.New("the genesis gives no validator's API: name a node with --node")
+	}
+	if all.count(func(s nodeStatus) bool { return s.err == nil }) > 0 {
+		return nil
+	}
+	who := all[0].url
+	if len(all) > 1 {
+		who += fmt.Sprintf(", like the other %d nodes,", len(all)-1)
+	}
+	return fmt.Errorf("%s does not answer: start it, or name another with --node (%w)", who, all[0].err)
 }
 
 func (all networkStatus) writeText(w io.Writer) {

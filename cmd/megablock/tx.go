@@ -74,7 +74,7 @@ func (s *session) readTransaction(from string, args []string) (t client.Transact
 func (s *session) submit(ctx context.Context, t client.Transaction) (receiptView, error) {
 	receipt, err := s.Submit(ctx, t)
 	if sent, ok := errors.AsType[*client.SubmitError](err); ok {
-		err = fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", sent.Err, sent.ID)
+		err = fmt.Errorf("%w\nIt may yet settle: before sending it anew, check 'megablock receipt %s'", err, sent.ID)
 	}
 	if err != nil {
 		return receiptView{}, err

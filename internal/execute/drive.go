@@ -25,6 +25,9 @@ const (
 	replayLag       = 64 + checkpointEvery
 )
 
+// quietStart is how long after the node's start an absent application is no news.
+const quietStart = 5 * time.Second
+
 // A fatalError is a fault of the node's own disk, which no application's
 // restart can mend.
 type fatalError struct{ error }
@@ -37,7 +40,7 @@ var errRestarted = errors.New("the process has restarted")
 // through any number of its crashes. Only the node's own faults end it.
 func (a *application) drive(ctx context.Context) error {
 	var last string
-	for {
+	for began := time.Now(); ; {
 		err := a.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -45,7 +48,8 @@ func (a *application) drive(ctx context.Context) error {
 		if errors.As(err, new(fatalError)) {
 			return err
 		}
-		if err != nil && err.Error() != last {
+		starting := errors.Is(err, protocol.ErrUnavailable) && time.Since(began) < quietStart
+		if err != nil && !starting && err.Error() != last {
 			last = err.Error()
 			a.log.Warn("application is away", "error", err)
 		}

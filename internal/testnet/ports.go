@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
 // Ports are taken from below the range that kernels give to outgoing
@@ -14,14 +15,22 @@ const (
 	portCount = 16_000
 )
 
-// FreeAddresses returns count loopback addresses on which nothing listens now.
+// reserved keeps a UDP socket on each port that was handed out. Networks that are
+// laid out at the same time, by any process, then cannot pick the same port while
+// its node is down.
+var reserved struct {
+	sync.Mutex
+	sockets []net.PacketConn
+}
+
+// FreeAddresses returns count loopback addresses on which nothing listens now,
+// and which it gives to nobody else for as long as this process lives.
 func FreeAddresses(count int) ([]string, error) {
 	var free []string
 	start := rand.IntN(portCount)
 	for i := 0; i < portCount && len(free) < count; i++ {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(start+i)%portCount)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
+		if reserve(address) {
 			free = append(free, address)
 		}
 	}
@@ -29,6 +38,23 @@ func FreeAddresses(count int) ([]string, error) {
 		return nil, fmt.Errorf("found %d free ports on 127.0.0.1, and need %d", len(free), count)
 	}
 	return free, nil
+}
+
+func reserve(address string) bool {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		socket.Close()
+		return false
+	}
+	listener.Close()
+	reserved.Lock()
+	defer reserved.Unlock()
+	reserved.sockets = append(reserved.sockets, socket)
+	return true
 }
 
 // LocalNodes returns one node on free ports of this machine for each power.
