@@ -96,7 +96,7 @@ func BenchmarkHeights(b *testing.B) {
 }
 
 func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down []int) {
-	c, f := newCluster(b, 0, slices.Repeat([]int64{1}, validators)...), &fabric{delay: 40 * time.Millisecond}
+	c, f := newNodes(b, 0, slices.Repeat([]int64{1}, validators)...), &fabric{delay: 40 * time.Millisecond}
 	c.genesis.BlockInterval.Duration = interval
 	for i := range validators {
 		f.ports = append(f.ports, &port{fabric: f, self: mesh.Peer(i)})
@@ -106,9 +106,7 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	defer running.Wait()
 	defer cancel()
 	for i, n := range c.nodes {
-		config := c.config(i)
-		config.Network, n.chain.work = f.ports[i], 30*time.Millisecond
-		n.Engine = must(New(config))
+		n.Engine, n.chain.work = must(New(c.configOn(f.ports[i]))), 30*time.Millisecond
 		running.Go(func() {
 			if err := n.Run(ctx, n.chain); err != nil {
 				b.Error(err)

@@ -67,9 +67,10 @@ func TestEquivocatorIsCaught(t *testing.T) {
 	c.advance(12, c.all()...)
 	c.await("the proof", func() bool { return len(c.nodes[0].Status().Equivocations) > 0 })
 
-	// Validator 0 is now needed, and can lock only by counting 3's second votes.
+	// Validator 0 is now needed, and can lock only by counting 3's second votes. With half
+	// the power faulty, that takes until the rounds are slow enough for repair.
 	c.stop(1)
-	c.advance(5, 0, 2)
+	c.advance(2, 0, 2)
 
 	c.stop(0)
 	c.start(0)

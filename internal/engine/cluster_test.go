@@ -68,10 +68,17 @@ func testGenesis(powers ...int64) *genesis.Genesis {
 }
 
 func newCluster(t testing.TB, followers int, powers ...int64) *cluster {
+	c := newNodes(t, followers, powers...)
+	c.meshes = meshtest.New(t, len(powers), followers)
+	t.Cleanup(func() { c.stop(c.all()...) })
+	return c
+}
+
+// newNodes returns a cluster without a network.
+func newNodes(t testing.TB, followers int, powers ...int64) *cluster {
 	c := &cluster{
 		t:       t,
 		genesis: testGenesis(powers...),
-		meshes:  meshtest.New(t, len(powers), followers),
 		signed:  map[signing]signer.Statement{},
 		decided: map[format.Height]format.Hash{},
 	}
@@ -80,7 +87,6 @@ func newCluster(t testing.TB, followers int, powers ...int64) *cluster {
 		c.nodes = append(c.nodes, n)
 		check(c.t, signer.Create(n.signerFile()))
 	}
-	t.Cleanup(func() { c.stop(c.all()...) })
 	return c
 }
 
@@ -94,12 +100,17 @@ func (c *cluster) all() (indices []int) {
 }
 
 func (c *cluster) config(i int) Config {
+	return c.configOn(audited{c.nodes[i].wrap(c.meshes.Mesh(i)), c})
+}
+
+func (c *cluster) configOn(network mesh.Network) Config {
+	i := int(network.Self())
 	n := c.nodes[i]
 	config := Config{
 		Genesis:    c.genesis,
 		Dir:        filepath.Join(n.dir, "engine"),
 		SignerFile: n.signerFile(),
-		Network:    audited{n.wrap(c.meshes.Mesh(i)), c},
+		Network:    network,
 		Logger:     slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &logLevel})).With("node", i),
 	}
 	if i < len(c.genesis.Validators) {

@@ -157,7 +157,7 @@ type Vote struct {
 	signer.Statement
 }
 
-func (v Vote) append(b []byte) []byte { return v.Statement.Append(codec.AppendUint(b, v.Validator)) }
+func (v Vote) append(b []byte) []byte { return v.Append(codec.AppendUint(b, v.Validator)) }
 
 // A Tally is some votes for one position.
 type Tally struct {
