@@ -40,6 +40,8 @@ const (
 	maxReplyBytes = 16 << 20
 	// maxMegablockBytes is room for several full cuts settled at one height.
 	maxMegablockBytes = 8 * format.MaxCutBytes
+	// frameBytes lets a node write a reply of receipts in one piece.
+	frameBytes = 256 << 10
 	// A connection that is silent this long is pinged, and dropped after as long
 	// again. It also bounds dialling.
 	connectionTimeout = 5 * time.Second
@@ -211,7 +213,7 @@ func newTransport(config *tls.Config) *http.Transport {
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: connectionTimeout,
 		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, MaxReadFrameSize: frameBytes},
 	}
 }
 

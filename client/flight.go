@@ -206,13 +206,14 @@ func (t *turn) lapse(f *flight, s *session) {
 	f.unwatch(s)
 	f.unordered.add(&t.roster, endpoint)
 	switch {
+	case t.Height() < f.id.Expiry():
+		// The endpoint lies, or a new signing would be as stale as this one.
+		t.suspectStale()
 	case f.unordered.convincing(&t.roster):
 		t.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
 	case f.unordered.unanimous(&t.roster):
 		f.lastErr = errFewWitnesses
 		t.giveUp(f)
-	case t.Height() < f.id.Expiry():
-		t.suspectStale() // or else the endpoint lies
 	case f.probed != f.serial:
 		f.probed = f.serial
 		t.probe(f)

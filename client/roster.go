@@ -44,7 +44,7 @@ func (r *roster) avoided(endpoint int, now time.Time) bool {
 // avoided. The first attempt, which has no previous one, prefers entry. Later
 // ones prefer an endpoint that has not testified, then any but the previous.
 func (r *roster) choose(entry []int, previous int, heard *testimony, now time.Time) int {
-	endpoint := none
+	var endpoint int
 	if previous == none {
 		endpoint = r.draw(entry, now, nil)
 	} else if endpoint = r.draw(r.everyone, now, func(e int) bool { return e == previous || heard.includes(e) }); endpoint == none {

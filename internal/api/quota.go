@@ -9,33 +9,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
-// Bounds on what clients may hold at once. Each resource has one for the node
-// and a smaller one for a connection, so that one client cannot take it all.
 const (
 	maxConnections     = 4096
 	maxHostConnections = 1024
-
-	// Calls, streams included. Most of them are waiting for a height or a receipt.
-	maxCalls           = 8192
-	maxConnectionCalls = 1024
-
-	maxSubmitStreams           = 1024
-	maxConnectionSubmitStreams = 8
-
-	// Reads of history, which use a core while they last.
-	maxReads           = 8
-	maxConnectionReads = 4
-
-	// Queries and dry runs, counted for each application so that one which hangs
-	// holds up no other.
-	maxQueries           = 32
-	maxConnectionQueries = 16
-
-	// Megablocks being built or sent, each of which may take tens of megabytes.
-	maxMegablocks           = 16
-	maxConnectionMegablocks = 4
 
 	// maxQueueWait is how long a call waits for its turn before it is refused.
 	maxQueueWait = time.Second
@@ -43,28 +22,53 @@ const (
 	maxSendWait = 10 * time.Second
 )
 
-// quotas are the semaphores of the node, or of one connection.
+// limits bound what clients may use.
+type limits struct {
+	// pace is in calls a second. Calls beyond it are delayed, which keeps polling
+	// from taking the cores that consensus needs.
+	pace int
+	// calls counts those under way, streams included. Most of them are waiting
+	// for a height or a receipt.
+	calls   int64
+	streams int64 // submit streams
+	reads   int64 // of history, each of which uses a core while it lasts
+	// queries counts dry runs too, and applies to each application, so that one
+	// which hangs holds up no other.
+	queries int64
+	// megablocks counts those being built or sent, at tens of megabytes each.
+	megablocks int64
+}
+
+// A connection may use only a part of what the node has, so that one client
+// cannot take it all.
+var (
+	nodeLimits       = limits{pace: 20_000, calls: 8192, streams: 1024, reads: 8, queries: 32, megablocks: 16}
+	connectionLimits = limits{pace: 10_000, calls: 1024, streams: 8, reads: 4, queries: 16, megablocks: 4}
+)
+
+// quotas enforce the limits of the node, or of one connection.
 type quotas struct {
+	pace                              *rate.Limiter
 	calls, streams, reads, megablocks *semaphore.Weighted
 	queries                           []*semaphore.Weighted // by application
 }
 
-func newQuotas(applications int, calls, streams, reads, megablocks, queries int64) *quotas {
+func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
-		calls:      semaphore.NewWeighted(calls),
-		streams:    semaphore.NewWeighted(streams),
-		reads:      semaphore.NewWeighted(reads),
-		megablocks: semaphore.NewWeighted(megablocks),
+		pace:       rate.NewLimiter(rate.Limit(l.pace), int(l.calls)),
+		calls:      semaphore.NewWeighted(l.calls),
+		streams:    semaphore.NewWeighted(l.streams),
+		reads:      semaphore.NewWeighted(l.reads),
+		megablocks: semaphore.NewWeighted(l.megablocks),
 	}
 	for range applications {
-		q.queries = append(q.queries, semaphore.NewWeighted(queries))
+		q.queries = append(q.queries, semaphore.NewWeighted(l.queries))
 	}
 	return q
 }
 
 func (s *Server) newConnectionQuotas() *quotas {
-	return newQuotas(len(s.genesis.Applications),
-		maxConnectionCalls, maxConnectionSubmitStreams, maxConnectionReads, maxConnectionMegablocks, maxConnectionQueries)
+	return newQuotas(connectionLimits, len(s.genesis.Applications))
 }
 
 // A resource picks one semaphore out of quotas.

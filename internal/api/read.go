@@ -30,7 +30,7 @@ const (
 // behind reports whether the node is catching up.
 func (s *Server) behind() bool {
 	tolerance := max(maxLag, format.Height(maxLagTime/s.genesis.BlockInterval.Duration))
-	return s.config.Engine.Newest() > s.height()+tolerance
+	return s.config.Catchup.Newest() > s.height()+tolerance
 }
 
 // awaitHistory runs read, in its turn at a resource, until that no longer fails

@@ -26,6 +26,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
@@ -71,8 +72,13 @@ type Lane interface {
 
 // An Engine follows consensus. See [engine.Engine].
 type Engine interface {
-	Newest() format.Height
 	Status() engine.Status
+}
+
+// A Catchup knows how far the node is behind. See [catchup.Source].
+type Catchup interface {
+	Newest() format.Height
+	Status() catchup.Status
 }
 
 // A Network knows which validators the node is connected to.
@@ -88,6 +94,7 @@ type Config struct {
 	Executor Executor
 	Lane     Lane
 	Engine   Engine
+	Catchup  Catchup
 	Network  Network
 
 	Validator string // this node's name in the genesis; empty for a follower
@@ -123,7 +130,7 @@ func New(config Config) *Server {
 		log:         config.Logger,
 		faultLog:    rate.Sometimes{Interval: time.Second},
 		watches:     watchList{watches: map[format.ID]watch{}},
-		quotas:      newQuotas(len(config.Genesis.Applications), maxCalls, maxSubmitStreams, maxReads, maxMegablocks, maxQueries),
+		quotas:      newQuotas(nodeLimits, len(config.Genesis.Applications)),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -164,7 +171,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener, handler http.Ha
 	})
 	err := group.Wait()
 	// Taking every place waits for the calls under way, and admits no more.
-	_ = s.quotas.calls.Acquire(context.WithoutCancel(ctx), maxCalls)
+	_ = s.quotas.calls.Acquire(context.WithoutCancel(ctx), nodeLimits.calls)
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -181,7 +188,7 @@ func (s *Server) httpServer(ctx context.Context, handler http.Handler) *http.Ser
 		Protocols: &protocols,
 		TLSConfig: s.config.TLS.Clone(),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxConnectionCalls,
+			MaxConcurrentStreams:          int(connectionLimits.calls),
 			MaxReceiveBufferPerConnection: receiveWindow,
 			MaxReceiveBufferPerStream:     receiveWindow,
 			SendPingTimeout:               pingTimeout,
@@ -221,6 +228,9 @@ func (s *Server) metered(next http.Handler) http.Handler {
 				c.after()
 			}
 		}()
+		if c.quotas.pace.Wait(ctx) != nil || s.quotas.pace.Wait(ctx) != nil {
+			panic(http.ErrAbortHandler) // the caller has gone, or the node is stopping
+		}
 		switch r.URL.Path {
 		case apiv1connect.NodeServiceSubmitStreamProcedure, apiv1connect.NodeServiceStreamMegablocksProcedure:
 		default:

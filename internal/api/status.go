@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -30,18 +32,19 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, "ready at height %d\n", s.height())
 		return
 	}
-	http.Error(w, fmt.Sprintf("not ready at height %d: %s", s.height(), s.status().GetDetail()), http.StatusServiceUnavailable)
+	status := s.status()
+	http.Error(w, fmt.Sprintf("not ready at height %d of %d: %s", status.GetHeight(), status.GetNetworkHeight(), status.GetDetail()),
+		http.StatusServiceUnavailable)
 }
 
 func (s *Server) status() *apiv1.GetStatusResponse {
-	executor, engine, height := s.executor.Status(), s.config.Engine.Status(), s.height()
-	newest := max(height, executor.Newest, s.config.Engine.Newest())
+	executor, engine, progress := s.executor.Status(), s.config.Engine.Status(), s.config.Catchup.Status()
 	status := &apiv1.GetStatusResponse{
-		Height: uint64(height), Network: s.genesis.Network, GenesisHash: s.genesisHash,
+		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash,
 		Validator: s.config.Validator, Release: s.config.Release,
-		Ready: executor.Ready, Voting: engine.Voting, Detail: engine.Reason,
-		NetworkHeight: uint64(newest), Lag: uint64(newest - height), OldestHeight: uint64(s.history.Oldest()),
-		Peers: s.peers(),
+		Phase: phases[progress.Phase], Ready: executor.Ready, Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
+		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),
+		OldestHeight: uint64(s.history.Oldest()), Peers: s.peers(),
 	}
 	dissenting := ""
 	for _, app := range executor.Applications {
@@ -64,14 +67,18 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 	switch {
 	case dissenting != "":
 		status.Phase, status.Detail = apiv1.Phase_PHASE_DISSENTING, dissenting+" computed a result that differs from the committed one"
-	case executor.Ready:
-		status.Phase = apiv1.Phase_PHASE_LIVE
-	case status.Lag > 0:
-		status.Phase, status.Detail = apiv1.Phase_PHASE_REPLAYING, fmt.Sprintf("%d heights behind", status.Lag)
-	default:
+	case status.Phase == apiv1.Phase_PHASE_LIVE && !executor.Ready:
 		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, "waiting for the applications"
 	}
+	status.Detail = strings.ToValidUTF8(status.Detail, "?")
 	return status
+}
+
+var phases = [...]apiv1.Phase{
+	catchup.Starting:  apiv1.Phase_PHASE_STARTING,
+	catchup.Restoring: apiv1.Phase_PHASE_RESTORING,
+	catchup.Replaying: apiv1.Phase_PHASE_REPLAYING,
+	catchup.Live:      apiv1.Phase_PHASE_LIVE,
 }
 
 func (s *Server) peers() (up uint32) {

@@ -160,7 +160,7 @@ func (st *submitStream) enqueue(txs [][]byte) error {
 	batch.first = st.next
 	st.next += uint64(len(txs))
 	if st.inboxCount >= maxInboxTransactions || st.inboxBytes >= maxInboxBytes ||
-		allowance(maxAllInboxBytes, maxSubmitStreams, int(st.allInboxBytes.Load()), st.inboxBytes) == 0 {
+		allowance(maxAllInboxBytes, int(nodeLimits.streams), int(st.allInboxBytes.Load()), st.inboxBytes) == 0 {
 		for ordinal := batch.first; ordinal < st.next; ordinal++ {
 			st.refuse(ordinal, errBusy)
 		}

@@ -231,7 +231,8 @@ func (n *node) assemble() error {
 	chain := decorate(n.haltChain(executor), n.options.WrapChain)
 
 	server := api.New(api.Config{
-		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes, Engine: consensus, Network: n.network,
+		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,
+		Engine: consensus, Catchup: source, Network: n.network,
 		Validator: n.validator, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
 	})
 	handler := decorate(server.Handler(), n.options.WrapHandler)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -57,7 +58,7 @@ func (c *Chain) Serve(config *tls.Config) *Node {
 	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
 	server := api.New(api.Config{
 		Genesis: c.Genesis, History: c.History, TLS: config,
-		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Network: consensus{n},
+		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
 	})
 	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, server.Handler()) })
 	return n
@@ -172,9 +173,20 @@ func (x executor) Status() execute.Status {
 	return status
 }
 
+type source struct{ *Node }
+
+func (s source) Newest() format.Height { return s.chain.Height() + s.health.Load().Lag }
+
+func (s source) Status() catchup.Status {
+	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.Newest()}
+	if s.health.Load().Lag > 0 {
+		status.Phase = catchup.Replaying
+	}
+	return status
+}
+
 type consensus struct{ *Node }
 
-func (c consensus) Newest() format.Height { return c.chain.Height() + c.health.Load().Lag }
 func (c consensus) Status() engine.Status {
 	return engine.Status{Voting: c.health.Load().Unready == nil}
 }
