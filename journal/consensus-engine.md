@@ -74,7 +74,7 @@ instant, so their 301 ms says little about 100 machines.
   and shows the block after checking it. The engine builds the same block again.
 - That a round which cannot reach a quorum may always end at once. With one of four validators
   dead and another telling one peer different votes, rounds ended before repair could bring the
-  missing votes, and a height took about 6 s. That is half the power faulty, so nothing is
+  missing votes, and a height took 16 rounds and 6 s. That is half the power faulty, so nothing is
   promised; it commits at all only because skipped waits come back as rounds go by.
 
 ## The price

@@ -32,6 +32,10 @@ signature had not left. A page that rots later looks like an old copy, and is ha
 Every statement takes that path, ready or not. So the state machine never waits for the key,
 which can be any `crypto.Signer`, and it no longer syncs its log a second time for its own vote.
 
+The queue had a fault that the engine's own tests missed and a test on real processes found.
+A vote at the last height of an abstention could never be signed, and stayed at the front until a
+later height was decided. If that height needed this validator, the chain halted.
+
 The signer, too, answers where it could refuse. Asked again for a position, it returns what it
 signed there. Asked to prevote against its lock, it signs the prevote for the lock. So a node
 that has lost its log still casts the vote that the quorum may need.

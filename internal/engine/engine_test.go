@@ -238,6 +238,46 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 	}
 }
 
+// The chain may need the validator at the first height after its abstention. Nothing more
+// is then decided that would make its last unsignable vote obsolete.
+func TestAbstentionDoesNotHoldUpTheNextHeight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1)
+	e := must(New(c.config(0)))
+	defer e.voter.signer.Close()
+	e.voter.chain.Store(new(Chain(c.nodes[0].chain)))
+	check(t, e.voter.signer.Abstain(5))
+	e.Learn(certificateAt(5))
+	e.voter.intend(&intent{Statement: signer.Statement{Position: signer.Position{Height: 5, Step: signer.Precommit}}})
+	e.voter.intend(&intent{Statement: signer.Statement{Position: signer.Position{Height: 6, Step: signer.Prevote}}})
+
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- e.voter.run(ctx) }()
+	defer func() { cancel(); check(t, <-stopped) }()
+	c.await("a vote at height 6", func() bool { return e.Status().LastSigned == 6 })
+	if _, signed := c.statement(0, signer.Position{Height: 5, Step: signer.Precommit}); signed {
+		t.Error("it signed while abstaining")
+	}
+}
+
+func TestProposes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	e := must(New(c.config(0)))
+	defer e.voter.signer.Close()
+	e.inbox.advance(view{Turn: wire.Turn{Height: 7, Round: 2}})
+	for turn, near := range map[wire.Turn]bool{
+		{Height: 7, Round: 2}: true, {Height: 7, Round: 3}: true, {Height: 8}: true,
+		{Height: 7, Round: 1}: false, {Height: 7, Round: 4}: false, {Height: 8, Round: 2}: false, {Height: 9}: false,
+	} {
+		proposer := mesh.Peer(e.roster.proposer(turn))
+		if e.Proposes(proposer, turn.Height, turn.Round) != near || e.Proposes((proposer+1)%4, turn.Height, turn.Round) {
+			t.Errorf("wrong about %+v", turn)
+		}
+	}
+}
+
 func TestLostEngineDirectory(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)
