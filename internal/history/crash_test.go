@@ -1,0 +1,182 @@
+package history
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/order"
+)
+
+// stage returns the snapshot at the last of a chain's heights, with its batches in the log.
+func (f *fixture) stage(heights []*historytest.Height) Snapshot {
+	top, snapshot := heights[len(heights)-1], Snapshot{}
+	add := func(h *historytest.Height) Past {
+		return Past{Certificate: must(certificate.Parse(h.Certificate)), Record: h.Record}
+	}
+	for _, h := range heights[max(0, len(heights)-int(f.genesis.Window)):] {
+		snapshot[h.Manifest.Height] = add(h)
+	}
+	for _, height := range must(top.Record.Verify(f.genesis, top.Manifest)) {
+		h := heights[height-1]
+		past := add(h)
+		for _, batch := range h.Batches {
+			past.Batches = append(past.Batches, batch.Digest)
+		}
+		h.Log(f.t, f.log)
+		snapshot[height] = past
+	}
+	return snapshot
+}
+
+// A powerLoss is a disk as a power loss left it, with what had been promised by then.
+type powerLoss struct {
+	disk   *vfs.MemFS
+	synced format.Height
+}
+
+// A fragileDisk notes what a power loss would leave before each of its writes.
+type fragileDisk struct {
+	vfs.FS
+	synced atomic.Uint64
+
+	mu     sync.Mutex
+	armed  bool
+	losses []powerLoss
+}
+
+func newFragileDisk() *fragileDisk {
+	d, memory, random := new(fragileDisk), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.armed && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			synced := format.Height(d.synced.Load())
+			for _, percent := range []int{0, 50} {
+				d.losses = append(d.losses, powerLoss{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), synced})
+			}
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *fragileDisk) arm(armed bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.armed = armed
+}
+
+func TestPowerLossAtEveryWrite(t *testing.T) {
+	g, disk := historytest.Genesis(4, 3, window), newFragileDisk()
+	chain, retention := historytest.NewChain(g), Retention{Age: time.Second}
+	var heights []*historytest.Height
+	for chain.Height() < 170 {
+		// The third application is stuck across the snapshot, for more than a window.
+		if stuck := chain.Height() >= 80 && chain.Height() < 102; stuck {
+			heights = append(heights, chain.Next(chain.Traffic(6), 2))
+		} else {
+			heights = append(heights, chain.Next(chain.Traffic(6)))
+		}
+	}
+
+	disk.arm(true)
+	f := open(t, g, disk, retention)
+	for i, h := range heights {
+		height := format.Height(i + 1)
+		disk.arm(height < 4 || height > 66 && height < 104 || height > 166)
+		switch {
+		case height == 100:
+			f.check(f.Install(f.stage(heights[:height])))
+		case height > 70 && height < 100:
+			continue
+		default:
+			f.add(h)
+			f.check(f.Sync())
+		}
+		disk.synced.Store(uint64(height))
+		f.Retain(height)
+		f.check(f.Prune())
+	}
+	f.close()
+
+	for _, loss := range disk.losses {
+		f := open(t, g, loss.disk, retention)
+		f.checkRecovered(heights, loss.synced)
+		f.close()
+	}
+	t.Logf("recovered from %d power losses", len(disk.losses))
+}
+
+// checkRecovered checks that a store holds a whole history up to synced or later, and can go on.
+func (f *fixture) checkRecovered(heights []*historytest.Height, synced format.Height) {
+	last, _ := f.Last()
+	if last < synced {
+		f.t.Fatalf("history ends at %d, and was synced at %d", last, synced)
+	}
+	if last > 0 {
+		must(order.Restore(f.genesis, heights[last-1].Manifest, f))
+	}
+	for height := f.Oldest(); height <= synced; height++ {
+		must(f.Megablock(height, true))
+	}
+	for _, h := range heights[max(last, 25)-25 : last] {
+		for _, tx := range h.Batches[0].Txs {
+			if fate := must(f.Lookup(tx.ID)); fate.State == Unknown {
+				f.t.Fatalf("a transaction of height %d is unknown at height %d", h.Manifest.Height, last)
+			}
+		}
+	}
+	if int(last) < len(heights) {
+		f.expect(heights[last].Batches[0].Txs[0].ID, Unknown)
+		f.add(heights[last])
+		f.expect(heights[last].Batches[0].Txs[0].ID, Final)
+	}
+}
+
+func TestAFailedSyncIsNeverTakenBack(t *testing.T) {
+	var failing atomic.Bool
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
+	f.add(chain.Next(chain.Traffic(6)))
+	failing.Store(true)
+	first := f.Sync()
+	failing.Store(false)
+	h := chain.Next(nil)
+	if first == nil || f.Sync() == nil || f.Append(h.Megablock, h.Record, nil) == nil || f.Durable() != 0 {
+		t.Errorf("the store went on after a sync that ended in %v", first)
+	}
+}
+
+func TestInstallRefusesASnapshotThatDoesNotMatchItsRoot(t *testing.T) {
+	chain, f := start(t)
+	var heights []*historytest.Height
+	for range 2 * window {
+		heights = append(heights, chain.Next(chain.Traffic(6), 2))
+	}
+	for name, spoil := range map[string]func(Snapshot){
+		"a height of the window is missing": func(s Snapshot) { delete(s, 15) },
+		"a record is of another height":     func(s Snapshot) { s[15] = s[16] },
+		"waiting work is missing":           func(s Snapshot) { s[1] = Past{s[1].Certificate, s[1].Record, nil} },
+	} {
+		snapshot := f.stage(heights)
+		spoil(snapshot)
+		if err := f.Install(snapshot); err == nil || f.Oldest() != 1 {
+			t.Errorf("%s, and yet it was installed", name)
+		}
+	}
+}

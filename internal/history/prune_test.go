@@ -1,0 +1,82 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/order"
+)
+
+func TestPruningByAge(t *testing.T) {
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: 100 * time.Second})
+	first := chain.Tx(3, 0)
+	f.add(chain.Next([]*format.Tx{first}))
+	for chain.Height() < 300 {
+		f.add(chain.Next(chain.Traffic(20)))
+	}
+	for _, step := range []struct{ durable, oldest format.Height }{{0, 1}, {50, 51}, {300, 200}} {
+		f.Retain(step.durable)
+		if f.check(f.Prune()); f.Oldest() != step.oldest {
+			t.Fatalf("with applications durable at %d the oldest height is %d, want %d", step.durable, f.Oldest(), step.oldest)
+		}
+		must(f.Megablock(step.oldest, true))
+	}
+	_, err := f.Megablock(199, false)
+	wantPruned(t, err, 200)
+	_, err = f.Certificate(1)
+	wantPruned(t, err, 200)
+	f.expect(first.ID, Pruned)
+	f.expect(chain.Tx(150, 0).ID, Pruned)
+	f.expect(chain.Tx(200, 0).ID, Unknown)
+}
+
+func TestPruningSparesWorkThatWaits(t *testing.T) {
+	g, fs := historytest.Genesis(4, 3, window), vfs.NewMem()
+	chain, f := historytest.NewChain(g), open(t, g, fs, Retention{Bytes: 1})
+	stuck := chain.Tx(3, 2)
+	f.add(chain.Next([]*format.Tx{stuck}, 2))
+	for chain.Height() < 200 {
+		f.add(chain.Next(chain.Traffic(50), 2))
+		f.Retain(chain.Height())
+		f.check(f.Prune())
+	}
+	if want := chain.Height() - minHeights + 1; f.Oldest() != want {
+		t.Fatalf("the oldest height is %d, want %d", f.Oldest(), want)
+	}
+	f.close()
+
+	f = open(t, g, fs, Retention{})
+	f.expect(stuck.ID, Pending)
+	must(order.Restore(g, must(f.Certificate(200)).Manifest, f))
+	f.add(chain.Next(nil))
+	f.expect(stuck.ID, Final)
+	must(f.Megablock(201, true))
+}
+
+func TestDiskStaysWithinItsRetention(t *testing.T) {
+	const retention = 48 << 20
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.Default, Retention{Bytes: retention})
+	for chain.Height() < 600 {
+		f.add(chain.Next(chain.Traffic(1000)))
+		f.Retain(chain.Height())
+		if chain.Height()%20 != 0 {
+			continue
+		}
+		// Without this the size would depend on how busy the machine is.
+		f.check(f.db.pebble.Flush())
+		f.check(f.Prune())
+		f.db.pebble.TestOnlyWaitForCleaning()
+		if size := f.Size(); size > retention*5/4 {
+			t.Fatalf("%d MiB at height %d, from height %d", size>>20, chain.Height(), f.Oldest())
+		}
+	}
+	if kept := chain.Height() - f.Oldest(); kept <= minHeights {
+		t.Errorf("only %d heights are kept in %d MiB", kept, f.Size()>>20)
+	}
+}
