@@ -85,14 +85,14 @@ func ask[T any](ctx context.Context, c *Client, o ReadOptions, call func(context
 	for tries := 0; c.life.Err() == nil; {
 		next := time.Now().Add(retry.After)
 		if chosen := c.roster.choose(o.Route.Entry, endpoint, &accusers, time.Now()); chosen != none {
-			var result T
-			if result, err = callOnce(ctx, c.links[chosen], next, call); err == nil {
+			result, setback := callOnce(ctx, c.links[chosen], next, call)
+			if setback == nil {
 				return result, nil
 			}
 			if ctx.Err() != nil {
-				return zero, context.Cause(ctx)
+				return zero, errors.Join(context.Cause(ctx), err)
 			}
-			endpoint, tries = chosen, tries+1
+			endpoint, tries, err = chosen, tries+1, setback
 			blame := c.noteSetback(o, endpoint, err)
 			if blame == blameRequest {
 				accusers.add(&c.roster, endpoint)

@@ -39,12 +39,12 @@ func TestDevOnce(t *testing.T) {
 
 func TestDevAsANewUser(t *testing.T) {
 	takeSlot(t)
-	// The path is too long for a socket, and one application is given by command.
+	// The path is too long for a socket, and there is a thirteenth application.
 	dir := filepath.Join(t.TempDir(), strings.Repeat("deep", 25))
 	log := filepath.Join(t.TempDir(), "dev.log")
 	t.Cleanup(func() { inspectLogs(t, dir) })
 	dev := spawn(t, log, nil, "dev", "--dir", dir, "--validators", "2", "--block-interval", blockInterval.String(),
-		"--load=10", "--app", "oracle="+megablock+" app oracle")
+		"--load=10", "--app", "counter="+self(t))
 	var printed string
 	await(t, "dev to print its commands", func() bool {
 		text, _ := os.ReadFile(log)
@@ -75,6 +75,10 @@ func TestDevAsANewUser(t *testing.T) {
 	if found := runJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {
 		t.Errorf("tx printed %+v, and receipt %+v", sent, found)
 	}
+	counted := runJSON[receiptJSON](t, in("tx --from bob counter add 2, ledger burn USD 1, counter add 3")...)
+	if count := runJSON[struct{ Value string }](t, in(fmt.Sprint("query counter count --min-height ", counted.Height))...); count.Value != "5" {
+		t.Errorf("the count is %q, want 5", count.Value)
+	}
 	runFailing(t, "funds", in("tx --from dave ledger transfer @alice USD 1")...)
 	runFailing(t, "choose from ledger", in("tx --from dave leger transfer @alice USD 1")...)
 	runFailing(t, `{"error":`, in("--json tx --from nobody ledger transfer @alice USD 1")...)
@@ -85,7 +89,7 @@ func TestDevAsANewUser(t *testing.T) {
 	wantText(t, body(t)(http.Get(urls[2])), "megablock_supervise_restarts_total")
 
 	pidFiles, _ := filepath.Glob(filepath.Join(dir, "*/run/*.pid"))
-	if len(pidFiles) != 2*13 {
+	if len(pidFiles) != 2*14 {
 		t.Errorf("found %d pid files, want one for each node and application", len(pidFiles))
 	}
 	var pids []int

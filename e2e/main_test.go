@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tidewater.example/megablock/appkit"
 )
 
 // patience bounds every wait. It says nothing about speed: it only turns a hang
@@ -24,6 +26,10 @@ const patience = 4 * time.Minute
 var megablock string // the program under test
 
 func TestMain(m *testing.M) {
+	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
+		appkit.Main(counter(os.Getenv("COUNTER_IS_FAULTY") != ""))
+		return
+	}
 	dir, err := os.MkdirTemp("", "megablock-e2e-")
 	if err != nil {
 		panic(err)

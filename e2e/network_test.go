@@ -63,13 +63,17 @@ type node struct {
 
 // newNetwork lays out one node for each power, and starts none.
 func newNetwork(t *testing.T, powers ...int64) *network {
+	return newNetworkOf(t, apps.Genesis(1), powers...)
+}
+
+func newNetworkOf(t *testing.T, applications []genesis.Application, powers ...int64) *network {
 	takeSlot(t)
 	specs, err := testnet.LocalNodes(powers...)
 	check(t, err)
 	layout, err := testnet.New(testnet.Spec{
 		BlockInterval: blockInterval,
 		Nodes:         specs,
-		Applications:  apps.Genesis(1),
+		Applications:  applications,
 		Accounts:      []format.Address{config.AddressOf(alice)},
 	})
 	check(t, err)

@@ -215,7 +215,7 @@ func (v devView) writeText(w io.Writer) {
 	if v.once {
 		return
 	}
-	fmt.Fprintln(w, "\nnode\tAPI and web page\tmetrics")
+	fmt.Fprintln(w, "\nnode\tAPI\tmetrics")
 	for _, node := range v.Nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", node.Name, node.API, node.Metrics)
 	}

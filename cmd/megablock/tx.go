@@ -183,7 +183,7 @@ func (v traceView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "  purse\t%s\n", leg.Purse)
 		}
 	}
-	fmt.Fprintf(w, "dry run\t%s, on top of height %d\n", v.outcome, v.Height)
+	fmt.Fprintf(w, "dry run\t%s\nheight\t%d\n", v.outcome, v.Height)
 }
 
 // A signedView is the JSON form of the API's SubmitRequest.

@@ -215,7 +215,10 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 
 func describeTrace(trace execute.Trace) *apiv1.DryRunResponse {
 	response := &apiv1.DryRunResponse{Height: uint64(trace.Height), Outcome: describeOutcome(trace.Outcome)}
-	for _, leg := range trace.Legs {
+	for i, leg := range trace.Legs {
+		if trace.Outcome.Status == format.Rejected && i == int(trace.Outcome.Leg) && leg.Out.IsEmpty() {
+			break // a rejected leg left no purse, which is not the same as an empty one
+		}
 		described := &apiv1.LegTrace{
 			Application: leg.App, Purse: leg.Out.Append(nil), PurseText: strings.ToValidUTF8(leg.Out.String(), "?"),
 		}

@@ -34,7 +34,7 @@ type Config struct {
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
-	API     API     `toml:"api" comment:"The public service: gRPC, JSON and the web page."`
+	API     API     `toml:"api" comment:"The public service: gRPC and JSON."`
 	Admin   Admin   `toml:"admin" comment:"Metrics and profiling."`
 	History History `toml:"history"`
 

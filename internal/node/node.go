@@ -211,8 +211,12 @@ func (n *node) assemble() error {
 		return n.withRemedy("consensus", err)
 	}
 
+	var live execute.Lanes // a follower's lanes only pass submissions on
+	if n.isValidator() {
+		live = lanes
+	}
 	source := catchup.New(catchup.Config{
-		Genesis: n.genesis, Network: n.network, History: n.history, Log: n.batches, Engine: consensus, Lanes: lanes,
+		Genesis: n.genesis, Network: n.network, History: n.history, Log: n.batches, Engine: consensus, Lanes: live,
 		Applications: n.applications, Snapshots: n.config.History.Snapshots && !n.config.History.Archive,
 		Logger: n.log, Metrics: n.metrics,
 	})
