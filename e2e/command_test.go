@@ -54,34 +54,18 @@ func TestDevAsANewUser(t *testing.T) {
 	wantText(t, printed, "applied", "@alice", "MEGABLOCK_HOME="+dir)
 	in := func(line string) []string { return append(strings.Fields(line), "--home", dir) }
 
-	pasted := regexp.MustCompile(`(?m)^  `+regexp.QuoteMeta(megablock)+` (.*)$`).FindAllStringSubmatch(printed, -1)
-	if len(pasted) < 3 {
-		t.Fatalf("too few commands to paste in:\n%s", printed)
+	readme, err := os.ReadFile("../README.md")
+	check(t, err)
+	for text, program := range map[string]string{printed: "  " + megablock, string(readme): "megablock"} {
+		commands := regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(program)+` (.*)$`).FindAllStringSubmatch(text, -1)
+		if len(commands) < 3 {
+			t.Fatalf("too few commands to paste in:\n%s", text)
+		}
+		for _, command := range commands {
+			run(t, in(command[1])...)
+		}
 	}
-	for _, command := range pasted {
-		run(t, in(command[1])...)
-	}
-
-	run(t, in("keys new dave")...)
-	wantText(t, run(t, in("query ledger account @dave")...), "no such key", "signed by 2 validators")
-	const bundle = " ledger withdraw USD 700, lending deposit @dave USD all"
-	wantText(t, run(t, in("tx --dry-run --from alice"+bundle)...), "account @dave = 700 ", "applied")
-	sent := runJSON[receiptJSON](t, in("tx --from alice"+bundle)...)
-	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --min-height ", sent.Height))...), " 700 0 0 0 ")
-	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --height ", sent.Height-1))...), "no such key")
-	wantText(t, run(t, in("query --call ledger balance @dave USD")...), "computed from")
-	wantText(t, run(t, in(fmt.Sprint("block ", sent.Height))...), sent.ID, "@alice", bundle)
-	wantText(t, run(t, in(fmt.Sprint("roots ", sent.Height))...), "loyalty", "(combined)")
-	if found := runJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {
-		t.Errorf("tx printed %+v, and receipt %+v", sent, found)
-	}
-	counted := runJSON[receiptJSON](t, in("tx --from bob counter add 2, ledger burn USD 1, counter add 3")...)
-	if count := runJSON[struct{ Value string }](t, in(fmt.Sprint("query counter count --min-height ", counted.Height))...); count.Value != "5" {
-		t.Errorf("the count is %q, want 5", count.Value)
-	}
-	runFailing(t, "funds", in("tx --from dave ledger transfer @alice USD 1")...)
-	runFailing(t, "choose from ledger", in("tx --from dave leger transfer @alice USD 1")...)
-	runFailing(t, `{"error":`, in("--json tx --from nobody ledger transfer @alice USD 1")...)
+	tourTheCommands(t, in)
 
 	urls := regexp.MustCompile(`validator0 +(\S+) +(\S+)`).FindStringSubmatch(printed)
 	request := run(t, in("tx --sign-only --from alice ledger transfer @dave USD 1")...)
@@ -104,6 +88,29 @@ func TestDevAsANewUser(t *testing.T) {
 			t.Errorf("the process of %s was left behind", pidFiles[i])
 		}
 	}
+}
+
+func tourTheCommands(t *testing.T, in func(line string) []string) {
+	run(t, in("keys new dave")...)
+	wantText(t, run(t, in("query ledger account @dave")...), "no such key", "signed by 2 validators")
+	const bundle = " ledger withdraw USD 700, lending deposit @dave USD all"
+	wantText(t, run(t, in("tx --dry-run --from alice"+bundle)...), "account @dave = 700 ", "applied")
+	sent := runJSON[receiptJSON](t, in("tx --from alice"+bundle)...)
+	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --min-height ", sent.Height))...), " 700 0 0 0 ")
+	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --height ", sent.Height-1))...), "no such key")
+	wantText(t, run(t, in("query --call ledger balance @dave USD")...), "computed from")
+	wantText(t, run(t, in(fmt.Sprint("block ", sent.Height))...), sent.ID, "@alice", bundle)
+	wantText(t, run(t, in(fmt.Sprint("roots ", sent.Height))...), "loyalty", "(combined)")
+	if found := runJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {
+		t.Errorf("tx printed %+v, and receipt %+v", sent, found)
+	}
+	counted := runJSON[receiptJSON](t, in("tx --from bob counter add 2, ledger burn USD 1, counter add 3")...)
+	if count := runJSON[struct{ Value string }](t, in(fmt.Sprint("query counter count --min-height ", counted.Height))...); count.Value != "5" {
+		t.Errorf("the count is %q, want 5", count.Value)
+	}
+	runFailing(t, "funds", in("tx --from dave ledger transfer @alice USD 1")...)
+	runFailing(t, "choose from ledger", in("tx --from dave leger transfer @alice USD 1")...)
+	runFailing(t, `{"error":`, in("--json tx --from nobody ledger transfer @alice USD 1")...)
 }
 
 func body(t *testing.T) func(*http.Response, error) string {
