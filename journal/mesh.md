@@ -1,0 +1,70 @@
+# The mesh: connections, and knowing who is up
+
+## The problem
+
+Every validator sends to every other, and votes must never wait behind batches. The engine passes over a
+proposer that is known to be down, so "down" has to be known within about a second, in both directions,
+and must not be claimed of a machine that is merely busy.
+
+The project's earlier research gave three facts. Messages cost and bytes hardly do: 20 MB/s in 1,000
+messages was cheaper than 6 MB/s in 2,000. TLS over TCP cost 0.9 ms of CPU a megabyte, and QUIC 3.0.
+A 100 KB message over an idle connection took an extra round trip.
+
+## Connections
+
+| Option | Connections at 100 validators | Verdict |
+|---|---|---|
+| One for each pair, classes multiplexed | 4,950 | A vote waits behind whatever the kernel has buffered. |
+| QUIC streams | 4,950 | Three times the CPU for each byte. |
+| One for each pair and class | 14,850 | Needs a rule for who dials, and one for a key that is run twice. |
+| **One for each direction and class, Sync on demand** | 19,800 | Chosen. |
+
+A node sends on what it dialled and listens on whatever it accepted, so there is no tie to break. A second
+process with the same key is one more accepted connection. A proxy on one address sees one direction's
+traffic, which is what a fault rig needs. The price is sockets, and acknowledgements that cannot ride on data.
+
+## Health
+
+Pings with echoes would double the idle traffic. Instead every frame carries one byte: how long ago its sender
+last heard from its receiver. A link is up while frames arrive that say "lately". Heartbeats go on the Votes
+connection only, when it has been idle for 240 ms. Batches could have stood in for them, but then a slow batch
+handler would look like a dead peer.
+
+Silence is counted in ticks of the node's own loop and not by the wall clock, so a node that was starved or
+paused does not wake up and declare everyone else dead.
+
+After three seconds of silence the connections are dropped and dialled again, because TCP's own backoff grows
+with the length of a partition. A new attempt starts every 750 ms while the older ones go on. One timeout could
+not be both short enough for a quick recovery and long enough for a busy machine.
+
+## Measured
+
+Two nodes through a relay that discards bytes, with cuts of 1.5 to 9 s, five of each kind:
+
+| | Both ends know | A call succeeds after the cut ends |
+|---|---|---|
+| Both directions cut | 1.00 to 1.04 s | 0.12 to 0.39 s |
+| One direction cut | 1.12 to 1.28 s | 0.02 to 0.74 s |
+
+100 processes on one shared 32-core machine, over loopback, one run:
+
+| | Median | Worst |
+|---|---|---|
+| From start to all 99 peers up | 1.65 s | 1.85 s |
+| Cores, idle | 0.08 | 0.09 |
+| Cores, each broadcasting 4 KB every 50 ms | 0.22 | 0.24 |
+| Peak memory | 28 MB | 36 MB |
+
+No message was lost, and no peer was taken for down while they broadcast.
+
+## What went wrong, and what is left
+
+- Idle costs more than expected: 200 µs for each heartbeat sent and received, against about 70 µs for each
+  further message under load. Waking a sleeping process is the likely cost. A hundred idle validators on one
+  machine thus burn eight cores. Slower heartbeats would trade that for slower detection.
+- At first only the Votes connection was redialled when a peer came back, and the others waited out their
+  period. A link was up for most of a second while its batches sat in a queue. A lanes test that took 12 s showed it.
+- No socket option turns off slow start after idle. The node warns at start if the kernel has it on and does not
+  use BBR. The effect was not measured again here.
+- Someone who knows the genesis hash can use up the 500 handshakes a second that a node allows, and so delay
+  reconnection. Established links are not affected.
