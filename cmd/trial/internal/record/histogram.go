@@ -2,6 +2,8 @@ package record
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -62,4 +64,31 @@ func (h Histogram) Quantile(q float64, total uint64) float64 {
 		}
 	}
 	return math.Inf(1)
+}
+
+// MarshalBinary writes each bin's distance from the one before, and its count.
+// Histograms are most of a record, and these small numbers compress well.
+func (h Histogram) MarshalBinary() ([]byte, error) {
+	var b []byte
+	var last uint32
+	for _, bin := range h {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(bin.Millis-last)), uint64(bin.Count))
+		last = bin.Millis
+	}
+	return b, nil
+}
+
+// UnmarshalBinary implements [encoding.BinaryUnmarshaler].
+func (h *Histogram) UnmarshalBinary(b []byte) error {
+	*h = nil
+	for last := uint32(0); len(b) > 0; {
+		step, n := binary.Uvarint(b)
+		count, m := binary.Uvarint(b[max(0, n):])
+		if n <= 0 || m <= 0 {
+			return errors.New("malformed histogram")
+		}
+		last += uint32(step)
+		*h, b = append(*h, Bin{last, uint32(count)}), b[n+m:]
+	}
+	return nil
 }
