@@ -143,6 +143,9 @@ func (a *arena) bytes() int {
 }
 
 func (a *arena) unmap() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.next, a.spare = 0, [classes][]ref{}
 	for i, slab := range &a.slabs {
 		if slab != nil {
 			unmapMemory(slab[:])

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+var benchKeys = flag.Int("keys", 1_000_000, "the size of the state in benchmarks")
+
+const benchWrites = 40_000
+
+// An account has the sizes of the ledger's: a key of 41 bytes and a value of 24.
+type account struct {
+	key   [41]byte
+	value [24]byte
+}
+
+func (a *account) at(index int, round uint64) (key, value []byte) {
+	binary.BigEndian.PutUint64(a.key[33:], uint64(index))
+	binary.BigEndian.PutUint64(a.value[:], round)
+	return a.key[:], a.value[:]
+}
+
+func benchOptions(b *testing.B) Options {
+	options := optionsFor(vfs.Default, nil)
+	options.Dir, options.Keep = b.TempDir(), 0
+	options.Genesis = func(g *Genesis) error {
+		var a account
+		for i := range *benchKeys {
+			g.Set(a.at(i, 0))
+		}
+		return nil
+	}
+	return options
+}
+
+// transfers reads and writes uniformly chosen keys, two to an item.
+func transfers(s *Store, parent protocol.Version, writes int) protocol.Version {
+	d := must(s.Begin(parent, 0, writes))
+	var a account
+	for i := range writes {
+		key, value := a.at(rand.IntN(*benchKeys), uint64(parent))
+		d.Get(key)
+		if d.Set(key, value); i%2 == 1 {
+			d.EndItem(true)
+		}
+	}
+	id, _, err := d.Finish()
+	return must(id, err)
+}
+
+// A stopwatch adds up the wall time and the whole process's CPU time of one step.
+type stopwatch struct{ wall, cpu time.Duration }
+
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (w *stopwatch) time(step func()) {
+	start, cpu := time.Now(), processCPU()
+	step()
+	w.wall, w.cpu = w.wall+time.Since(start), w.cpu+processCPU()-cpu
+}
+
+func (w *stopwatch) report(b *testing.B, name string) {
+	b.ReportMetric(w.wall.Seconds()*1000/float64(b.N), name+"-ms")
+	b.ReportMetric(w.cpu.Seconds()*1000/float64(b.N), name+"-cpu-ms")
+}
+
+func reportMemory(b *testing.B, s *Store) {
+	must(0, s.saver.save())
+	runtime.GC()
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	b.ReportMetric(float64(s.forest.Bytes()+int(heap.HeapAlloc))/float64(*benchKeys), "B/key")
+}
+
+// BenchmarkHeight times each step of a height of 40,000 uniform writes. Every
+// fifth height is saved, and the saves' CPU time includes compactions only as
+// far as those overlap them.
+func BenchmarkHeight(b *testing.B) {
+	for _, c := range []struct {
+		name    string
+		keep    int
+		archive bool
+	}{{"keep=0", 0, false}, {"keep=64", 64, false}, {"archive", 0, true}} {
+		b.Run(c.name, func(b *testing.B) {
+			options := benchOptions(b)
+			options.Keep, options.Archive = c.keep, c.archive
+			s := open(b, options)
+			var execute, seal, commit, save stopwatch
+			id, cpu := must(s.Info()).Version, processCPU()
+			for height := format.Height(1); b.Loop(); height++ {
+				execute.time(func() { id = transfers(s, id, benchWrites) })
+				seal.time(func() { must(s.Seal(id)) })
+				commit.time(func() { must(s.Commit(b.Context(), id, height)) })
+				if height%5 == 0 {
+					save.time(func() { must(0, s.saver.save()) })
+				}
+			}
+			b.ReportMetric((processCPU()-cpu).Seconds()*1000/float64(b.N), "all-cpu-ms")
+			execute.report(b, "execute")
+			seal.report(b, "seal")
+			commit.report(b, "commit")
+			save.report(b, "save")
+			reportMemory(b, s)
+		})
+	}
+}
+
+// BenchmarkReplay chains 32 unsealed heights, and seals and commits the last.
+func BenchmarkReplay(b *testing.B) {
+	const heights = 32
+	s := open(b, benchOptions(b))
+	id := must(s.Info()).Version
+	for height := format.Height(heights); b.Loop(); height += heights {
+		for range heights {
+			parent := id
+			id = transfers(s, parent, benchWrites)
+			s.Release(parent)
+		}
+		must(s.Commit(b.Context(), id, height))
+	}
+	b.ReportMetric(float64(b.N*heights*benchWrites)/b.Elapsed().Seconds(), "writes/s")
+}
+
+// BenchmarkPasses chains 5,000 versions of 8 writes, as a proposer's passes do.
+func BenchmarkPasses(b *testing.B) {
+	const passes = 5000
+	s := open(b, benchOptions(b))
+	for b.Loop() {
+		id := must(s.Info()).Version
+		for range passes {
+			parent := id
+			id = transfers(s, parent, 8)
+			s.Release(parent)
+		}
+		s.Release(id)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*passes), "ns/pass")
+}
+
+func BenchmarkProve(b *testing.B) {
+	reader, release, _ := open(b, benchOptions(b)).Read(0)
+	defer release()
+	var a account
+	var size int
+	for b.Loop() {
+		key, _ := a.at(rand.IntN(*benchKeys), 0)
+		_, encoded, err := reader.Prove(key)
+		size = len(must(encoded, err))
+	}
+	b.ReportMetric(float64(size), "B/proof")
+}
+
+// BenchmarkStart times the three ways to come by a state.
+func BenchmarkStart(b *testing.B) {
+	var genesis, restart, export, imports stopwatch
+	for b.Loop() {
+		options := benchOptions(b)
+		var s *Store
+		genesis.time(func() { s = must(Open(options)) })
+		must(0, s.Close())
+		restart.time(func() { s = must(Open(options)) })
+
+		options.Dir, options.Genesis = b.TempDir(), func(*Genesis) error { return nil }
+		other, root := must(Open(options)), must(s.Info()).Root
+		for progress := must(other.Import(1, root, nil)); !progress.Done; {
+			var chunk protocol.Chunk
+			export.time(func() { chunk = must(s.Export(0, progress.Missing[0])) })
+			imports.time(func() { progress = must(other.Import(1, root, chunk.Data)) })
+		}
+		must(0, s.Close())
+		must(0, other.Close())
+	}
+	genesis.report(b, "genesis")
+	restart.report(b, "restart")
+	export.report(b, "export")
+	imports.report(b, "import")
+}

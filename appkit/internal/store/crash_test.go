@@ -1,0 +1,201 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// A crash is what a disk holds after one, and what had been promised by then.
+type crash struct {
+	fs       vfs.FS
+	at       string
+	promised int64
+}
+
+// crashes runs work, and returns what would be left if it ended before any one
+// of its writes: with none of the unsynced data, as after a power loss, with
+// all of it, as after a kill, and with some.
+func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
+	var (
+		fs       = vfs.NewCrashableMem()
+		random   = rand.New(rand.NewPCG(1, 2))
+		promised atomic.Int64
+		mu       sync.Mutex
+		all      []crash
+	)
+	record := func(at string) {
+		mu.Lock()
+		defer mu.Unlock()
+		before := promised.Load()
+		for _, percent := range []int{0, 50, 100} {
+			clone := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			all = append(all, crash{clone, fmt.Sprintf("%s, with %d%% of unsynced data", at, percent), before})
+		}
+	}
+	work(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			record(fmt.Sprintf("operation %d on %s", op.Kind, op.Path))
+		}
+		return nil
+	})), &promised)
+	record("the end")
+	return all
+}
+
+func TestCrashAtEveryWrite(t *testing.T) {
+	for archive, heights := range map[bool]int{false: 40, true: 6} { // 20 saves bring on a compaction.
+		states := []model{{"key0": "genesis", "fixed": "genesis"}}
+		optionsOn := func(fs vfs.FS) Options {
+			options := optionsFor(fs, states[0])
+			options.Archive = archive
+			return options
+		}
+		all := crashes(func(fs vfs.FS, durable *atomic.Int64) {
+			s := must(Open(optionsOn(fs)))
+			for h := 1; h <= heights; h++ {
+				writes := model{fmt.Sprint("key", h%5): fmt.Sprint(h), fmt.Sprint("key", (h+3)%5): ""}
+				states = append(states, states[h-1].with(writes))
+				if commit(t, s, writes); h%2 == 0 {
+					must(0, s.saver.save())
+					durable.Store(int64(must(s.Info()).Durable))
+				}
+			}
+			must(0, s.Close())
+		})
+		for _, c := range all {
+			s, err := Open(optionsOn(c.fs))
+			if err != nil {
+				t.Fatalf("after a crash at %s: %v", c.at, err)
+			}
+			info := must(s.Info())
+			if int64(info.Height) < c.promised || archive && info.Oldest != 0 {
+				t.Errorf("after a crash at %s it has %+v, though height %d was durable", c.at, info, c.promised)
+			}
+			for h := info.Oldest; h <= info.Height; h++ {
+				if err := checkHeight(s, h, states[h]); err != nil {
+					t.Fatalf("after a crash at %s: %v", c.at, err)
+				}
+			}
+			must(0, s.Close())
+		}
+		t.Logf("archive %t: %d crashes", archive, len(all))
+	}
+}
+
+func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
+	const height = 9
+	old, imported := model{"old": "1", "bulk1": "old"}, bulk(300, "x")
+	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()
+	chunks := make([][]byte, must(source.Export(0, 0)).Count)
+	for i := range chunks {
+		chunks[i] = must(source.Export(0, i)).Data
+	}
+	all := crashes(func(fs vfs.FS, kept *atomic.Int64) {
+		s := must(Open(optionsFor(fs, old)))
+		commit(t, s, nil)
+		for _, chunk := range slices.Backward(chunks) {
+			must(s.Import(height, root, chunk))
+			kept.Add(1)
+		}
+		must(0, s.Close())
+	})
+	for _, c := range all {
+		s := must(Open(optionsFor(c.fs, old)))
+		info := must(s.Info())
+		if whole := info.Height == height && info.Root == root; !whole && (info.Root != old.root() || c.promised == int64(len(chunks))) {
+			t.Fatalf("after a crash at %s it has %+v", c.at, info)
+		}
+		fetched := 0
+		for progress := must(s.Import(height, root, nil)); !progress.Done; fetched++ {
+			progress = must(s.Import(height, root, chunks[progress.Missing[0]]))
+		}
+		if info := must(s.Info()); info.Root != root || info.Durable != height || fetched > len(chunks)-int(c.promised) {
+			t.Fatalf("after a crash at %s it fetched %d chunks, and has %+v", c.at, fetched, info)
+		}
+		must(0, s.Close())
+	}
+	t.Logf("%d crashes", len(all))
+}
+
+func TestImportReplacesALiveState(t *testing.T) {
+	want := bulk(600, "x")
+	source, root := open(t, optionsFor(vfs.NewMem(), want)), want.root()
+	options := optionsFor(vfs.NewMem(), model{"old": "0"})
+	options.Archive = true
+	s := open(t, options)
+	for h := range 5 {
+		commit(t, s, model{"old": fmt.Sprint(h + 1)})
+	}
+	draft := must(s.Begin(must(s.Info()).Version, 0, 0))
+	reader, release, _ := s.Read(5)
+	defer release()
+
+	if _, err := s.Import(3, root, must(s.Export(5, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
+		t.Errorf("a chunk of another state returns %v", err)
+	}
+	for progress := must(s.Import(3, root, nil)); !progress.Done; {
+		progress = must(s.Import(3, root, must(source.Export(0, slices.Max(progress.Missing))).Data))
+	}
+	if _, _, err := draft.Finish(); !errors.Is(err, protocol.ErrUnknownVersion) {
+		t.Errorf("a draft on the old state finishes with %v", err)
+	}
+	if value := must(reader.Get([]byte("old"))); string(value) != "5" {
+		t.Errorf("a read in progress finds %q", value)
+	}
+	must(s.Commit(t.Context(), must(execute(s, must(s.Info()).Version, model{"new": "1"})), 6))
+	must(0, s.Close())
+
+	s = open(t, options)
+	for height, want := range map[format.Height]model{2: {"old": "2"}, 3: want, 6: want.with(model{"new": "1"})} {
+		must(0, checkHeight(s, height, want))
+	}
+	if _, _, err := s.Read(4); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("a height that the import undid returns %v", err)
+	}
+}
+
+func TestFailedDiskStopsCommits(t *testing.T) {
+	fs := vfs.NewMem()
+	var full atomic.Bool
+	s := must(Open(optionsFor(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), nil)))
+	commit(t, s, model{"a": "1"})
+	full.Store(true)
+	signal(s.saver.urgent)
+	<-s.Failed()
+	full.Store(false)
+	if _, err := s.Commit(t.Context(), must(s.Info()).Version, 2); !errors.Is(err, errorfs.ErrInjected) || must(s.Info()).Durable != 0 {
+		t.Errorf("a later commit returns %v", err)
+	}
+	if err := s.Close(); !errors.Is(err, errorfs.ErrInjected) {
+		t.Errorf("Close returns %v", err)
+	}
+	must(0, checkHeight(open(t, optionsFor(fs, nil)), 0, nil))
+}
+
+func TestDamagedStateIsRefused(t *testing.T) {
+	options := optionsFor(vfs.NewMem(), model{"a": "1", "b": "2"})
+	must(0, must(Open(options)).Close())
+	db := must(pebble.Open("store/state", pebbleOptions(options)))
+	must(0, db.DeleteRange([]byte{entryPrefix, 0x80}, []byte{entryPrefix + 1}, pebble.Sync))
+	must(0, db.Close())
+	if _, err := Open(options); !errors.Is(err, errDamaged) {
+		t.Errorf("Open returns %v", err)
+	}
+}

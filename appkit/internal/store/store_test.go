@@ -1,0 +1,403 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// A model is a state as a plain map, or the writes to one. Empty means absent.
+type model map[string]string
+
+func (m model) with(writes model) model {
+	next := model{}
+	maps.Copy(next, m)
+	maps.Copy(next, writes)
+	return next
+}
+
+// root makes the state in one step, with no history.
+func (m model) root() trie.Hash {
+	forest := trie.NewForest()
+	defer forest.Close()
+	var changes []trie.Change
+	for key, value := range m {
+		changes = append(changes, trie.Change{Path: trie.PathOf([]byte(key)), Key: []byte(key), Value: []byte(value)})
+	}
+	forest.Extend(trie.Sorted(changes))
+	head := forest.Head()
+	defer head.Release()
+	return head.Hash()
+}
+
+func (m model) write(to interface{ Set(key, value []byte) }) {
+	for key, value := range m {
+		to.Set([]byte(key), []byte(value))
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// optionsFor never saves unless the test asks.
+func optionsFor(fs vfs.FS, genesis model) Options {
+	return Options{
+		FS: fs, Dir: "store", Keep: 3, SaveEvery: 1000 * time.Hour, Log: slog.New(slog.DiscardHandler),
+		Genesis: func(g *Genesis) error { genesis.write(g); return nil },
+	}
+}
+
+func open(t testing.TB, options Options) *Store {
+	s := must(Open(options))
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func execute(s *Store, parent protocol.Version, writes model) (protocol.Version, error) {
+	d, err := s.Begin(parent, 0, 0)
+	if err != nil {
+		return 0, err
+	}
+	writes.write(d)
+	d.EndItem(true)
+	id, _, err := d.Finish()
+	return id, err
+}
+
+// commit writes the next height.
+func commit(t testing.TB, s *Store, writes model) {
+	info := must(s.Info())
+	must(s.Commit(t.Context(), must(execute(s, info.Version, writes)), info.Height+1))
+}
+
+// checkHeight reads and proves every key of want, and one that is absent.
+func checkHeight(s *Store, height format.Height, want model) error {
+	reader, release, err := s.Read(height)
+	if err != nil {
+		return err
+	}
+	defer release()
+	root := want.root()
+	for key, wanted := range want.with(model{"absent": ""}) {
+		value, encoded, err := reader.Prove([]byte(key))
+		if err != nil {
+			return err
+		}
+		if string(value) != wanted {
+			return fmt.Errorf("at height %d %s is %q, want %q", height, key, value, wanted)
+		}
+		if err := proof.Verify(root, []byte(key), value, encoded); err != nil {
+			return fmt.Errorf("at height %d %s: %w", height, key, err)
+		}
+	}
+	return nil
+}
+
+// A modelVersion is what the protocol says of a version, with whole states.
+type modelVersion struct {
+	parent *modelVersion
+	after  []model // before the first item, and after each
+}
+
+func (v *modelVersion) state() model { return v.after[len(v.after)-1] }
+
+func (v *modelVersion) descends(from *modelVersion) bool {
+	return v != nil && (v == from || v.parent.descends(from))
+}
+
+type modelDraft struct {
+	*Draft
+	version *modelVersion
+}
+
+// A machine drives a store and its model together.
+type machine struct {
+	*testing.T
+	store     *Store
+	named     map[protocol.Version]*modelVersion
+	drafts    []modelDraft
+	committed *modelVersion
+	height    format.Height
+	heights   map[format.Height]model
+}
+
+var someKeys = strings.Split("abcdefgh", "")
+
+func (m *machine) pick(t *rapid.T) protocol.Version {
+	ids := slices.Sorted(maps.Keys(m.named))
+	return ids[len(ids)-1-rapid.IntRange(0, len(ids)-1).Draw(t, "version")]
+}
+
+func (m *machine) begin(t *rapid.T) {
+	id := m.pick(t)
+	parent, rewind := m.named[id], 0
+	if parent != m.committed {
+		rewind = rapid.IntRange(0, len(parent.after)-1).Draw(t, "rewind")
+	}
+	if rewind > 0 {
+		parent = &modelVersion{parent.parent, parent.after[:len(parent.after)-rewind]}
+	}
+	m.drafts = append(m.drafts, modelDraft{must(m.store.Begin(id, rewind, 0)), &modelVersion{parent, []model{parent.state()}}})
+}
+
+func (m *machine) item(t *rapid.T) {
+	if len(m.drafts) == 0 {
+		t.Skip()
+	}
+	d := m.drafts[len(m.drafts)-1]
+	state, keep := d.version.state(), rapid.IntRange(0, 3).Draw(t, "keep") < 3
+	for range rapid.IntRange(0, 4).Draw(t, "writes") {
+		write := model{rapid.SampledFrom(someKeys).Draw(t, "key"): rapid.SampledFrom([]string{"1", "2", "3", ""}).Draw(t, "value")}
+		write.write(d)
+		state = state.with(write)
+	}
+	m.checkDraft(t, d, state)
+	if d.EndItem(keep); !keep {
+		state = d.version.state()
+	}
+	d.version.after = append(d.version.after, state)
+}
+
+func (m *machine) checkDraft(t *rapid.T, d modelDraft, want model) {
+	for _, key := range someKeys {
+		if got := d.Get([]byte(key)); string(got) != want[key] && d.version.descends(m.committed) {
+			t.Fatalf("a draft reads %s as %q, want %q", key, got, want[key])
+		}
+	}
+}
+
+func (m *machine) finish(t *rapid.T) {
+	if len(m.drafts) == 0 {
+		t.Skip()
+	}
+	d := m.drafts[len(m.drafts)-1]
+	m.drafts = m.drafts[:len(m.drafts)-1]
+	d.Set([]byte("a"), []byte("of an item that never ends"))
+	switch id, items, err := d.Finish(); {
+	case !d.version.descends(m.committed) && errors.Is(err, protocol.ErrUnknownVersion):
+	case !d.version.descends(m.committed) || err != nil || items != len(d.version.after)-1:
+		t.Fatalf("Finish returned %d items and %v", items, err)
+	default:
+		m.named[id] = d.version
+	}
+}
+
+func (m *machine) execute(t *rapid.T) {
+	for range rapid.IntRange(1, 6).Draw(t, "passes") {
+		m.begin(t)
+		m.item(t)
+		m.item(t)
+		m.finish(t)
+	}
+}
+
+func (m *machine) seal(t *rapid.T) {
+	if id := m.pick(t); must(m.store.Seal(id)) != m.named[id].state().root() {
+		t.Fatalf("wrong root for %v", m.named[id].state())
+	}
+}
+
+func (m *machine) release(t *rapid.T) {
+	id := m.pick(t)
+	if m.store.Release(id); m.named[id] != m.committed {
+		delete(m.named, id)
+	}
+}
+
+func (m *machine) commit(t *rapid.T) {
+	id := m.pick(t)
+	m.height += format.Height(rapid.IntRange(1, 2).Draw(t, "heights"))
+	must(m.store.Commit(m.Context(), id, m.height))
+	m.committed, m.heights[m.height] = m.named[id], m.named[id].state()
+	maps.DeleteFunc(m.named, func(_ protocol.Version, v *modelVersion) bool { return !v.descends(m.committed) })
+}
+
+func (m *machine) read(t *rapid.T) {
+	height := format.Height(rapid.Uint64Max(uint64(m.height)+1).Draw(t, "height"))
+	want, kept := m.heights[height]
+	kept = kept && (m.store.options.Archive || height+format.Height(m.store.options.Keep) >= m.height)
+	if err := checkHeight(m.store, height, want); kept && err != nil || !kept && !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Fatalf("height %d of %d: %v", height, m.height, err)
+	}
+}
+
+func (m *machine) check(t *rapid.T) {
+	if info := must(m.store.Info()); info.Height != m.height || info.Root != m.committed.state().root() || m.named[info.Version] != m.committed {
+		t.Fatalf("at height %d Info returns %+v", m.height, info)
+	}
+	if got, want := slices.Sorted(maps.Keys(m.store.versions)), slices.Sorted(maps.Keys(m.named)); !slices.Equal(got, want) {
+		t.Fatalf("the versions are %v, want %v", got, want)
+	}
+	for _, d := range m.drafts {
+		m.checkDraft(t, d, d.version.state())
+	}
+}
+
+func TestStoreMatchesModel(test *testing.T) {
+	rapid.Check(test, func(t *rapid.T) {
+		genesis := model{"a": "0", "b": "0"}
+		options := optionsFor(vfs.NewMem(), genesis)
+		options.Archive = rapid.Bool().Draw(t, "archive")
+		s := must(Open(options))
+		defer s.Close()
+		m := &machine{T: test, store: s, committed: &modelVersion{after: []model{genesis}}, heights: map[format.Height]model{0: genesis}}
+		m.named = map[protocol.Version]*modelVersion{must(s.Info()).Version: m.committed}
+		t.Repeat(map[string]func(*rapid.T){
+			"begin": m.begin, "item": m.item, "finish": m.finish, "execute": m.execute, "seal": m.seal,
+			"release": m.release, "commit": m.commit, "read": m.read, "": m.check,
+			"save": func(*rapid.T) { must(0, s.saver.save()) },
+		})
+		for _, d := range m.drafts {
+			d.Discard()
+		}
+		if must(0, s.Close()); s.forest.Bytes() != 0 {
+			t.Fatal("a tree was never released")
+		}
+		reopened := must(Open(options))
+		defer reopened.Close()
+		must(0, checkHeight(reopened, m.height, m.committed.state()))
+	})
+}
+
+// One goroutine commits a line of states whose two keys are always equal. Others
+// read, branch and seal wherever they can, and must never see them differ.
+func TestConcurrentCallsSeeWholeStates(t *testing.T) {
+	options := optionsFor(vfs.NewMem(), model{"a": "0", "b": "0"})
+	options.SaveEvery = time.Millisecond
+	s := open(t, options)
+	const heights = 300
+	var workers sync.WaitGroup
+	for range 4 {
+		workers.Go(func() {
+			for info := must(s.Info()); info.Height < heights; info = must(s.Info()) {
+				n := fmt.Sprint(info.Height)
+				want := model{"a": n, "b": n}
+				if err := checkHeight(s, info.Height, want); err != nil && !errors.Is(err, protocol.ErrHeightNotKept) {
+					t.Error(err)
+				}
+				d, err := s.Begin(info.Version, 0, 0)
+				if err != nil {
+					continue
+				}
+				a, b := string(d.Get([]byte("a"))), string(d.Get([]byte("b")))
+				d.Set([]byte("c"), []byte("branch"))
+				d.EndItem(true)
+				id, _, err := d.Finish()
+				if err == nil && (a != n || b != n) {
+					t.Errorf("a version of height %s read %s and %s", n, a, b)
+				}
+				if root, err := s.Seal(id); err == nil && root != want.with(model{"c": "branch"}).root() {
+					t.Errorf("a version of height %s has the wrong root", n)
+				}
+			}
+		})
+	}
+	for height := range heights {
+		commit(t, s, model{"a": fmt.Sprint(height + 1), "b": fmt.Sprint(height + 1)})
+	}
+	workers.Wait()
+}
+
+func TestChainedPassesKeepReadsShallow(t *testing.T) {
+	s := open(t, optionsFor(vfs.NewMem(), nil))
+	id, want, rewind := must(s.Info()).Version, model{}, 0
+	for pass := range 5000 {
+		d := must(s.Begin(id, rewind, 0))
+		if len(d.below) > 16 {
+			t.Fatalf("pass %d reads through %d layers", pass, len(d.below))
+		}
+		s.Release(id)
+		want[fmt.Sprint(pass)] = "kept"
+		d.Set(fmt.Append(nil, pass), []byte("kept"))
+		d.EndItem(true)
+		d.Set([]byte("guess"), []byte("wrong"))
+		d.EndItem(true)
+		id, _, _ = d.Finish()
+		rewind = 1
+	}
+	if must(s.Seal(id)) != want.with(model{"guess": "wrong"}).root() {
+		t.Error("wrong root")
+	}
+}
+
+func TestCommitsMustRise(t *testing.T) {
+	s := open(t, optionsFor(vfs.NewMem(), nil))
+	id := must(execute(s, must(s.Info()).Version, model{"a": "1"}))
+	must(s.Commit(t.Context(), id, 5))
+	must(s.Commit(t.Context(), id, 5))
+	if _, err := s.Commit(t.Context(), must(execute(s, id, nil)), 5); err == nil {
+		t.Error("a height is committed twice")
+	}
+	if _, err := s.Commit(t.Context(), id, 4); err == nil {
+		t.Error("the height falls")
+	}
+	if _, err := s.Begin(id, 1, 0); !errors.Is(err, protocol.ErrUnknownVersion) {
+		t.Errorf("rewinding the committed version returns %v", err)
+	}
+}
+
+// bulk returns keys of 4 KB each, of which about 250 fill a chunk.
+func bulk(keys int, fill string) model {
+	m := model{}
+	for i := range keys {
+		m[fmt.Sprint("bulk", i)] = strings.Repeat(fill, 4000)
+	}
+	return m
+}
+
+func TestMemoryStaysFlatUnderALease(t *testing.T) {
+	s := open(t, optionsFor(vfs.NewMem(), bulk(100, "0")))
+	must(s.Export(0, 0))
+	var settled int
+	for height := range 100 {
+		if commit(t, s, bulk(100, fmt.Sprint(height%10))); height == 10 {
+			settled = s.forest.Bytes()
+		}
+	}
+	if now := s.forest.Bytes(); now > settled+settled/10 {
+		t.Errorf("memory grew from %d to %d bytes", settled, now)
+	}
+	must(0, checkHeight(s, 0, bulk(100, "0")))
+}
+
+func TestLeasesAndSavesKeepTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := optionsFor(vfs.NewMem(), nil)
+		options.SaveEvery = time.Second
+		s := open(t, options)
+		must(s.Export(0, 0))
+		for range 10 {
+			commit(t, s, nil)
+		}
+		for range 3 {
+			time.Sleep(leaseTime - time.Second)
+			must(s.Export(0, 0))
+		}
+		time.Sleep(leaseTime + time.Second)
+		if _, err := s.Export(0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+			t.Errorf("after its lease an export returns %v", err)
+		}
+		if durable := must(s.Info()).Durable; durable != 10 {
+			t.Errorf("height %d is durable, want 10", durable)
+		}
+	})
+}
