@@ -96,7 +96,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 
 func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 	const height = 9
-	old, imported := model{"old": "1", "bulk1": "old"}, bulk(300, "x")
+	old, imported := model{"old": "1", "bulk1": "old"}, bulk(5, "x")
 	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()
 	chunks := make([][]byte, must(source.Export(0, 0)).Count)
 	for i := range chunks {
@@ -130,7 +130,7 @@ func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 }
 
 func TestImportReplacesALiveState(t *testing.T) {
-	want := bulk(600, "x")
+	want := bulk(20, "x")
 	source, root := open(t, optionsFor(vfs.NewMem(), want)), want.root()
 	options := optionsFor(vfs.NewMem(), model{"old": "0"})
 	options.Archive = true

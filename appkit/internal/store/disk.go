@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -112,16 +111,18 @@ func (d *disk) load(forest *trie.Forest, root trie.Hash) (err error) {
 	defer func() { err = errors.Join(err, it.Close()) }()
 	var (
 		changes []trie.Change
-		pool    pool
+		data    []byte
 	)
 	for it.First(); it.Valid(); it.Next() {
-		c, _, err := trie.CutEntry(pool.copy(it.Value()))
+		start := len(data)
+		data = append(data, it.Value()...)
+		c, _, err := trie.CutEntry(data[start:])
 		if err != nil || !bytes.Equal(c.Path[:], it.Key()[1:]) {
 			return errDamaged
 		}
 		if changes = append(changes, c); len(changes) == loadEntries {
 			forest.Extend(changes)
-			changes = changes[:0]
+			changes, data = changes[:0], data[:0]
 		}
 	}
 	forest.Extend(changes)
@@ -135,7 +136,17 @@ func (d *disk) load(forest *trie.Forest, root trie.Hash) (err error) {
 
 // update applies sorted changes, which lead to the given state.
 func (d *disk) update(to state, changes []trie.Change) error {
-	tables, err := d.writeTables(to, slices.Values(changes))
+	tables, err := d.writeTables(to, func(yield func(trie.Change) bool) {
+		const ahead = 16
+		for i, c := range changes {
+			if i+ahead < len(changes) {
+				changes[i+ahead].Prefetch()
+			}
+			if !yield(c) {
+				return
+			}
+		}
+	})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,6 @@ type Draft struct {
 	below  stack
 	writes *layer  // nil once the draft has ended
 	items  []int32 // the number of writes after each item
-	pool   pool
 }
 
 // Get returns a copy of the key's value, or nil if it has none.
@@ -38,12 +37,12 @@ func (d *Draft) Get(key []byte) []byte {
 	if d.writes == nil {
 		return nil
 	}
-	w := d.writes.find(hash, key)
-	if w == nil {
-		w = d.below.find(hash, key)
+	value, written := d.writes.find(hash, key)
+	if !written {
+		value, written = d.below.find(hash, key)
 	}
-	if w != nil {
-		return bytes.Clone(w.value)
+	if written {
+		return bytes.Clone(value)
 	}
 	return d.forest.Get(key)
 }
@@ -55,7 +54,7 @@ func (d *Draft) Set(key, value []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.writes != nil {
-		d.writes.add(hashKey(key), d.pool.copy(key), d.pool.copy(value))
+		d.writes.add(hashKey(key), key, value)
 	}
 }
 

@@ -15,13 +15,12 @@ const genesisWrites = 1 << 19
 type Genesis struct {
 	forest *trie.Forest
 	writes *layer
-	pool   pool
 }
 
 // Get returns a copy of the key's value, or nil if it has none.
 func (g *Genesis) Get(key []byte) []byte {
-	if w := g.writes.find(hashKey(key), key); w != nil {
-		return bytes.Clone(w.value)
+	if value, written := g.writes.find(hashKey(key), key); written {
+		return bytes.Clone(value)
 	}
 	return g.forest.Get(key)
 }
@@ -29,26 +28,21 @@ func (g *Genesis) Get(key []byte) []byte {
 // Set is like [Draft.Set].
 func (g *Genesis) Set(key, value []byte) {
 	mustFit(key, value)
-	g.writes.add(hashKey(key), g.pool.copy(key), g.pool.copy(value))
+	g.writes.add(hashKey(key), key, value)
 	if len(g.writes.log) == genesisWrites {
-		g.flush()
+		g.forest.Extend(stack{g.writes}.changes())
+		g.writes = newLayer(genesisWrites, len(g.writes.data))
 	}
 }
 
 // Delete removes a key.
 func (g *Genesis) Delete(key []byte) { g.Set(key, nil) }
 
-func (g *Genesis) flush() {
-	g.forest.Extend(stack{g.writes}.changes())
-	g.writes.log = g.writes.log[:0]
-	clear(g.writes.latest)
-}
-
 func writeGenesis(forest *trie.Forest, write func(*Genesis) error) error {
-	g := &Genesis{forest: forest, writes: newLayer(0)}
+	g := &Genesis{forest: forest, writes: newLayer(0, 0)}
 	if err := write(g); err != nil {
 		return err
 	}
-	g.flush()
+	forest.Extend(stack{g.writes}.changes())
 	return nil
 }

@@ -3,113 +3,172 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
-	"iter"
+	"math/bits"
 	"slices"
+	"unsafe"
 
+	"tidewater.example/megablock/appkit/internal/prefetch"
 	"tidewater.example/megablock/appkit/internal/trie"
 )
 
 // keySeed makes the hashes of keys comparable across layers, and unguessable.
 var keySeed = maphash.MakeSeed()
 
-func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
-
-// A write gives a key a value, or deletes it if the value is nil.
-type write struct {
-	key, value []byte
-	hash       uint64
-	previous   int32 // the position, plus one, of the last earlier write with this hash
-	overridden bool  // by a later write in the same layer
-}
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
 
 // A layer is a log of writes in which a key's latest one is quickly found. Once
-// it belongs to a version it never changes.
+// it belongs to a version it never changes. It has no pointers for the collector
+// to follow, since a replay keeps millions of writes in layers.
 type layer struct {
-	log    []write
-	latest map[uint64]int32 // positions plus one, by hash
+	log  []write
+	data []byte // each write's key and value
+	// slots is a hash table with linear probing, at most half full. It is always
+	// what inserting the log in order would make it, so a write is undone by
+	// restoring its one slot.
+	slots []slot
+	keys  int
 }
 
-func newLayer(writes int) *layer {
-	return &layer{log: make([]write, 0, writes), latest: make(map[uint64]int32, writes)}
+// A write gives a key a value, or deletes it if the value is empty.
+type write struct {
+	offset     int
+	hash       uint32
+	previous   position // of the write that it overrides
+	valueBytes uint32
+	keyBytes   uint16
+	overridden bool
 }
 
-// find returns the latest write of key, or nil.
-func (l *layer) find(hash uint64, key []byte) *write { return l.findFrom(l.latest[hash], key) }
+// A position is an index in a log plus one, or zero for none.
+type position uint32
 
-func (l *layer) findFrom(position int32, key []byte) *write {
-	for position > 0 {
-		w := &l.log[position-1]
-		if bytes.Equal(w.key, key) {
-			return w
+type slot struct {
+	hash   uint32
+	latest position
+}
+
+// typicalWriteBytes is about an account's key and record.
+const typicalWriteBytes = 72
+
+// newLayer returns a layer with room for so many writes and bytes.
+func newLayer(writes, bytes int) *layer {
+	return &layer{
+		log:   make([]write, 0, writes),
+		data:  make([]byte, 0, bytes),
+		slots: make([]slot, 1<<bits.Len(uint(2*writes))),
+	}
+}
+
+func (l *layer) key(w *write) []byte { return l.data[w.offset:][:w.keyBytes] }
+
+// value returns nil for a deletion.
+func (l *layer) value(w *write) []byte {
+	if w.valueBytes == 0 {
+		return nil
+	}
+	return l.data[w.offset+int(w.keyBytes):][:w.valueBytes]
+}
+
+func (l *layer) home(hash uint32) int { return int(hash) & (len(l.slots) - 1) }
+func (l *layer) after(i int) int      { return (i + 1) & (len(l.slots) - 1) }
+
+// slotOf returns the key's slot, or the vacant one that it would take.
+func (l *layer) slotOf(hash uint32, key []byte) *slot {
+	for i := l.home(hash); ; i = l.after(i) {
+		s := &l.slots[i]
+		if s.latest == 0 || s.hash == hash && bytes.Equal(l.key(&l.log[s.latest-1]), key) {
+			return s
 		}
-		position = w.previous
 	}
-	return nil
 }
 
-func (l *layer) add(hash uint64, key, value []byte) {
-	previous := l.latest[hash]
-	if w := l.findFrom(previous, key); w != nil {
-		w.overridden = true
+// slotWith returns the slot that holds a position, which may be zero.
+func (l *layer) slotWith(hash uint32, p position) *slot {
+	i := l.home(hash)
+	for l.slots[i].latest != p {
+		i = l.after(i)
 	}
-	l.log = append(l.log, write{key: key, value: value, hash: hash, previous: previous})
-	l.latest[hash] = int32(len(l.log))
+	return &l.slots[i]
+}
+
+// find returns the value that the layer gives a key, and whether it writes it at all.
+func (l *layer) find(hash uint32, key []byte) (value []byte, written bool) {
+	if p := l.slotOf(hash, key).latest; p != 0 {
+		return l.value(&l.log[p-1]), true
+	}
+	return nil, false
+}
+
+// add copies a write to the end of the log.
+func (l *layer) add(hash uint32, key, value []byte) {
+	if 2*(l.keys+1) > len(l.slots) {
+		l.slots = make([]slot, 4*len(l.slots))
+		for i, w := range l.log {
+			*l.slotWith(w.hash, w.previous) = slot{w.hash, position(i + 1)}
+		}
+	}
+	s := l.slotOf(hash, key)
+	if s.latest != 0 {
+		l.log[s.latest-1].overridden = true
+	} else {
+		l.keys++
+	}
+	l.log = append(l.log, write{len(l.data), hash, s.latest, uint32(len(value)), uint16(len(key)), false})
+	l.data = append(append(l.data, key...), value...)
+	*s = slot{hash, position(len(l.log))}
 }
 
 // truncate undoes all but the first n writes.
 func (l *layer) truncate(n int) {
-	for _, undone := range slices.Backward(l.log[n:]) {
-		if w := l.findFrom(undone.previous, undone.key); w != nil {
-			w.overridden = false
-		}
-		if undone.previous == 0 {
-			delete(l.latest, undone.hash)
+	for ; len(l.log) > n; l.log = l.log[:len(l.log)-1] {
+		w := l.log[len(l.log)-1]
+		l.slotWith(w.hash, position(len(l.log))).latest = w.previous
+		if w.previous != 0 {
+			l.log[w.previous-1].overridden = false
 		} else {
-			l.latest[undone.hash] = undone.previous
+			l.keys--
 		}
+		l.data = l.data[:w.offset]
 	}
-	l.log = l.log[:n]
 }
 
 // prefix returns a new layer of the first n writes.
 func (l *layer) prefix(n int) *layer {
-	p := newLayer(n)
-	for i := range l.log[:n] {
+	size := len(l.data)
+	if n < len(l.log) {
+		size = l.log[n].offset
+	}
+	p := newLayer(n, size)
+	for i := range n {
 		w := &l.log[i]
-		p.add(w.hash, w.key, w.value)
+		p.add(w.hash, l.key(w), l.value(w))
 	}
 	return p
 }
 
-// current yields the latest write of each key.
-func (l *layer) current() iter.Seq[*write] {
-	return func(yield func(*write) bool) {
-		for i := range l.log {
-			if w := &l.log[i]; !w.overridden && !yield(w) {
-				return
-			}
-		}
-	}
+// bytes returns the memory that the layer takes.
+func (l *layer) bytes() int {
+	return cap(l.data) + cap(l.log)*int(unsafe.Sizeof(write{})) + len(l.slots)*int(unsafe.Sizeof(slot{}))
 }
 
 // A stack is layers, oldest first. It is never changed in place.
 type stack []*layer
 
 // mergeLayers is the fewest layers that are worth merging. Asking a layer for a
-// key costs a tenth of copying a write.
+// key costs a fraction of copying a write.
 const mergeLayers = 4
 
 // push returns s with l on top. It merges layers of like size, so the height of
 // a stack and the copies of each write both grow with the logarithm of the
 // number of writes.
 func (s stack) push(l *layer) stack {
-	if len(l.log) == 0 {
+	if l.keys == 0 {
 		return s
 	}
-	from, size := len(s), len(l.latest)
-	for from > 0 && len(s[from-1].latest) <= 2*size {
+	from, size := len(s), l.keys
+	for from > 0 && s[from-1].keys <= size {
 		from--
-		size += len(s[from].latest)
+		size += s[from].keys
 	}
 	s = append(slices.Clip(s), l)
 	if len(s)-from < mergeLayers {
@@ -118,60 +177,58 @@ func (s stack) push(l *layer) stack {
 	return append(s[:from:from], s[from:].merge())
 }
 
-// keys returns about how many keys the layers hold, counting each in each.
-func (s stack) keys() (n int) {
+// size returns the number of keys, counted once in each layer, and about their bytes.
+func (s stack) size() (keys, bytes int) {
 	for _, l := range s {
-		n += len(l.latest)
+		keys += l.keys
+		bytes += l.keys * (len(l.data)/max(len(l.log), 1) + 1)
 	}
-	return n
+	return keys, bytes
 }
 
 // merge returns one layer with the effect of all.
 func (s stack) merge() *layer {
-	merged := newLayer(s.keys())
+	const ahead = 16
+	merged := newLayer(s.size())
 	for _, l := range slices.Backward(s) {
-		for w := range l.current() {
-			if merged.find(w.hash, w.key) == nil {
-				merged.add(w.hash, w.key, w.value)
+		for i := range l.log {
+			if i+ahead < len(l.log) {
+				merged.expect(l.log[i+ahead].hash)
+			}
+			if w := &l.log[i]; !w.overridden && merged.slotOf(w.hash, l.key(w)).latest == 0 {
+				merged.add(w.hash, l.key(w), l.value(w))
 			}
 		}
 	}
 	return merged
 }
 
-func (s stack) find(hash uint64, key []byte) *write {
+// expect prepares for a search.
+func (l *layer) expect(hash uint32) { prefetch.At(&l.slots[l.home(hash)], 1) }
+
+// find is like [layer.find].
+func (s stack) find(hash uint32, key []byte) (value []byte, written bool) {
+	for _, l := range s {
+		l.expect(hash)
+	}
 	for _, l := range slices.Backward(s) {
-		if w := l.find(hash, key); w != nil {
-			return w
+		if value, written = l.find(hash, key); written {
+			break
 		}
 	}
-	return nil
+	return value, written
 }
 
 // changes returns the effect of the layers in the form that a tree takes.
 func (s stack) changes() []trie.Change {
-	changes := make([]trie.Change, 0, s.keys())
+	keys, _ := s.size()
+	changes := make([]trie.Change, 0, keys)
 	for _, l := range s {
-		for w := range l.current() {
-			changes = append(changes, trie.Change{Path: trie.PathOf(w.key), Key: w.key, Value: w.value})
+		for i := range l.log {
+			if w := &l.log[i]; !w.overridden {
+				changes = append(changes, trie.Change{Path: trie.PathOf(l.key(w)), Key: l.key(w), Value: l.value(w)})
+			}
 		}
 	}
 	return trie.Sorted(changes)
-}
-
-// A pool copies keys and values into shared blocks, to spare allocations.
-type pool struct{ block []byte }
-
-const minBlockBytes, maxBlockBytes = 512, 64 << 10
-
-// copy returns a copy of b, or nil if b is empty.
-func (p *pool) copy(b []byte) []byte {
-	if len(b) == 0 {
-		return nil
-	}
-	if cap(p.block)-len(p.block) < len(b) {
-		p.block = make([]byte, 0, max(min(2*cap(p.block), maxBlockBytes), minBlockBytes, len(b)))
-	}
-	p.block = append(p.block, b...)
-	return slices.Clip(p.block[len(p.block)-len(b):])
 }

@@ -18,8 +18,6 @@ const (
 	saveBytes = 64 << 20
 	// maxUnsavedBytes make Commit wait for the disk.
 	maxUnsavedBytes = 4 * saveBytes
-	// overheadBytes is what a waiting write or height costs besides its data.
-	overheadBytes = 96
 )
 
 // A saver takes committed heights to disk in the background, many at a time, so
@@ -124,11 +122,9 @@ func (s *saver) run() {
 
 // enqueue takes a height, and the layers that lead to it from the last.
 func (s *saver) enqueue(next state, layers stack) {
-	size := overheadBytes
+	size := 0
 	for _, l := range layers {
-		for i := range l.log {
-			size += overheadBytes + len(l.log[i].key) + len(l.log[i].value)
-		}
+		size += l.bytes()
 	}
 	next.tree.Hold()
 	s.mu.Lock()

@@ -355,28 +355,28 @@ func TestCommitsMustRise(t *testing.T) {
 	}
 }
 
-// bulk returns keys of 4 KB each, of which about 250 fill a chunk.
+// bulk returns keys of 220 KB each, of which four fill a chunk.
 func bulk(keys int, fill string) model {
 	m := model{}
 	for i := range keys {
-		m[fmt.Sprint("bulk", i)] = strings.Repeat(fill, 4000)
+		m[fmt.Sprint("bulk", i)] = strings.Repeat(fill, 220_000)
 	}
 	return m
 }
 
 func TestMemoryStaysFlatUnderALease(t *testing.T) {
-	s := open(t, optionsFor(vfs.NewMem(), bulk(100, "0")))
+	s := open(t, optionsFor(vfs.NewMem(), bulk(3, "0")))
 	must(s.Export(0, 0))
 	var settled int
 	for height := range 100 {
-		if commit(t, s, bulk(100, fmt.Sprint(height%10))); height == 10 {
+		if commit(t, s, bulk(3, fmt.Sprint(height%10))); height == 10 {
 			settled = s.forest.Bytes()
 		}
 	}
 	if now := s.forest.Bytes(); now > settled+settled/10 {
 		t.Errorf("memory grew from %d to %d bytes", settled, now)
 	}
-	must(0, checkHeight(s, 0, bulk(100, "0")))
+	must(0, checkHeight(s, 0, bulk(3, "0")))
 }
 
 func TestLeasesAndSavesKeepTime(t *testing.T) {

@@ -142,7 +142,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 	if top != nil {
 		below = below.push(top)
 	}
-	d.below, d.writes = below, newLayer(writes)
+	d.below, d.writes = below, newLayer(writes, writes*typicalWriteBytes)
 	return d, nil
 }
 

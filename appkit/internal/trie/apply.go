@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"runtime"
 	"sync"
+
+	"tidewater.example/megablock/appkit/internal/prefetch"
 )
 
 const (
@@ -54,7 +56,6 @@ type writer struct {
 	generation uint32
 	workers    int // how many goroutines its part may use
 	diff       diff
-	warmed     byte // keeps the loads in warm from being optimized away
 }
 
 func newWriter(f *Forest, generation uint32, changes int) *writer {
@@ -139,35 +140,29 @@ func (w *writer) descendInParallel(children [2]ref, bit int, left, right []Chang
 // the processor overlap them.
 func (w *writer) warm(r ref, changes []Change) {
 	type walk struct {
-		at   *node
-		path *Path
+		at     *node
+		change *Change
 	}
 	var all [warmChanges]walk
 	walks := all[:len(changes)]
 	for i := range walks {
-		walks[i] = walk{w.arena.node(r), &changes[i].Path}
+		walks[i] = walk{w.arena.node(r), &changes[i]}
 	}
-	var siblings [warmChanges]*node
-	sum := w.warmed
 	for len(walks) > 0 {
-		live := 0
+		live := walks[:0]
 		for _, k := range walks {
 			if k.at.isLeaf() {
+				prefetch.Bytes(k.at.data())
+				k.change.Prefetch()
 				continue
 			}
-			side := k.path.side(k.at.bit())
-			siblings[live] = w.arena.node(k.at.child[1-side])
-			walks[live] = walk{w.arena.node(k.at.child[side]), k.path}
-			live++
+			children := [2]*node{w.arena.node(k.at.child[0]), w.arena.node(k.at.child[1])}
+			prefetch.At(children[0], nodeBytes)
+			prefetch.At(children[1], nodeBytes)
+			live = append(live, walk{children[k.change.Path.side(k.at.bit())], k.change})
 		}
-		walks = walks[:live]
-		// No branch here depends on a load, so none holds up the next. A node may
-		// straddle two cache lines.
-		for i, k := range walks {
-			sum += k.at.hash[0] + byte(k.at.child[1]) + siblings[i].hash[0] + byte(siblings[i].shape)
-		}
+		walks = live
 	}
-	w.warmed = sum
 }
 
 // pathNear returns the path of the leaf under n that a search for c reaches.

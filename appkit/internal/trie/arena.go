@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"tidewater.example/megablock/appkit/internal/prefetch"
 )
 
 // A ref is the place of a node in an arena, counted in units. Zero is no node.
@@ -75,6 +77,9 @@ type arena struct {
 func (a *arena) node(r ref) *node {
 	return (*node)(unsafe.Pointer(&a.slabs[r>>slabShift][r%slabUnits*unitBytes]))
 }
+
+// expect prefetches a node that may be a leaf, with a typical key and value.
+func (a *arena) expect(r ref) { prefetch.At(a.node(r), nodeBytes+72) }
 
 // take appends count places of one class to places.
 func (a *arena) take(places []ref, class, units, count int) []ref {
@@ -160,18 +165,21 @@ type allocator struct {
 	places [classes][]ref
 }
 
-// refillUnits is how much an allocator takes at once: 128 inner nodes.
-const refillUnits = 128 * innerUnits
+// refillUnits is how much an allocator takes at once: 256 inner nodes.
+const refillUnits = 256 * innerUnits
 
 func (a *allocator) allocate(units int) (ref, *node) {
+	const ahead = 12 // Reused places are scattered, and long out of the cache.
 	class, units := classOf(units)
 	places := a.places[class]
 	if len(places) == 0 {
 		places = a.arena.take(places, class, units, max(refillUnits/units, 1))
-		// Reused places are scattered. Touched together, their misses overlap.
-		for _, r := range places {
-			a.arena.node(r).birth = 0
+		for _, r := range places[max(len(places)-ahead, 0):] {
+			prefetch.At(a.arena.node(r), units*unitBytes)
 		}
+	}
+	if len(places) > ahead {
+		prefetch.At(a.arena.node(places[len(places)-1-ahead]), units*unitBytes)
 	}
 	r := places[len(places)-1]
 	a.places[class] = places[:len(places)-1]

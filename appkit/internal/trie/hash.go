@@ -7,7 +7,9 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"unsafe"
 
+	"tidewater.example/megablock/appkit/internal/prefetch"
 	"tidewater.example/megablock/internal/proof"
 )
 
@@ -105,12 +107,18 @@ type Change struct {
 	Key, Value []byte
 }
 
+// Prefetch asks for the key and the value, which sorting leaves scattered.
+func (c *Change) Prefetch() {
+	prefetch.Bytes(c.Key)
+	prefetch.Bytes(c.Value)
+}
+
 // Sorted returns the changes in the order of their paths, keeping only the
 // last one for each key. It leaves its argument alone.
 func Sorted(changes []Change) []Change {
-	// Paths are uniform, so one counting pass leaves only a few changes in each
+	// Paths are uniform, so one counting pass leaves few changes in each
 	// bucket. Sorting positions spares the moves of whole changes.
-	width := min(bits.Len(uint(len(changes)))/4*3, 20)
+	width := min(bits.Len(uint(len(changes)/2)), 16)
 	bucket := func(c *Change) uint64 { return binary.BigEndian.Uint64(c.Path[:]) >> (64 - width) }
 	ends := make([]int32, 1<<width+1)
 	for i := range changes {
@@ -129,6 +137,10 @@ func Sorted(changes []Change) []Change {
 	sorted := make([]Change, 0, len(changes))
 	start := int32(0)
 	for _, end := range ends[:len(ends)-1] {
+		const ahead = 32
+		for _, i := range order[min(int(start)+ahead, len(order)):min(int(end)+ahead, len(order))] {
+			prefetch.At(&changes[i], int(unsafe.Sizeof(Change{})))
+		}
 		run := order[start:end]
 		slices.SortFunc(run, func(i, j int32) int {
 			if c := bytes.Compare(changes[i].Path[:], changes[j].Path[:]); c != 0 {

@@ -49,6 +49,7 @@ func (x *index) find(a *arena, key []byte) *node {
 		if x.slots[i].tag != tag {
 			continue
 		}
+		a.expect(x.slots[i].leaf)
 		if n := a.node(x.slots[i].leaf); bytes.Equal(n.key(), key) {
 			return n
 		}

@@ -12,6 +12,8 @@ func (a *arena) leaves(root ref) iter.Seq2[[]byte, []byte] {
 			n := a.node(stack[len(stack)-1])
 			stack = stack[:len(stack)-1]
 			if !n.isLeaf() {
+				a.expect(n.child[0])
+				a.expect(n.child[1])
 				stack = append(stack, n.child[1], n.child[0])
 			} else if !yield(n.key(), n.value()) {
 				return

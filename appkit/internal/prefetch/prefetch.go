@@ -1,0 +1,21 @@
+// Package prefetch asks the processor for memory that will soon be needed, and
+// does not wait for it. The store spends more time on cache misses than on
+// hashing, unless they overlap with each other and with that work.
+package prefetch
+
+import "unsafe"
+
+const (
+	lineBytes = 64
+	// maxBytes is where the processor's own prefetcher has caught on.
+	maxBytes = 4 * lineBytes
+)
+
+// At prefetches size bytes from p on, which need not all be valid memory.
+func At[T any](p *T, size int) {
+	start := uintptr(unsafe.Pointer(p))
+	lines(start&^(lineBytes-1), start+uintptr(min(size, maxBytes)))
+}
+
+// Bytes prefetches b.
+func Bytes(b []byte) { At(unsafe.SliceData(b), len(b)) }
