@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +17,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/pebblefs"
 )
 
 // Nearly every key starts with a height near the newest, so tables of different
@@ -73,7 +73,7 @@ func openDatabase(dir string, fs vfs.FS, logger *slog.Logger) (db *database, err
 	db = new(database)
 	defer db.catch(&err)
 	options := &pebble.Options{
-		FS:                 orderedFS{cmp.Or(fs, vfs.Default)},
+		FS:                 pebblefs.Ordered(cmp.Or(fs, vfs.Default)),
 		Logger:             pebbleLogger{logger},
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize:       memTableBytes,
@@ -187,28 +187,6 @@ func (db *database) getHeights(key []byte, heights ...*format.Height) error {
 	}
 	return r.Close()
 }
-
-// An orderedFS makes a manifest's name durable as soon as it is created. Pebble
-// leaves that to the sync after the marker that points to it, so a power loss in
-// between could keep the marker and lose the manifest.
-type orderedFS struct{ vfs.FS }
-
-func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
-		return file, err
-	}
-	dir, err := fs.OpenDir(fs.PathDir(name))
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
 
 type fatalError string
 

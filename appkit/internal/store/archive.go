@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -47,10 +46,6 @@ func openArchive(o Options) (*archive, error) {
 	return &archive{db: db}, nil
 }
 
-func heightKey(height format.Height) []byte {
-	return binary.BigEndian.AppendUint64([]byte{heightPrefix}, uint64(height))
-}
-
 func nodeKey(hash trie.Hash) []byte { return append([]byte{nodePrefix}, hash[:]...) }
 
 func (a *archive) oldestHeight() format.Height { return format.Height(a.oldest.Load()) }
@@ -58,7 +53,7 @@ func (a *archive) oldestHeight() format.Height { return format.Height(a.oldest.L
 // restart makes s, which need not be related to what is there, the newest state.
 func (a *archive) restart(s state) error {
 	end := []byte{heightPrefix + 1}
-	if err := a.db.DeleteRange(heightKey(s.height+1), end, pebble.NoSync); err != nil {
+	if err := a.db.DeleteRange(heightKey(heightPrefix, s.height+1), end, pebble.NoSync); err != nil {
 		return err
 	}
 	root, err := a.get(nodeKey(s.tree.Hash()))
@@ -76,7 +71,7 @@ func (a *archive) restart(s state) error {
 		return err
 	}
 	if it.First() {
-		a.oldest.Store(binary.BigEndian.Uint64(it.Key()[1:]))
+		a.oldest.Store(uint64(heightOf(it.Key())))
 	}
 	return it.Close()
 }
@@ -102,7 +97,7 @@ func (a *archive) add(states []state) error {
 			}
 		}
 		root := s.tree.Hash()
-		if err := batch.Set(heightKey(s.height), root[:], nil); err != nil {
+		if err := batch.Set(heightKey(heightPrefix, s.height), root[:], nil); err != nil {
 			return err
 		}
 		a.last = s.tree
@@ -112,7 +107,7 @@ func (a *archive) add(states []state) error {
 
 // read returns a reader of a height, or false if the archive lacks it.
 func (a *archive) read(height format.Height) (*trie.Reader, bool, error) {
-	root, err := a.get(heightKey(height))
+	root, err := a.get(heightKey(heightPrefix, height))
 	if err != nil || len(root) != len(trie.Hash{}) {
 		return nil, false, err
 	}

@@ -24,6 +24,19 @@ type crash struct {
 	promised int64
 }
 
+// exclusiveLinks keeps Link and CrashClone apart. Link takes the file system's
+// read lock twice, and deadlocks if a clone asks for the write lock in between.
+type exclusiveLinks struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs exclusiveLinks) Link(oldName, newName string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(oldName, newName)
+}
+
 // crashes runs work, and returns what would be left if it ended before any one
 // of its writes: with none of the unsynced data, as after a power loss, with
 // all of it, as after a kill, and with some.
@@ -39,12 +52,12 @@ func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
 		mu.Lock()
 		defer mu.Unlock()
 		before := promised.Load()
-		for _, percent := range []int{0, 50, 100} {
+		for _, percent := range []int{0, 25, 50, 75, 100} {
 			clone := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 			all = append(all, crash{clone, fmt.Sprintf("%s, with %d%% of unsynced data", at, percent), before})
 		}
 	}
-	work(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	work(errorfs.Wrap(exclusiveLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			record(fmt.Sprintf("operation %d on %s", op.Kind, op.Path))
 		}
@@ -80,7 +93,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 				t.Fatalf("after a crash at %s: %v", c.at, err)
 			}
 			info := must(s.Info())
-			if int64(info.Height) < c.promised || archive && info.Oldest != 0 {
+			if int64(info.Height) < c.promised || archive && info.Oldest != 0 || int(info.Oldest) > max(int(info.Height)-s.options.Keep, 0) {
 				t.Errorf("after a crash at %s it has %+v, though height %d was durable", c.at, info, c.promised)
 			}
 			for h := info.Oldest; h <= info.Height; h++ {

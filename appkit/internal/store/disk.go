@@ -6,8 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,13 +17,16 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/pebblefs"
 )
 
 // The database holds one entry a key, under its path so that loading meets them
-// in the order of the trie, and a label that says which state they are.
+// in the order of the trie; a label that says which state they are; and the
+// recent past heights, each as its root and then its undo.
 const (
 	entryPrefix = 'e'
 	labelKey    = "l"
+	pastPrefix  = 'p'
 )
 
 var everything = pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
@@ -52,6 +55,8 @@ type disk struct {
 	options  *pebble.Options
 	scratch  string // where tables are written
 	identity format.Hash
+	keep     int
+	past     []format.Height // the saved ones, rising
 }
 
 func openDisk(o Options) (*disk, error) {
@@ -69,7 +74,7 @@ func openDisk(o Options) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{db: db, options: options, scratch: o.FS.PathJoin(o.Dir, "scratch"), identity: o.Identity}
+	d := &disk{db: db, options: options, scratch: o.FS.PathJoin(o.Dir, "scratch"), identity: o.Identity, keep: o.Keep}
 	if err := errors.Join(o.FS.RemoveAll(d.scratch), o.FS.MkdirAll(d.scratch, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -77,7 +82,7 @@ func openDisk(o Options) (*disk, error) {
 }
 
 func pebbleOptions(o Options) *pebble.Options {
-	options := &pebble.Options{FS: o.FS, Logger: pebbleLogger{o.Log}, FormatMajorVersion: pebble.FormatValueSeparation}
+	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebbleLogger{o.Log}, FormatMajorVersion: pebble.FormatValueSeparation}
 	// Hashes and addresses do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
@@ -134,98 +139,130 @@ func (d *disk) load(forest *trie.Forest, root trie.Hash) (err error) {
 	return nil
 }
 
-// update applies sorted changes, which lead to the given state.
-func (d *disk) update(to state, changes []trie.Change) error {
-	tables, err := d.writeTables(to, func(yield func(trie.Change) bool) {
-		const ahead = 16
-		for i, c := range changes {
-			if i+ahead < len(changes) {
-				changes[i+ahead].Prefetch()
-			}
-			if !yield(c) {
-				return
-			}
-		}
-	})
+// loadPast returns the saved past heights, rising.
+func (d *disk) loadPast() (past []pastState, err error) {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{pastPrefix}, UpperBound: []byte{pastPrefix + 1}})
 	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, it.Close()) }()
+	for it.First(); it.Valid(); it.Next() {
+		key, value := it.Key(), bytes.Clone(it.Value())
+		if len(key) != len(heightKey(pastPrefix, 0)) || len(value) < len(trie.Hash{}) {
+			return nil, errDamaged
+		}
+		p := pastState{heightOf(key), trie.Hash(value), trie.Undo{value[len(trie.Hash{}):]}}
+		past, d.past = append(past, p), append(d.past, p.height)
+	}
+	return past, nil
+}
+
+func heightKey(prefix byte, height format.Height) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(height))
+}
+
+func heightOf(key []byte) format.Height { return format.Height(binary.BigEndian.Uint64(key[1:])) }
+
+// update applies sorted changes, which lead to the given state by way of past.
+func (d *disk) update(to state, changes []trie.Change, past []pastState) error {
+	const ahead = 16
+	w := tableWriter{disk: d}
+	for i := range changes {
+		changes[min(i+ahead, len(changes)-1)].Prefetch()
+		w.writeChange(&changes[i])
+	}
+	w.writeLabel(to)
+	for len(d.past) > 0 && to.height-d.past[0] > format.Height(d.keep) {
+		w.write(heightKey(pastPrefix, d.past[0]), nil)
+		d.past = d.past[1:]
+	}
+	for _, p := range past {
+		w.write(heightKey(pastPrefix, p.height), slices.Concat(append(trie.Undo{p.root[:]}, p.undo...)...))
+		d.past = append(d.past, p.height)
+	}
+	if err := w.finish(); err != nil {
 		return err
 	}
-	return d.db.Ingest(context.Background(), tables)
+	return d.db.Ingest(context.Background(), w.paths)
 }
 
 // replace saves the whole of a state, in place of whatever was there.
 func (d *disk) replace(with state) error {
-	tables, err := d.writeTables(with, func(yield func(trie.Change) bool) {
-		for key, value := range with.tree.Leaves() {
-			if !yield(trie.Change{Path: trie.PathOf(key), Key: key, Value: value}) {
-				return
-			}
-		}
-	})
-	if err != nil {
+	w := tableWriter{disk: d}
+	for key, value := range with.tree.Leaves() {
+		w.writeChange(&trie.Change{Path: trie.PathOf(key), Key: key, Value: value})
+	}
+	w.writeLabel(with)
+	if err := w.finish(); err != nil {
 		return err
 	}
-	_, err = d.db.IngestAndExcise(context.Background(), tables, nil, nil, everything)
+	d.past = nil
+	_, err := d.db.IngestAndExcise(context.Background(), w.paths, nil, nil, everything)
 	return err
 }
 
-// writeTables writes and syncs the changes and the state's label.
-func (d *disk) writeTables(s state, changes iter.Seq[trie.Change]) ([]string, error) {
-	w := tableWriter{disk: d}
-	var key, value []byte
-	for c := range changes {
-		key, value = append(append(key[:0], entryPrefix), c.Path[:]...), value[:0]
-		if len(c.Value) > 0 {
-			value = trie.AppendEntry(value, c.Key, c.Value)
-		}
-		if err := w.write(key, value); err != nil {
-			return nil, errors.Join(err, w.finish())
-		}
-	}
-	value, err := binary.Append(value[:0], binary.BigEndian, label{d.identity, s.height, s.tree.Hash()})
-	if err == nil {
-		err = w.write([]byte(labelKey), value)
-	}
-	return w.paths, errors.Join(err, w.finish())
-}
-
-// A tableWriter spreads rising keys over tables of a bounded size.
+// A tableWriter spreads rising keys over tables of a bounded size. After an
+// error it writes nothing, and finish returns that error.
 type tableWriter struct {
 	disk  *disk
 	table *sstable.Writer
-	bytes int
+	bytes int // in table
 	paths []string
+	err   error
+
+	key, value []byte // scratch
+}
+
+func (w *tableWriter) writeChange(c *trie.Change) {
+	w.key, w.value = append(append(w.key[:0], entryPrefix), c.Path[:]...), w.value[:0]
+	if len(c.Value) > 0 {
+		w.value = trie.AppendEntry(w.value, c.Key, c.Value)
+	}
+	w.write(w.key, w.value)
+}
+
+func (w *tableWriter) writeLabel(s state) {
+	value, err := binary.Append(nil, binary.BigEndian, label{w.disk.identity, s.height, s.tree.Hash()})
+	w.err = errors.Join(w.err, err)
+	w.write([]byte(labelKey), value)
 }
 
 // write sets a key, or deletes it if the value is empty.
-func (w *tableWriter) write(key, value []byte) error {
-	if w.bytes >= tableBytes {
-		if err := w.finish(); err != nil {
-			return err
-		}
+func (w *tableWriter) write(key, value []byte) {
+	if w.err == nil && (w.table == nil || w.bytes >= tableBytes) {
+		w.err = w.nextTable()
 	}
-	if d := w.disk; w.table == nil {
-		path := d.options.FS.PathJoin(d.scratch, strconv.Itoa(len(w.paths)))
-		file, err := d.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.db.TableFormat()))
-		w.paths = append(w.paths, path)
+	switch w.bytes += len(key) + len(value); {
+	case w.err != nil:
+	case len(value) == 0:
+		w.err = w.table.Delete(key)
+	default:
+		w.err = w.table.Set(key, value)
 	}
-	w.bytes += len(key) + len(value)
-	if len(value) == 0 {
-		return w.table.Delete(key)
-	}
-	return w.table.Set(key, value)
 }
 
-func (w *tableWriter) finish() error {
-	table := w.table
-	if w.table, w.bytes = nil, 0; table == nil {
-		return nil
+func (w *tableWriter) nextTable() error {
+	if err := w.finish(); err != nil {
+		return err
 	}
-	return table.Close()
+	options := w.disk.options
+	path := options.FS.PathJoin(w.disk.scratch, strconv.Itoa(len(w.paths)))
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, w.disk.db.TableFormat()))
+	w.paths = append(w.paths, path)
+	return nil
+}
+
+// finish syncs and closes the current table.
+func (w *tableWriter) finish() error {
+	if w.table != nil {
+		w.err = errors.Join(w.err, w.table.Close())
+		w.table, w.bytes = nil, 0
+	}
+	return w.err
 }
 
 type pebbleLogger struct{ log *slog.Logger }

@@ -26,6 +26,7 @@ type saver struct {
 	disk    *disk
 	archive *archive // or nil
 	every   time.Duration
+	keep    int
 
 	pending chan struct{} // signalled when a height is queued
 	urgent  chan struct{} // signalled when saveBytes are
@@ -37,8 +38,9 @@ type saver struct {
 	diskMu sync.Mutex
 
 	mu      sync.Mutex
-	states  []state // all queued heights for an archive, and otherwise the last
+	states  []state // held only for an archive; the disk needs no more than a root
 	layers  stack
+	past    []pastState
 	queued  int           // the bytes of those
 	unsaved int           // those, and the bytes being saved
 	saved   chan struct{} // closed and replaced after each save
@@ -46,26 +48,37 @@ type saver struct {
 	err     error
 }
 
-// openSaver starts a saver, and returns the saved state as the head of a forest.
-func openSaver(o Options) (*saver, *trie.Forest, format.Height, error) {
+// A savedState is what a start finds.
+type savedState struct {
+	forest *trie.Forest // with the state as its head
+	height format.Height
+	past   []pastState
+}
+
+// openSaver starts a saver.
+func openSaver(o Options) (*saver, savedState, error) {
 	s := &saver{
-		every:   o.SaveEvery,
+		every: o.SaveEvery, keep: o.Keep,
 		pending: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
 		closing: make(chan struct{}), stopped: make(chan struct{}), failed: make(chan struct{}),
 		saved: make(chan struct{}),
 	}
 	var err error
 	if s.disk, err = openDisk(o); err != nil {
-		return nil, nil, 0, err
+		return nil, savedState{}, err
 	}
 	forest := trie.NewForest()
-	if err := s.load(o, forest); err != nil {
-		forest.Close()
-		return nil, nil, 0, errors.Join(err, s.closeDatabases())
+	past, err := s.disk.loadPast()
+	if err == nil {
+		err = s.load(o, forest)
 	}
-	height := s.durable
+	if err != nil {
+		forest.Close()
+		return nil, savedState{}, errors.Join(err, s.closeDatabases())
+	}
+	saved := savedState{forest, s.durable, past}
 	go s.run()
-	return s, forest, height, nil
+	return s, saved, nil
 }
 
 func (s *saver) load(o Options, forest *trie.Forest) error {
@@ -120,20 +133,22 @@ func (s *saver) run() {
 	}
 }
 
-// enqueue takes a height, and the layers that lead to it from the last.
-func (s *saver) enqueue(next state, layers stack) {
+// enqueue takes a height, the layers that lead to it, and the way back.
+func (s *saver) enqueue(next state, layers stack, previous pastState) {
 	size := 0
+	for _, piece := range previous.undo {
+		size += cap(piece)
+	}
 	for _, l := range layers {
 		size += l.bytes()
 	}
-	next.tree.Hold()
+	if s.archive != nil {
+		next.tree.Hold()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.archive == nil {
-		releaseAll(s.states)
-		s.states = nil
-	}
 	s.states, s.layers = append(s.states, next), append(s.layers, layers...)
+	s.past = recent(append(s.past, previous), next.height, s.keep)
 	s.queued += size
 	s.unsaved += size
 	signal(s.pending)
@@ -183,10 +198,12 @@ func (s *saver) save() error {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	s.mu.Lock()
-	states, layers, size, err := s.states, s.layers, s.queued, s.err
-	s.states, s.layers, s.queued = nil, nil, 0
+	states, layers, past, size, err := s.states, s.layers, s.past, s.queued, s.err
+	s.states, s.layers, s.past, s.queued = nil, nil, nil, 0
 	s.mu.Unlock()
-	defer releaseAll(states)
+	if s.archive != nil {
+		defer releaseAll(states)
+	}
 	if err != nil || len(states) == 0 {
 		return err
 	}
@@ -196,7 +213,7 @@ func (s *saver) save() error {
 	}
 	last := states[len(states)-1]
 	if err == nil {
-		err = s.disk.update(last, layers.changes())
+		err = s.disk.update(last, layers.changes(), past)
 	}
 	return s.record(last.height, size, err)
 }

@@ -33,7 +33,7 @@ type Options struct {
 	Identity format.Hash
 	// Genesis writes the state at height zero, if the directory has none.
 	Genesis func(*Genesis) error
-	// Keep is how many heights before the newest stay readable in memory.
+	// Keep is how many heights before the newest stay readable, restarts or not.
 	Keep int
 	// Archive keeps every committed height readable, on disk.
 	Archive bool
@@ -55,17 +55,21 @@ type Store struct {
 	// commitMu is held, before mu, by whatever replaces the committed version.
 	commitMu sync.Mutex
 
+	// reviveMu is held, before mu, while a past height becomes a tree.
+	reviveMu sync.Mutex
+
 	mu          sync.Mutex
 	forest      *trie.Forest
 	versions    map[protocol.Version]*version
 	lastID      protocol.Version
 	committed   *version // nil once closed
 	committedID protocol.Version
-	kept        []state // by rising height; the last is the committed one
+	kept        []state     // held, by rising height; the last is the committed one
+	past        []pastState // those before the first that is kept, after a restart
 	leases      []*lease
 }
 
-// A state is a committed height and its tree, which it holds.
+// A state is a committed height and its tree.
 type state struct {
 	height format.Height
 	tree   *trie.Tree
@@ -73,7 +77,7 @@ type state struct {
 
 // Open loads the state in a directory, or makes it from genesis.
 func Open(options Options) (*Store, error) {
-	saver, forest, height, err := openSaver(options)
+	saver, saved, err := openSaver(options)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", options.Dir, err)
 	}
@@ -84,8 +88,9 @@ func Open(options Options) (*Store, error) {
 		// A random start keeps the numbers of different runs apart.
 		lastID: protocol.Version(rand.Uint64() >> 1),
 	}
-	s.importer.open(options.FS, options.FS.PathJoin(options.Dir, "import"), height)
-	s.adopt(forest, height)
+	s.importer.open(options.FS, options.FS.PathJoin(options.Dir, "import"), saved.height)
+	s.adopt(saved.forest, saved.height)
+	s.past = recent(saved.past, saved.height, options.Keep)
 	return s, nil
 }
 
@@ -109,7 +114,7 @@ func (s *Store) abandon() {
 		s.endLease(s.leases[0])
 	}
 	s.forest.Close()
-	s.committed, s.kept = nil, nil
+	s.committed, s.kept, s.past = nil, nil, nil
 }
 
 // Close saves the committed state and frees the store. Later calls fail.
@@ -151,10 +156,14 @@ func (s *Store) Info() (protocol.Info, error) {
 func (s *Store) height() format.Height { return s.kept[len(s.kept)-1].height }
 
 func (s *Store) oldest() format.Height {
-	if s.saver.archive != nil {
-		return min(s.saver.archive.oldestHeight(), s.kept[0].height)
+	oldest := s.kept[0].height
+	if len(s.past) > 0 {
+		oldest = s.past[0].height
 	}
-	return s.kept[0].height
+	if s.saver.archive != nil {
+		return min(s.saver.archive.oldestHeight(), oldest)
+	}
+	return oldest
 }
 
 // Commit makes a version the state at height, and forgets all others but its
@@ -198,7 +207,7 @@ func (s *Store) commit(id protocol.Version, height format.Height) (pruned []stat
 	}
 
 	_, layers := v.ancestry(s.isCommitted)
-	s.forest.Advance(v.tree)
+	previous := pastState{s.height(), s.committed.tree.Hash(), s.forest.Advance(v.tree)}
 	for otherID, other := range s.versions {
 		if other.below = nil; otherID == id || !other.descends(v) {
 			s.forget(otherID)
@@ -209,12 +218,13 @@ func (s *Store) commit(id protocol.Version, height format.Height) (pruned []stat
 	s.versions[id], s.committed, s.committedID = v, v, id // with the hold from above
 
 	s.kept = append(s.kept, state{height, v.tree.Hold()})
-	s.saver.enqueue(state{height, v.tree}, layers)
+	s.saver.enqueue(state{height, v.tree}, layers, previous)
 	return s.prune(), nil
 }
 
 // prune removes the heights that are too old to keep, and returns them.
 func (s *Store) prune() []state {
+	s.past = recent(s.past, s.height(), s.options.Keep)
 	n := 0
 	for s.height()-s.kept[n].height > format.Height(s.options.Keep) {
 		if s.saver.archive != nil && s.kept[n].height > s.saver.durableHeight() {
@@ -245,7 +255,15 @@ func (s *Store) Read(height format.Height) (reader *trie.Reader, release func(),
 }
 
 // treeAt returns the tree of a height in memory, which the caller must release.
+// It unlocks the mutex if it must first revive that height.
 func (s *Store) treeAt(height format.Height) (*trie.Tree, error) {
+	if s.isPast(height) {
+		s.mu.Unlock()
+		err := s.revive(height)
+		if s.mu.Lock(); err != nil {
+			return nil, err
+		}
+	}
 	if s.committed == nil {
 		return nil, errClosed
 	}

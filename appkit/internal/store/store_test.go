@@ -142,6 +142,21 @@ type machine struct {
 
 var someKeys = strings.Split("abcdefgh", "")
 
+func (m *machine) start(options Options) {
+	m.store, m.committed = must(Open(options)), &modelVersion{after: []model{m.heights[m.height]}}
+	m.named = map[protocol.Version]*modelVersion{must(m.store.Info()).Version: m.committed}
+}
+
+func (m *machine) stop(t *rapid.T) {
+	for _, d := range m.drafts {
+		d.Discard()
+	}
+	m.drafts = nil
+	if must(0, m.store.Close()); m.store.forest.Bytes() != 0 {
+		t.Fatal("a tree was never released")
+	}
+}
+
 func (m *machine) pick(t *rapid.T) protocol.Version {
 	ids := slices.Sorted(maps.Keys(m.named))
 	return ids[len(ids)-1-rapid.IntRange(0, len(ids)-1).Draw(t, "version")]
@@ -257,24 +272,15 @@ func TestStoreMatchesModel(test *testing.T) {
 		genesis := model{"a": "0", "b": "0"}
 		options := optionsFor(vfs.NewMem(), genesis)
 		options.Archive = rapid.Bool().Draw(t, "archive")
-		s := must(Open(options))
-		defer s.Close()
-		m := &machine{T: test, store: s, committed: &modelVersion{after: []model{genesis}}, heights: map[format.Height]model{0: genesis}}
-		m.named = map[protocol.Version]*modelVersion{must(s.Info()).Version: m.committed}
+		m := &machine{T: test, heights: map[format.Height]model{0: genesis}}
+		m.start(options)
+		defer m.stop(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"begin": m.begin, "item": m.item, "finish": m.finish, "execute": m.execute, "seal": m.seal,
 			"release": m.release, "commit": m.commit, "read": m.read, "": m.check,
-			"save": func(*rapid.T) { must(0, s.saver.save()) },
+			"save":    func(*rapid.T) { must(0, m.store.saver.save()) },
+			"restart": func(t *rapid.T) { m.stop(t); m.start(options) },
 		})
-		for _, d := range m.drafts {
-			d.Discard()
-		}
-		if must(0, s.Close()); s.forest.Bytes() != 0 {
-			t.Fatal("a tree was never released")
-		}
-		reopened := must(Open(options))
-		defer reopened.Close()
-		must(0, checkHeight(reopened, m.height, m.committed.state()))
 	})
 }
 
@@ -282,17 +288,28 @@ func TestStoreMatchesModel(test *testing.T) {
 // read, branch and seal wherever they can, and must never see them differ.
 func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 	options := optionsFor(vfs.NewMem(), model{"a": "0", "b": "0"})
-	options.SaveEvery = time.Millisecond
+	options.SaveEvery, options.Keep = time.Millisecond, 100
+	const heights = 400
 	s := open(t, options)
-	const heights = 300
+	commitUpTo := func(last format.Height) {
+		for h := must(s.Info()).Height + 1; h <= last; h++ {
+			commit(t, s, model{"a": fmt.Sprint(h), "b": fmt.Sprint(h)})
+		}
+	}
+	commitUpTo(100) // These will be revived while they are being pruned.
+	must(0, s.Close())
+	s = open(t, options)
 	var workers sync.WaitGroup
 	for range 4 {
 		workers.Go(func() {
 			for info := must(s.Info()); info.Height < heights; info = must(s.Info()) {
 				n := fmt.Sprint(info.Height)
 				want := model{"a": n, "b": n}
-				if err := checkHeight(s, info.Height, want); err != nil && !errors.Is(err, protocol.ErrHeightNotKept) {
-					t.Error(err)
+				for _, h := range []format.Height{info.Height, info.Oldest} {
+					err := checkHeight(s, h, model{"a": fmt.Sprint(h), "b": fmt.Sprint(h)})
+					if err != nil && !errors.Is(err, protocol.ErrHeightNotKept) {
+						t.Error(err)
+					}
 				}
 				d, err := s.Begin(info.Version, 0, 0)
 				if err != nil {
@@ -311,9 +328,7 @@ func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 			}
 		})
 	}
-	for height := range heights {
-		commit(t, s, model{"a": fmt.Sprint(height + 1), "b": fmt.Sprint(height + 1)})
-	}
+	commitUpTo(heights)
 	workers.Wait()
 }
 

@@ -3,7 +3,6 @@ package trie
 import (
 	"bytes"
 	"math"
-	"math/bits"
 	"runtime"
 	"sync"
 
@@ -33,10 +32,9 @@ func (t *Tree) Apply(changes []Change) *Tree {
 		panic("trie: out of generations; a restart begins them anew")
 	}
 	f := t.forest
-	w := newWriter(f, t.generation+1, len(changes))
-	w.workers = min(runtime.GOMAXPROCS(0), maxWorkers)
+	w := newWriter(f, t.generation+1, len(changes), min(runtime.GOMAXPROCS(0), maxWorkers))
 	root := w.apply(t.root, 0, changes, false)
-	w.allocator.close()
+	w.close()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -56,16 +54,26 @@ type writer struct {
 	generation uint32
 	workers    int // how many goroutines its part may use
 	diff       diff
+	undo       []byte // its own piece of the diff's
 }
 
-func newWriter(f *Forest, generation uint32, changes int) *writer {
+// newWriter returns a writer with room for its share of the changes.
+func newWriter(f *Forest, generation uint32, changes, workers int) *writer {
+	const typicalLevels, typicalEntryBytes = 7, 72 // that a change copies, and of its undo
+	share := changes/min(workers, changes/minWorkerChanges+1)*9/8 + 1
 	list := func() nodeList {
-		return nodeList{inner: make([]ref, 0, changes*max(22-bits.Len(uint(changes)), 2)), leaves: make([]ref, 0, changes)}
+		return nodeList{inner: make([]ref, 0, changes*typicalLevels), leaves: make([]ref, 0, changes)}
 	}
 	return &writer{
-		forest: f, arena: &f.arena, allocator: allocator{arena: &f.arena}, generation: generation,
+		forest: f, arena: &f.arena, allocator: allocator{arena: &f.arena}, generation: generation, workers: workers,
 		diff: diff{made: list(), dropped: list(), edits: make([]edit, 0, changes)},
+		undo: make([]byte, 0, share*typicalEntryBytes),
 	}
+}
+
+func (w *writer) close() {
+	w.allocator.close()
+	w.diff.undo = append(w.diff.undo, w.undo)
 }
 
 // apply returns the subtree that r, which may be zero, becomes. The paths under
@@ -118,20 +126,21 @@ func (w *writer) descend(children [2]ref, bit int, changes []Change, warm bool) 
 }
 
 func (w *writer) descendInParallel(children [2]ref, bit int, left, right []Change) [2]ref {
-	helper := newWriter(w.forest, w.generation, len(right))
-	helper.workers = w.workers / 2
-	w.workers -= helper.workers
+	helper := newWriter(w.forest, w.generation, len(right), w.workers/2)
+	workers := w.workers
+	w.workers -= workers / 2
 	var done sync.WaitGroup
 	done.Go(func() {
 		children[1] = helper.apply(children[1], bit+1, right, false)
-		helper.allocator.close()
+		helper.close()
 	})
 	children[0] = w.apply(children[0], bit+1, left, false)
 	done.Wait()
-	w.workers += helper.workers
+	w.workers = workers
 	w.diff.made.merge(helper.diff.made)
 	w.diff.dropped.merge(helper.diff.dropped)
 	w.diff.edits = append(w.diff.edits, helper.diff.edits...)
+	w.diff.undo = append(w.diff.undo, helper.diff.undo...)
 	return children
 }
 
@@ -191,10 +200,14 @@ func (w *writer) join(bit int, children [2]ref) ref {
 
 // replaceLeaf returns the leaf that c leaves in place of old. Either may be zero.
 func (w *writer) replaceLeaf(old ref, c *Change) ref {
+	var before []byte
 	if old != 0 {
-		if bytes.Equal(w.arena.node(old).value(), c.Value) {
-			return old
-		}
+		before = w.arena.node(old).value()
+	}
+	if bytes.Equal(before, c.Value) {
+		return old
+	}
+	if old != 0 {
 		w.diff.dropped.leaves = append(w.diff.dropped.leaves, old)
 	}
 	var r ref
@@ -208,8 +221,7 @@ func (w *writer) replaceLeaf(old ref, c *Change) ref {
 		copy(n.value(), c.Value)
 		w.diff.made.leaves = append(w.diff.made.leaves, r)
 	}
-	if r != old {
-		w.diff.edits = append(w.diff.edits, edit{w.forest.index.tag(c.Key), old, r})
-	}
+	w.diff.edits = append(w.diff.edits, edit{w.forest.index.tag(c.Key), old, r})
+	w.undo = AppendEntry(w.undo, c.Key, before)
 	return r
 }

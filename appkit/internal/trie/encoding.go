@@ -17,9 +17,18 @@ func AppendEntry(b, key, value []byte) []byte {
 }
 
 // CutEntry decodes the entry at the start of b, without copying it.
-func CutEntry(b []byte) (c Change, rest []byte, err error) {
-	if c.Key, b, err = cutField(b, MaxKeyBytes); err != nil {
-		return Change{}, nil, err
+func CutEntry(b []byte) (Change, []byte, error) {
+	c, rest, err := cutChange(b)
+	if err != nil || len(c.Value) == 0 {
+		return Change{}, nil, errMalformed
+	}
+	return c, rest, nil
+}
+
+// cutChange is like CutEntry, but allows an empty value.
+func cutChange(b []byte) (c Change, rest []byte, err error) {
+	if c.Key, b, err = cutField(b, MaxKeyBytes); err != nil || len(c.Key) == 0 {
+		return Change{}, nil, errMalformed
 	}
 	if c.Value, b, err = cutField(b, MaxValueBytes); err != nil {
 		return Change{}, nil, err
@@ -30,7 +39,7 @@ func CutEntry(b []byte) (c Change, rest []byte, err error) {
 
 func cutField(b []byte, limit int) (field, rest []byte, err error) {
 	size, n := binary.Uvarint(b)
-	if n <= 0 || size == 0 || size > uint64(min(limit, len(b)-n)) {
+	if n <= 0 || size > uint64(min(limit, len(b)-n)) {
 		return nil, nil, errMalformed
 	}
 	return b[n:][:size:size], b[n:][size:], nil

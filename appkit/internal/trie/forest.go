@@ -57,6 +57,7 @@ type Tree struct {
 type diff struct {
 	made, dropped nodeList
 	edits         []edit
+	undo          Undo
 }
 
 // NewForest returns a forest whose head holds only [proof.AnchorKey].
@@ -120,8 +121,9 @@ func (f *Forest) Extend(changes []Change) {
 	next.Release()
 }
 
-// Advance makes t the head. It panics unless t [Tree.ExtendsHead].
-func (f *Forest) Advance(t *Tree) {
+// Advance makes t the head, and returns the way back to the old one. It panics
+// unless t [Tree.ExtendsHead].
+func (f *Forest) Advance(t *Tree) (undo Undo) {
 	f.indexMu.Lock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -130,7 +132,7 @@ func (f *Forest) Advance(t *Tree) {
 		if t.base == nil {
 			panic("trie: the new head does not extend the old one")
 		}
-		line = append(line, t)
+		line, undo = append(line, t), append(undo, t.diff.undo...)
 	}
 	for _, next := range slices.Backward(line) {
 		f.index.apply(next.diff.edits)
@@ -145,6 +147,7 @@ func (f *Forest) Advance(t *Tree) {
 		f.release(older) // It is no longer the base of a branch,
 		f.release(older) // nor the head.
 	}
+	return undo
 }
 
 // ExtendsHead reports whether t is the head, or was made from it by calls of Apply.

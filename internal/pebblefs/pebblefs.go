@@ -1,0 +1,34 @@
+// Package pebblefs mends how Pebble uses the file system, for every database in
+// the module.
+package pebblefs
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Ordered returns a file system that makes a manifest's name durable as soon as
+// it is created. Pebble leaves that to the sync after the marker that points to
+// it, so a power loss in between could keep the marker and lose the manifest.
+func Ordered(fs vfs.FS) vfs.FS { return orderedFS{fs} }
+
+type orderedFS struct{ vfs.FS }
+
+func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
+		return file, err
+	}
+	dir, err := fs.OpenDir(fs.PathDir(name))
+	if err == nil {
+		err = errors.Join(dir.Sync(), dir.Close())
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
