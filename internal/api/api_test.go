@@ -25,7 +25,7 @@ import (
 var sink = format.Leg{App: apitest.Sink}
 
 func start(t testing.TB) (*apitest.Chain, *apitest.Node) {
-	chain := apitest.NewChain(t, 1)
+	chain := apitest.NewChain(t, 1, 1, 1, 1)
 	return chain, chain.Serve(nil)
 }
 
@@ -75,6 +75,7 @@ func TestSubmitRefusals(t *testing.T) {
 		{"EXPIRED", never, chain.Sign(0, 1, sink).Bytes, apitest.Health{}},
 		{"EXPIRY_TOO_FAR", later, chain.Sign(0, 100, sink).Bytes, apitest.Health{}},
 		{"CATCHING_UP", elsewhere, good, apitest.Health{Unready: execute.ErrCatchingUp}},
+		{"CATCHING_UP", elsewhere, good, apitest.Health{CutOff: true}},
 		{"DISSENTING", elsewhere, good, apitest.Health{Unready: execute.ErrDissenting}},
 		{"BACKLOG", later, good, apitest.Health{Unready: backlog}},
 		{"OVERLOADED", later, good, apitest.Health{Lane: &lane.OverloadedError{}}},
@@ -165,6 +166,7 @@ func TestLivenessIsNotReadiness(t *testing.T) {
 		{apitest.Health{}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
 		{apitest.Health{Unready: execute.ErrCatchingUp}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
 		{apitest.Health{Unready: execute.ErrCatchingUp, Lag: 500}, apiv1.Phase_PHASE_REPLAYING, http.StatusServiceUnavailable},
+		{apitest.Health{CutOff: true}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
 		{apitest.Health{Unready: execute.ErrDissenting}, apiv1.Phase_PHASE_DISSENTING, http.StatusServiceUnavailable},
 	} {
 		node.Set(c.health)

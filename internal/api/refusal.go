@@ -57,7 +57,7 @@ var (
 	errBusyConnection = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection has too many calls under way")
 	errSlowReader     = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
 	errCatchingUp     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
-	errCutOff         = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node cannot reach a validator; use another")
+	errCutOff         = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
 	errDissenting     = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
 	errUnavailable    = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
 	errBadSignature   = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's")

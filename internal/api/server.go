@@ -60,7 +60,6 @@ type Executor interface {
 	QueryHeight(ctx context.Context, part format.Part, least format.Height) (format.Height, error)
 	Query(ctx context.Context, part format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error)
 	DryRun(ctx context.Context, tx *format.Tx) (execute.Trace, error)
-	Ready() bool
 	Status() execute.Status
 }
 

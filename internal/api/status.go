@@ -28,23 +28,24 @@ func (s *Server) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStat
 
 // serveReadiness tells a load balancer whether to send submissions here.
 func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	if s.executor.Ready() {
-		fmt.Fprintf(w, "ready at height %d\n", s.height())
+	status := s.status()
+	if status.GetReady() {
+		fmt.Fprintf(w, "ready at height %d\n", status.GetHeight())
 		return
 	}
-	status := s.status()
 	http.Error(w, fmt.Sprintf("not ready at height %d of %d: %s", status.GetHeight(), status.GetNetworkHeight(), status.GetDetail()),
 		http.StatusServiceUnavailable)
 }
 
 func (s *Server) status() *apiv1.GetStatusResponse {
 	executor, engine, progress := s.executor.Status(), s.config.Engine.Status(), s.config.Catchup.Status()
+	peers, cutOff := s.links()
 	status := &apiv1.GetStatusResponse{
 		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash,
 		Validator: s.config.Validator, Release: s.config.Release,
-		Phase: phases[progress.Phase], Ready: executor.Ready, Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
+		Phase: phases[progress.Phase], Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
 		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),
-		OldestHeight: uint64(s.history.Oldest()), Peers: s.peers(),
+		OldestHeight: uint64(s.history.Oldest()), Peers: peers,
 	}
 	dissenting := ""
 	for _, app := range executor.Applications {
@@ -67,9 +68,12 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 	switch {
 	case dissenting != "":
 		status.Phase, status.Detail = apiv1.Phase_PHASE_DISSENTING, dissenting+" computed a result that differs from the committed one"
+	case cutOff:
+		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, errCutOff.message
 	case status.Phase == apiv1.Phase_PHASE_LIVE && !executor.Ready:
 		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, "waiting for the applications"
 	}
+	status.Ready = executor.Ready && status.Phase != apiv1.Phase_PHASE_STARTING
 	status.Detail = strings.ToValidUTF8(status.Detail, "?")
 	return status
 }
@@ -81,14 +85,20 @@ var phases = [...]apiv1.Phase{
 	catchup.Live:      apiv1.Phase_PHASE_LIVE,
 }
 
-func (s *Server) peers() (up uint32) {
-	network := s.config.Network
+// links returns how many other validators the node is connected to, and whether
+// it is a validator that is cut off: one without which, and unknown to which, the
+// rest could be committing. Where nobody can commit, none is cut off, and
+// transactions wait in the lanes for the quorum to return.
+func (s *Server) links() (peers uint32, cutOff bool) {
+	network, unreached := s.config.Network, int64(0)
 	for i := range s.genesis.Validators {
-		if peer := mesh.Peer(i); peer != network.Self() && network.Up(peer) {
-			up++
+		if peer := mesh.Peer(i); !network.Up(peer) {
+			unreached += s.genesis.Validators[i].Power
+		} else if peer != network.Self() {
+			peers++
 		}
 	}
-	return up
+	return peers, s.config.Validator != "" && unreached >= s.genesis.Quorum()
 }
 
 func disagreement(kind apiv1.Disagreement_Kind, app execute.ApplicationStatus) *apiv1.Disagreement {

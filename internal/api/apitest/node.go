@@ -38,6 +38,7 @@ type Health struct {
 	Lane        error         // what the lane says of every submission
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
+	CutOff      bool          // whether its links to all others are down
 	// Hang, unless nil, holds up the lane until it is closed.
 	Hang chan struct{}
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
@@ -57,7 +58,7 @@ func (c *Chain) Serve(config *tls.Config) *Node {
 	n.Set(Health{})
 	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
 	server := api.New(api.Config{
-		Genesis: c.Genesis, History: c.History, TLS: config,
+		Genesis: c.Genesis, History: c.History, TLS: config, Validator: "v0",
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
 	})
 	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, server.Handler()) })
@@ -76,7 +77,6 @@ func (c *Chain) HTTPClient() *http.Client {
 type executor struct{ *Node }
 
 func (x executor) Height() format.Height { return x.chain.Height() }
-func (x executor) Ready() bool           { return x.health.Load().Unready == nil }
 
 func (x executor) Await(ctx context.Context, height format.Height) error {
 	for grown := x.chain.History.Grown(); x.Height() < height; grown = x.chain.History.Grown() {
@@ -163,7 +163,7 @@ func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error
 }
 
 func (x executor) Status() execute.Status {
-	status := execute.Status{Height: x.Height(), Ready: x.Ready()}
+	status := execute.Status{Height: x.Height(), Ready: x.health.Load().Unready == nil}
 	for _, app := range x.chain.Genesis.Applications {
 		status.Applications = append(status.Applications, execute.ApplicationStatus{
 			Name: app.Name, Running: true, Height: status.Height,
@@ -190,5 +190,5 @@ type consensus struct{ *Node }
 func (c consensus) Status() engine.Status {
 	return engine.Status{Voting: c.health.Load().Unready == nil}
 }
-func (consensus) Self() mesh.Peer   { return 0 }
-func (consensus) Up(mesh.Peer) bool { return true }
+func (consensus) Self() mesh.Peer          { return 0 }
+func (c consensus) Up(peer mesh.Peer) bool { return peer == 0 || !c.health.Load().CutOff }

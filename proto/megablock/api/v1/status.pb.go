@@ -25,7 +25,8 @@ type Phase int32
 
 const (
 	Phase_PHASE_UNSPECIFIED Phase = 0
-	// It has yet to hear where the network is.
+	// It has yet to hear where the network is, has been cut off from it, or
+	// waits for its applications.
 	Phase_PHASE_STARTING Phase = 1
 	// It is fetching a snapshot.
 	Phase_PHASE_RESTORING Phase = 2
