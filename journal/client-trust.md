@@ -1,0 +1,41 @@
+# What a client believes
+
+## The problem
+
+A third of the validators may lie to clients. Receipts, roots and reads prove themselves. But three unprovable replies can do harm: "never ordered"
+leads to paying twice, "bad signature" to giving up on a good transaction, and a huge height would make every later read fail.
+These were found by going through the schema field by field. `client`'s tests have a node tell each of them.
+
+## "It expired without being ordered"
+
+1. **Prove it.** The node's root covers a hash chain of what each cut ordered, so the proof is every ID of a whole window: 1.8 million at Tidewater's rate, 58 MB.
+   A Merkle set of IDs would make it short, and add a trie update to every transaction, 3 to 7 µs by the project's early measurements, for a rare case.
+2. **Never sign anew.** Safe, but a transaction that an overload kept out past its expiry would fail for good.
+3. **Believe more than a third of the power.** One of them is honest. This is the choice.
+
+The first plan was to collect that word from ordinary retries. It cannot work: a third of 100 validators is 34, and a policy has 20 tries. So once the client has
+verified a height past the expiry, it sends the bytes to all the others. They can no longer be ordered, so each reply is a receipt or a testimony, batched and without a signature check.
+The client waits for that verified height also when the testimony is already enough. Otherwise its new signing would be as stale as the old.
+
+A node that has pruned the heights in question says "pruned", never "unknown". One that knows a height settled the transaction, and has yet to run that
+sub-block, says "pending" as of the height before. Both would otherwise be honest lies.
+
+`Lookup` uses the same rule, with unary calls. A receipt takes one call, and "pending" or "unknown" takes 34 at 100 validators.
+That is dear, so wait for receipts on the stream, and do not poll.
+
+## "Your request is wrong"
+
+A second opinion costs a round trip, and the client can check a transaction itself, in 31 µs by the early measurements. So it does, and a node that refused a good one
+is treated as a liar. It cannot check "query rejected" or "pruned", so it asks on until a third agrees or its tries run out.
+Hints such as `retry_after_ms` are shown to the caller and not obeyed, since a liar chooses them.
+
+## Heights
+
+Only a verified certificate raises the client's height. A liar can still offer an old one to a new client, whose first transaction then expires on
+arrival. That costs time and no money: the word that it lapsed makes the client ask for the height again.
+
+## When a validator should refuse
+
+A validator cut off by a partition does not know that it is behind. If it admitted transactions, each would lose 3 s, and its admissions would keep it from being avoided.
+If it refused whenever it lacked a quorum, a network without one would have all its validators avoided, and clients would come back up to 10 s after it did.
+So it refuses only when those whom it cannot reach are a quorum themselves. This was reasoned, not measured.
