@@ -100,6 +100,7 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	var running sync.WaitGroup
 	running.Go(func() { _ = o.Run(ctx) })
 	running.Go(func() { _ = o.log.Run(ctx) })
+	running.Go(func() { _ = o.lanes.Run(ctx) })
 	o.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()

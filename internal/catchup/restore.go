@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -30,7 +31,8 @@ const (
 	// surveyEvery is how often a long replay asks again whether a snapshot is faster.
 	surveyEvery = 5 * time.Second
 	// surveyPeers say how much there is to replay, and the median counts.
-	surveyPeers = 3
+	surveyPeers   = 3
+	surveyTimeout = 2 * time.Second
 	// infoTimeout bounds the wait for an application to state its abilities.
 	infoTimeout = time.Second
 	// restoreWorkers bounds the heights of a snapshot that are fetched at once.
@@ -52,31 +54,39 @@ func (s *Source) surveyDue(height format.Height) bool {
 func (s *Source) wantSnapshot(ctx context.Context, height format.Height, pruned bool) bool {
 	if !pruned && s.surveyDue(height) {
 		defer func() { s.nextSurvey = time.Now().Add(surveyEvery) }()
-		volume, err := s.volume(ctx, height)
-		return (errors.Is(err, errGone) || replayTooSlow(s.Newest()-height, volume)) && s.canImport(ctx)
+		return replayTooSlow(s.Newest()-height, s.survey(ctx, height)) && s.canImport(ctx)
 	}
 	return pruned && s.config.Snapshots && s.canImport(ctx)
 }
 
-// volume returns how many bytes peers say that there are to replay from height on.
-func (s *Source) volume(ctx context.Context, height format.Height) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
+// survey returns how many bytes most of a few peers say that there are at least
+// to replay from height on. To one that has pruned the height they are endless.
+func (s *Source) survey(ctx context.Context, height format.Height) int64 {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var (
 		volumes [surveyPeers]int64
-		group   errgroup.Group
+		asked   = map[mesh.Peer]bool{}
+		calls   sync.WaitGroup
 	)
 	for i := range volumes {
-		group.Go(func() (err error) {
-			volumes[i], err = askWhole(ctx, s.peers, request{kind: kindVolume, height: height}, headerBytes, func(b []byte) (int64, error) {
-				return codec.Parse(b, func(r *codec.Reader) int64 { return int64(r.Int(math.MaxInt, "volume")) })
-			})
-			return err
+		peer, ok := s.peers.take(height, asked)
+		if !ok {
+			break
+		}
+		asked[peer] = true
+		calls.Go(func() {
+			reply, err := s.peers.call(ctx, peer, request{kind: kindVolume, height: height})
+			if s.peers.release(peer, err); errors.Is(err, errGone) {
+				volumes[i] = math.MaxInt64
+			} else if err == nil {
+				volumes[i] = int64(codec.NewReader(reply.payload).Int(math.MaxInt, "volume"))
+			}
 		})
 	}
-	err := group.Wait()
-	slices.Sort(volumes[:])
-	return volumes[len(volumes)/2], err
+	calls.Wait()
+	slices.Sort(volumes[:len(asked)])
+	return volumes[max(len(asked)-1, 0)/2]
 }
 
 // canImport reports whether every application could follow the node's state to a

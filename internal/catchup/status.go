@@ -15,7 +15,7 @@ type Phase uint8
 
 // The phases, in the order in which a node far behind goes through them.
 const (
-	Starting  Phase = iota // a follower has yet to hear where the network is
+	Starting  Phase = iota // a follower has not heard lately where the network is
 	Restoring              // the node's state or an application is being restored from a snapshot
 	Replaying
 	Live
@@ -42,13 +42,17 @@ func (s *Source) Status() Status {
 	return s.progress.status(time.Now(), height, s.Newest(), s.config.Engine != nil)
 }
 
-// sampleEvery is over how long the pace of a replay is measured.
-const sampleEvery = time.Second
+const (
+	// sampleEvery is over how long the pace of a replay is measured.
+	sampleEvery = time.Second
+	// silence is how long a follower counts as live without word from a validator.
+	silence = 5 * tipWait
+)
 
 // progress turns events into a [Status].
 type progress struct {
 	mu        sync.Mutex
-	heard     bool
+	heard     time.Time
 	restores  map[format.Part]*restore
 	obstacles map[format.Part]string
 
@@ -64,10 +68,10 @@ type restore struct {
 }
 
 // hear notes that a validator has said where it is.
-func (p *progress) hear() {
+func (p *progress) hear(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.heard = true
+	p.heard = now
 }
 
 // advance notes a height that leaves the node lag heights behind.
@@ -148,8 +152,8 @@ func (p *progress) status(now time.Time, height, newest format.Height, hasEngine
 		if s.Phase = Replaying; p.gain > 0 {
 			s.TimeLeft = time.Duration(min(float64(s.Lag())/p.gain, 1e9) * float64(time.Second))
 		}
-	case !hasEngine && !p.heard:
-		s.Phase, details = Starting, append(details, "no validator has answered yet")
+	case !hasEngine && now.Sub(p.heard) > silence:
+		s.Phase, details = Starting, append(details, "no validator answers")
 	}
 	s.Detail = strings.Join(details, "; ")
 	return s

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
@@ -59,7 +60,7 @@ func (s *Source) poll(ctx context.Context, peer mesh.Peer, known format.Height) 
 	defer cancel()
 	page, err := s.peers.call(ctx, peer, request{kind: kindTip, height: known + 1})
 	if errors.Is(err, errNotYet) {
-		s.progress.hear()
+		s.progress.hear(time.Now())
 	}
 	if err != nil {
 		return err
@@ -76,6 +77,6 @@ func (s *Source) poll(ctx context.Context, peer mesh.Peer, known format.Height) 
 	} else if c.Height <= known {
 		return lied("height %d is not above %d", c.Height, known)
 	}
-	s.progress.hear()
+	s.progress.hear(time.Now())
 	return nil
 }

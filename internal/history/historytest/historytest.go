@@ -1,5 +1,5 @@
 // Package historytest makes certified chains without consensus or applications,
-// for tests. Their transactions are not signed, and their outcomes are made up.
+// for tests. The outcomes of their transactions are made up.
 package historytest
 
 import (
@@ -41,6 +41,9 @@ type Chain struct {
 	Genesis *genesis.Genesis
 	Roots   []format.Hash // what the manifests give as each application's state root
 
+	// Signed makes transactions carry good signatures, which is slow.
+	Signed bool
+
 	state     *order.State
 	tips      []format.Hash // by lane
 	templates map[string]*format.Tx
@@ -60,9 +63,10 @@ func (c *Chain) Height() format.Height { return c.state.Height() }
 
 // Tx returns a new transaction of about 200 bytes, with a leg in each of the parts.
 func (c *Chain) Tx(expiry format.Height, parts ...format.Part) *format.Tx {
+	c.salt++
 	template := c.templates[fmt.Sprint(parts)]
-	if template == nil {
-		draft := format.Draft{Network: c.Genesis.Network}
+	if template == nil || c.Signed {
+		draft := format.Draft{Network: c.Genesis.Network, Salt: c.salt, Expiry: expiry}
 		for _, part := range parts {
 			draft.Legs = append(draft.Legs, format.Leg{App: fmt.Sprint("app", part), Call: make([]byte, 74)})
 		}
@@ -71,7 +75,6 @@ func (c *Chain) Tx(expiry format.Height, parts ...format.Part) *format.Tx {
 	}
 	// The salt and the expiry follow the tag and the sender.
 	b := bytes.Clone(template.Bytes)
-	c.salt++
 	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b[:1+len(format.Address{})], c.salt), uint64(expiry))
 	return must(format.ParseTx(b))
 }

@@ -1,0 +1,150 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// stateKeys make a state of several chunks.
+const stateKeys = 4000
+
+type filler struct{ bytes []byte }
+
+var fillers = appkit.NewTable[uint64, filler]("filler")
+
+// host opens the first application. Its state never changes, and is either the
+// one that the chain certifies or an empty one.
+func (n *network) host(dir string, certified bool) *appkit.Host {
+	app := appkit.App{Name: "app0", Run: func(*appkit.Leg) error { return nil }, Genesis: func(g *appkit.Genesis) error {
+		for i := 0; certified && i < stateKeys; i++ {
+			fillers.Set(g, uint64(i), filler{make([]byte, 1000)})
+		}
+		return nil
+	}}
+	host := must(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: dir}))
+	n.t.Cleanup(func() { _ = host.Close() })
+	return host
+}
+
+// startWithApplication returns a network in which validator 0 has restored its own
+// state, and has yet to restore the first application.
+func startWithApplication(t *testing.T) *network {
+	n := newNetwork(t, historytest.Genesis(validators, 3, window))
+	n.open(0, vfs.NewMem(), Config{Snapshots: true})
+	for i := 1; i < validators; i++ {
+		host := n.host("", true)
+		n.chain.Roots[0] = must(host.Info(n.ctx)).Root
+		n.open(i, vfs.NewMem(), Config{Applications: []protocol.Application{host}})
+	}
+	n.cluster.Start()
+	n.outrun()
+	n.follow(n.nodes[0])
+	return n
+}
+
+func (n *network) expectRestored(app protocol.Application) protocol.Info {
+	n.t.Helper()
+	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0)
+	info := must(app.Info(n.ctx))
+	if !restored || err != nil || info.Root != n.chain.Roots[0] || info.Height+1 < n.nodes[0].history.Oldest() {
+		n.t.Fatalf("restored: %v, %v; the application is at %+v", restored, err, info)
+	}
+	return info
+}
+
+func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := startWithApplication(t)
+		o, app := n.nodes[0], n.host("", false)
+		for range 5 {
+			n.grow(1, 8)
+			h := n.heights[len(n.heights)-1]
+			h.Log(t, o.log)
+			h.Write(t, o.history, 0)
+		}
+		n.nodes[1].face.behave(m)
+		info := n.expectRestored(app)
+
+		for height, want := range map[format.Height]history.State{info.Height: history.Pruned, info.Height + 1: history.Pending} {
+			if fate := must(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID)); fate.State != want {
+				t.Errorf("restored at height %d, a transaction of height %d is %v", info.Height, height, fate.State)
+			}
+		}
+		if restored, err := o.RestoreApplication(n.ctx, 0, app, info.Height); restored || err != nil {
+			t.Errorf("an application that history can bring up: restored %v, %v", restored, err)
+		}
+	})
+}
+
+var errCrashed = errors.New("crashed")
+
+// A mortal application dies after it has imported some chunks.
+type mortal struct {
+	protocol.Application
+	left atomic.Int64
+}
+
+func (m *mortal) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if chunk != nil {
+		if m.left.Add(-1) < 0 {
+			return protocol.ImportProgress{}, errCrashed
+		}
+	}
+	return m.Application.Import(ctx, height, root, chunk)
+}
+
+func TestAnImportResumesAfterACrashAtEveryChunk(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	chunks := must(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0)).Count
+	if chunks < 3 {
+		t.Fatalf("only %d chunks", chunks)
+	}
+	dir := t.TempDir()
+	for crashes := 0; ; crashes++ {
+		host := n.host(dir, false)
+		app := &mortal{Application: host}
+		app.left.Store(1)
+		if crashes == chunks-1 {
+			n.expectRestored(app)
+			return
+		}
+		if _, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0); !errors.Is(err, errCrashed) {
+			t.Fatalf("after %d crashes: %v", crashes, err)
+		}
+		n.check(host.Close())
+		n.grow(5, 8) // a newer height to be tempted by
+	}
+}
+
+func TestAnImportStartsAnewWhenPeersHaveMovedOn(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	stale := n.chain.Height()
+	n.check(n.nodes[0].history.Skip(0, stale))
+	n.grow(2*appkit.DefaultKeep, 0)
+	if info := n.expectRestored(n.host("", false)); info.Height <= stale {
+		t.Errorf("restored at height %d", info.Height)
+	}
+}
+
+func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	o := n.nodes[0]
+	if _, err := o.RestoreApplication(n.ctx, 0, unable{}, 0); err == nil || !strings.Contains(o.Status().Detail, "app0") {
+		t.Errorf("%v; status %+v", err, o.Status())
+	}
+}

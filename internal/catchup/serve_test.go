@@ -1,0 +1,126 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/order"
+)
+
+func TestThrottleKeepsItsRateAndSharesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, cost, seconds = 8 << 20, 1<<20 - requestCost, 100
+		throttle := newThrottle(limit)
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var (
+			mu      sync.Mutex
+			served  [2]int
+			callers sync.WaitGroup
+		)
+		// The second peer calls eight times as often, and hangs up at once.
+		for peer, calls := range []int{turnsEach, 8 * turnsEach} {
+			for range calls {
+				callers.Go(func() {
+					for ctx.Err() == nil {
+						call, hangUp := context.WithCancel(ctx)
+						_ = throttle.do(call, mesh.Peer(peer), func() (int, error) {
+							mu.Lock()
+							defer mu.Unlock()
+							if served[peer]++; peer == 1 {
+								hangUp()
+							}
+							return cost, nil
+						})
+						hangUp()
+					}
+				})
+			}
+		}
+		callers.Wait()
+		if total := served[0] + served[1]; total > 8*seconds+burstBytes>>20+2*turnsEach || served[0] < total*45/100 {
+			t.Errorf("served %v MiB in %d s", served, seconds)
+		}
+	})
+}
+
+func FuzzAnswer(f *testing.F) {
+	n := start(f, Config{})
+	n.grow(3, 20)
+	for k := range kinds {
+		f.Add(request{kind: k, height: 2}.encode())
+	}
+	server := newServer(Config{History: n.nodes[1].history, Log: n.nodes[1].log, ServeRate: 1 << 40}, n.nodes[1].metrics)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if reply, err := server.answer(ctx, 0, message); err == nil {
+			must(parsePage(reply))
+		}
+	})
+}
+
+func FuzzParsePage(f *testing.F) {
+	f.Add(page{oldest: 300, next: 7, payload: []byte("payload")}.encode())
+	f.Add(page{verdict: gone}.encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if p, err := parsePage(b); err == nil && !bytes.Equal(p.encode(), b) {
+			t.Errorf("%x is encoded as %x", b, p.encode())
+		}
+	})
+}
+
+func FuzzParseBatches(f *testing.F) {
+	chain := historytest.NewChain(historytest.Genesis(2, 3, window))
+	h := chain.Next(chain.Traffic(3))
+	f.Add(codec.AppendBytes(nil, h.Batches[0].Bytes), codec.AppendBytes(nil, h.Batches[1].Bytes))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		if batches, err := parseBatches([][]byte{first, second}, h.Manifest.Cut); err == nil {
+			block := *h.Megablock
+			block.Batches = batches
+			if err := same(&block, h.Megablock); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func FuzzRecord(f *testing.F) {
+	g := historytest.Genesis(validators, 3, window)
+	chain := historytest.NewChain(g)
+	h := chain.Next(chain.Traffic(20), 2)
+	f.Add(h.Record.Encode())
+	f.Fuzz(func(_ *testing.T, b []byte) {
+		if record, err := order.ParseRecord(b); err == nil {
+			_, _ = record.Verify(g, h.Manifest)
+		}
+	})
+}
+
+func TestTimeLeft(t *testing.T) {
+	var p progress
+	began := time.Unix(1000, 0)
+	for second := range 10 {
+		p.advance(began.Add(time.Duration(second)*time.Second), format.Height(1000-50*second))
+	}
+	if s := p.status(began, 450, 1000, true); s.Phase != Replaying || s.TimeLeft != 11*time.Second {
+		t.Errorf("gaining 50 heights a second: %+v", s)
+	}
+	p.begin(1, "ledger", began)
+	p.step(1, 3)
+	if s := p.status(began.Add(time.Second), 450, 1000, true); s.Phase != Restoring || s.TimeLeft != 3*time.Second || s.Detail != "restoring ledger" {
+		t.Errorf("with one chunk of four after a second: %+v", s)
+	}
+	p.end(1)
+	if s := p.status(began, 0, 0, false); s.Phase != Starting {
+		t.Errorf("a follower that has heard nothing: %+v", s)
+	}
+}
