@@ -8,8 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/order"
@@ -53,12 +57,19 @@ func TestThrottleKeepsItsRateAndSharesIt(t *testing.T) {
 }
 
 func FuzzAnswer(f *testing.F) {
-	n := start(f, Config{})
-	n.grow(3, 20)
+	g, disk := historytest.Genesis(validators, 3, window), vfs.NewMem()
+	chain, log := historytest.NewChain(g), must(batchlog.Open("batches", batchlog.Options{FS: disk}))
+	store := must(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
+	f.Cleanup(func() { _, _ = store.Close(), log.Close() })
+	for range 3 {
+		h := chain.Next(chain.Traffic(20))
+		h.Log(f, log)
+		h.Write(f, store)
+	}
 	for k := range kinds {
 		f.Add(request{kind: k, height: 2}.encode())
 	}
-	server := newServer(Config{History: n.nodes[1].history, Log: n.nodes[1].log, ServeRate: 1 << 40}, n.nodes[1].metrics)
+	server := newServer(Config{History: store, Log: log, ServeRate: 1 << 40}, newMetrics(nil, nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()

@@ -64,14 +64,15 @@ func (c *Chain) Height() format.Height { return c.state.Height() }
 // Tx returns a new transaction of about 200 bytes, with a leg in each of the parts.
 func (c *Chain) Tx(expiry format.Height, parts ...format.Part) *format.Tx {
 	c.salt++
-	template := c.templates[fmt.Sprint(parts)]
+	shape := string(parts)
+	template := c.templates[shape]
 	if template == nil || c.Signed {
 		draft := format.Draft{Network: c.Genesis.Network, Salt: c.salt, Expiry: expiry}
 		for _, part := range parts {
 			draft.Legs = append(draft.Legs, format.Leg{App: fmt.Sprint("app", part), Call: make([]byte, 74)})
 		}
 		template = must(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
-		c.templates[fmt.Sprint(parts)] = template
+		c.templates[shape] = template
 	}
 	// The salt and the expiry follow the tag and the sender.
 	b := bytes.Clone(template.Bytes)
