@@ -58,8 +58,8 @@ func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read
 		if err != nil {
 			return read, err
 		}
-		read.Height, read.Final = fate.Height, fate.Receipt != nil
-		if read.Final {
+		read.Height, read.Unsettled = fate.Height, fate.Certain && fate.State < client.Final
+		if fate.Receipt != nil {
 			read.MinHeight = 0 // a receipt holds at every later height, so it cannot be stale
 			w.receive(fate.Receipt)
 		}

@@ -24,6 +24,8 @@ type request struct {
 	id    format.ID // of the first signing
 	bytes []byte
 
+	announced format.ID // of the last signing
+
 	// The book's lock guards these.
 	cell    *record.Cell // nil if exempt
 	refused bool
@@ -88,7 +90,8 @@ func (r *request) start(ctx context.Context) {
 }
 
 func (r *request) announce(id format.ID, bytes []byte) {
-	r.worker.Witness.Sent(record.Sent{ID: id, Bytes: bytes, Invalid: r.flaw != sound, FailLeg: r.failLeg, Race: r.race})
+	r.worker.Witness.Sent(record.Sent{ID: id, Bytes: bytes, Invalid: r.flaw != sound, FailLeg: r.failLeg, Race: r.race, Replaces: r.announced})
+	r.announced = id
 }
 
 func (r *request) signAnew() (*format.Tx, error) {

@@ -45,6 +45,9 @@ type Sent struct {
 	FailLeg int  // the leg at which it was built to be rejected, or -1
 	// Race, unless zero, is common to a group of which at most one may apply.
 	Race uint64
+	// Replaces, unless zero, is the earlier signing of the same request, which
+	// the client believes can never run.
+	Replaces format.ID
 }
 
 // Received is a final receipt with its evidence.
@@ -68,8 +71,10 @@ type Read struct {
 
 	Manifest *format.Manifest // the answer to a read of roots
 
-	ID    format.ID
-	Final bool // the lookup of ID found a receipt, which went to Received
+	ID format.ID
+	// Unsettled says that the client is certain of there being no receipt for ID
+	// up to Height. One that it finds goes to Received.
+	Unsettled bool
 }
 
 // Owner returns which of so many shares of the clients answers for a

@@ -1,0 +1,317 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/cmd/trial/internal/model"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// The extent of the final audit. Keys and receipts are divided among the
+// validators, each of which gets a draw of its own, so that it takes a few
+// seconds whatever their number.
+const (
+	auditKeys     = 40_000
+	auditReceipts = 16_384
+	auditProbed   = 128 // keys, on top of auditKeys, that every validator is asked for
+	auditCalls    = 8   // at once, to one validator
+	lookupIDs     = 64  // in one call
+)
+
+const (
+	// patience is how long the audit waits for something that makes no progress.
+	patience   = 20 * time.Second
+	pollPeriod = 50 * time.Millisecond
+)
+
+var errStalled = fmt.Errorf("no progress for %v", patience)
+
+// Audit implements [record.Witness].
+func (c *Checker) Audit(ctx context.Context) record.Testimony {
+	c.receipts.check(&c.received)
+	if height, ok := c.catchUp(ctx); ok {
+		c.auditValidators(ctx, height)
+	}
+	var roots []record.Root
+	c.inspect(func(r *replay) {
+		roots = slices.Clone(r.roots)
+		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "receipts", c.receipts.count(), "reads", r.counts.reads)
+	})
+	return record.Testimony{Findings: c.findings.all(), Roots: roots}
+}
+
+// catchUp waits until the replay has passed all that clients have seen, and
+// returns its height.
+func (c *Checker) catchUp(ctx context.Context) (height format.Height, ok bool) {
+	committed := c.commits.newest()
+	target := max(committed, 1)
+	c.inspect(func(r *replay) {
+		for height := range r.waiting {
+			target = max(target, height)
+		}
+	})
+	err := c.awaitReplay(ctx, target)
+	c.inspect(func(r *replay) { height = r.model.Height() })
+	switch {
+	case errors.Is(err, errStalled) && height < committed:
+		c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator serves height %d", committed, height+1)
+	case err != nil:
+		c.findings.lapse("the checker reached only height %d of %d: %v", height, target, err)
+	}
+	return height, err == nil
+}
+
+func (c *Checker) awaitReplay(ctx context.Context, target format.Height) error {
+	return await(ctx, target, func() (height format.Height, _ error) {
+		c.inspect(func(r *replay) { height = r.model.Height() })
+		return height, c.findings.err()
+	})
+}
+
+// await polls until a height reaches target, or stands still for too long.
+func await(ctx context.Context, target format.Height, poll func() (format.Height, error)) error {
+	var best format.Height
+	for moved := time.Now(); ; {
+		height, err := poll()
+		switch {
+		case err != nil || height >= target:
+			return err
+		case height > best:
+			best, moved = height, time.Now()
+		case time.Since(moved) > patience:
+			return errStalled
+		}
+		if !sleep(ctx, pollPeriod) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// auditValidators questions every validator. No fault is in force, so all must
+// tell the truth; but only the honest ones are bound to have recovered.
+func (c *Checker) auditValidators(ctx context.Context, height format.Height) {
+	var (
+		audits  sync.WaitGroup
+		audited atomic.Int32
+	)
+	for _, v := range c.validators.all {
+		audits.Go(func() {
+			switch err := c.auditValidator(ctx, v, height); {
+			case err == nil:
+				audited.Add(1)
+			case v.honest:
+				c.findings.lapse("%s could not be audited: %v", v, err)
+			default:
+				c.config.Log.Warn("not audited", "validator", v.index, "error", err)
+			}
+		})
+	}
+	if audits.Wait(); audited.Load() == 0 {
+		c.findings.lapse("no validator could be audited")
+	}
+}
+
+func (c *Checker) auditValidator(ctx context.Context, v *validator, height format.Height) error {
+	if err := c.awaitValidator(ctx, v, height); err != nil {
+		return err
+	}
+	if err := c.auditRoots(ctx, v, height); err != nil {
+		return fmt.Errorf("roots: %w", err)
+	}
+	for receipts := range slices.Chunk(c.receipts.sample(auditReceipts/len(c.validators.all)), lookupIDs) {
+		if err := c.auditReceipts(ctx, v, height, receipts); err != nil {
+			return fmt.Errorf("receipts: %w", err)
+		}
+	}
+	if err := c.auditState(ctx, v, height); err != nil {
+		return fmt.Errorf("state: %w", err)
+	}
+	return nil
+}
+
+// awaitValidator waits until a validator and all its applications have a height.
+func (c *Checker) awaitValidator(ctx context.Context, v *validator, height format.Height) error {
+	state := "it does not answer"
+	err := await(ctx, height, func() (format.Height, error) {
+		status, err := call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
+		if err != nil {
+			return 0, nil //nolint:nilerr // it may be starting
+		}
+		if status.GetPhase() == apiv1.Phase_PHASE_DISSENTING && v.honest {
+			c.findings.violate(record.RuleAgreement, "%s computed roots that differ from the committed ones: %s", v, status.GetDetail())
+			return 0, errors.New("it dissents")
+		}
+		reached := status.GetHeight()
+		for _, app := range status.GetApplications() {
+			reached = min(reached, app.GetHeight())
+		}
+		state = fmt.Sprintf("%v at height %d of %d: %s", status.GetPhase(), reached, height, status.GetDetail())
+		return format.Height(reached), nil
+	})
+	if errors.Is(err, errStalled) && c.nobodyHas(ctx, height) {
+		c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator has it", height)
+	}
+	if err != nil {
+		return fmt.Errorf("%w (%s)", err, state)
+	}
+	return nil
+}
+
+// nobodyHas reports whether no validator says that it has a height.
+func (c *Checker) nobodyHas(ctx context.Context, height format.Height) bool {
+	return !slices.ContainsFunc(c.validators.shuffled(), func(v *validator) bool {
+		status, err := call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
+		return ctx.Err() != nil || err == nil && format.Height(status.GetHeight()) >= height
+	})
+}
+
+// call makes one call within [callTimeout].
+func call[Request, Reply any](ctx context.Context, method func(context.Context, *connect.Request[Request]) (*connect.Response[Reply], error), request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := method(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return reply.Msg, nil
+}
+
+// persist repeats a call that a busy validator fails, for as long as there is patience.
+func persist[T any](ctx context.Context, try func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		result, err := try(ctx)
+		if err == nil || !sleep(ctx, pollPeriod) {
+			return result, err
+		}
+	}
+}
+
+// auditRoots compares the newest roots. The rig collects those of every height.
+func (c *Checker) auditRoots(ctx context.Context, v *validator, height format.Height) error {
+	reply, err := persist(ctx, func(ctx context.Context) (*apiv1.GetRootsResponse, error) {
+		return call(ctx, v.GetRoots, &apiv1.GetRootsRequest{MinHeight: uint64(height)})
+	})
+	if err != nil {
+		return err
+	}
+	texts := []string{reply.GetCombinedRoot()}
+	for _, part := range reply.GetParts() {
+		texts = append(texts, part.GetStateRoot(), part.GetResultsRoot())
+	}
+	hashes := make([]format.Hash, len(texts))
+	for i, text := range texts {
+		_ = hashes[i].UnmarshalText([]byte(text)) // a malformed root shows as a wrong one
+	}
+	at := format.Height(reply.GetHeight())
+	if err := c.awaitReplay(ctx, at); err != nil {
+		return err
+	}
+	c.inspect(func(r *replay) { r.judgeRoots(v.String(), at, record.NewRoot(at, hashes...)) })
+	return nil
+}
+
+// auditReceipts asks again for receipts that clients were given.
+func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format.Height, receipts []format.Receipt) error {
+	request := &apiv1.GetReceiptsRequest{MinHeight: uint64(height), Proof: &apiv1.Proof{}}
+	for _, receipt := range receipts {
+		request.Ids = append(request.Ids, receipt.ID.String())
+	}
+	reply, err := persist(ctx, func(ctx context.Context) (*apiv1.GetReceiptsResponse, error) {
+		return call(ctx, v.GetReceipts, request)
+	})
+	if err != nil {
+		return err
+	}
+	if len(reply.GetFates()) != len(receipts) {
+		return fmt.Errorf("%d fates for %d IDs", len(reply.GetFates()), len(receipts))
+	}
+	// The status comes second, because the oldest height only rises.
+	status, err := persist(ctx, func(ctx context.Context) (*apiv1.GetStatusResponse, error) {
+		return call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
+	})
+	if err != nil {
+		return err
+	}
+	for i, fate := range reply.GetFates() {
+		given := receipts[i]
+		again, err := format.ParseReceipt(fate.GetReceipt().GetProof())
+		switch state := fate.GetState(); {
+		case state == apiv1.Fate_STATE_PRUNED && (uint64(given.Height) < status.GetOldestHeight() || !v.honest):
+			// A repaired application skips heights, whatever the retention.
+		case state != apiv1.Fate_STATE_FINAL:
+			c.findings.violate(record.RuleFinality, "the receipt of %s at height %d is lost: %s, which keeps heights %d to %d, says %v",
+				given.ID, given.Height, v, status.GetOldestHeight(), status.GetHeight(), state)
+		case err != nil || !sameReceipt(given, again):
+			c.findings.violate(record.RuleFinality, "the receipt of %s changed: it was %v at height %d, and on %s is %v at %d",
+				given.ID, given.Outcome, given.Height, v, again.Outcome, again.Height)
+		}
+	}
+	return nil
+}
+
+func sameReceipt(a, b format.Receipt) bool {
+	return a.ID == b.ID && a.Outcome == b.Outcome && a.Height == b.Height && a.Part == b.Part && a.Ordered == b.Ordered && a.Index == b.Index
+}
+
+// auditState compares a validator's newest state with the model's. If it can
+// read every key that was ever written, it also knows the real books: they are
+// the model's, which balance, and the differences.
+func (c *Checker) auditState(ctx context.Context, v *validator, height format.Height) error {
+	var (
+		keys, probed []model.Key
+		all          bool
+	)
+	c.inspect(func(r *replay) {
+		keys, all = r.model.Sample(auditKeys / len(c.validators.all))
+		probed = r.probed
+	})
+	if !all {
+		keys = append(keys, probed...)
+	}
+	reads := make([]reading, len(keys))
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(auditCalls)
+	for i, key := range keys {
+		group.Go(func() (err error) {
+			reads[i], err = persist(asking, func(ctx context.Context) (reading, error) {
+				return v.read(ctx, key, record.Read{MinHeight: height})
+			})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	newest := height
+	for _, read := range reads {
+		newest = max(newest, read.Height)
+	}
+	if err := c.awaitReplay(ctx, newest); err != nil {
+		return err
+	}
+	var excess model.Amounts
+	c.inspect(func(r *replay) {
+		for _, read := range reads {
+			r.checkHeight(read)
+			excess = excess.Plus(r.judgeValue(read))
+		}
+		r.counts.reads += len(reads)
+	})
+	if all && excess != (model.Amounts{}) {
+		c.findings.violate(record.RuleAtomicity, "supply is not conserved: the books on %s differ from it by %v", v, excess)
+	}
+	return nil
+}

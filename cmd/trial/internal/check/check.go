@@ -1,0 +1,257 @@
+// Package check is the witness of a trial. It holds what one share of the
+// clients sends and gets back against the chain, and the chain against an
+// independent model, while the run goes on.
+//
+// The argument has three links. A receipt leads to a results root in a commit
+// whose signatures are checked here. Every result under that root is replayed in
+// the model, in the committed order. And every transaction in that order was sent,
+// by the share that its salt names, and has not been settled before. So a receipt
+// needs no memory: once it is tied to its commit, the replay vouches for it.
+//
+// Outcomes say little about state, and a client hides a wrong reply by asking
+// elsewhere. So the checker also reads from honest validators itself, unverified
+// and without retries: a little at each height, and much in the final audit.
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+const (
+	// maxQueued bounds each inbox: half a minute at 150,000 requests a second.
+	maxQueued = 1 << 22
+	// gatherPeriod is how often the inboxes are emptied.
+	gatherPeriod = 20 * time.Millisecond
+	// readAhead is how many verified megablocks may wait for the model.
+	readAhead = 4
+	// mostFindings is how many findings of one kind are spelt out.
+	mostFindings = 3
+)
+
+// A Config says which network to check, and for whom.
+type Config struct {
+	Genesis  *genesis.Genesis // with the URL of each validator's API
+	Accounts []format.Address
+	// Share is which of Shares parts of the load this checker is shown.
+	Share, Shares int
+	// Honest lists the validators that are never Byzantine and never diverge.
+	Honest []int
+	// Now dates findings. It is not called before [Checker.Run].
+	Now func() time.Duration
+	Log *slog.Logger
+}
+
+// A Checker is a [record.Witness] for standing rules 1 to 5.
+type Checker struct {
+	config     Config
+	validators *validators
+	findings   *findings
+	commits    *commits
+
+	sent     inbox[record.Sent]
+	received inbox[record.Received]
+	readings inbox[reading]
+	probes   chan probe
+
+	receipts *receipts
+
+	mu     sync.Mutex
+	replay *replay
+}
+
+// New returns a checker at the genesis.
+func New(config Config) (*Checker, error) {
+	c := &Checker{
+		config:     config,
+		validators: newValidators(config.Genesis, config.Honest),
+		findings:   &findings{now: config.Now, log: config.Log, counts: map[kind]int{}},
+		probes:     make(chan probe, probers),
+	}
+	c.commits = newCommits(config.Genesis, c.findings)
+	c.receipts = newReceipts(c.commits, c.findings)
+	var err error
+	c.replay, err = newReplay(config, c.findings)
+	return c, err
+}
+
+// Sent implements [record.Witness].
+func (c *Checker) Sent(sent record.Sent) { c.sent.put(sent, c.findings) }
+
+// Received implements [record.Witness].
+func (c *Checker) Received(received record.Received) { c.received.put(received, c.findings) }
+
+// Read implements [record.Witness].
+func (c *Checker) Read(read record.Read) {
+	c.readings.put(reading{Read: read, source: "a client"}, c.findings)
+}
+
+// Run implements [record.Witness].
+func (c *Checker) Run(ctx context.Context) error {
+	defer c.validators.close()
+	group, ctx := errgroup.WithContext(ctx)
+	blocks := make(chan *megablock, readAhead)
+	group.Go(func() error { return c.follow(ctx, blocks) })
+	group.Go(func() error { return c.replayAll(ctx, blocks) })
+	group.Go(func() error {
+		for sleep(ctx, gatherPeriod) {
+			c.receipts.check(&c.received)
+		}
+		return ctx.Err()
+	})
+	for range probers {
+		group.Go(func() error { return c.probeAll(ctx) })
+	}
+	return group.Wait()
+}
+
+func (c *Checker) replayAll(ctx context.Context, blocks <-chan *megablock) error {
+	tick := time.NewTicker(gatherPeriod)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-tick.C:
+			c.inspect(func(*replay) {})
+		case block := <-blocks:
+			c.inspect(func(r *replay) {
+				select {
+				case c.probes <- r.apply(block):
+				default:
+				}
+			})
+		}
+	}
+}
+
+// inspect calls do with the replay, once that knows all that has been sent and
+// read. A transaction is announced before it leaves, so by then it knows every
+// one of this share's in any megablock that has arrived.
+func (c *Checker) inspect(do func(*replay)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, sent := range c.sent.take() {
+		c.replay.outbox.add(sent)
+	}
+	for _, read := range c.readings.take() {
+		c.replay.hear(read)
+	}
+	do(c.replay)
+}
+
+func sleep(ctx context.Context, d time.Duration) (whole bool) {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// An inbox takes items from many goroutines without making them wait.
+type inbox[T any] struct {
+	mu    sync.Mutex
+	items []T
+}
+
+func (b *inbox[T]) put(item T, f *findings) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.items) == maxQueued {
+		f.abandon("the checker fell more than %d requests behind", maxQueued)
+		return
+	}
+	b.items = append(b.items, item)
+}
+
+func (b *inbox[T]) take() []T {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	items := b.items
+	b.items = make([]T, 0, len(items))
+	return items
+}
+
+// findings collects what is wrong. It is safe for concurrent use.
+type findings struct {
+	now func() time.Duration
+	log *slog.Logger
+
+	mu     sync.Mutex
+	list   record.Findings
+	counts map[kind]int
+	// blind is set once the checker has missed something, after which what it
+	// finds proves nothing.
+	blind bool
+}
+
+// A kind of finding is one message. One fault tends to cause thousands of a
+// kind, which must not crowd out the first of another.
+type kind struct {
+	rule    record.Rule // zero for a lapse
+	message string
+}
+
+func (f *findings) violate(rule record.Rule, message string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.admit(kind{rule, message}) {
+		v := record.Violation{Rule: rule, At: f.now(), Detail: fmt.Sprintf(message, args...)}
+		f.list.Violations = append(f.list.Violations, v)
+		f.log.Error("violation", "rule", rule, "detail", v.Detail)
+	}
+}
+
+// lapse notes something that could not be checked, so the run cannot pass.
+func (f *findings) lapse(message string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.admit(kind{0, message}) {
+		l := record.Lapse{At: f.now(), Detail: fmt.Sprintf(message, args...)}
+		f.list.NotRun = append(f.list.NotRun, l)
+		f.log.Warn("not checked", "detail", l.Detail)
+	}
+}
+
+// abandon notes a lapse that ends all checking.
+func (f *findings) abandon(message string, args ...any) {
+	f.lapse(message, args...)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.blind = true
+}
+
+var errAbandoned = errors.New("checking was abandoned")
+
+// err returns errAbandoned or nil.
+func (f *findings) err() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.blind {
+		return errAbandoned
+	}
+	return nil
+}
+
+func (f *findings) admit(k kind) bool {
+	f.counts[k]++
+	return !f.blind && f.counts[k] <= mostFindings
+}
+
+func (f *findings) all() (all record.Findings) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all.Add(f.list)
+	return all
+}

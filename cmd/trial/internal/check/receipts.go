@@ -1,0 +1,90 @@
+package check
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/format"
+)
+
+// keptPerHeight is how many receipts of each height are kept, to be asked for
+// again in the final audit. What a crash loses is whole heights, so a few of
+// every height tell more than many of some.
+const keptPerHeight = 4
+
+// receipts ties each receipt that a client accepted to a commit. It is safe for
+// concurrent use.
+type receipts struct {
+	commits  *commits
+	findings *findings
+
+	mu      sync.Mutex
+	kept    []format.Receipt // without paths
+	places  map[format.Height]*reservoir
+	checked int
+}
+
+// A reservoir draws evenly from the receipts of one height.
+type reservoir struct {
+	seen   int
+	places [keptPerHeight]int // in kept
+}
+
+func newReceipts(cs *commits, f *findings) *receipts {
+	return &receipts{commits: cs, findings: f, places: map[format.Height]*reservoir{}}
+}
+
+// check returns when every receipt that was put in the inbox before is checked.
+func (rs *receipts) check(received *inbox[record.Received]) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range received.take() {
+		c, err := rs.commits.verify(r.Certificate)
+		if err == nil {
+			err = r.Receipt.Verify(c.manifest)
+		}
+		if rs.checked++; err != nil {
+			rs.findings.violate(record.RuleFinality, "a client took the receipt of %s at height %d as final, and no commit backs it: %v",
+				r.Receipt.ID, r.Receipt.Height, err)
+			continue
+		}
+		rs.keep(r.Receipt)
+	}
+}
+
+func (rs *receipts) keep(receipt format.Receipt) {
+	r := rs.places[receipt.Height]
+	if r == nil {
+		r = new(reservoir)
+		rs.places[receipt.Height] = r
+	}
+	r.seen++
+	slot := rand.IntN(r.seen)
+	if r.seen <= keptPerHeight {
+		slot = r.seen - 1
+		r.places[slot] = len(rs.kept)
+		rs.kept = append(rs.kept, format.Receipt{})
+	}
+	if slot < keptPerHeight {
+		receipt.Path, receipt.Outcome.Reason = nil, strings.Clone(receipt.Outcome.Reason)
+		rs.kept[r.places[slot]] = receipt
+	}
+}
+
+// sample returns at most limit of the kept receipts, drawn anew on each call.
+func (rs *receipts) sample(limit int) (sample []format.Receipt) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, i := range rand.Perm(len(rs.kept))[:min(limit, len(rs.kept))] {
+		sample = append(sample, rs.kept[i])
+	}
+	return sample
+}
+
+func (rs *receipts) count() int {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.checked
+}

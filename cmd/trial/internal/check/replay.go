@@ -1,0 +1,191 @@
+package check
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"tidewater.example/megablock/cmd/trial/internal/model"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// A replay runs the committed order in the model, and judges results and reads
+// by it. It does no I/O, and serves one goroutine.
+type replay struct {
+	genesis  *genesis.Genesis
+	findings *findings
+	model    *model.Model
+	outbox   *outbox
+
+	// times and roots have an entry for each height, from 1.
+	times    []int64
+	roots    []record.Root
+	nextTime int64           // what the next manifest must state
+	ordered  []format.Height // of each application's last segment
+
+	waiting map[format.Height][]reading // for the model to reach their height
+	probed  []model.Key                 // the last keys of probes, which are hot or written by bundles
+	counts  struct{ transactions, reads, waiting int }
+}
+
+func newReplay(config Config, f *findings) (*replay, error) {
+	g := config.Genesis
+	m, err := model.New(g, config.Accounts)
+	return &replay{
+		genesis: g, findings: f, model: m, outbox: newOutbox(config, f),
+		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, len(g.Applications)),
+		waiting: map[format.Height][]reading{},
+	}, err
+}
+
+// apply replays the next megablock, and returns some of what it wrote.
+func (r *replay) apply(block *megablock) probe {
+	height := block.manifest.Height
+	if block.manifest.Time != r.nextTime {
+		r.findings.violate(record.RuleModel, "height %d ran at time %d, and the header before it says %d", height, block.manifest.Time, r.nextTime)
+	}
+	r.nextTime = block.header.Time.UnixMilli()
+	r.times, r.roots = append(r.times, block.manifest.Time), append(r.roots, record.RootOf(block.manifest))
+
+	p := probe{height: height}
+	r.turnAway(block)
+	r.runSingles(block, &p)
+	r.runBundles(block, &p)
+	if err := r.model.Commit(); err != nil {
+		r.findings.violate(record.RuleAtomicity, "supply is not conserved at height %d: %v", height, err)
+	}
+	for _, read := range r.waiting[height] {
+		r.judge(read)
+	}
+	r.counts.waiting -= len(r.waiting[height])
+	delete(r.waiting, height)
+	r.outbox.forget(height, r.ordered)
+	r.probed = slices.Concat(r.probed[max(0, len(r.probed)-auditProbed):], p.bySingle, p.byBundle)
+	return p
+}
+
+// turnAway checks the results of what never ran. The generator names only
+// applications that exist and take bundles, so the node has no cause to reject.
+func (r *replay) turnAway(block *megablock) {
+	height := block.manifest.Height
+	for _, result := range block.unrun {
+		switch status := result.Outcome.Status; {
+		case status == format.Refused:
+			r.checkWindow(result.ID, height)
+		case status != format.Expired:
+			r.findings.violate(record.RuleModel, "height %d says that %s was %v, and did not run it", height, result.ID, result.Outcome)
+		case height < result.ID.Expiry():
+			r.findings.violate(record.RuleModel, "height %d let %s expire before its expiry, %d", height, result.ID, result.ID.Expiry())
+		}
+		r.outbox.unrun(result, height)
+	}
+}
+
+func (r *replay) checkWindow(id format.ID, ordered format.Height) {
+	if expiry := id.Expiry(); ordered > expiry || expiry >= ordered+r.genesis.Window {
+		r.findings.violate(record.RuleOnce, "height %d ordered %s, whose expiry %d lies outside the window", ordered, id, expiry)
+	}
+}
+
+func (r *replay) runSingles(block *megablock, p *probe) {
+	height, count := block.manifest.Height, 0
+	for _, s := range slices.Concat(block.segments...) {
+		count += len(s.singles)
+	}
+	untilProbe := rand.IntN(count + 1)
+	for part, segments := range block.segments {
+		name := r.genesis.Applications[part].Name
+		for _, s := range segments {
+			if s.ordered <= r.ordered[part] || s.ordered > height {
+				r.findings.violate(record.RuleOnce, "at height %d, %s settled a segment of height %d after one of %d", height, name, s.ordered, r.ordered[part])
+				s.ordered = height
+			}
+			r.ordered[part] = s.ordered
+			for _, single := range s.singles {
+				if single.tx.IsBundle() || single.tx.Legs[0].App != name {
+					r.findings.violate(record.RuleAtomicity, "height %d settled %s in %s alone, which is not all that it calls", height, single.tx.ID, name)
+				}
+				r.run(block, single, s.ordered, r.times[s.ordered-1])
+				if untilProbe--; untilProbe <= 0 && p.bySingle == nil {
+					p.bySingle = r.model.Written()
+				}
+			}
+		}
+	}
+}
+
+func (r *replay) runBundles(block *megablock, p *probe) {
+	height, legs := block.manifest.Height, make([]int, len(block.segments))
+	if len(block.bundles) != len(block.transcript) {
+		r.findings.violate(record.RuleAtomicity, "height %d ran %d bundles, and has results for %d", height, len(block.transcript), len(block.bundles))
+	}
+	probeFrom := rand.IntN(max(1, len(block.bundles)))
+	for i, bundle := range block.bundles {
+		id, entry := bundle.tx.ID, block.transcript[i]
+		if height > id.Expiry() {
+			r.findings.violate(record.RuleOnce, "height %d ran the bundle %s after its expiry, %d", height, id, id.Expiry())
+		}
+		effect := r.run(block, bundle, entry.Bundle.Ordered, block.manifest.Time)
+		for _, leg := range bundle.tx.Legs[:legsRun(bundle)] {
+			if part, known := r.genesis.Part(leg.App); known {
+				legs[part]++
+			}
+		}
+		switch {
+		case entry.Outcome != bundle.outcome:
+			r.findings.violate(record.RuleAtomicity, "at height %d, the applications were told that %s was %v, and its receipt says %v",
+				height, id, entry.Outcome, bundle.outcome)
+		case bundle.outcome.Status == format.Applied && len(entry.Purses) != len(bundle.tx.Legs):
+			r.findings.violate(record.RuleAtomicity, "height %d applied %s with %d of its %d legs", height, id, len(entry.Purses), len(bundle.tx.Legs))
+		case !slices.EqualFunc(effect.Purses, entry.Purses, model.Purse.Matches):
+			r.findings.violate(record.RuleModel, "at height %d, %s carried the purses %v, and in the model %v", height, id, entry.Purses, effect.Purses)
+		}
+		if i >= probeFrom && p.byBundle == nil {
+			p.bundle, p.byBundle = id, r.model.Written()
+		}
+	}
+	for part, count := range legs {
+		if ran := block.manifest.Apps[part].Legs; ran != count {
+			r.findings.violate(record.RuleAtomicity, "at height %d, %s ran %d legs, and the bundles have %d for it", height, r.genesis.Applications[part].Name, ran, count)
+		}
+	}
+}
+
+// legsRun returns how many of a bundle's legs ran: all up to the one that ended it.
+func legsRun(bundle settled) int {
+	if bundle.outcome.Status == format.Applied {
+		return len(bundle.tx.Legs)
+	}
+	return min(int(bundle.outcome.Leg)+1, len(bundle.tx.Legs))
+}
+
+func (r *replay) run(block *megablock, s settled, ordered format.Height, time int64) *model.Effect {
+	r.counts.transactions++
+	r.checkWindow(s.tx.ID, ordered)
+	r.outbox.ran(s, block)
+	effect := r.model.Run(s.tx, time)
+	if !sameOutcome(effect.Outcome, s.outcome) {
+		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
+			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outcome, effect.Outcome)
+	}
+	return effect
+}
+
+// sameOutcome ignores the reasons, which are for people.
+func sameOutcome(a, b format.Outcome) bool {
+	return a.Status == b.Status && a.Leg == b.Leg && a.Code == b.Code
+}
+
+// calls prints legs as on the command line.
+type calls []format.Leg
+
+func (legs calls) String() (text string) {
+	for i, leg := range legs {
+		if i > 0 {
+			text += "; "
+		}
+		text += model.Key{App: leg.App, Bytes: leg.Call}.String()
+	}
+	return text
+}

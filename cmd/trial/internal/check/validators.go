@@ -1,0 +1,60 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// maxReplyBytes is room for a megablock that settles several full cuts at once.
+const maxReplyBytes = 16 * format.MaxCutBytes
+
+// A validator is one node's API, with nothing in between that retries or verifies.
+type validator struct {
+	apiv1connect.NodeServiceClient
+	index  int
+	honest bool
+}
+
+func (v *validator) String() string { return fmt.Sprint("validator ", v.index) }
+
+type validators struct {
+	transport   *http.Transport
+	all, honest []*validator
+}
+
+func newValidators(g *genesis.Genesis, honest []int) *validators {
+	vs := &validators{transport: &http.Transport{MaxIdleConnsPerHost: auditCalls, DisableCompression: true}}
+	for i, entry := range g.Validators {
+		api := apiv1connect.NewNodeServiceClient(&http.Client{Transport: vs.transport}, entry.API,
+			connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+		v := &validator{api, i, slices.Contains(honest, i)}
+		if vs.all = append(vs.all, v); v.honest {
+			vs.honest = append(vs.honest, v)
+		}
+	}
+	return vs
+}
+
+func (vs *validators) close() { vs.transport.CloseIdleConnections() }
+
+// refusal returns the code with which a validator refused a call, or zero.
+func refusal(err error) apiv1.ErrorCode {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value()
+			if refused, ok := value.(*apiv1.Error); ok {
+				return refused.GetCode()
+			}
+		}
+	}
+	return apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED
+}

@@ -1,0 +1,63 @@
+package model
+
+import (
+	"reflect"
+
+	"tidewater.example/megablock/format"
+)
+
+// fields lists the fields of a key or a record in order, with structs and
+// arrays of numbers opened up.
+func fields(v reflect.Value, list []any) []any {
+	switch field := v.Addr().Interface().(type) {
+	case *uint64, *string, *format.Address, *format.Hash:
+		return append(list, field)
+	}
+	if v.Kind() == reflect.Array {
+		for i := range v.Len() {
+			list = fields(v.Index(i), list)
+		}
+		return list
+	}
+	for i := range v.NumField() {
+		list = fields(v.Field(i), list)
+	}
+	return list
+}
+
+func encode[T any](record T) (values format.Values) {
+	for _, field := range fields(reflect.ValueOf(&record).Elem(), nil) {
+		switch field := field.(type) {
+		case *uint64:
+			values = append(values, format.Uint(*field))
+		case *string:
+			values = append(values, format.Text(*field))
+		case *format.Address:
+			values = append(values, field.Value())
+		case *format.Hash:
+			values = append(values, format.Bytes(field[:]))
+		}
+	}
+	return values
+}
+
+// decode fills in record, and reports whether the values are its encoding.
+func decode[T any](values format.Values, record *T) bool {
+	list := fields(reflect.ValueOf(record).Elem(), nil)
+	if len(list) != len(values) {
+		return false
+	}
+	for i, field := range list {
+		switch field := field.(type) {
+		case *uint64:
+			*field = values[i].Uint
+		case *string:
+			*field = values[i].Data
+		case *format.Address:
+			*field = values[i].Address()
+		case *format.Hash:
+			copy(field[:], values[i].Data)
+		}
+	}
+	return string(encode(*record).Append(nil)) == string(values.Append(nil))
+}

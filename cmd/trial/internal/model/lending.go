@@ -1,0 +1,200 @@
+package model
+
+import "tidewater.example/megablock/format"
+
+const (
+	priceUnit = 1_000_000
+	indexUnit = 1_000_000_000_000
+	// rateYear is a year in seconds, times the 10,000 parts in which rates are given.
+	rateYear = 315_360_000_000
+)
+
+type borrower struct{ Balance, Shares, Scaled Amounts }
+
+type market struct{ Price, Cash, Shares, Scaled, Index uint64 }
+
+func (m market) owed(scaled uint64) uint64 { return ceil(scaled, m.Index, indexUnit) }
+func (m market) value() uint64             { return add(m.Cash, m.owed(m.Scaled)) }
+
+type markets struct {
+	Time uint64
+	Of   [len(Assets)]market
+}
+
+func (ms markets) cash() (cash Amounts) {
+	for a, m := range ms.Of {
+		cash[a] = m.Cash
+	}
+	return cash
+}
+
+func (ms *markets) accrue(now uint64) {
+	if now <= ms.Time {
+		return
+	}
+	if ms.Time != 0 {
+		for a, m := range ms.Of {
+			rate := 200 + floor(2000, m.owed(m.Scaled), m.value())
+			raise(&ms.Of[a].Index, floor(m.Index, floor(rate, now-ms.Time, 1), rateYear))
+		}
+	}
+	ms.Time = now
+}
+
+// within reports whether an account's debts are at most so many percent of its collateral.
+func (ms *markets) within(b borrower, percent uint64) bool {
+	var collateral, debts uint64
+	for a, m := range ms.Of {
+		raise(&collateral, floor(floor(b.Shares[a], m.value(), m.Shares), m.Price, priceUnit))
+		raise(&debts, ceil(m.owed(b.Scaled[a]), m.Price, priceUnit))
+	}
+	return debts <= floor(collateral, percent, 100)
+}
+
+// A visit is one call's copy of the markets and of its sender's account.
+type visit struct {
+	markets markets
+	account borrower
+	asset   int
+	amount  uint64
+}
+
+func (v *visit) market() *market { return &v.markets.Of[v.asset] }
+
+func (v *visit) supply(*leg) {
+	m := v.market()
+	debit(&v.account.Balance[v.asset], v.amount)
+	shares := floor(v.amount, m.Shares, m.value())
+	require(shares > 0, "invalid")
+	raise(&v.account.Shares[v.asset], shares)
+	raise(&m.Shares, shares)
+	raise(&m.Cash, v.amount)
+}
+
+func (v *visit) withdraw(*leg) {
+	m := v.market()
+	shares := ceil(v.amount, m.Shares, m.value())
+	debit(&v.account.Shares[v.asset], shares)
+	lower(&m.Shares, shares)
+	v.drawCash()
+	require(v.markets.within(v.account, 75), "unhealthy")
+}
+
+func (v *visit) borrow(*leg) {
+	m := v.market()
+	v.drawCash()
+	scaled := ceil(v.amount, indexUnit, m.Index)
+	raise(&v.account.Scaled[v.asset], scaled)
+	raise(&m.Scaled, scaled)
+	require(v.markets.within(v.account, 75), "unhealthy")
+}
+
+func (v *visit) repay(*leg) { v.payOff(&v.account) }
+
+func (v *visit) drawCash() {
+	require(v.amount <= v.market().Cash, "liquidity")
+	v.market().Cash -= v.amount
+	raise(&v.account.Balance[v.asset], v.amount)
+}
+
+func (v *visit) payOff(debtor *borrower) {
+	m := v.market()
+	require(v.amount <= m.owed(debtor.Scaled[v.asset]), "limit")
+	scaled := min(debtor.Scaled[v.asset], floor(v.amount, indexUnit, m.Index))
+	debtor.Scaled[v.asset] -= scaled
+	lower(&m.Scaled, scaled)
+	debit(&v.account.Balance[v.asset], v.amount)
+	raise(&m.Cash, v.amount)
+}
+
+type lending struct {
+	accounts *table[format.Address, borrower]
+	markets  cell[markets]
+	operator cell[format.Address]
+}
+
+func foundLending(app *application) {
+	n := uint64(len(app.model.funded.addresses))
+	shares, scaled := liquidity+n*(funding/10), n*(funding/100)
+	first := market{priceUnit, shares - scaled, shares, scaled, indexUnit}
+	x := lending{
+		accounts: newAccounts(app, borrower{each(funding), each(funding / 10), each(funding / 100)},
+			func(b borrower) Amounts { return b.Balance }),
+		markets:  newCell(app, "markets", markets{Of: [...]market{first, first, first, first}}, markets.cash),
+		operator: newCell(app, "operator", app.model.operator, nil),
+	}
+	app.on("supply asset amount", x.visit(0, (*visit).supply))
+	app.on("withdraw asset amount", x.visit(0, (*visit).withdraw))
+	app.on("borrow asset amount", x.visit(0, (*visit).borrow))
+	app.on("repay asset amount", x.visit(0, (*visit).repay))
+	app.on("liquidate @borrower asset amount seizedAsset", x.visit(1, x.liquidate))
+	app.on("price asset price", func(l *leg) {
+		asset, price, ms := l.asset(0), l.positive(1), x.markets.load()
+		require(l.sender == x.operator.load(), "denied")
+		ms.accrue(l.now)
+		ms.Of[asset].Price = price
+		x.markets.store(ms)
+	})
+	app.on("deposit @to asset portion", func(l *leg) {
+		asset, account := l.asset(1), x.accounts.get(l.address(0))
+		raise(&account.Balance[asset], l.portion(2, asset))
+		x.accounts.set(l.address(0), account)
+	})
+	app.on("payout asset amount", func(l *leg) {
+		asset, amount, account := l.asset(0), l.positive(1), x.accounts.get(l.sender)
+		debit(&account.Balance[asset], amount)
+		x.accounts.set(l.sender, account)
+		l.give(asset, amount)
+	})
+	app.on("flash asset amount", func(l *leg) {
+		asset, amount := l.asset(0), l.positive(1)
+		require(amount <= x.markets.load().Of[asset].Cash, "liquidity")
+		l.give(asset, amount)
+		raise(&l.purse.Loans[asset], amount)
+	})
+	app.on("settle asset least", x.settle)
+}
+
+// visit makes one of the first five methods, whose asset and amount are the
+// arguments from first on.
+func (x lending) visit(first int, steps func(*visit, *leg)) func(*leg) {
+	v := new(visit)
+	return func(l *leg) {
+		*v = visit{x.markets.load(), x.accounts.get(l.sender), l.asset(first), l.positive(first + 1)}
+		v.markets.accrue(l.now)
+		steps(v, l)
+		x.markets.store(v.markets)
+		x.accounts.set(l.sender, v.account)
+	}
+}
+
+func (x lending) liquidate(v *visit, l *leg) {
+	address, seized := l.address(0), l.asset(3)
+	require(address != l.sender, "invalid")
+	debtor := x.accounts.get(address)
+	require(!v.markets.within(debtor, 85), "healthy")
+	require(v.amount <= ceil(v.market().owed(debtor.Scaled[v.asset]), 1, 2), "limit")
+	v.payOff(&debtor)
+	from := v.markets.Of[seized]
+	worth := floor(floor(v.amount, v.market().Price, from.Price), 105, 100)
+	shares := min(debtor.Shares[seized], floor(worth, from.Shares, from.value()))
+	debtor.Shares[seized] -= shares
+	raise(&v.account.Shares[seized], shares)
+	x.accounts.set(address, debtor)
+}
+
+func (x lending) settle(l *leg) {
+	asset := l.asset(0)
+	loan := l.purse.Loans[asset]
+	require(loan > 0, "not_found")
+	l.purse.Loans[asset] = 0
+	n := l.take(asset, l.purse.Coins[asset])
+	require(n >= l.uint(1), "limit")
+	fee, account, ms := ceil(loan, 5, 10000), x.accounts.get(l.sender), x.markets.load()
+	raise(&account.Balance[asset], n)
+	debit(&account.Balance[asset], add(loan, fee))
+	ms.accrue(l.now)
+	raise(&ms.Of[asset].Cash, fee)
+	x.accounts.set(l.sender, account)
+	x.markets.store(ms)
+}

@@ -1,0 +1,106 @@
+package model
+
+import (
+	"strconv"
+	"strings"
+
+	"tidewater.example/megablock/format"
+)
+
+type registration struct {
+	Owner            format.Address
+	Expiry, Renewals uint64
+}
+
+type queue struct{ Head, Tail uint64 }
+
+type names struct {
+	till   till
+	names  *table[string, registration]
+	queue  cell[queue]
+	queued *table[uint64, string]
+}
+
+func foundNames(app *application) {
+	first := map[string]bool{}
+	for i := range objects {
+		first["name-"+strconv.Itoa(i)] = true
+	}
+	x := names{
+		till: newTill(app),
+		names: newTable(app, "name", func(name string) (registration, bool) {
+			return registration{app.model.operator, far, 0}, first[name]
+		}, nil),
+		queue:  newCell(app, "queue", queue{}, nil),
+		queued: newTable(app, "queued", func(uint64) (string, bool) { return "", false }, nil),
+	}
+	app.on("register name seconds tip", x.register)
+	app.on("renew name seconds", func(l *leg) {
+		seconds := goodTerm(l.uint(1))
+		name, r := x.live(l)
+		r.Expiry = max(r.Expiry, add(l.now, seconds))
+		raise(&r.Renewals, 1)
+		x.names.set(name, r)
+	})
+	app.on("extend name portion", func(l *leg) {
+		name, r := x.live(l)
+		n := l.portion(1, usd)
+		raise(&r.Expiry, n)
+		x.till.receive(n)
+		x.names.set(name, r)
+	})
+	app.on("transfer name @to", func(l *leg) {
+		name, r := x.live(l)
+		require(l.sender == r.Owner, "denied")
+		r.Owner = l.address(1)
+		x.names.set(name, r)
+	})
+}
+
+func goodTerm(seconds uint64) uint64 {
+	require(1 <= seconds && seconds <= 86400, "invalid")
+	return seconds
+}
+
+// name copies the first argument, which as a key would pin its whole megablock in memory.
+func (l *leg) name() string { return strings.Clone(l.text(0)) }
+
+func (x names) live(l *leg) (string, registration) {
+	r := x.names.get(l.text(0))
+	require(l.now < r.Expiry, "not_found")
+	return l.name(), r
+}
+
+func (x names) register(l *leg) {
+	name := l.name()
+	require(1 <= len(name) && len(name) <= 32 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") == "", "invalid")
+	seconds := goodTerm(l.uint(1))
+	old, recorded := x.names.lookup(name)
+	require(l.now >= old.Expiry, "taken")
+	x.names.set(name, registration{l.sender, add(l.now, seconds), 0})
+	if !recorded {
+		x.push(name)
+		for range 2 {
+			if oldest := x.pop(); l.now < x.names.get(oldest).Expiry {
+				x.push(oldest)
+			} else {
+				x.names.delete(oldest)
+			}
+		}
+	}
+	x.till.tip(l)
+}
+
+func (x names) push(name string) {
+	q := x.queue.load()
+	x.queued.set(q.Tail, name)
+	x.queue.store(queue{q.Head, q.Tail + 1})
+}
+
+func (x names) pop() string {
+	q := x.queue.load()
+	name := x.queued.get(q.Head)
+	x.queued.delete(q.Head)
+	x.queue.store(queue{q.Head + 1, q.Tail})
+	return name
+}

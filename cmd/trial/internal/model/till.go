@@ -1,0 +1,77 @@
+package model
+
+import "tidewater.example/megablock/format"
+
+const (
+	tillFunding = 1_000_000_000_000_000
+	maxTip      = 1000
+	draftLife   = 4096 // in objects created since
+)
+
+type tillRecord struct {
+	Operator format.Address
+	Balance  uint64
+}
+
+// A till is what the nine applications that deal only in dollars have in common.
+type till struct{ cell[tillRecord] }
+
+func newTill(app *application) till {
+	t := till{newCell(app, "till", tillRecord{app.model.operator, tillFunding},
+		func(r tillRecord) Amounts { return dollars(r.Balance) })}
+	app.on("sponsor portion", func(l *leg) { t.receive(l.portion(0, usd)) })
+	app.on("sweep amount", func(l *leg) {
+		amount := l.positive(0)
+		require(l.sender == t.load().Operator, "denied")
+		t.pay(l, amount)
+	})
+	return t
+}
+
+func (t till) receive(amount uint64) {
+	record := t.load()
+	raise(&record.Balance, amount)
+	t.store(record)
+}
+
+func (t till) pay(l *leg, amount uint64) {
+	record := t.load()
+	debit(&record.Balance, amount)
+	t.store(record)
+	l.give(usd, amount)
+}
+
+// tip pays the tip, which is always the last argument.
+func (t till) tip(l *leg) {
+	tip := l.uint(len(l.args) - 1)
+	if require(tip <= maxTip, "limit"); tip > 0 {
+		t.pay(l, tip)
+	}
+}
+
+// update makes a method that finds the object which its first argument names,
+// and stores it again after the steps.
+func update[R any](t *table[uint64, R], steps func(*leg, *R)) func(*leg) {
+	object := new(R)
+	return func(l *leg) {
+		*object = t.find(l.uint(0))
+		steps(l, object)
+		t.set(l.uint(0), *object)
+	}
+}
+
+// creator returns the function that creates an application's objects. If they
+// lapse, it deletes an old one that holds no money.
+func creator[R any](t *table[uint64, R], lapse bool) func(R) {
+	next := newCell(t.app, "next", uint64(objects), nil)
+	return func(object R) {
+		number := next.load()
+		t.set(number, object)
+		next.store(number + 1)
+		if lapse && number >= objects+draftLife {
+			if old, present := t.lookup(number - draftLife); present && t.worth(old) == (Amounts{}) {
+				t.delete(number - draftLife)
+			}
+		}
+	}
+}
