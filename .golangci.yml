@@ -17,7 +17,6 @@ linters:
           files: ["!**/cmd/**", "!**/e2e/**", "!**/internal/node/**", "!**/internal/testnet/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/node, desc: only commands wire a node}
-            - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
             - {pkg: tidewater.example/megablock/cmd, desc: commands are not libraries}
         node-knows-no-application:
           files: ["**/internal/**", "!**/cmd/**", "!**/apps/**", "!**/internal/testnet/**", "!$test"]
@@ -37,6 +36,7 @@ linters:
             - "!$test"
           deny:
             - {pkg: tidewater.example/megablock/internal/api, desc: the API sits above the core}
+            - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
             - {pkg: tidewater.example/megablock/client, desc: the client sits above the core}
         pure:
           files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/format/**", "!$test"]

@@ -98,7 +98,7 @@ func TestTLSToAnApplicationAndToClients(t *testing.T) {
 	check(t, config.SaveKey(v.home.AccountKeyFile("alice"), alice))
 	secure := []string{"--home", string(v.home), "--ca", v.home.Path("api.pem"), "--timeout", patience.String()}
 	run(t, append([]string{"status", "--wait"}, secure...)...)
-	run(t, append([]string{"tx", "--node", "https://"+v.API, "--from", "alice", "ledger burn USD 1"}, secure...)...)
+	run(t, append([]string{"tx", "--node", "https://" + v.API, "--from", "alice", "ledger burn USD 1"}, secure...)...)
 	runFailing(t, "unknown authority", "status", "--home", string(v.home))
 }
 

@@ -49,7 +49,7 @@ func (c *cli) logger(options config.Log) *slog.Logger {
 	if c.json || options.Format == "json" {
 		return slog.New(slog.NewJSONHandler(c.stderr, &slog.HandlerOptions{Level: options.Level}))
 	}
-	return slog.New(tint.NewHandler(c.stderr, &tint.Options{
+	return slog.New(tint.NewTextHandler(c.stderr, &tint.Options{
 		Level:      options.Level,
 		TimeFormat: time.DateTime + ".000",
 		NoColor:    !isTerminal(c.stderr) || os.Getenv("NO_COLOR") != "",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -90,7 +91,11 @@ func (n *node) startApplications() error {
 		n.onClose(client.Close)
 		n.applications = append(n.applications, client)
 		if process != nil {
-			children.Go(func() { supervisor.Keep(ctx, *process) })
+			children.Go(func() {
+				supervisor.Keep(ctx, *process)
+				// The last one out removes a directory that held only sockets.
+				os.Remove(filepath.Dir(strings.TrimPrefix(endpoint.Address, "unix:")))
+			})
 		}
 	}
 	return nil
