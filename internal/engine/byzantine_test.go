@@ -175,3 +175,45 @@ func TestChaos(t *testing.T) {
 	}
 	c.advance(2, c.all()...)
 }
+
+// A block's hash covers neither its encoding nor the position of the commit in it, so a
+// proposer can make twins with one hash. Validator 3 gives validator 0 a twin of each of
+// its blocks, and lets it see the others decide the original.
+func TestTwinBlocksStopNobody(t *testing.T) {
+	t.Parallel()
+	for name, twin := range map[string]func(content []byte) []byte{
+		"another encoding": func(content []byte) []byte {
+			const unknownField = "\x78\x01"
+			return append(slices.Clone(content), unknownField...)
+		},
+		"another round in its commit": func(content []byte) []byte {
+			var block cmtproto.Block
+			check(t, block.Unmarshal(content))
+			block.LastCommit.Round++
+			content, err := block.Marshal()
+			check(t, err)
+			return content
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 0, 1, 1, 1, 1)
+			r := newRoster(c.genesis)
+			c.tap(3, func(network mesh.Network, to mesh.Peer, topic mesh.Topic, message []byte) {
+				if vote, err := wire.ParseVote(message); to == 0 && err == nil && vote.Step == signer.Prevote {
+					return
+				}
+				if p, err := wire.ParseProposal(message); to == 0 && err == nil {
+					p.Content = twin(p.Content)
+					parts := types.NewPartSetFromData(p.Content, types.BlockPartSizeBytes)
+					p.Block.PartsHash = format.Hash(parts.Hash())
+					p.Statement = resign(r, 3, p.Statement)
+					message = p.Append(nil)
+				}
+				network.Send(to, topic, message)
+			})
+			c.start(c.all()...)
+			c.advance(12, c.all()...)
+		})
+	}
+}

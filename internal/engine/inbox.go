@@ -217,7 +217,7 @@ func (in *inbox) addProposal(message *wire.Proposal) {
 		return
 	}
 	p := &proposal{message, types.NewPartSetFromData(message.Content, types.BlockPartSizeBytes)}
-	if !p.parts.HasHeader(wire.ToBlockID(p.Block).PartSetHeader) {
+	if !p.parts.HasHeader(wire.ToBlockID(p.Block).PartSetHeader) || in.roster.checkBlock(message) != nil {
 		return
 	}
 	if first := in.shelve(turn, p); first != nil && first.Block != p.Block {
