@@ -121,7 +121,8 @@ func (a *application) start(ctx context.Context, b base, tasks []*task) {
 }
 
 // await returns the products of tasks run on the base, or of as many as are
-// known when ctx ends. Each is this node's own.
+// known when ctx ends. Each is this node's own, or while that is late, the one
+// that more than two thirds of the power report.
 func (a *application) await(ctx context.Context, b base, tasks []*task) (products []product) {
 	a.changed.await(ctx, &a.mu, func() bool {
 		steps, _ := a.steps(b, tasks)
@@ -132,6 +133,7 @@ func (a *application) await(ctx context.Context, b base, tasks []*task) (product
 			}
 			products = append(products, st.product)
 		}
+		products = a.appendAgreed(products, b, tasks)
 		return len(products) == len(tasks)
 	})
 	return products

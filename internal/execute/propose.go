@@ -3,6 +3,7 @@ package execute
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -23,7 +24,7 @@ const (
 // takes the application to be slow. It is several times the usual cost, and at
 // least the time in which reports of the cut come back.
 func patience(round, items int) time.Duration {
-	return time.Minute
+	return 200*time.Millisecond + time.Duration(items)*8*time.Microsecond + time.Duration(round)*100*time.Millisecond
 }
 
 // Propose builds a megablock and returns its manifest. An application that is
@@ -104,7 +105,7 @@ func (p *proposal) runSegments(ctx context.Context) {
 		if len(p.segments[a.part]) < len(p.ordering.Queues[a.part]) || a.SinglesOnly {
 			return
 		}
-		wait, cancel = context.WithTimeout(ctx, time.Minute)
+		wait, cancel = context.WithTimeout(ctx, grace)
 		defer cancel()
 		s, version := a.version(wait, p.bases[a.part], tasks)
 		p.branches[a.part] = branch{session: s, version: version}
@@ -123,6 +124,13 @@ func (p *proposal) runSegments(ctx context.Context) {
 // is known to be behind is not waited for: it settles only what is ripe.
 func (p *proposal) worthWaitingFor(a *application) []*task {
 	tasks := segmentTasks(p.ordering.Runnable(a.part))
+	backlog := tasks
+	if i := slices.IndexFunc(tasks, func(t *task) bool { return t.height == p.open.height }); i >= 0 {
+		backlog = tasks[:i]
+	}
+	if ripe := a.ripe(p.bases[a.part], backlog, patience(p.round, 0)); ripe < len(backlog) {
+		return tasks[:ripe]
+	}
 	return tasks
 }
 

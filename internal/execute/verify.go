@@ -17,7 +17,7 @@ import (
 // verifyWait bounds a verifier's wait for data and results. It grows with the
 // round, so that a network which is merely slow decides in the end.
 func verifyWait(round int) time.Duration {
-	return time.Minute
+	return 600*time.Millisecond + time.Duration(round)*400*time.Millisecond
 }
 
 // Verify reports whether this node may vote for a proposed manifest: its data
