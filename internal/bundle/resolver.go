@@ -12,9 +12,9 @@ import (
 // its legs, and a round trip is worth about 50 legs, so a window below the least
 // saves nothing and one above the most gains nothing.
 const (
-	leastWindow = 1
-	firstWindow = 1
-	mostWindow  = 1
+	leastWindow = 8
+	firstWindow = 512
+	mostWindow  = 4096
 
 	// lap is the passes that a window may take before it shrinks. Ordinary
 	// chains need one pass a leg, and two more for the effects of their aborts.
@@ -71,7 +71,7 @@ func NewResolver(holdings Holdings) *Resolver {
 // Add appends bundles to the list.
 func (r *Resolver) Add(bundles ...*Bundle) {
 	for _, b := range bundles {
-		entry := format.Entry{Bundle: b.Position, Purses: make([]format.Purse, 1)}
+		entry := format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))}
 		r.bundles, r.guesses = append(r.bundles, b), append(r.guesses, guess{Entry: entry})
 	}
 }
@@ -203,7 +203,7 @@ func correct(run *run, old guess, results []protocol.Result) (_ guess, sure bool
 		return g, true
 	}
 	run.undo()
-	g.Purses = g.Purses[:g.known+1]
+	g.Purses = g.Purses[:len(b.Parts)]
 	return g, false
 }
 
