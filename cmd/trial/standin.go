@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/cmd/trial/internal/adversary"
 	"tidewater.example/megablock/cmd/trial/internal/hook"
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
@@ -49,10 +51,11 @@ func byzantineNodeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: rig.NodeCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, _, err := standInHome(); err != nil {
+			home, panel, err := standInHome()
+			if err != nil {
 				return err
 			}
-			return errors.ErrUnsupported
+			return adversary.Run(cmd.Context(), home, panel, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		},
 	}
 }

@@ -80,7 +80,7 @@ func New(c Config) (*Executor, error) {
 	}
 	if x.network != nil {
 		x.network.Handle(noticeTopic, x.handleNotice)
-		x.network.Handle(reportTopic, x.handleReports)
+		x.network.Handle(ReportTopic, x.handleReports)
 		x.network.Serve(fingerprintTopic, x.serveFingerprints)
 	}
 	return x, nil

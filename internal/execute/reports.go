@@ -8,8 +8,9 @@ import (
 	"tidewater.example/megablock/internal/report"
 )
 
-// Reports ride on the lane's batches, so they add bytes and no messages.
-var reportTopic = mesh.Topic{ID: 0x31, Class: mesh.Batches, MaxBytes: report.MaxMessageBytes}
+// ReportTopic carries result reports. They ride on the lane's batches, so they
+// add bytes and no messages.
+var ReportTopic = mesh.Topic{ID: 0x31, Class: mesh.Batches, MaxBytes: report.MaxMessageBytes}
 
 const (
 	// gatherReports lets the reports of applications that finish together share a message.
@@ -50,7 +51,7 @@ func (x *Executor) sendReports(ctx context.Context) error {
 			}
 		}
 		if len(standings) > 0 {
-			x.network.BroadcastSoon(reportTopic, report.Encode(standings))
+			x.network.BroadcastSoon(ReportTopic, report.Encode(standings))
 		}
 	}
 }
