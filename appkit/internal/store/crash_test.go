@@ -1,8 +1,10 @@
 package store
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,9 +39,25 @@ func (fs exclusiveLinks) Link(oldName, newName string) error {
 	return fs.FS.Link(oldName, newName)
 }
 
+// fingerprint stands for the names and contents of everything under a path.
+func fingerprint(fs vfs.FS, path string) string {
+	if !must(fs.Stat(path)).IsDir() {
+		file, sum := must(fs.Open(path)), sha256.New()
+		defer file.Close()
+		must(io.Copy(sum, file))
+		return fmt.Sprintf("%s=%x", path, sum.Sum(nil))
+	}
+	entries := must(fs.List(path))
+	slices.Sort(entries)
+	for i, name := range entries {
+		entries[i] = fingerprint(fs, fs.PathJoin(path, name))
+	}
+	return fmt.Sprint(path, entries)
+}
+
 // crashes runs work, and returns what would be left if it ended before any one
 // of its writes: with none of the unsynced data, as after a power loss, with
-// all of it, as after a kill, and with some.
+// all of it, as after a kill, and with some. It returns equal outcomes once.
 func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
 	var (
 		fs       = vfs.NewCrashableMem()
@@ -47,6 +65,7 @@ func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
 		promised atomic.Int64
 		mu       sync.Mutex
 		all      []crash
+		seen     = map[string]bool{}
 	)
 	record := func(at string) {
 		mu.Lock()
@@ -54,7 +73,10 @@ func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
 		before := promised.Load()
 		for _, percent := range []int{0, 25, 50, 75, 100} {
 			clone := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
-			all = append(all, crash{clone, fmt.Sprintf("%s, with %d%% of unsynced data", at, percent), before})
+			if outcome := fmt.Sprint(before, fingerprint(clone, "/")); !seen[outcome] {
+				seen[outcome] = true
+				all = append(all, crash{clone, fmt.Sprintf("%s, with %d%% of unsynced data", at, percent), before})
+			}
 		}
 	}
 	work(errorfs.Wrap(exclusiveLinks{fs, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -83,6 +83,9 @@ func openDisk(o Options) (*disk, error) {
 
 func pebbleOptions(o Options) *pebble.Options {
 	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebbleLogger{o.Log}, FormatMajorVersion: pebble.FormatValueSeparation}
+	// The default scheduler wakes the process ten times a second, to see whether it
+	// may run more compactions at once. That never changes here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Hashes and addresses do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
