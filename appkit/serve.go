@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -80,14 +80,14 @@ func parseOptions(program string, args []string) (options Options, err error) {
 }
 
 func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
-	key, err := config.LoadKey(path)
+	key, err := keyfile.Load(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
 	if _, key, err = ed25519.GenerateKey(nil); err != nil {
 		return nil, err
 	}
-	return key, config.SaveKey(path, key)
+	return key, keyfile.Save(path, key)
 }
 
 // Serve opens an application and serves it to its node. When ctx ends it saves

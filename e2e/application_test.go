@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/testnet"
 )
 
@@ -85,7 +86,7 @@ func TestTLSToAnApplicationAndToClients(t *testing.T) {
 	address, err := testnet.FreeAddresses(1)
 	check(t, err)
 	key, keyFile := testnet.Key("", ""), filepath.Join(dir, "ledger.key")
-	check(t, config.SaveKey(keyFile, key))
+	check(t, keyfile.Save(keyFile, key))
 	writeCertificate(t, v.home)
 	v.configure(func(c *config.Config) {
 		c.Applications = map[string]config.Application{"ledger": {Address: "tls:" + address[0], Key: config.AddressOf(key)}}
@@ -95,7 +96,7 @@ func TestTLSToAnApplicationAndToClients(t *testing.T) {
 	spawn(t, v.home.LogFile("ledger"), nil, "app", "ledger", "--", "--genesis", v.home.GenesisFile(), "--dir", filepath.Join(dir, "state"),
 		"--listen", "tls:"+address[0], "--key", keyFile, "--node-key", n.genesis.Validators[0].NodeKey.String())
 
-	check(t, config.SaveKey(v.home.AccountKeyFile("alice"), alice))
+	check(t, keyfile.Save(v.home.AccountKeyFile("alice"), alice))
 	secure := []string{"--home", string(v.home), "--ca", v.home.Path("api.pem"), "--timeout", patience.String()}
 	run(t, append([]string{"status", "--wait"}, secure...)...)
 	run(t, append([]string{"tx", "--node", "https://" + v.API, "--from", "alice", "ledger burn USD 1"}, secure...)...)

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/testnet"
 )
 
@@ -71,7 +72,7 @@ func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account
 	if !format.ValidName(name) {
 		return account{}, fmt.Errorf("%q cannot name a key: use up to %d letters, digits, '_' or '-'", name, format.MaxNameBytes)
 	}
-	err := config.SaveKey(home.AccountKeyFile(name), key)
+	err := keyfile.Save(home.AccountKeyFile(name), key)
 	if errors.Is(err, fs.ErrExist) {
 		err = fmt.Errorf("%s already has a key named %s: choose another name", home, name)
 	}
@@ -79,7 +80,7 @@ func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account
 }
 
 func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
-	key, err := config.LoadKey(home.AccountKeyFile(name))
+	key, err := keyfile.Load(home.AccountKeyFile(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no key named %s: see 'megablock keys'", home, name)
 	}

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/ed25519"
 	"log/slog"
 	"net"
 	"os"
@@ -71,26 +70,6 @@ func TestParseRejects(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte("[history]\nretention = '1GiB'\n[applications.a]\naddress = 'unix:a'"))
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = Parse(text) })
-}
-
-func TestKeyFilesArePrivate(t *testing.T) {
-	path := Home(t.TempDir()).NodeKeyFile()
-	_, key, _ := ed25519.GenerateKey(nil)
-	if err := SaveKey(path, key); err != nil {
-		t.Fatal(err)
-	}
-	if got, err := LoadKey(path); err != nil || !got.Equal(key) {
-		t.Fatalf("LoadKey() gave another key, or the error %v", err)
-	}
-	if SaveKey(path, key) == nil {
-		t.Error("SaveKey replaced a key")
-	}
-	if err := os.Chmod(path, 0o640); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := LoadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
-		t.Errorf("LoadKey() of a shared file = %v, want the remedy", err)
-	}
 }
 
 func TestSocketInADeepHome(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/supervise"
 )
 
@@ -69,12 +70,12 @@ func loadSettings(home config.Home) (*settings, error) {
 }
 
 func (s *settings) loadKeys() (err error) {
-	if s.nodeKey, err = config.LoadKey(s.home.NodeKeyFile()); err != nil {
+	if s.nodeKey, err = keyfile.Load(s.home.NodeKeyFile()); err != nil {
 		return err
 	}
 	address := config.AddressOf(s.nodeKey)
 	i := slices.IndexFunc(s.genesis.Validators, func(v genesis.Validator) bool { return v.NodeKey == address })
-	s.consensusKey, err = config.LoadKey(s.home.ConsensusKeyFile())
+	s.consensusKey, err = keyfile.Load(s.home.ConsensusKeyFile())
 	switch {
 	case i < 0 && errors.Is(err, fs.ErrNotExist):
 		return nil // a follower

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/signer"
 )
 
@@ -159,11 +160,11 @@ func (n Node) Write(home config.Home) error {
 	if err := os.MkdirAll(string(data), 0o700); err != nil {
 		return err
 	}
-	if err := config.SaveKey(home.NodeKeyFile(), n.NodeKey); err != nil {
+	if err := keyfile.Save(home.NodeKeyFile(), n.NodeKey); err != nil {
 		return err
 	}
 	if n.ConsensusKey != nil {
-		if err := config.SaveKey(home.ConsensusKeyFile(), n.ConsensusKey); err != nil {
+		if err := keyfile.Save(home.ConsensusKeyFile(), n.ConsensusKey); err != nil {
 			return err
 		}
 		if err := signer.Create(data.SignerFile()); err != nil {

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 )
 
 func layOut(t *testing.T, seed string) *Network {
@@ -58,7 +59,7 @@ func TestHomesLoad(t *testing.T) {
 		if c, err := config.Load(home.ConfigFile()); !slices.Contains(c.Mesh.Followers, follower) {
 			t.Errorf("%s: followers = %v, %v", node.Name, c.Mesh.Followers, err)
 		}
-		if _, err := config.LoadKey(home.ConsensusKeyFile()); (err == nil) != (i < len(g.Validators)) {
+		if _, err := keyfile.Load(home.ConsensusKeyFile()); (err == nil) != (i < len(g.Validators)) {
 			t.Errorf("%s: LoadKey(consensus) = %v", node.Name, err)
 		}
 	}

@@ -30,6 +30,7 @@ import (
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/signer"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, home config.Home, panel *hook.Panel, log *slog.Log
 	if err != nil {
 		return err
 	}
-	key, err := config.LoadKey(home.ConsensusKeyFile())
+	key, err := keyfile.Load(home.ConsensusKeyFile())
 	if err != nil {
 		return err
 	}
