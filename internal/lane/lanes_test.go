@@ -269,10 +269,17 @@ func TestInvalidCuts(t *testing.T) {
 	b := newChain(1, 1, newTxs(100))[0]
 	n.nodes[0].receiveBatch(1, b.Bytes)
 	run := format.Run{Lane: 1, Tip: b.Digest, Count: 1}
+	txs := newTxs(1000)
+	long := newChain(1, format.MaxCutBytes/maxRuns/(len(txs)*len(txs[0].Bytes))+1, txs)
+	for _, b := range long {
+		n.nodes[0].receiveBatch(1, b.Bytes)
+	}
+	longRun := format.Run{Lane: 1, Tip: long[len(long)-1].Digest, Count: len(long)}
 	for name, cut := range map[string]format.Cut{
 		"no such lane": {{Lane: 2, Count: 1}},
 		"another lane": {{Lane: 0, Tip: b.Digest, Count: 1}},
-		"too large":    slices.Repeat(format.Cut{run}, format.MaxCutBytes/len(b.Bytes)+1),
+		"too large":    slices.Repeat(format.Cut{longRun}, maxRuns),
+		"many holes":   slices.Repeat(format.Cut{run}, maxRuns+1),
 	} {
 		if _, err := n.nodes[0].Batches(t.Context(), cut, 1); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v", name, err)

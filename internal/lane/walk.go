@@ -38,9 +38,14 @@ type step struct {
 
 func (l *Lanes) newWalk(cut format.Cut) (*walk, error) {
 	w := &walk{lanes: l, runs: make([]trail, len(cut))}
+	runs := make([]int, len(l.genesis.Validators)) // by lane
 	for i, run := range cut {
 		if run.Lane >= len(l.genesis.Validators) {
 			return nil, fmt.Errorf("%w: there is no lane %d", ErrInvalid, run.Lane)
+		}
+		// Each run can leave a hole in its lane, and a cut mends only maxRuns of them.
+		if runs[run.Lane]++; runs[run.Lane] > maxRuns {
+			return nil, fmt.Errorf("%w: lane %d has over %d runs", ErrInvalid, run.Lane, maxRuns)
 		}
 		w.runs[i].Run = run
 	}
