@@ -118,7 +118,8 @@ func (o *overruns) note(height, window format.Height, bundles ...format.Position
 	}
 	maps.DeleteFunc(o.since, func(_ format.Position, since format.Height) bool { return since+window < height })
 	for _, at := range bundles {
-		if _, known := o.since[at]; !known {
+		// A hint ahead of its bundle would start it off deep in the back-off.
+		if _, known := o.since[at]; !known && at.Ordered <= height {
 			o.since[at] = height
 		}
 	}
