@@ -140,6 +140,9 @@ func (r *responder) certificates(ask wire.Ask) (run [][]byte) {
 // witnessed returns the latest statement of a validator that this node has seen.
 func (r *responder) witnessed(now view, validator int) *signer.Statement {
 	latest := r.inbox.lastFrom(validator)
+	if !r.roster.signed(validator, latest) {
+		latest = signer.Statement{} // passing junk on would make this node the forger
+	}
 	for round := max(now.Round-roundReach, 0); round <= now.Round+1; round++ {
 		for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
 			position := signer.Position{Height: now.Height, Round: round, Step: step}

@@ -121,6 +121,40 @@ func TestLiesToReturningValidator(t *testing.T) {
 	}
 }
 
+// Forged votes must cost their bearer its next hearing, and the state machine nothing.
+func TestForgedTallyIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(0) // alone, it stays at height 1
+	e := c.nodes[0]
+	c.await("a session", e.replayed.Load)
+	vote := signer.Statement{Position: signer.Position{Height: 1, Step: signer.Prevote}}
+	answer := func(validator int) []byte {
+		votes := []wire.Vote{{Validator: validator, Statement: resign(e.roster, 1, vote)}}
+		return wire.Answer{Tallies: []wire.Tally{{Votes: votes}}}.Append(nil)
+	}
+	for validator, genuine := range map[int]bool{1: true, 2: false, 4: false} {
+		if err := e.repair.accept(3, answer(validator)); (err == nil) != genuine {
+			t.Errorf("validator 1's vote in the name of %d: %v", validator, err)
+		}
+	}
+}
+
+// One junk vote from far ahead must not keep its sender from ever greeting its peers again.
+func TestJunkIsNotWitnessed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(c.all()...)
+	junk := signer.Statement{Position: signer.Position{Height: 1 << 40, Step: signer.Prevote}}
+	c.await("the junk to arrive", func() bool {
+		c.meshes.Mesh(3).Broadcast(wire.VoteTopic, junk.Append(nil))
+		return !slices.ContainsFunc(c.nodes[:3], func(n *node) bool { return n.inbox.lastFrom(3).Height != junk.Height })
+	})
+	c.stop(3)
+	c.start(3)
+	c.awaitVoting(3)
+}
+
 func TestJunkFlood(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)

@@ -83,7 +83,8 @@ type inbox struct {
 	now     view
 	shelves map[format.Height]*shelf // the current height and its two neighbours
 	queue   []delivery
-	latest  []signer.Statement // by validator: the last that it pushed, unchecked
+	latest  []signer.Statement // by validator: the furthest that it pushed, unchecked
+	claimed []format.Height    // by validator: the height of its last push, which may have fallen
 	active  []format.Height    // by validator: the last height at which it took part
 	quiet   time.Time          // from when the lack of progress is suspicious
 }
@@ -95,6 +96,7 @@ func newInbox(roster *roster, network mesh.Network, evidence *evidence, height f
 		now:     view{Turn: wire.Turn{Height: height}},
 		shelves: map[format.Height]*shelf{},
 		latest:  make([]signer.Statement, roster.size()),
+		claimed: make([]format.Height, roster.size()),
 		active:  make([]format.Height, roster.size()),
 	}
 }
@@ -133,7 +135,7 @@ func (in *inbox) admit(from int, s signer.Statement) bool {
 	if s.After(in.latest[from].Position) {
 		in.latest[from] = s
 	}
-	in.active[from] = max(in.active[from], s.Height)
+	in.claimed[from], in.active[from] = s.Height, max(in.active[from], s.Height)
 	shelf := in.shelfFor(turnOf(s))
 	if shelf == nil || shelf.pushes[from] >= pushesPerRound*(in.roundAt(s.Height)+roundReach) {
 		return false
@@ -187,12 +189,12 @@ func (in *inbox) addVote(validator int, s signer.Statement) {
 	}
 }
 
-// addTally takes votes that a peer has passed on.
+// addTally takes verified votes that a peer has passed on.
 func (in *inbox) addTally(peer int, tally wire.Tally) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	first := tally.Votes[0]
-	if in.now.votes == nil || first.Height != in.now.Height || len(in.queue) > maxQueued || len(tally.Votes) > in.roster.size() {
+	if in.now.votes == nil || first.Height != in.now.Height || len(in.queue) > maxQueued {
 		return
 	}
 	if set := in.now.set(first.Round, first.Step); set != nil && tally.Quorum {
@@ -203,9 +205,7 @@ func (in *inbox) addTally(peer int, tally wire.Tally) {
 	// A new name for every round that it does reach renews that allowance.
 	from := peerID(peer) + "/" + p2p.ID(strconv.Itoa(in.now.Round))
 	for _, vote := range tally.Votes {
-		if vote.Validator < in.roster.size() {
-			in.enqueue(delivery{from: from, vote: in.roster.cometVote(vote.Validator, vote.Statement)})
-		}
+		in.enqueue(delivery{from: from, vote: in.roster.cometVote(vote.Validator, vote.Statement)})
 	}
 }
 
@@ -308,6 +308,13 @@ func (in *inbox) lastFrom(validator int) signer.Statement {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.latest[validator]
+}
+
+// claimsAbove reports whether a validator's last push was for a height above the given one.
+func (in *inbox) claimsAbove(validator int, height format.Height) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.claimed[validator] > height
 }
 
 // presume counts validators as having taken part at a height whose votes this node missed.

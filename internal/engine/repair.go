@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ const (
 	askTimeout  = 3 * time.Second
 	// A peer that has answered with a forgery is not asked again for this long.
 	liarPause = 10 * time.Second
+	// Likewise one that has voted at a later height, and cannot show how it got there.
+	boastPause = 2 * time.Second
 	// followerAsks is how many validators a follower waits on at once, so that one
 	// that is slow does not delay it.
 	followerAsks = 2
@@ -66,7 +69,7 @@ func (r *repair) run(ctx context.Context) {
 			}
 		}
 		next := r.store.height() + 1
-		r.askAny(ctx, func(validator int) bool { return r.inbox.lastFrom(validator).Height > next })
+		r.askAny(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
 		if now := time.Now(); now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) >= stallAfter || r.Newest() > next) {
 			stallAsked = now
 			r.askAny(ctx, func(int) bool { return true })
@@ -117,6 +120,7 @@ func (r *repair) call(ctx context.Context, validator int, greeting bool) time.Du
 	r.metrics.asks.Inc()
 	ask := r.standing()
 	ask.Greeting = greeting
+	ahead := !greeting && r.inbox.claimsAbove(validator, ask.Height)
 	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.AskTopic, ask.Append(nil))
 	if err != nil {
 		return stallRepeat
@@ -127,6 +131,9 @@ func (r *repair) call(ctx context.Context, validator int, greeting bool) time.Du
 	}
 	if greeting {
 		r.voter.hear(validator)
+	}
+	if ahead && r.Newest() < ask.Height {
+		return boastPause
 	}
 	return 0
 }
@@ -159,10 +166,42 @@ func (r *repair) accept(from int, reply []byte) error {
 		r.voter.witness(s.Position)
 	}
 	for _, tally := range answer.Tallies {
-		r.inbox.addTally(from, tally)
+		if tally.Votes, err = r.news(tally.Votes); err != nil {
+			return err
+		}
+		if len(tally.Votes) > 0 {
+			r.inbox.addTally(from, tally)
+		}
 	}
 	if answer.Proposal != nil {
 		r.inbox.addProposal(answer.Proposal)
 	}
 	return nil
+}
+
+// news returns the votes of a tally that this node lacks, and fails if one is forged.
+// The state machine checks signatures too, but it cannot say whose fault they are,
+// and consensus waits while it does.
+func (r *repair) news(votes []wire.Vote) (unknown []wire.Vote, err error) {
+	now := r.inbox.view()
+	if votes[0].Height != now.Height {
+		return nil, nil
+	}
+	if len(votes) > r.roster.size() {
+		return nil, errors.New("a tally with more votes than there are validators")
+	}
+	set := now.set(votes[0].Round, votes[0].Step)
+	for _, vote := range votes {
+		if vote.Validator >= r.roster.size() {
+			return nil, errors.New("a tally with a vote by nobody")
+		}
+		if held := set.GetByIndex(r.roster.Seat[vote.Validator]); held != nil && bytes.Equal(held.Signature, vote.Signature[:]) {
+			continue
+		}
+		if !r.roster.signed(vote.Validator, vote.Statement) {
+			return nil, errors.New("a tally with a forged vote")
+		}
+		unknown = append(unknown, vote)
+	}
+	return unknown, nil
 }

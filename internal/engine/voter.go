@@ -166,7 +166,7 @@ func (v *voter) vet() error {
 		if err := v.signer.Abstain(through); err != nil {
 			return err
 		}
-		v.engine.log.Warn("the signer's file is missing or out of date, so this validator abstains for now",
+		v.engine.log.Warn("the signer's file is missing or out of date, or its key runs twice, so this validator abstains for now",
 			"through", through, "missing", record.Lost, "recorded", record.Last(), "witnessed", unknown)
 	}
 	abstain := v.signer.Record().Abstain
