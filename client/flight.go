@@ -131,6 +131,7 @@ func (t *turn) giveUp(f *flight) {
 // setBack ends the current attempt.
 func (t *turn) setBack(f *flight, err error) {
 	f.session, f.lastErr = nil, err
+	t.roster.disappoint(f.endpoint, t.now)
 	if f.Setback != nil {
 		f.Setback(Setback{Endpoint: f.endpoint, Err: err})
 	}

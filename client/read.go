@@ -131,6 +131,7 @@ func (c *Client) noteSetback(o ReadOptions, endpoint int, err error) blame {
 	if o.Setback != nil {
 		o.Setback(Setback{Endpoint: endpoint, Err: err})
 	}
+	c.roster.disappoint(endpoint, time.Now())
 	blame := blameFor(err)
 	if blame == blameEndpoint {
 		c.roster.avoid(endpoint, time.Now())

@@ -11,6 +11,11 @@ import (
 // stayed silent.
 const avoidFor = 10 * time.Second
 
+// retryDraws is among how many endpoints a retry chooses. With a third of them
+// swallowing requests, one retry in 27 goes to such a one, and not one in 3. More
+// draws would heap the retries after a stall on a few endpoints.
+const retryDraws = 3
+
 // none stands where an endpoint's index is wanted and there is no such
 // endpoint.
 const none = -1
@@ -21,7 +26,7 @@ type roster struct {
 	members    []member
 	everyone   []int
 	totalPower int64
-	// epoch anchors member.avoidUntil to the monotonic clock.
+	// epoch anchors the members' times to the monotonic clock.
 	epoch time.Time
 }
 
@@ -30,10 +35,17 @@ type member struct {
 	validator  int
 	power      int64
 	avoidUntil atomic.Int64
+	failedAt   atomic.Int64 // when an attempt last brought no answer
 }
 
 func (r *roster) avoid(endpoint int, now time.Time) {
 	r.members[endpoint].avoidUntil.Store(int64(now.Sub(r.epoch) + avoidFor))
+}
+
+// disappoint notes an attempt without an answer. That proves no fault, since the
+// network may be slow or full, and so only affects where retries go.
+func (r *roster) disappoint(endpoint int, now time.Time) {
+	r.members[endpoint].failedAt.Store(int64(now.Sub(r.epoch)))
 }
 
 func (r *roster) avoided(endpoint int, now time.Time) bool {
@@ -47,13 +59,24 @@ func (r *roster) choose(entry []int, previous int, heard *testimony, now time.Ti
 	var endpoint int
 	if previous == none {
 		endpoint = r.draw(entry, now, nil)
-	} else if endpoint = r.draw(r.everyone, now, func(e int) bool { return e == previous || heard.includes(e) }); endpoint == none {
+	} else if endpoint = r.drawBest(now, func(e int) bool { return e == previous || heard.includes(e) }); endpoint == none {
 		endpoint = r.draw(r.everyone, now, func(e int) bool { return e == previous })
 	}
 	if endpoint == none {
 		endpoint = r.draw(r.everyone, now, nil)
 	}
 	return endpoint
+}
+
+// drawBest returns the one of a few draws that has gone longest without disappointing.
+func (r *roster) drawBest(now time.Time, skip func(int) bool) int {
+	best := r.draw(r.everyone, now, skip)
+	for i := 1; i < retryDraws && best != none; i++ {
+		if e := r.draw(r.everyone, now, skip); e != none && r.members[e].failedAt.Load() < r.members[best].failedAt.Load() {
+			best = e
+		}
+	}
+	return best
 }
 
 // draw picks evenly among the candidates that are neither avoided nor skipped.

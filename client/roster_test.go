@@ -1,0 +1,32 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+// A third of the endpoints admit everything and order nothing, which no reply proves.
+func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
+	const endpoints, swallowing, retries = 99, 33, 10_000
+	r := roster{members: make([]member, endpoints), epoch: time.Unix(0, 0)}
+	for endpoint := range endpoints {
+		r.everyone = append(r.everyone, endpoint)
+		r.disappoint(endpoint, time.Unix(1, 0)) // as after a stall
+	}
+	now := time.Unix(5, 0)
+	for endpoint := range swallowing {
+		r.disappoint(endpoint, now)
+	}
+	var first, again int
+	for range retries {
+		if r.choose(nil, none, new(testimony), now) < swallowing {
+			first++
+		}
+		if r.choose(nil, 0, new(testimony), now) < swallowing {
+			again++
+		}
+	}
+	if first < retries/4 || again > retries/15 {
+		t.Errorf("of %d each, they got %d first attempts and %d retries; want a third and a 27th", retries, first, again)
+	}
+}
