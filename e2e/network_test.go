@@ -87,11 +87,15 @@ func newNetworkOf(t *testing.T, applications []genesis.Application, powers ...in
 		check(t, layout.WriteHome(i, home))
 		n.nodes = append(n.nodes, &node{
 			network: n, NodeSpec: spec, name: name, home: home,
-			raw: apiv1connect.NewNodeServiceClient(&http.Client{Timeout: patience}, "http://"+spec.API),
+			raw: rawClient(spec.API),
 		})
 	}
 	n.client = n.connect()
 	return n
+}
+
+func rawClient(address string) apiv1connect.NodeServiceClient {
+	return apiv1connect.NewNodeServiceClient(&http.Client{Timeout: patience}, "http://"+address)
 }
 
 // startNetwork returns a network whose nodes are all ready.
