@@ -46,6 +46,15 @@ linters:
             - {pkg: os$, desc: pure packages do no I/O}
             - {pkg: net$, desc: pure packages do no I/O}
             - {pkg: math/rand, desc: results must be the same on every validator}
+        independent-checker:
+          files: ["**/cmd/trial/internal/model/**", "**/cmd/trial/internal/check/**"]
+          deny:
+            - {pkg: tidewater.example/megablock/app, desc: the model shares no code with the applications or the kit}
+        independent-verifier:
+          files: ["**/cmd/trial/internal/model/**", "**/cmd/trial/internal/check/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal, desc: the checker shares no code with the node}
+            - {pkg: tidewater.example/megablock/client, desc: the checker shares no code with the client}
         engine-is-hidden:
           files: ["!**/internal/engine/**", "!**/internal/signer/**", "!**/internal/certificate/**", "!**/internal/abci/**", "!**/cmd/trial/**", "!$test"]
           deny:

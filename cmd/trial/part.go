@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/megablock/cmd/trial/internal/check"
 	"tidewater.example/megablock/cmd/trial/internal/load"
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -40,6 +41,9 @@ type part struct {
 	validators    []int
 	clients       bool
 	share, shares int
+	// tamper, unless nil, stands between the clients and their witness. It is how
+	// tests plant the bugs of a client.
+	tamper func(record.Witness, check.Config) record.Witness
 
 	workload *workload.Workload
 	log      *slog.Logger

@@ -10,9 +10,14 @@ import (
 )
 
 func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
-	return check.New(check.Config{
+	config := check.Config{
 		Genesis: g, Accounts: p.accounts.Addresses, Share: p.share, Shares: p.shares, Honest: rig.Honest(p.workload),
 		Now: func() time.Duration { return p.timeline.Now() }, // there is no timeline yet
 		Log: p.log,
-	})
+	}
+	checker, err := check.New(config)
+	if err == nil && p.tamper != nil {
+		return p.tamper(checker, config), nil
+	}
+	return checker, err
 }

@@ -67,7 +67,7 @@ func (c *Checker) catchUp(ctx context.Context) (height format.Height, ok bool) {
 	case errors.Is(err, errStalled) && height < committed:
 		c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator serves height %d", committed, height+1)
 	case err != nil:
-		c.findings.lapse("the checker reached only height %d of %d: %v", height, target, err)
+		c.inspect(func(r *replay) { r.findings.lapse("the checker reached only height %d of %d: %v", height, target, err) })
 	}
 	return height, err == nil
 }
@@ -142,11 +142,11 @@ func (c *Checker) auditValidator(ctx context.Context, v *validator, height forma
 
 // awaitValidator waits until a validator and all its applications have a height.
 func (c *Checker) awaitValidator(ctx context.Context, v *validator, height format.Height) error {
-	state := "it does not answer"
-	err := await(ctx, height, func() (format.Height, error) {
+	state, restoring := "it does not answer", false
+	poll := func() (format.Height, error) {
 		status, err := call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
-		if err != nil {
-			return 0, nil //nolint:nilerr // it may be starting
+		if restoring = status.GetPhase() == apiv1.Phase_PHASE_RESTORING; err != nil {
+			return 0, nil // it may be starting
 		}
 		if status.GetPhase() == apiv1.Phase_PHASE_DISSENTING && v.honest {
 			c.findings.violate(record.RuleAgreement, "%s computed roots that differ from the committed ones: %s", v, status.GetDetail())
@@ -158,7 +158,11 @@ func (c *Checker) awaitValidator(ctx context.Context, v *validator, height forma
 		}
 		state = fmt.Sprintf("%v at height %d of %d: %s", status.GetPhase(), reached, height, status.GetDetail())
 		return format.Height(reached), nil
-	})
+	}
+	err := await(ctx, height, poll)
+	for restoring && errors.Is(err, errStalled) { // a snapshot brings no height until it is whole
+		err = await(ctx, height, poll)
+	}
 	if errors.Is(err, errStalled) && c.nobodyHas(ctx, height) {
 		c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator has it", height)
 	}

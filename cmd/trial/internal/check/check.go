@@ -15,8 +15,6 @@ package check
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -35,8 +33,6 @@ const (
 	gatherPeriod = 20 * time.Millisecond
 	// readAhead is how many verified megablocks may wait for the model.
 	readAhead = 4
-	// mostFindings is how many findings of one kind are spelt out.
-	mostFindings = 3
 )
 
 // A Config says which network to check, and for whom.
@@ -75,13 +71,15 @@ func New(config Config) (*Checker, error) {
 	c := &Checker{
 		config:     config,
 		validators: newValidators(config.Genesis, config.Honest),
-		findings:   &findings{now: config.Now, log: config.Log, counts: map[kind]int{}},
+		findings:   newFindings(config.Now, config.Log),
 		probes:     make(chan probe, probers),
 	}
 	c.commits = newCommits(config.Genesis, c.findings)
 	c.receipts = newReceipts(c.commits, c.findings)
 	var err error
-	c.replay, err = newReplay(config, c.findings)
+	// A phase may be advisory, so what the replay finds counts from when its height
+	// was first seen, however far behind it runs.
+	c.replay, err = newReplay(config, c.findings.datedBy(func() time.Duration { return c.commits.seen(c.replay.model.Height() + 1) }))
 	return c, err
 }
 
@@ -181,77 +179,4 @@ func (b *inbox[T]) take() []T {
 	items := b.items
 	b.items = make([]T, 0, len(items))
 	return items
-}
-
-// findings collects what is wrong. It is safe for concurrent use.
-type findings struct {
-	now func() time.Duration
-	log *slog.Logger
-
-	mu     sync.Mutex
-	list   record.Findings
-	counts map[kind]int
-	// blind is set once the checker has missed something, after which what it
-	// finds proves nothing.
-	blind bool
-}
-
-// A kind of finding is one message. One fault tends to cause thousands of a
-// kind, which must not crowd out the first of another.
-type kind struct {
-	rule    record.Rule // zero for a lapse
-	message string
-}
-
-func (f *findings) violate(rule record.Rule, message string, args ...any) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.admit(kind{rule, message}) {
-		v := record.Violation{Rule: rule, At: f.now(), Detail: fmt.Sprintf(message, args...)}
-		f.list.Violations = append(f.list.Violations, v)
-		f.log.Error("violation", "rule", rule, "detail", v.Detail)
-	}
-}
-
-// lapse notes something that could not be checked, so the run cannot pass.
-func (f *findings) lapse(message string, args ...any) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.admit(kind{0, message}) {
-		l := record.Lapse{At: f.now(), Detail: fmt.Sprintf(message, args...)}
-		f.list.NotRun = append(f.list.NotRun, l)
-		f.log.Warn("not checked", "detail", l.Detail)
-	}
-}
-
-// abandon notes a lapse that ends all checking.
-func (f *findings) abandon(message string, args ...any) {
-	f.lapse(message, args...)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.blind = true
-}
-
-var errAbandoned = errors.New("checking was abandoned")
-
-// err returns errAbandoned or nil.
-func (f *findings) err() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.blind {
-		return errAbandoned
-	}
-	return nil
-}
-
-func (f *findings) admit(k kind) bool {
-	f.counts[k]++
-	return !f.blind && f.counts[k] <= mostFindings
-}
-
-func (f *findings) all() (all record.Findings) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	all.Add(f.list)
-	return all
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -26,7 +27,6 @@ type commit struct {
 	certificate []byte
 	manifest    *format.Manifest
 	header      *types.Header
-	block       format.Hash // the hash of the header
 }
 
 // commits verifies certificates with CometBFT's own code and none of the
@@ -39,8 +39,14 @@ type commits struct {
 	mu         sync.Mutex
 	validators *types.ValidatorSet
 	recent     []*commit // newest first
-	decided    map[format.Height]format.Hash
+	decided    map[format.Height]decision
 	highest    format.Height
+}
+
+// A decision is the first block that was seen committed at a height, and when.
+type decision struct {
+	block format.Hash
+	seen  time.Duration
 }
 
 func newCommits(g *genesis.Genesis, f *findings) *commits {
@@ -50,7 +56,7 @@ func newCommits(g *genesis.Genesis, f *findings) *commits {
 	}
 	return &commits{
 		chainID: g.Hash().String()[:types.MaxChainIDLen], findings: f,
-		validators: types.NewValidatorSet(validators), decided: map[format.Height]format.Hash{},
+		validators: types.NewValidatorSet(validators), decided: map[format.Height]decision{},
 	}
 }
 
@@ -73,10 +79,10 @@ func (cs *commits) verify(certificate []byte) (*commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &commit{certificate, manifest, signed.Header, format.Hash(signed.Hash())}
+	c := &commit{certificate, manifest, signed.Header}
 	cs.recent = slices.Insert(cs.recent[:min(len(cs.recent), recentCommits-1)], 0, c)
 	cs.highest = max(cs.highest, manifest.Height)
-	cs.decide(manifest.Height, c.block)
+	cs.decide(manifest.Height, format.Hash(signed.Hash()))
 	if parent := signed.LastBlockID.Hash; len(parent) == len(format.Hash{}) {
 		cs.decide(manifest.Height-1, format.Hash(parent))
 	}
@@ -85,10 +91,20 @@ func (cs *commits) verify(certificate []byte) (*commit, error) {
 
 func (cs *commits) decide(height format.Height, block format.Hash) {
 	if first, known := cs.decided[height]; !known {
-		cs.decided[height] = block
-	} else if first != block {
-		cs.findings.violate(record.RuleFinality, "height %d was committed twice: as block %s, and as %s", height, first, block)
+		cs.decided[height] = decision{block, cs.findings.now()}
+	} else if first.block != block {
+		cs.findings.violate(record.RuleFinality, "height %d was committed twice: as block %s, and as %s", height, first.block, block)
 	}
+}
+
+// seen returns when a height was first known to be committed, or else the present.
+func (cs *commits) seen(height format.Height) time.Duration {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if d, known := cs.decided[height]; known {
+		return d.seen
+	}
+	return cs.findings.now()
 }
 
 // newest returns the highest height that is known to be committed.

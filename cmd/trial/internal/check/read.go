@@ -47,6 +47,8 @@ func (r *replay) checkHeight(read reading) {
 func (r *replay) hear(read reading) {
 	r.checkHeight(read)
 	switch {
+	case read.Key == nil && read.Manifest == nil && !read.Unsettled:
+		// It claims nothing, and its height may be a liar's.
 	case read.Height <= r.model.Height():
 		r.judge(read)
 	case r.counts.waiting == maxQueued:

@@ -1,0 +1,115 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"tidewater.example/megablock/cmd/trial/internal/model/modeltest"
+	"tidewater.example/megablock/format"
+)
+
+// The rules themselves are compared with the real applications in cmd/trial.
+
+var dollar = format.Text("USD")
+
+type fixture struct {
+	*Model
+	t          testing.TB
+	alice, bob format.Address
+}
+
+func newFixture(t testing.TB) fixture {
+	g, accounts := modeltest.Genesis(2)
+	m, err := New(g, accounts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fixture{m, t, accounts[0], accounts[1]}
+}
+
+// height commits one transaction from Alice, or none.
+func (f fixture) height(legs ...format.Leg) (outcome format.Outcome) {
+	if len(legs) > 0 {
+		outcome = f.Run(modeltest.Tx(f.alice, 0, 0, legs...), 1000).Outcome
+	}
+	if err := f.Commit(); err != nil {
+		f.t.Fatal(err)
+	}
+	return outcome
+}
+
+func (f fixture) want(key Key, height format.Height, want string) {
+	f.t.Helper()
+	value, err := f.Read(key, height)
+	if values, _ := format.ParseValues(value); err != nil || values.String() != want {
+		f.t.Errorf("%v at height %d is [%v], %v; want [%s]", key, height, values, err, want)
+	}
+}
+
+func TestPastHeightsStayReadableForAWhile(t *testing.T) {
+	f, stranger := newFixture(t), format.Address{7}
+	key := Key{"ledger", format.EncodeCall("account", stranger.Value())}
+	f.height()
+	f.height(modeltest.Leg("ledger", "transfer", stranger.Value(), dollar, format.Uint(5)))
+	f.height()
+	f.height(modeltest.Leg("ledger", "transfer", stranger.Value(), dollar, format.Uint(1)))
+	for height, want := range []string{"", "", "5 0 0 0", "5 0 0 0", "6 0 0 0"} {
+		f.want(key, format.Height(height), want)
+	}
+	for range mostKept {
+		f.height()
+	}
+	f.want(key, 4, "6 0 0 0")
+	if _, err := f.Read(key, 3); !errors.Is(err, ErrForgotten) || f.versions() != 0 {
+		t.Errorf("a read beyond the kept heights gives %v, and %d versions are left", err, f.versions())
+	}
+}
+
+func TestARejectedBundleLeavesNoTrace(t *testing.T) {
+	f := newFixture(t)
+	outcome := f.height(
+		modeltest.Leg("ledger", "withdraw", dollar, format.Uint(5)),
+		modeltest.Leg("exchange", "deposit", f.bob.Value(), dollar, format.Uint(3)),
+		modeltest.Leg("names", "register", format.Text("shop"), format.Uint(5), format.Uint(0)))
+	if outcome != format.Reject(2, format.CodePurseNotEmpty, "") {
+		t.Errorf("the outcome is %v", outcome)
+	}
+	if keys, _ := f.Sample(1000); len(keys) > 0 {
+		t.Errorf("it wrote %v", keys)
+	}
+}
+
+func TestDraftsLapseUnlessTheyHoldMoney(t *testing.T) {
+	f := newFixture(t)
+	list := modeltest.Leg("auction", "list", format.Uint(9), format.Uint(0))
+	f.height(list)
+	f.height(list, modeltest.Leg("ledger", "withdraw", dollar, format.Uint(5)), modeltest.Leg("auction", "bid", format.Uint(1025), format.Uint(5)))
+	for range draftLife {
+		f.height(list)
+	}
+	f.want(Key{"auction", format.EncodeCall("lot", format.Uint(1024))}, f.Height(), "")
+	f.want(Key{"auction", format.EncodeCall("lot", format.Uint(1025))}, f.Height(), fmt.Sprintf("@%v 10 @%[1]v 5 5", f.alice))
+}
+
+func TestTheAuditNoticesMoneyFromNowhere(t *testing.T) {
+	for _, app := range []string{"ledger", "exchange"} {
+		f := newFixture(t)
+		f.app(app).on("conjure", func(*leg) {
+			switch accounts := f.app(app).tables[0].(type) {
+			case *table[format.Address, Amounts]:
+				accounts.set(format.Address{7}, dollars(1))
+			case *table[format.Address, trader]:
+				accounts.set(format.Address{7}, trader{Balance: dollars(1)})
+			}
+		})
+		if f.Run(modeltest.Tx(f.alice, 0, 0, modeltest.Leg(app, "conjure")), 0); f.Commit() == nil {
+			t.Errorf("%s made money unnoticed", app)
+		}
+	}
+	g, accounts := modeltest.Genesis(2)
+	g.Applications[2].Holdings["CHF"]++
+	if _, err := New(g, accounts); err == nil {
+		t.Error("a genesis whose holdings differ from the books was accepted")
+	}
+}

@@ -1,0 +1,261 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/appkit/appkittest"
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/cmd/trial/internal/model"
+	"tidewater.example/megablock/cmd/trial/internal/model/modeltest"
+	"tidewater.example/megablock/cmd/trial/internal/traffic"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// TestTheModelAgreesWithTheApplications sends both the same random calls, made
+// from the method tables of the document. Workloads reach only the main paths,
+// and this the rest: every method must apply at least once. It lives here because
+// the model's own package must not import the applications.
+func TestTheModelAgreesWithTheApplications(t *testing.T) {
+	const seeds, transactions = 3, 25_000
+	methods, applied := documentedMethods(t), map[string]bool{}
+	for seed := range uint64(seeds) {
+		d := newDuel(t, seed, methods)
+		for range transactions {
+			if legs := d.transaction(); d.run(t, legs).Status == format.Applied {
+				for _, leg := range legs {
+					method, _, _ := format.CutMethod(leg.Call)
+					applied[leg.App+" "+method] = true
+				}
+			}
+		}
+	}
+	for _, words := range methods {
+		if !applied[words[0]+" "+words[1]] {
+			t.Errorf("%s never applied", words[:2])
+		}
+	}
+}
+
+// documentedMethods returns each method's application, name and parameters.
+func documentedMethods(t *testing.T) (methods [][]string) {
+	document, err := os.ReadFile("../../docs/applications.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	row := regexp.MustCompile("(?m)^\\| `([^`]+)` \\| [^|]+\\|$")
+	for _, section := range strings.Split(string(document), "\n## ") {
+		title, _, _ := strings.Cut(section, "\n")
+		owners := []string{title}
+		if strings.HasPrefix(title, "The till") {
+			owners = apps.Names()[3:]
+		}
+		for _, match := range row.FindAllStringSubmatch(section, -1) {
+			for _, owner := range owners {
+				methods = append(methods, append([]string{owner}, strings.Fields(match[1])...))
+			}
+		}
+	}
+	if len(methods) < 60 {
+		t.Fatalf("found only %d methods", len(methods))
+	}
+	return methods
+}
+
+// A duel is the real applications and the model, side by side.
+type duel struct {
+	*rand.Rand
+	methods [][]string
+	real    *appkittest.Network
+	model   *model.Model
+	now     time.Time
+}
+
+// The last is not funded.
+var people = []string{"alice", "bob", "carol"}
+
+func newDuel(t *testing.T, seed uint64, methods [][]string) *duel {
+	sections := apps.Genesis(2)
+	real, err := appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: people[:2]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(real.Close)
+	m, err := model.New(&genesis.Genesis{Applications: sections}, []format.Address{real.Address(people[0]), real.Address(people[1])})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &duel{rand.New(rand.NewPCG(seed, 0)), methods, real, m, appkittest.Start}
+}
+
+func pick[T any](d *duel, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+// transaction returns one random call, often between legs that fill and empty the purse.
+func (d *duel) transaction() []format.Leg {
+	words := pick(d, d.methods...)
+	legs := []format.Leg{d.leg(words)}
+	if slices.Contains(words, "portion") || d.IntN(8) == 0 {
+		legs = slices.Insert(legs, 0, d.leg([]string{"ledger", "withdraw", "asset", "amount"}))
+	}
+	if words[1] == "settle" || d.IntN(16) == 0 {
+		legs = slices.Insert(legs, 0, d.leg([]string{"lending", "flash", "asset", "amount"}))
+	}
+	switch d.IntN(8) {
+	case 0, 1, 2:
+		to, asset := d.value("ledger", "@to"), pick(d, "USD", "USD", "EUR")
+		legs = append(legs, format.Leg{App: "ledger", Call: format.EncodeCall("deposit", to, format.Text(asset), format.Text("all"))})
+	case 3:
+		legs = append(legs, d.leg(pick(d, d.methods...)))
+	}
+	return legs
+}
+
+func (d *duel) leg(words []string) format.Leg {
+	var args []format.Value
+	for _, word := range words[2:] {
+		if d.IntN(200) == 0 {
+			word = pick(d, "@to", "#digest", "name", "amount")
+		}
+		args = append(args, d.value(words[0], word))
+	}
+	call := format.EncodeCall(words[1], args...)
+	if d.IntN(200) == 0 {
+		call = pick(d, call[:len(call)-1], format.Uint(1).Append(call), format.EncodeCall("frobnicate", args...))
+	}
+	return format.Leg{App: words[0], Call: call}
+}
+
+// newest returns the number of an application's last object.
+func (d *duel) newest(app string) uint64 {
+	next, _, _ := format.CutValue(d.real.Get(app, format.EncodeCall("next")))
+	return next.Uint - 1
+}
+
+func (d *duel) value(app, word string) format.Value {
+	amount := pick[uint64](d, 0, 1, 1, 7, 100, 100, 999, 1e6, 1e9, 1e10, 2e10, 1e11, 1e12, math.MaxUint64, d.Uint64()>>d.IntN(64))
+	switch word = strings.TrimRight(strings.ToLower(word), "01"); {
+	case word[0] == '@':
+		return d.real.Address(pick(d, people...)).Value()
+	case word[0] == '#':
+		return format.Bytes(bytes.Repeat([]byte{byte(amount)}, pick(d, 32, 32, 32, 31)))
+	case strings.Contains(word, "asset"):
+		return format.Text(pick(d, "USD", "USD", "USD", "USD", "USD", "EUR", "EUR", "GBP", "CHF", "JPY"))
+	case word == "name":
+		return format.Text(pick(d, "name-1", "name-01", "name-1024", "Bad", "", strings.Repeat("x", 33), fmt.Sprint("n", d.IntN(3)), fmt.Sprint("n", d.IntN(50))))
+	case word == "portion" && d.IntN(4) > 0:
+		return format.Text("all")
+	case word == "id":
+		amount = pick(d, 0, d.Uint64N(20), 1023, 1024+d.Uint64N(3), 1024+d.Uint64N(40), d.newest(app)-d.Uint64N(4), d.newest(app)-d.Uint64N(12))
+	case word == "p", word == "q", word == "choice":
+		amount = d.Uint64N(7)
+	case word == "tip", word == "least", word == "low":
+		amount = pick(d, 0, 0, 0, amount)
+	case word == "most", word == "high":
+		amount = pick(d, math.MaxUint64, amount)
+	case word == "seconds":
+		amount = pick(d, 60, 20_000, 20_000, amount)
+	case word == "price":
+		amount = pick(d, 1e6, 1e6, 1e8, 1e4, amount)
+	}
+	return format.Uint(amount)
+}
+
+// run runs a transaction on both, and compares the outcomes and what either wrote.
+func (d *duel) run(t *testing.T, legs []format.Leg) format.Outcome {
+	if d.IntN(20) == 0 {
+		wait := pick(d, time.Second, time.Minute, time.Hour)
+		d.real.Wait(wait)
+		d.now = d.now.Add(wait)
+	}
+	sender := pick(d, people[0], people[0], people[1], people[1], people[2])
+	address := d.real.Address(sender)
+	tx, err := format.Draft{Network: "duel", Legs: legs}.Sign(append(make(ed25519.PrivateKey, ed25519.SeedSize), address[:]...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, writes := d.real.Run(sender, legs...)
+	want, keys := d.model.Run(tx, d.now.UnixMilli()).Outcome, d.model.Written()
+	var calls []model.Key
+	for _, leg := range legs {
+		calls = append(calls, model.Key{App: leg.App, Bytes: leg.Call})
+	}
+	if want.Reason = got.Reason; got != want {
+		t.Fatalf("%s: %v was %v, and in the model %v", sender, calls, got, want)
+	}
+	if err := d.model.Commit(); err != nil {
+		t.Fatalf("%s: after %v, %v", sender, calls, err)
+	}
+	for _, write := range writes {
+		keys = append(keys, model.Key{App: write.App, Bytes: write.Key})
+	}
+	for _, key := range keys {
+		if value, _ := d.model.Read(key, d.model.Height()); !bytes.Equal(value, d.real.Get(key.App, key.Bytes)) {
+			t.Fatalf("%s: after %v, %v is %x, and in the model %x", sender, calls, key, d.real.Get(key.App, key.Bytes), value)
+		}
+	}
+	return got
+}
+
+// BenchmarkModel runs Tidewater's mix over evenly drawn accounts, which is the
+// worst case for the caches, in heights of 30,000 transactions.
+func BenchmarkModel(b *testing.B) {
+	const perHeight = 30_000
+	for _, count := range []int{1_000_000, 10_000_000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			g, accounts := modeltest.Genesis(count)
+			m, err := model.New(g, accounts)
+			if err != nil {
+				b.Fatal(err)
+			}
+			random := rand.New(rand.NewPCG(1, 1))
+			maker, txs := traffic.New(accounts, random), make([]*format.Tx, perHeight)
+			for b.Loop() {
+				b.StopTimer()
+				for i := range txs {
+					sender := random.IntN(count)
+					txs[i] = modeltest.Tx(accounts[sender], 0, 0, drawLegs(maker, random, sender, count)...)
+				}
+				b.StartTimer()
+				for _, tx := range txs {
+					m.Run(tx, int64(m.Height())*1000)
+				}
+				if err := m.Commit(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(b.N*perHeight)/b.Elapsed().Seconds(), "tx/s")
+			b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB")
+			runtime.KeepAlive(m)
+		})
+	}
+}
+
+func drawLegs(maker *traffic.Maker, random *rand.Rand, sender, accounts int) []format.Leg {
+	target, app := random.IntN(accounts), traffic.Names+traffic.App(random.IntN(9))
+	switch percent := random.IntN(100); {
+	case percent < 6:
+		shape := []traffic.App{traffic.Lending, traffic.Exchange, traffic.Lending}
+		return maker.Bundle(shape, true, traffic.NoFailure, sender, []int{target, target, target})
+	case percent < 48:
+		app = traffic.Ledger
+	case percent < 72:
+		app = traffic.Exchange
+	case percent < 81:
+		app = traffic.Lending
+	}
+	return []format.Leg{maker.Single(app, sender, target, random.IntN(50) == 0)}
+}
