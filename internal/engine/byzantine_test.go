@@ -251,3 +251,33 @@ func TestTwinBlocksStopNobody(t *testing.T) {
 		})
 	}
 }
+
+// A validator that claims to be ahead is asked twenty times a second. If it could answer
+// with forged votes, checking them would take all of the state machine's time.
+func TestForgedVotesInAnswersAreNotDelivered(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(0)
+	e := c.nodes[0]
+	c.await("a session", e.replayed.Load)
+	position := signer.Position{Height: 1, Round: 1, Step: signer.Prevote}
+	vote := func(validator, key int) wire.Vote {
+		return wire.Vote{Validator: validator, Statement: resign(e.roster, key, signer.Statement{Position: position})}
+	}
+	answer := func(votes ...wire.Vote) error {
+		return e.repair.accept(3, wire.Answer{Tallies: []wire.Tally{{Votes: votes}}}.Append(nil))
+	}
+	for name, votes := range map[string][]wire.Vote{
+		"another's signature": {vote(1, 1), vote(2, 3)},
+		"one voter twice":     {vote(3, 3), vote(3, 3)},
+		"a stranger":          {vote(4, 4)},
+	} {
+		if answer(votes...) == nil {
+			t.Errorf("%s passes for an honest answer", name)
+		}
+	}
+	check(t, answer(vote(1, 1), vote(2, 2)))
+	c.await("the honest votes", func() bool {
+		return e.inbox.view().set(position.Round, position.Step).GetByIndex(e.roster.Seat[2]) != nil
+	})
+}

@@ -165,7 +165,7 @@ type Tally struct {
 	// claim is an equivocator's second vote counted.
 	Quorum bool
 	Block  signer.Block
-	Votes  []Vote // not empty
+	Votes  []Vote // not empty, and by rising validator
 }
 
 func (t Tally) append(b []byte) []byte {
@@ -180,9 +180,12 @@ func readTally(r *codec.Reader) Tally {
 	if len(t.Votes) == 0 {
 		r.Fail("an empty tally")
 	}
-	for _, vote := range t.Votes {
+	for i, vote := range t.Votes {
 		if vote.Position != t.Votes[0].Position {
 			r.Fail("a tally of several positions")
+		}
+		if i > 0 && vote.Validator <= t.Votes[i-1].Validator {
+			r.Fail("voters out of order")
 		}
 	}
 	return t
