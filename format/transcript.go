@@ -65,19 +65,24 @@ func (t Transcript) Digest() Hash {
 	return Sum(t.Encode())
 }
 
-// ParseTranscript decodes a transcript.
+// ParseTranscript decodes a transcript. An empty one has no encoding that counts,
+// so that only the zero digest names it.
 func ParseTranscript(b []byte) (Transcript, error) {
 	if len(b) > MaxTranscriptBytes {
 		return nil, fmt.Errorf("%w: a transcript of %d bytes", ErrMalformed, len(b))
 	}
 	return codec.Parse(b, func(r *codec.Reader) Transcript {
 		r.Tag(tagTranscript, "a transcript")
-		return codec.List(r, MaxTranscriptBundles, 4, "bundles", func(r *codec.Reader) Entry {
+		t := codec.List(r, MaxTranscriptBundles, 4, "bundles", func(r *codec.Reader) Entry {
 			return Entry{
 				Bundle:  readPosition(r),
 				Purses:  codec.List(r, MaxLegs, 2, "purses", readPurse),
 				Outcome: readOutcome(r),
 			}
 		})
+		if len(t) == 0 {
+			r.Fail("empty transcript")
+		}
+		return t
 	})
 }

@@ -293,3 +293,16 @@ func TestDryRunTracesEachLeg(t *testing.T) {
 		}
 	})
 }
+
+// Clients know an empty transcript only by the zero digest. They could never verify
+// a megablock that named one by its hash, and would stop following the chain there.
+func TestVerifierRejectsANamedEmptyTranscript(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(2))
+		m, empty := c.propose(0), format.Transcript{}.Encode()
+		c.Publish(empty)
+		if m.Transcript = format.Sum(empty); c.votes(0, m) > 0 {
+			t.Error("it is accepted")
+		}
+	})
+}
