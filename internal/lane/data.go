@@ -25,6 +25,7 @@ func (l *Lanes) Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer)
 		return nil, err
 	}
 	if err := l.fetch(ctx, w, proposer); err != nil {
+		l.complain(w)
 		return nil, err
 	}
 	batches := l.adopt(w)

@@ -308,6 +308,23 @@ func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
 	n.awaitCut(0, 1)
 }
 
+// A lane that withholds more than can be fetched in a round must not fail every round.
+func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 0)
+	n.nodes[0].receiveBatch(3, newChain(3, 1, newTxs(1))[0].Bytes)
+	n.awaitCut(0, 1)
+	cut := n.nodes[0].Cut(0)
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, voter := range n.nodes[1:3] {
+		if _, err := voter.Batches(over, cut, 0); err == nil {
+			t.Fatal("it was fetched in no time")
+		}
+	}
+	n.await("complaints", 0, func(l *Lanes) bool { return len(l.pool.cut(0, l.reports, time.Now())) == 0 })
+}
+
 func TestLaneCatchesUpAfterAPartition(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)

@@ -149,6 +149,19 @@ func (l *Lanes) adopt(w *walk) (batches []*held) {
 	return batches
 }
 
+// complain holds an unfinished walk against the lanes that it had to fetch. One
+// that withholds more than a round can fetch would otherwise never be doubted.
+func (l *Lanes) complain(w *walk) {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range w.runs {
+		if t.notInLog || slices.ContainsFunc(t.steps, func(s step) bool { return s.fetched }) {
+			l.reports.fetched[t.Lane] = now
+		}
+	}
+}
+
 // A search is the quest for a transcript.
 type search struct {
 	lanes    *Lanes
