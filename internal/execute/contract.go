@@ -61,8 +61,8 @@ type Lanes interface {
 	// synced to disk. It fetches one that does not arrive.
 	Transcript(ctx context.Context, digest format.Hash, proposer mesh.Peer) ([]byte, error)
 
-	// Ordered says that height ordered these batches. Heights come in rising
-	// order, and skip after a snapshot.
+	// Ordered says that height ordered these batches. Heights never fall. The
+	// one that the node starts from or restores comes without batches.
 	Ordered(height format.Height, batches []*format.Batch)
 }
 

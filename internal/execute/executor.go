@@ -100,6 +100,9 @@ func (x *Executor) load() error {
 			return fmt.Errorf("restore the node's state at height %d: %w", height, err)
 		}
 	}
+	if x.lanes != nil {
+		x.lanes.Ordered(state.Height(), nil)
+	}
 	x.stateMu.Lock()
 	x.state = state
 	x.stateMu.Unlock()

@@ -1,8 +1,11 @@
 package execute_test
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -282,4 +285,54 @@ func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 			c.auditAll()
 		})
 	}
+}
+
+// restoringSource says once that history has moved to a snapshot.
+type restoringSource struct {
+	*cluster
+	restore func()
+}
+
+func (s *restoringSource) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+	if restore := s.restore; restore != nil {
+		s.restore = nil
+		restore()
+		return nil, execute.ErrRestored
+	}
+	return s.cluster.Next(ctx, height)
+}
+
+// toldLanes remembers the last height that it was told of.
+type toldLanes struct {
+	*cluster
+	height atomic.Uint64
+}
+
+func (l *toldLanes) Ordered(height format.Height, _ []*format.Batch) { l.height.Store(uint64(height)) }
+
+// The lanes keep a proposal's data until some heights past their own. Left at the
+// height before a snapshot, they would let the log prune what the node votes for.
+func TestLanesFollowASnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(1))
+		c.decide(0)
+		c.decide(0)
+		n, lanes := &node{cluster: c}, &toldLanes{cluster: c}
+		config := execute.Config{
+			Genesis: c.genesis, History: n, Lanes: lanes, Logger: slog.New(slog.DiscardHandler),
+			Source: &restoringSource{c, func() {
+				n.mu.Lock()
+				defer n.mu.Unlock()
+				n.blocks, n.records = c.nodes[0].blocks, c.nodes[0].records
+			}},
+		}
+		for _, p := range c.nodes[0].processes {
+			config.Applications = append(config.Applications, p)
+		}
+		x := must(execute.New(config))
+		go func() { _ = x.Run(t.Context()) }()
+		if err := x.Await(t.Context(), 2); err != nil || lanes.height.Load() != 2 {
+			t.Errorf("the lanes are at height %d: %v", lanes.height.Load(), err)
+		}
+	})
 }

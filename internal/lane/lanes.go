@@ -172,7 +172,7 @@ func (l *Lanes) Cut(round int) format.Cut {
 }
 
 // Ordered says that height ordered these batches, which returns their lanes'
-// credit. Heights come in rising order, and may skip.
+// credit. Heights never fall, and may skip.
 func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 	l.mu.Lock()
 	ordered, stale := l.pool.order(height, batches)
