@@ -70,10 +70,11 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 		return nil, unverifiable("the certificate is for height %d, not %d", decided.Height, height)
 	}
 	verified := &Certificate{Manifest: decided.Manifest, Signers: decided.Signers, Bytes: evidence}
-	v.kept[height%keptCertificates].Store(verified)
+	// The height rises first: whoever finds the certificate may read at once.
 	if height > v.Height() {
 		v.highest.Store(uint64(height))
 	}
+	v.kept[height%keptCertificates].Store(verified)
 	return verified, nil
 }
 
