@@ -76,6 +76,11 @@ instant, so their 301 ms says little about 100 machines.
   dead and another telling one peer different votes, rounds ended before repair could bring the
   missing votes, and a height took 16 rounds and 6 s. That is half the power faulty, so nothing is
   promised; it commits at all only because skipped waits come back as rounds go by.
+- That the state machine could be given any block that its proposer had signed. A block's hash
+  covers neither its encoding nor the round of the commit in it. In a test, one proposer of four
+  sent one validator such a twin of the block that the others decided, and CometBFT panicked at
+  the first attempt. The inbox now admits only the canonical encoding, and verifies the commit.
+  That is one more batch of signatures for each proposal; the table above is from before it.
 
 ## The price
 
