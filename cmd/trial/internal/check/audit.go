@@ -25,7 +25,7 @@ const (
 	auditKeys     = 40_000
 	auditReceipts = 16_384
 	auditProbed   = 128 // keys, on top of auditKeys, that every validator is asked for
-	auditCalls    = 8   // at once, to one validator
+	auditCalls    = 512 // at once; a far validator answers a dozen a second on each
 	lookupIDs     = 64  // in one call
 )
 
@@ -34,6 +34,9 @@ const (
 	patience   = 20 * time.Second
 	pollPeriod = 50 * time.Millisecond
 )
+
+// callsEach returns how many calls the audit has open to each of so many validators.
+func callsEach(validators int) int { return max(auditCalls/validators, 8) }
 
 var errStalled = fmt.Errorf("no progress for %v", patience)
 
@@ -287,7 +290,7 @@ func (c *Checker) auditState(ctx context.Context, v *validator, height format.He
 	}
 	reads := make([]reading, len(keys))
 	group, asking := errgroup.WithContext(ctx)
-	group.SetLimit(auditCalls)
+	group.SetLimit(callsEach(len(c.validators.all)))
 	for i, key := range keys {
 		group.Go(func() (err error) {
 			reads[i], err = persist(asking, func(ctx context.Context) (reading, error) {

@@ -32,7 +32,7 @@ type validators struct {
 }
 
 func newValidators(g *genesis.Genesis, honest []int) *validators {
-	vs := &validators{transport: &http.Transport{MaxIdleConnsPerHost: auditCalls, DisableCompression: true}}
+	vs := &validators{transport: &http.Transport{MaxIdleConnsPerHost: callsEach(len(g.Validators)), DisableCompression: true}}
 	for i, entry := range g.Validators {
 		api := apiv1connect.NewNodeServiceClient(&http.Client{Transport: vs.transport}, entry.API,
 			connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
