@@ -28,17 +28,16 @@ import (
 // and this the rest: every method must apply at least once. It lives here because
 // the model's own package must not import the applications.
 func TestTheModelAgreesWithTheApplications(t *testing.T) {
-	const seeds, transactions = 3, 25_000
+	const seeds, transactions = 3, 20_000
 	methods, applied := documentedMethods(t), map[string]bool{}
 	for seed := range uint64(seeds) {
-		d := newDuel(t, seed, methods)
+		d := newDuel(t, seed, methods, applied)
+		d.open(t)
 		for range transactions {
-			if legs := d.transaction(); d.run(t, legs).Status == format.Applied {
-				for _, leg := range legs {
-					method, _, _ := format.CutMethod(leg.Call)
-					applied[leg.App+" "+method] = true
-				}
+			if d.IntN(10) == 0 {
+				d.wait(pick(d, time.Second, time.Minute, time.Hour))
 			}
+			d.run(t, pick(d, people[0], people[0], people[1], people[1], people[2]), d.transaction()...)
 		}
 	}
 	for _, words := range methods {
@@ -77,15 +76,19 @@ func documentedMethods(t *testing.T) (methods [][]string) {
 type duel struct {
 	*rand.Rand
 	methods [][]string
+	applied map[string]bool
 	real    *appkittest.Network
 	model   *model.Model
 	now     time.Time
+	// Calls stay with one application and object for a while, to get to its later states.
+	app string
+	id  uint64
 }
 
 // The last is not funded.
 var people = []string{"alice", "bob", "carol"}
 
-func newDuel(t *testing.T, seed uint64, methods [][]string) *duel {
+func newDuel(t *testing.T, seed uint64, methods [][]string, applied map[string]bool) *duel {
 	sections := apps.Genesis(2)
 	real, err := appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: people[:2]})
 	if err != nil {
@@ -96,7 +99,27 @@ func newDuel(t *testing.T, seed uint64, methods [][]string) *duel {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &duel{rand.New(rand.NewPCG(seed, 0)), methods, real, m, appkittest.Start}
+	return &duel{rand.New(rand.NewPCG(seed, 0)), methods, applied, real, m, appkittest.Start, "ledger", 0}
+}
+
+// open reaches the states that chance would not: an auction that has ended with
+// a bid, a card with a hundred visits, and drafts that lapse.
+func (d *duel) open(t *testing.T) {
+	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
+	d.run(t, "bob", leg("auction", "list", n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", n(1024), all))
+	d.wait(time.Minute)
+	for range 4100 {
+		d.run(t, "bob", leg("auction", "list", n(60), n(0)))
+	}
+	d.run(t, "bob", leg("auction", "collect", n(1024)), leg("auction", "sponsor", all))
+	for range 101 {
+		d.run(t, "bob", leg("loyalty", "visit", n(0), n(1000)), leg("loyalty", "purchase", n(0), all))
+	}
+}
+
+func (d *duel) wait(duration time.Duration) {
+	d.real.Wait(duration)
+	d.now = d.now.Add(duration)
 }
 
 func pick[T any](d *duel, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -104,6 +127,10 @@ func pick[T any](d *duel, choices ...T) T { return choices[d.IntN(len(choices))]
 // transaction returns one random call, often between legs that fill and empty the purse.
 func (d *duel) transaction() []format.Leg {
 	words := pick(d, d.methods...)
+	for stay := d.IntN(40) > 0; stay && words[0] != d.app; {
+		words = pick(d, d.methods...)
+	}
+	d.app = words[0]
 	legs := []format.Leg{d.leg(words)}
 	if slices.Contains(words, "portion") || d.IntN(8) == 0 {
 		legs = slices.Insert(legs, 0, d.leg([]string{"ledger", "withdraw", "asset", "amount"}))
@@ -156,7 +183,10 @@ func (d *duel) value(app, word string) format.Value {
 	case word == "portion" && d.IntN(4) > 0:
 		return format.Text("all")
 	case word == "id":
-		amount = pick(d, 0, d.Uint64N(20), 1023, 1024+d.Uint64N(3), 1024+d.Uint64N(40), d.newest(app)-d.Uint64N(4), d.newest(app)-d.Uint64N(12))
+		if d.IntN(10) == 0 {
+			d.id = pick(d, 0, d.Uint64N(20), 1023, 1024+d.Uint64N(40), d.newest(app), d.newest(app))
+		}
+		amount = d.id
 	case word == "p", word == "q", word == "choice":
 		amount = d.Uint64N(7)
 	case word == "tip", word == "least", word == "low":
@@ -164,7 +194,7 @@ func (d *duel) value(app, word string) format.Value {
 	case word == "most", word == "high":
 		amount = pick(d, math.MaxUint64, amount)
 	case word == "seconds":
-		amount = pick(d, 60, 20_000, 20_000, amount)
+		amount = pick(d, 60, 600, 3600, amount)
 	case word == "price":
 		amount = pick(d, 1e6, 1e6, 1e8, 1e4, amount)
 	}
@@ -172,13 +202,7 @@ func (d *duel) value(app, word string) format.Value {
 }
 
 // run runs a transaction on both, and compares the outcomes and what either wrote.
-func (d *duel) run(t *testing.T, legs []format.Leg) format.Outcome {
-	if d.IntN(20) == 0 {
-		wait := pick(d, time.Second, time.Minute, time.Hour)
-		d.real.Wait(wait)
-		d.now = d.now.Add(wait)
-	}
-	sender := pick(d, people[0], people[0], people[1], people[1], people[2])
+func (d *duel) run(t *testing.T, sender string, legs ...format.Leg) {
 	address := d.real.Address(sender)
 	tx, err := format.Draft{Network: "duel", Legs: legs}.Sign(append(make(ed25519.PrivateKey, ed25519.SeedSize), address[:]...))
 	if err != nil {
@@ -189,6 +213,9 @@ func (d *duel) run(t *testing.T, legs []format.Leg) format.Outcome {
 	var calls []model.Key
 	for _, leg := range legs {
 		calls = append(calls, model.Key{App: leg.App, Bytes: leg.Call})
+		if method, _, _ := format.CutMethod(leg.Call); got.Status == format.Applied {
+			d.applied[leg.App+" "+method] = true
+		}
 	}
 	if want.Reason = got.Reason; got != want {
 		t.Fatalf("%s: %v was %v, and in the model %v", sender, calls, got, want)
@@ -204,7 +231,6 @@ func (d *duel) run(t *testing.T, legs []format.Leg) format.Outcome {
 			t.Fatalf("%s: after %v, %v is %x, and in the model %x", sender, calls, key, d.real.Get(key.App, key.Bytes), value)
 		}
 	}
-	return got
 }
 
 // BenchmarkModel runs Tidewater's mix over evenly drawn accounts, which is the

@@ -151,4 +151,3 @@ func (forger) wrongResults(m *format.Manifest) bool {
 	pick(&m.Apps[0], &m.Node).Results = randomHash()
 	return true
 }
-
