@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/supervise"
 	"tidewater.example/megablock/internal/testnet"
@@ -38,6 +40,8 @@ type devFlags struct {
 	validators int
 	interval   time.Duration
 	apps       []string
+	abci       []string
+	configs    []string
 	dir        string
 	load       int
 }
@@ -58,6 +62,8 @@ settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes all
 	flags.IntVar(&f.validators, "validators", 4, fmt.Sprintf("how many validators, up to %d", maxDevValidators))
 	flags.DurationVar(&f.interval, "block-interval", time.Second, "the least time between megablocks")
 	flags.StringArrayVar(&f.apps, "app", nil, "add an application, or replace one of the twelve: `NAME=COMMAND`")
+	flags.StringArrayVar(&f.abci, "abci", nil, "add an ABCI application, run as 'megablock abci' describes: `NAME=COMMAND`")
+	flags.StringArrayVar(&f.configs, "config", nil, "give an added application this JSON as its config in the genesis: `NAME=FILE`")
 	flags.StringVar(&f.dir, "dir", "", "put the homes in this new `directory`, and keep them afterwards")
 	flags.IntVar(&f.load, "load", 0, "keep sending transactions; --load=RATE sets how many a second")
 	flags.Lookup("load").NoOptDefVal = "100"
@@ -118,23 +124,15 @@ func writeDevNetwork(f devFlags) (view networkView, err error) {
 	if f.validators < 1 || f.validators > maxDevValidators {
 		return view, fmt.Errorf("--validators must be 1 to %d: for more, use 'megablock testnet' and several machines", maxDevValidators)
 	}
-	commands := map[string]config.Application{}
-	for _, flag := range f.apps {
-		name, line, _ := strings.Cut(flag, "=")
-		command := strings.Fields(line)
-		if !format.ValidName(name) || len(command) == 0 {
-			return view, fmt.Errorf("--app %s: write NAME=COMMAND", flag)
-		}
-		if command[0], err = findProgram(command[0]); err != nil {
-			return view, fmt.Errorf("--app %s: %w", name, err)
-		}
-		commands[name] = config.Application{Command: command}
+	added, commands, err := devApplications(f)
+	if err != nil {
+		return view, err
 	}
 	powers, err := nodePowers(f.validators, 0, nil)
 	if err != nil {
 		return view, err
 	}
-	spec := testnet.Spec{Name: "dev", BlockInterval: f.interval}
+	spec := testnet.Spec{Name: "dev", BlockInterval: f.interval, Applications: added}
 	if spec.Nodes, err = testnet.LocalNodes(powers...); err != nil {
 		return view, err
 	}
@@ -143,6 +141,40 @@ func writeDevNetwork(f devFlags) (view networkView, err error) {
 		return view, err
 	}
 	return writeNetwork(dir, spec, commands)
+}
+
+// devApplications returns the applications that the flags name, and their commands.
+func devApplications(f devFlags) (added []genesis.Application, commands map[string]config.Application, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, nil, err
+	}
+	commands = map[string]config.Application{}
+	for i, flag := range slices.Concat(f.apps, f.abci) {
+		name, line, _ := strings.Cut(flag, "=")
+		command, isABCI := strings.Fields(line), i >= len(f.apps)
+		if !format.ValidName(name) || len(command) == 0 {
+			return nil, nil, fmt.Errorf("%s: write NAME=COMMAND", flag)
+		}
+		if command[0], err = findProgram(command[0]); err != nil {
+			return nil, nil, fmt.Errorf("application %s: %w", name, err)
+		}
+		if isABCI {
+			command = append([]string{self, "abci", "--"}, command...)
+		}
+		added, commands[name] = append(added, genesis.Application{Name: name, SinglesOnly: isABCI}), config.Application{Command: command}
+	}
+	for _, flag := range f.configs {
+		name, file, _ := strings.Cut(flag, "=")
+		i := slices.IndexFunc(added, func(app genesis.Application) bool { return app.Name == name })
+		if i < 0 {
+			return nil, nil, fmt.Errorf("--config %s: write NAME=FILE, with a name from --app or --abci", flag)
+		}
+		if added[i].Config, err = os.ReadFile(file); err != nil {
+			return nil, nil, err
+		}
+	}
+	return added, commands, nil
 }
 
 func nodeLog(node nodeView) string { return node.Home.Path("node.log") }

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"tidewater.example/megablock/apps"
@@ -71,11 +70,8 @@ func (v networkView) writeText(w io.Writer) {
 }
 
 // writeNetwork creates dir as a client's home, with each node's home in it. The
-// commands run further applications, or replace some of the twelve.
+// commands run the spec's applications, which may replace some of the twelve.
 func writeNetwork(dir string, spec testnet.Spec, commands map[string]config.Application) (networkView, error) {
-	for _, name := range slices.Sorted(maps.Keys(commands)) {
-		spec.Applications = append(spec.Applications, genesis.Application{Name: name})
-	}
 	view := networkView{Home: config.Home(dir)}
 	network, keys, err := layOut(spec, fundedNames...)
 	if err != nil {

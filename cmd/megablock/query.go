@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -53,7 +54,11 @@ func (c *cli) queryCommand() *cobra.Command {
   megablock query --call exchange quote 0 USD 5000`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		question, err := s.accounts.readLeg(words(args))
+		words, err := wordsFor(s.genesis, args, os.Stdin)
+		if err != nil {
+			return nil, err
+		}
+		question, err := s.accounts.readLeg(words)
 		if err != nil {
 			return nil, err
 		}

@@ -4,11 +4,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 // wordPattern matches a word of the readable form: quoted text, a run of other
@@ -19,6 +22,33 @@ var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[^\s,]+|,`)
 // grouped them.
 func words(args []string) []string {
 	return wordPattern.FindAllString(strings.Join(args, " "), -1)
+}
+
+// wordsFor is [words] for a network. What follows the name of an ABCI application
+// is not a call but that application's own bytes, which "-" reads from input.
+func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, error) {
+	isABCI := func(name string) bool {
+		part, ok := g.Part(name)
+		return ok && g.Applications[part].SinglesOnly
+	}
+	list := words(args)
+	if len(args) == 2 && isABCI(args[0]) {
+		list = slices.Clone(args)
+	}
+	for i := 1; i < len(list); i++ {
+		switch word := list[i]; {
+		case i > 1 && list[i-2] != ",", !isABCI(list[i-1]), strings.HasPrefix(word, "0x"), strings.HasPrefix(word, `"`):
+		case word == "-":
+			data, err := io.ReadAll(io.LimitReader(input, format.MaxTxBytes+1))
+			if err != nil || len(data) == 0 || len(data) > format.MaxTxBytes {
+				return nil, errors.Join(err, fmt.Errorf("standard input must hold 1 to %d bytes", format.MaxTxBytes))
+			}
+			list[i] = format.Bytes(data).String()
+		default:
+			list[i] = strconv.Quote(word)
+		}
+	}
+	return list, nil
 }
 
 // readLegs reads legs such as "ledger withdraw USD 5, exchange deposit @bob USD all".

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ func (c *cli) txCommand() *cobra.Command {
 		Long: `Commas separate the legs of a bundle, which applies in all its applications or in none.
 An argument is a number, a word, "quoted text", @NAME or @HEX for an address, or 0xHEX for bytes.
 For an application that is not written on appkit, give just its name and one "text" or 0xHEX.
+An ABCI application's text needs no quotes, and - reads its bytes from standard input.
 The command fails unless the transaction applies.`,
 		Example: `  megablock tx --from alice ledger transfer @bob USD 100
   megablock tx --from alice ledger withdraw USD 5000, exchange swap 0 USD all 1, ledger deposit @bob EUR all`,
@@ -60,7 +62,11 @@ func (s *session) readTransaction(from string, args []string) (t client.Transact
 	if t.Key, err = loadAccountKey(s.home, from); err != nil {
 		return t, err
 	}
-	if t.Legs, err = s.accounts.readLegs(words(args)); err != nil {
+	words, err := wordsFor(s.genesis, args, os.Stdin)
+	if err != nil {
+		return t, err
+	}
+	if t.Legs, err = s.accounts.readLegs(words); err != nil {
 		return t, err
 	}
 	for _, leg := range t.Legs {

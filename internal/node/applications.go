@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/supervise"
 )
@@ -37,35 +38,43 @@ func (s *settings) link(name string, defaultCommand []string) (protocol.Endpoint
 	if app.Address != "" {
 		return protocol.Endpoint{Address: app.Address, Key: s.nodeKey, Peer: app.Key}, nil, nil
 	}
-	socket, err := s.home.Socket(name)
+	command := app.Command
+	if len(command) == 0 {
+		command = append(slices.Clone(defaultCommand), name)
+	}
+	return Command(s.home, s.config, s.home.GenesisFile(), name, command)
+}
+
+// Command returns the process by which a node runs an application's command, and
+// where that will listen.
+func Command(home config.Home, c config.Config, genesisFile, name string, command []string) (protocol.Endpoint, *supervise.Process, error) {
+	socket, err := home.Socket(name)
 	if err != nil {
 		return protocol.Endpoint{}, nil, err
 	}
+	dir := home.Data(c).Application(name)
 	variables := map[string]string{
 		"MEGABLOCK_APPLICATION": name,
 		"MEGABLOCK_LISTEN":      "unix:" + socket,
-		"MEGABLOCK_DATA":        s.data.Application(name),
-		"MEGABLOCK_GENESIS":     s.home.GenesisFile(),
-		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(s.config.History.Archive),
+		"MEGABLOCK_DATA":        dir,
+		"MEGABLOCK_GENESIS":     genesisFile,
+		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(c.History.Archive),
 		"GOMAXPROCS":            strconv.Itoa(min(runtime.GOMAXPROCS(0), maxApplicationProcs)),
 	}
 	p := &supervise.Process{
 		Name:    name,
-		Command: slices.Clone(app.Command),
-		Dir:     string(s.home),
-		Log:     s.home.LogFile(name),
-		PIDFile: s.home.ApplicationPIDFile(name),
-	}
-	if len(p.Command) == 0 {
-		p.Command = append(slices.Clone(defaultCommand), name)
+		Command: slices.Clone(command),
+		Dir:     string(home),
+		Log:     home.LogFile(name),
+		PIDFile: home.ApplicationPIDFile(name),
 	}
 	for variable, value := range variables {
 		p.Env = append(p.Env, variable+"="+value)
-		for i := range app.Command {
+		for i := range command {
 			p.Command[i] = strings.ReplaceAll(p.Command[i], "$"+variable, value)
 		}
 	}
-	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(s.data.Application(name), 0o700)
+	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(dir, 0o700)
 }
 
 // startApplications starts the applications that the node supervises, and dials
@@ -137,13 +146,14 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 		return err
 	}
 	defer client.Close()
-	if err := awaitApplication(ctx, client); err != nil {
+	if err := AwaitApplication(ctx, client); err != nil {
 		return fmt.Errorf("%s at %s: %w", name, endpoint.Address, err)
 	}
 	return use(client)
 }
 
-func awaitApplication(ctx context.Context, app protocol.Application) error {
+// AwaitApplication waits until an application that was just started answers.
+func AwaitApplication(ctx context.Context, app protocol.Application) error {
 	ctx, cancel := context.WithTimeout(ctx, applicationStartTimeout)
 	defer cancel()
 	for poll := time.Tick(applicationPoll); ; {

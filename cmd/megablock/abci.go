@@ -1,0 +1,99 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/abci"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/supervise"
+)
+
+func (c *cli) abciCommand() *cobra.Command {
+	var (
+		options             abci.Config
+		genesisFile, listen string
+	)
+	cmd := &cobra.Command{
+		Use:   "abci [FLAG...] -- COMMAND [ARGUMENT...]",
+		Short: "Run an unmodified ABCI 2.0 application as one of the network's",
+		Long: `Give this as an application's command in config.toml, and mark the application singles_only in the genesis.
+It runs COMMAND, which must listen at $ABCI_ADDRESS and keep its state in $ABCI_DATA. Both are in its environment,
+and are replaced in its arguments. Its output goes to abci.log in the application's directory. See docs/abci.md.`,
+		Example: `  megablock abci -- abci-cli kvstore --address '$ABCI_ADDRESS' --persist '$ABCI_DATA'`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, command []string) (err error) {
+			socket, isUnix := strings.CutPrefix(listen, "unix:")
+			if !isUnix || options.Name == "" || options.Dir == "" || genesisFile == "" {
+				return errors.New("outside a node, give --name, --genesis, --dir and --listen unix:PATH")
+			}
+			if options.Genesis, err = genesis.Load(genesisFile); err != nil {
+				return err
+			}
+			if options.Address == "" {
+				// The node's socket is in a private directory, and short enough.
+				socket = strings.TrimSuffix(socket, ".sock") + ".abci"
+				options.Address = "unix://" + socket
+				defer os.Remove(socket)
+			}
+			options.Logger = c.logger(config.Default().Log)
+			options.Run = func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir) }
+			return serveABCI(cmd.Context(), options, listen)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SetInterspersed(false)
+	flags.BoolVar(&options.GRPC, "grpc", false, "speak gRPC to the application, in place of the socket protocol")
+	flags.StringVar(&options.Address, "address", "", "where the application listens, if it cannot be told: `tcp://HOST:PORT` or unix://PATH")
+	flags.StringVar(&options.Name, "name", os.Getenv("MEGABLOCK_APPLICATION"), "its `name` in the genesis ($MEGABLOCK_APPLICATION)")
+	flags.StringVar(&genesisFile, "genesis", os.Getenv("MEGABLOCK_GENESIS"), "the genesis `file` ($MEGABLOCK_GENESIS)")
+	flags.StringVar(&options.Dir, "dir", os.Getenv("MEGABLOCK_DATA"), "the `directory` for its state ($MEGABLOCK_DATA)")
+	flags.StringVar(&listen, "listen", os.Getenv("MEGABLOCK_LISTEN"), "where to await the node: `unix:PATH` ($MEGABLOCK_LISTEN)")
+	return cmd
+}
+
+func runABCI(ctx context.Context, options abci.Config, command []string, dir string) error {
+	p := supervise.Process{
+		Name:    command[0],
+		Env:     []string{"ABCI_ADDRESS=" + options.Address, "ABCI_DATA=" + dir},
+		Log:     filepath.Join(options.Dir, "abci.log"),
+		PIDFile: filepath.Join(options.Dir, "abci.pid"),
+	}
+	variables := strings.NewReplacer("$ABCI_ADDRESS", options.Address, "$ABCI_DATA", dir)
+	for _, word := range command {
+		p.Command = append(p.Command, variables.Replace(word))
+	}
+	if err := p.Run(ctx); err != nil {
+		return fmt.Errorf("%w: see %s", err, p.Log)
+	}
+	return nil
+}
+
+// serveABCI returns nil when ctx ends, and otherwise the fault that ended the adapter.
+func serveABCI(ctx context.Context, options abci.Config, listen string) (err error) {
+	adapter, err := abci.Open(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, adapter.Close()) }()
+	listener, err := protocol.Listen(ctx, protocol.Endpoint{Address: listen})
+	if err != nil {
+		return err
+	}
+	if info, err := adapter.Info(ctx); err == nil {
+		options.Logger.Info("serving", "address", listen, "height", info.Height, "root", info.Root)
+	}
+	if err := protocol.Serve(adapter.Life(), listener, adapter); ctx.Err() == nil {
+		return cmp.Or(err, context.Cause(adapter.Life()))
+	}
+	return nil
+}

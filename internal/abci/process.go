@@ -1,0 +1,139 @@
+package abci
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/version"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	// startTimeout is how long an application may take to load its state and listen.
+	startTimeout = 10 * time.Minute
+	// vacateTimeout is how long the application of a killed adapter may take to die.
+	vacateTimeout = 10 * time.Second
+	dialEvery     = 20 * time.Millisecond
+	// maxReplyBytes allows for the events of a large block.
+	maxReplyBytes = math.MaxInt32
+)
+
+// A process is one run of the application, with a connection for each purpose,
+// as ABCI expects.
+type process struct {
+	consensus, query, snapshot types.ABCIClient
+
+	connections []io.Closer
+	cancel      context.CancelFunc
+	ended       chan struct{}
+}
+
+// launch runs the application and waits until it listens. If it ends unasked,
+// the adapter fails.
+func (a *Adapter) launch() error {
+	network, address, _ := strings.Cut(a.config.Address, "://")
+	dial := dialer(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
+	if network != "unix" && network != "tcp" {
+		return fmt.Errorf("the address %q is neither unix://PATH nor tcp://HOST:PORT", a.config.Address)
+	}
+	if dial.await(a.life, false, vacateTimeout) != nil {
+		return fmt.Errorf("another process listens at %s", a.config.Address)
+	}
+	if info, err := os.Lstat(address); err == nil && info.Mode().Type() == os.ModeSocket {
+		os.Remove(address) // left by a crash; the application will say if it is still in the way
+	}
+	if err := os.MkdirAll(a.stateDir(), 0o700); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancel(a.life)
+	p := &process{cancel: cancel, ended: make(chan struct{})}
+	a.process = p
+	go func() {
+		defer close(p.ended)
+		if err := a.config.Run(ctx, a.stateDir()); ctx.Err() == nil {
+			a.fail(cmp.Or(err, errors.New("the application has ended")))
+		}
+	}()
+	if err := dial.await(ctx, true, startTimeout); err != nil {
+		return fmt.Errorf("wait for the application at %s: %w", a.config.Address, err)
+	}
+	return p.connect(dial, a.config.GRPC)
+}
+
+type dialer func(context.Context) (net.Conn, error)
+
+// await waits until somebody is listening, or nobody.
+func (dial dialer) await(ctx context.Context, listening bool, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for poll := time.Tick(dialEvery); ; {
+		conn, err := dial(ctx)
+		if err == nil {
+			conn.Close()
+		}
+		if listening == (err == nil) {
+			return context.Cause(ctx)
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// connect does without CometBFT's clients, whose calls cannot be cancelled, and
+// over gRPC wait for a dead application for ever.
+func (p *process) connect(dial dialer, useGRPC bool) error {
+	for _, client := range []*types.ABCIClient{&p.consensus, &p.query, &p.snapshot} {
+		if !useGRPC {
+			s := newSocket(dial)
+			*client, p.connections = types.NewABCIClient(s), append(p.connections, s)
+			continue
+		}
+		conn, err := grpc.NewClient("passthrough:///abci",
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }),
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+			grpc.WithDisableRetry())
+		if err != nil {
+			return err
+		}
+		*client, p.connections = types.NewABCIClient(conn), append(p.connections, conn)
+	}
+	return nil
+}
+
+// stop ends the application, if there is one, and waits for that.
+func (p *process) stop() {
+	if p == nil {
+		return
+	}
+	p.cancel()
+	for _, conn := range p.connections {
+		conn.Close()
+	}
+	<-p.ended
+}
+
+func (p *process) info(ctx context.Context) (*types.ResponseInfo, error) {
+	info, err := p.query.Info(ctx, &types.RequestInfo{
+		Version: version.TMCoreSemVer, AbciVersion: version.ABCIVersion,
+		BlockVersion: version.BlockProtocol, P2PVersion: version.P2PProtocol,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("ask the application for its state: %w", err)
+	}
+	return info, nil
+}
