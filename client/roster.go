@@ -12,9 +12,9 @@ import (
 const avoidFor = 10 * time.Second
 
 // retryDraws is among how many endpoints a retry chooses. With a third of them
-// swallowing requests, one retry in 27 goes to such a one, and not one in 3. More
+// swallowing requests, one retry in 81 goes to such a one, and not one in 3. More
 // draws would heap the retries after a stall on a few endpoints.
-const retryDraws = 3
+const retryDraws = 4
 
 // none stands where an endpoint's index is wanted and there is no such
 // endpoint.

@@ -26,7 +26,7 @@ func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 			again++
 		}
 	}
-	if first < retries/4 || again > retries/15 {
-		t.Errorf("of %d each, they got %d first attempts and %d retries; want a third and a 27th", retries, first, again)
+	if first < retries/4 || again > retries/40 {
+		t.Errorf("of %d each, they got %d first attempts and %d retries; want a third and an 81st", retries, first, again)
 	}
 }
