@@ -103,7 +103,7 @@ func newDuel(t *testing.T, seed uint64, methods [][]string, applied map[string]b
 }
 
 // open reaches the states that chance would not: an auction that has ended with
-// a bid, a card with a hundred visits, and drafts that lapse.
+// a bid, drafts that lapse, a swap whose output is spent, and a card with a hundred visits.
 func (d *duel) open(t *testing.T) {
 	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
 	d.run(t, "bob", leg("auction", "list", n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", n(1024), all))
@@ -112,6 +112,7 @@ func (d *duel) open(t *testing.T) {
 		d.run(t, "bob", leg("auction", "list", n(60), n(0)))
 	}
 	d.run(t, "bob", leg("auction", "collect", n(1024)), leg("auction", "sponsor", all))
+	d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), leg("exchange", "swap", n(0), usd, all, n(0)), leg("exchange", "sell", n(1), format.Text("EUR"), all, n(0)))
 	for range 101 {
 		d.run(t, "bob", leg("loyalty", "visit", n(0), n(1000)), leg("loyalty", "purchase", n(0), all))
 	}
@@ -140,7 +141,10 @@ func (d *duel) transaction() []format.Leg {
 	}
 	switch d.IntN(8) {
 	case 0, 1, 2:
-		to, asset := d.value("ledger", "@to"), pick(d, "USD", "USD", "EUR")
+		to, asset := d.value("ledger", "@to"), "USD"
+		if words[0] == "exchange" {
+			asset = pick(d, "USD", "USD", "EUR", "GBP", "CHF")
+		}
 		legs = append(legs, format.Leg{App: "ledger", Call: format.EncodeCall("deposit", to, format.Text(asset), format.Text("all"))})
 	case 3:
 		legs = append(legs, d.leg(pick(d, d.methods...)))
