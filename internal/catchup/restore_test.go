@@ -3,16 +3,15 @@ package catchup
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -136,19 +135,15 @@ func (unable) Info(context.Context) (protocol.Info, error) { return protocol.Inf
 func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
 	t.Parallel()
 	var (
-		memory, random = vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-		armed          atomic.Bool
-		mu             sync.Mutex
-		losses         []*vfs.MemFS
+		random = rand.New(rand.NewPCG(1, 2))
+		armed  atomic.Bool
+		losses []*vfs.MemFS
 	)
-	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+	disk := historytest.WatchedDisk(func(memory *vfs.MemFS) {
+		if armed.Load() {
 			losses = append(losses, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(losses) % 3), RNG: random}))
 		}
-		return nil
-	}))
+	})
 	n := start(t, Config{})
 	n.grow(5, 8)
 	o := n.restart(0, disk, Config{Snapshots: true})

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -54,18 +55,17 @@ type fragileDisk struct {
 }
 
 func newFragileDisk() *fragileDisk {
-	d, memory, random := new(fragileDisk), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d, random := new(fragileDisk), rand.New(rand.NewPCG(1, 2))
+	d.FS = historytest.WatchedDisk(func(memory *vfs.MemFS) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.armed && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if d.armed {
 			synced := format.Height(d.synced.Load())
 			for _, percent := range []int{0, 50} {
 				d.losses = append(d.losses, powerLoss{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), synced})
 			}
 		}
-		return nil
-	}))
+	})
 	return d
 }
 
@@ -108,12 +108,12 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 	}
 	f.close()
 
-	for _, loss := range disk.losses {
-		f := open(t, g, loss.disk, retention)
-		f.checkRecovered(heights, loss.synced)
-		f.close()
+	for i, loss := range disk.losses {
+		t.Run(fmt.Sprint("loss ", i), func(t *testing.T) {
+			t.Parallel()
+			open(t, g, loss.disk, retention).checkRecovered(heights, loss.synced)
+		})
 	}
-	t.Logf("recovered from %d power losses", len(disk.losses))
 }
 
 // checkRecovered checks that a store holds a whole history up to synced or later, and can go on.
