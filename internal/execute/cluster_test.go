@@ -364,10 +364,14 @@ type process struct {
 func (p *process) stall(d time.Duration) { p.stalledUntil.Store(time.Now().Add(d).UnixNano()) }
 
 func (p *process) Execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
-	select {
-	case <-time.After(time.Until(time.Unix(0, p.stalledUntil.Load()))):
-	case <-ctx.Done():
-		return protocol.ExecuteResponse{}, ctx.Err()
+	// Timers that are due at once crash Go 1.26's race detector, if several
+	// goroutines of a bubble wait on them together.
+	if stall := time.Until(time.Unix(0, p.stalledUntil.Load())); stall > 0 {
+		select {
+		case <-time.After(stall):
+		case <-ctx.Done():
+			return protocol.ExecuteResponse{}, ctx.Err()
+		}
 	}
 	if request.Items[0].Single {
 		p.singles.Add(int64(len(request.Items)))
