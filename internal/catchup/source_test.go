@@ -94,14 +94,14 @@ func (n *network) dropped(peer int, offence error) bool {
 func TestPeersThatLieOrStallAreDropped(t *testing.T) {
 	t.Parallel()
 	n := start(t, Config{})
+	n.grow(200, 4)
 	n.nodes[1].face.behave(misbehaviours["stalls"])
 	n.nodes[2].face.behave(func(_ context.Context, q request, _ func(request) page) page {
 		// Half of the power certifies another manifest.
-		m := *n.heights[q.height-1].Manifest
+		m := *n.heights[min(int(q.height), len(n.heights))-1].Manifest
 		m.Time++
 		return page{payload: certificatetest.Sign(n.genesis, &m, m.Time, 1, 2)}
 	})
-	n.grow(200, 4)
 	n.follow(n.nodes[0])
 	if !n.dropped(1, errStalled) || !n.dropped(2, errLied) {
 		t.Errorf("standings: %+v", n.nodes[0].peers.standings)
