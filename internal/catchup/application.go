@@ -29,7 +29,7 @@ const (
 func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error) {
 	name := s.config.Genesis.Applications[part].Name
 	for resume := true; ; resume = false {
-		base := s.config.History.Oldest() - 1
+		base := s.config.History.Base()
 		must := height < base
 		if !must && !s.importFaster(part, height) {
 			s.progress.setObstacle(part, "")

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -77,15 +78,40 @@ func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
 		n.nodes[1].face.behave(m)
 		info := n.expectRestored(app)
 
-		for height, want := range map[format.Height]history.State{info.Height: history.Pruned, info.Height + 1: history.Pending} {
-			if fate := must(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID)); fate.State != want {
-				t.Errorf("restored at height %d, a transaction of height %d is %v", info.Height, height, fate.State)
-			}
+		// The receipts of the heights that it jumped over come from peers.
+		for height := o.history.Oldest(); height <= info.Height; height++ {
+			meshtest.Await(t, "results to be filled in", func() bool {
+				fate := must(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID))
+				if fate.State != history.Pending && fate.State != history.Final {
+					t.Fatalf("a transaction of height %d is %v, and history starts at %d", height, fate.State, o.history.Oldest())
+				}
+				return fate.State == history.Final
+			})
 		}
 		if restored, err := o.RestoreApplication(n.ctx, 0, app, info.Height); restored || err != nil {
 			t.Errorf("an application that history can bring up: restored %v, %v", restored, err)
 		}
 	})
+}
+
+func TestHistoryStartsAfterResultsThatNoPeerHas(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(100, 8)
+	n.prune(1, 2, 3)
+	o := n.nodes[0]
+	for _, h := range n.heights {
+		h.Log(t, o.log)
+		h.Write(t, o.history, 1)
+	}
+	n.check(o.history.Skip(1, 100))
+	meshtest.Await(t, "the gap to be dealt with", func() bool { return len(must(o.history.Missing(1, 1))) == 0 })
+	if oldest := o.history.Oldest(); oldest == 1 || oldest > n.nodes[1].history.Oldest() {
+		t.Errorf("history starts at %d, and a peer's at %d", oldest, n.nodes[1].history.Oldest())
+	}
+	for height := o.history.Oldest(); height <= 100; height++ {
+		must(o.history.Megablock(height, true))
+	}
 }
 
 var errCrashed = errors.New("crashed")

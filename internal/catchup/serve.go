@@ -81,7 +81,7 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, message []byte) ([]
 	case err != nil:
 		return nil, err
 	}
-	reply.oldest = s.history.Oldest()
+	reply.oldest = s.history.Base() + 1
 	s.metrics.servedBytes.Add(float64(len(reply.payload)))
 	return reply.encode(), nil
 }
@@ -123,7 +123,7 @@ func (s *server) read(ctx context.Context, q request) (_ page, cost int, err err
 		}
 		whole = c.Bytes
 	case kindVolume:
-		if oldest := s.history.Oldest(); q.height < oldest {
+		if q.height <= s.history.Base() {
 			return page{verdict: gone}, 0, nil
 		}
 		volume, err := s.history.Volume(q.height - 1)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -118,19 +119,22 @@ func New(config Config) *Source {
 	return s
 }
 
-// Run follows the tip if there is no engine to do so. It returns nil once ctx
-// has ended, and all that was being fetched ahead with it.
+// Run fills gaps in history's results, and follows the tip if there is no engine
+// to do so. It returns nil when ctx ends, and an error if history fails. Either
+// way, all that was being fetched ahead has ended.
 func (s *Source) Run(ctx context.Context) error {
-	var watchers sync.WaitGroup
+	defer s.replay.close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.backfill(ctx) })
 	if s.config.Engine == nil {
 		for range tipWatchers {
-			watchers.Go(func() { s.watch(ctx) })
+			group.Go(func() error {
+				s.watch(ctx)
+				return nil
+			})
 		}
 	}
-	<-ctx.Done()
-	s.replay.close()
-	watchers.Wait()
-	return nil
+	return group.Wait()
 }
 
 // Newest implements [execute.Source].

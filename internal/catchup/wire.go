@@ -81,7 +81,7 @@ const (
 // A page is the reply to a request.
 type page struct {
 	verdict verdict
-	oldest  format.Height // in the peer's history
+	oldest  format.Height // that the peer can replay
 	next    int           // the cursor of the page after, or zero after the last
 	payload []byte
 }

@@ -40,12 +40,13 @@ const (
 )
 
 var (
-	genesisKey = []byte("\xffgenesis")
-	lastKey    = []byte("\xfflast")
-	baseKey    = []byte("\xffbase") // the base, then the floor
+	genesisKey   = []byte("\xffgenesis")
+	lastKey      = []byte("\xfflast")
+	baseKey      = []byte("\xffbase") // the base, then the floor
+	abandonedKey = []byte("\xffabandoned")
 )
 
-func skippedKey(part format.Part) []byte { return append([]byte("\xffskipped"), byte(part)) }
+func marksKey(part format.Part) []byte { return append([]byte("\xffmarks"), byte(part)) }
 
 func key(height format.Height, rest ...byte) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 18), uint64(height)), rest...)

@@ -48,17 +48,42 @@ func TestAnIDThatSharesATagIsNotMistaken(t *testing.T) {
 	}
 }
 
-func TestResultsThatWillNeverComeArePruned(t *testing.T) {
-	chain, f := start(t)
-	skipped, overtaken := chain.Tx(5, 0), chain.Tx(5, 1)
-	f.add(chain.Next([]*format.Tx{skipped, overtaken}), 0, 1)
+func TestResultsThatWerePassedOverAreMissingUntilAddedOrAbandoned(t *testing.T) {
+	g, disk := historytest.Genesis(4, 3, window), vfs.NewMem()
+	chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
+	expectMissing := func(part format.Part, want ...format.Height) {
+		t.Helper()
+		if got := must(f.Missing(part, 2)); !slices.Equal(got, want) {
+			t.Fatalf("part %d misses heights %v, want %v", part, got, want)
+		}
+	}
+	f.add(chain.Next(chain.Traffic(3)))
+	var heights []*historytest.Height
+	for range 3 {
+		heights = append(heights, f.add(chain.Next(chain.Traffic(3)), 0, 1))
+	}
+	expectMissing(0)
 	f.check(f.Skip(0, 7))
-	f.expect(skipped.ID, Pruned)
-	f.expect(overtaken.ID, Pending)
-	_, err := f.Megablock(1, false)
-	wantPruned(t, err, 8)
-	f.Retain(1)
-	f.expect(overtaken.ID, Pruned)
+	expectMissing(0, 2, 3)
+	expectMissing(1)
+	f.Retain(2)
+	expectMissing(1, 2)
+
+	lost, fetched := heights[0].Results[0][0].List[0].ID, heights[1].Results[0][0].List[0].ID
+	f.expect(lost, Pending)
+	f.check(f.AddResults(3, 0, heights[1].Results[0]))
+	expectMissing(0, 2, 4)
+	f.check(f.Abandon(2))
+	f.close()
+
+	f = open(t, g, disk, Retention{})
+	expectMissing(0, 4)
+	f.expect(lost, Pruned)
+	f.expect(fetched, Final)
+	_, err := f.Megablock(2, false)
+	if wantPruned(t, err, 3); f.Oldest() != 3 || f.Base() != 0 {
+		t.Errorf("the oldest height is %d, and the base %d", f.Oldest(), f.Base())
+	}
 }
 
 // A client signs anew on "unknown", so that answer must never be wrong, whatever

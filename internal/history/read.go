@@ -56,7 +56,7 @@ func (e extent) check(height format.Height) error {
 }
 
 func (e extent) pruned(height format.Height) error {
-	return &PrunedError{Height: height, Oldest: e.base + 1}
+	return &PrunedError{Height: height, Oldest: e.oldest()}
 }
 
 // explain says what an error in reading a height means. Up to the base there may
@@ -157,7 +157,7 @@ func (s *Store) Transcript(height format.Height) ([]byte, error) {
 }
 
 // Results returns a sub-block's results. It fails with [ErrNotYet] while this
-// node's copy of the application has yet to run it.
+// node has yet to run it, or to fetch them.
 func (s *Store) Results(height format.Height, part format.Part) (format.Results, error) {
 	c, err := s.Certificate(height)
 	if err != nil {
@@ -170,8 +170,6 @@ func (s *Store) Results(height format.Height, part format.Part) (format.Results,
 	if sub.Results == (format.Hash{}) {
 		return nil, nil
 	}
-	// Read first, so that results which arrive meanwhile are not taken for skipped.
-	complete := s.complete(part)
 	results, err := s.results.get(subBlockKey{height, part}, func() (format.Results, error) {
 		b, err := s.db.get(key(height, kindResults, byte(part)))
 		if err != nil {
@@ -179,25 +177,15 @@ func (s *Store) Results(height format.Height, part format.Part) (format.Results,
 		}
 		return format.ParseResults(b)
 	})
-	switch {
+	switch held := s.held(); {
 	case err == nil:
 		return results, nil
 	case !errors.Is(err, pebble.ErrNotFound):
 		return nil, s.explain(height, err)
-	case height <= complete:
-		return nil, &PrunedError{Height: height, Oldest: complete + 1}
+	case height < held.oldest():
+		return nil, held.pruned(height)
 	}
 	return nil, fmt.Errorf("the results of part %d at height %d are %w", part, height, ErrNotYet)
-}
-
-// complete returns the height up to which no more results of a part are to come.
-func (s *Store) complete(part format.Part) format.Height {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if part == format.NodePart {
-		return s.base
-	}
-	return max(s.base, s.retained, s.skipped[part])
 }
 
 // Volume returns about how many bytes the heights after height have brought, as

@@ -66,7 +66,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 	}
 
 	open, base := openIDs(state.Backlog()), state.Height()
-	next := extent{floor: heights[0], base: base, last: base, tip: *top.summary()}
+	next := extent{floor: heights[0], base: base, last: base, tip: *top.summary(), abandoned: held.abandoned}
 	fill := func(b *pebble.Batch) {
 		_ = b.DeleteRange(key(0), key(held.last+s.genesis.Window+1), nil)
 		for _, height := range heights {
@@ -107,29 +107,4 @@ func openIDs(backlog order.Backlog) map[format.ID]bool {
 		open[b.Tx.ID] = true
 	}
 	return open
-}
-
-// Skip durably notes that an application is about to jump to height. Results
-// that it has not produced by then read as pruned, instead of pending for ever.
-func (s *Store) Skip(part format.Part, height format.Height) error {
-	s.adding[part].Lock()
-	height = max(height, s.Skipped(part))
-	err := s.db.commit(func(b *pebble.Batch) { set(b, skippedKey(part), codec.AppendUint(nil, height)) })
-	s.mu.Lock()
-	s.skipped[part] = height
-	s.wake()
-	s.mu.Unlock()
-	s.adding[part].Unlock()
-	if err != nil {
-		return err
-	}
-	return s.Sync()
-}
-
-// Skipped returns the highest height that was given to [Store.Skip] for an
-// application, which is where an interrupted import was heading.
-func (s *Store) Skipped(part format.Part) format.Height {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.skipped[part]
 }

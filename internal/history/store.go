@@ -83,14 +83,14 @@ type Store struct {
 	results      *cache[subBlockKey, format.Results]
 
 	// Locks are taken in this order.
-	moving sync.Mutex   // held while the base moves
+	moving sync.Mutex   // held while the oldest height moves
 	adding []sync.Mutex // by application; held while its results are added
 	mu     sync.RWMutex
 	extent
-	durable     format.Height   // the newest height that would survive a power loss
-	retained    format.Height   // every application is durable here
-	skipped     []format.Height // by application; see Skip
-	grown       chan struct{}   // closed and replaced when a height or results are added
+	durable     format.Height // the newest height that would survive a power loss
+	retained    format.Height // every application is durable here
+	marks       []marks       // by application
+	grown       chan struct{} // closed and replaced when a height or results are added
 	subscribers []*func(Settled)
 }
 
@@ -102,6 +102,8 @@ type extent struct {
 	base  format.Height
 	last  format.Height
 	tip   summary // of the last height
+	// abandoned is the highest height that lacks results for good, if any does.
+	abandoned format.Height
 }
 
 // Open opens the store in the configured directory, creating it if need be.
@@ -119,7 +121,7 @@ func Open(config Config) (*Store, error) {
 		batches:      newCache[format.Height](cachedHeights, cachedBatchBytes, batchBytes),
 		results:      newCache[subBlockKey](cachedHeights*(apps+1), cachedResultBytes, resultBytes),
 		adding:       make([]sync.Mutex, apps),
-		skipped:      make([]format.Height, apps),
+		marks:        make([]marks, apps),
 		grown:        make(chan struct{}),
 	}
 	if err := s.load(); err != nil {
@@ -140,9 +142,9 @@ func (s *Store) load() error {
 	case !bytes.Equal(got, want[:]):
 		return fmt.Errorf("it belongs to the genesis %x, not %s: use that genesis, or an empty data directory", got, want)
 	}
-	err := errors.Join(s.db.getHeights(lastKey, &s.last), s.db.getHeights(baseKey, &s.base, &s.floor))
-	for part := range s.skipped {
-		err = errors.Join(err, s.db.getHeights(skippedKey(format.Part(part)), &s.skipped[part]))
+	err := errors.Join(s.db.getHeights(lastKey, &s.last), s.db.getHeights(baseKey, &s.base, &s.floor), s.db.getHeights(abandonedKey, &s.abandoned))
+	for part := range s.marks {
+		err = errors.Join(err, s.db.getHeights(marksKey(format.Part(part)), &s.marks[part].skipped, &s.marks[part].checked))
 	}
 	if err != nil || s.last == 0 {
 		return err
@@ -170,9 +172,15 @@ func (s *Store) Last() (height format.Height, headerTime int64) {
 	return held.last, held.tip.time
 }
 
-// Oldest returns the oldest height that is held whole. It is one more than the
-// last in a store that is new, or was just restored from a snapshot.
-func (s *Store) Oldest() format.Height { return s.held().base + 1 }
+// Base returns the oldest height from which an application can be brought up by
+// a replay.
+func (s *Store) Base() format.Height { return s.held().base }
+
+// Oldest returns the height from which on every receipt is held, or will be. It is
+// one more than the last in a store that is new, or was just restored from a snapshot.
+func (s *Store) Oldest() format.Height { return s.held().oldest() }
+
+func (e extent) oldest() format.Height { return max(e.base, e.abandoned) + 1 }
 
 // Durable returns the newest height that would survive a power loss.
 func (s *Store) Durable() format.Height {

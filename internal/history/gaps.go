@@ -1,0 +1,95 @@
+package history
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/codec"
+)
+
+// An application that jumps to a snapshot, or whose store is ahead of history,
+// never runs some heights, and leaves a gap in their results. Those results read
+// as not yet here while they are fetched from peers. If that fails, the height is
+// abandoned: they read as pruned, and [Store.Oldest] moves past it.
+
+// maxScan bounds the heights that one call of [Store.Missing] looks at.
+const maxScan = 4096
+
+// marks is how far one application's results have come.
+type marks struct {
+	skipped format.Height // see [Store.Skip]
+	checked format.Height // up to here they are present, pruned or abandoned
+}
+
+// mark changes an application's marks. It does not wait for the disk.
+func (s *Store) mark(part format.Part, change func(*marks)) error {
+	s.adding[part].Lock()
+	defer s.adding[part].Unlock()
+	s.mu.Lock()
+	change(&s.marks[part])
+	value := codec.AppendUint(codec.AppendUint(nil, s.marks[part].skipped), s.marks[part].checked)
+	s.mu.Unlock()
+	return s.db.commit(func(b *pebble.Batch) { set(b, marksKey(part), value) })
+}
+
+// Skip durably notes that an application is about to jump to height.
+func (s *Store) Skip(part format.Part, height format.Height) error {
+	if err := s.mark(part, func(m *marks) { m.skipped = max(m.skipped, height) }); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// Skipped returns the highest height that was given to [Store.Skip] for an
+// application, which is where an interrupted import was heading.
+func (s *Store) Skipped(part format.Part) format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.marks[part].skipped
+}
+
+// Missing returns the oldest heights, limit at most, whose results an application
+// has passed over. The caller should add them or abandon the height.
+func (s *Store) Missing(part format.Part, limit int) (missing []format.Height, err error) {
+	s.mu.RLock()
+	m := s.marks[part]
+	from, passed := max(m.checked, s.base, s.abandoned), min(s.last, max(s.retained, m.skipped))
+	s.mu.RUnlock()
+
+	checked := from
+	for height := from + 1; height <= min(passed, from+maxScan) && len(missing) < limit; height++ {
+		c, err := s.Certificate(height)
+		if err == nil && c.Manifest.Apps[part].Results != (format.Hash{}) {
+			err = s.db.view(key(height, kindResults, byte(part)), func([]byte) {})
+		}
+		switch _, pruned := errors.AsType[*PrunedError](err); {
+		case errors.Is(err, pebble.ErrNotFound):
+			missing = append(missing, height)
+		case err != nil && !pruned:
+			return nil, err
+		case len(missing) == 0:
+			checked = height
+		}
+	}
+	if checked > from {
+		err = s.mark(part, func(m *marks) { m.checked = max(m.checked, checked) })
+	}
+	return missing, err
+}
+
+// Abandon gives up on all results that are missing up to a height.
+func (s *Store) Abandon(height format.Height) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	height = max(height, s.held().abandoned)
+	if err := s.db.commit(func(b *pebble.Batch) { set(b, abandonedKey, codec.AppendUint(nil, height)) }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.abandoned = height
+	s.wake()
+	return nil
+}
