@@ -27,6 +27,7 @@ const (
 	auditProbed   = 128 // keys, on top of auditKeys, that every validator is asked for
 	auditCalls    = 512 // at once; a far validator answers a dozen a second on each
 	lookupIDs     = 64  // in one call
+	lookupCalls   = 8   // at once to one validator, which is as many as it works on
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 )
 
 // callsEach returns how many calls the audit has open to each of so many validators.
-func callsEach(validators int) int { return max(auditCalls/validators, 8) }
+func callsEach(validators int) int { return max(auditCalls/validators, 16) }
 
 var errStalled = fmt.Errorf("no progress for %v", patience)
 
@@ -129,18 +130,15 @@ func (c *Checker) auditValidator(ctx context.Context, v *validator, height forma
 	if err := c.awaitValidator(ctx, v, height); err != nil {
 		return err
 	}
-	if err := c.auditRoots(ctx, v, height); err != nil {
-		return fmt.Errorf("roots: %w", err)
-	}
+	// A validator may be far away, so the three audits overlap.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 + lookupCalls)
+	group.Go(func() error { return c.auditState(ctx, v, height) })
+	group.Go(func() error { return c.auditRoots(ctx, v, height) })
 	for receipts := range slices.Chunk(c.receipts.sample(auditReceipts/len(c.validators.all)), lookupIDs) {
-		if err := c.auditReceipts(ctx, v, height, receipts); err != nil {
-			return fmt.Errorf("receipts: %w", err)
-		}
+		group.Go(func() error { return c.auditReceipts(ctx, v, height, receipts) })
 	}
-	if err := c.auditState(ctx, v, height); err != nil {
-		return fmt.Errorf("state: %w", err)
-	}
-	return nil
+	return group.Wait()
 }
 
 // awaitValidator waits until a validator and all its applications have a height.
@@ -212,7 +210,7 @@ func (c *Checker) auditRoots(ctx context.Context, v *validator, height format.He
 		return call(ctx, v.GetRoots, &apiv1.GetRootsRequest{MinHeight: uint64(height)})
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("roots: %w", err)
 	}
 	texts := []string{reply.GetCombinedRoot()}
 	for _, part := range reply.GetParts() {
@@ -240,7 +238,7 @@ func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format
 		return call(ctx, v.GetReceipts, request)
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("receipts: %w", err)
 	}
 	if len(reply.GetFates()) != len(receipts) {
 		return fmt.Errorf("%d fates for %d IDs", len(reply.GetFates()), len(receipts))
@@ -300,7 +298,7 @@ func (c *Checker) auditState(ctx context.Context, v *validator, height format.He
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return fmt.Errorf("state: %w", err)
 	}
 	newest := height
 	for _, read := range reads {
