@@ -89,6 +89,8 @@ tests arrange and a trial does not.
   A planted bug that does not fire looks just like a checker that is blind.
 - The audit first kept eight calls open to each validator, which took 3 s on one machine. At 80 ms it never finished, and
   every run on real machines ended "not run". It now keeps 512 open in all, and at least 16 to each.
+- The audit's patience first went by the wall clock. When an overloaded machine froze a test for six minutes, the checker
+  blamed the chain for standing still, which in a run would have read as lost receipts. It now counts only time in which it ran.
 - Findings were first dated when the checker made them. A checker that lags could then push a violation into a later,
   advisory phase. The replay's findings now count from when their height was first seen. The final audit's still count from
   the end, so in a workload that ends with an advisory phase only the probes hold the state to account.

@@ -83,17 +83,22 @@ func (c *Checker) awaitReplay(ctx context.Context, target format.Height) error {
 	})
 }
 
-// await polls until a height reaches target, or stands still for too long.
+// await polls until a height reaches target, or stands still for too long. Time
+// in which the checker itself did not run is not held against the network.
 func await(ctx context.Context, target format.Height, poll func() (format.Height, error)) error {
-	var best format.Height
-	for moved := time.Now(); ; {
+	var (
+		best  format.Height
+		still time.Duration
+	)
+	for polled := time.Now(); ; {
 		height, err := poll()
+		still, polled = still+min(time.Since(polled), callTimeout), time.Now()
 		switch {
 		case err != nil || height >= target:
 			return err
 		case height > best:
-			best, moved = height, time.Now()
-		case time.Since(moved) > patience:
+			best, still = height, 0
+		case still > patience:
 			return errStalled
 		}
 		if !sleep(ctx, pollPeriod) {

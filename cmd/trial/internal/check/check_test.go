@@ -103,7 +103,10 @@ func (s *story) certify(d *draft, signers ...int) *apiv1.Megablock {
 		return &apiv1.SubBlock{Results: format.Results{segment}.Append(nil), Segments: []*apiv1.Segment{{Transactions: encoded}}}
 	}
 	m := &d.manifest
-	block := &apiv1.Megablock{Transcript: d.transcript.Encode(), Parts: []*apiv1.SubBlock{part(&m.Apps[0], d.ordered, nil, d.singles)}}
+	block := &apiv1.Megablock{Parts: []*apiv1.SubBlock{part(&m.Apps[0], d.ordered, nil, d.singles)}}
+	if len(d.transcript) > 0 {
+		block.Transcript = d.transcript.Encode()
+	}
 	for range m.Apps[1:] {
 		block.Parts = append(block.Parts, part(nil, 0, nil, nil))
 	}
