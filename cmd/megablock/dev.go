@@ -251,6 +251,7 @@ func (v devView) writeText(w io.Writer) {
 	for _, node := range v.Nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", node.Name, node.API, node.Metrics)
 	}
+	fmt.Fprintf(w, "\nWatch it in a browser: %s\n", v.Nodes[0].API)
 	fmt.Fprintln(w, "\nFunded accounts:")
 	v.Accounts.writeText(w)
 	fmt.Fprintf(w, "\nTry these in another terminal, and stop the network with Ctrl-C:\n  export MEGABLOCK_HOME=%s\n", v.Home)

@@ -33,6 +33,8 @@ var devTraffic = []string{
 	"loyalty visit N 0",
 	"lending flash USD 10N, exchange route 1 0 USD all 0, lending settle USD 0",
 	"ledger withdraw EUR 10N, exchange swap 0 EUR all 10500, loyalty purchase N all", // about half fail the limit
+	"ledger withdraw USD 2N, names extend name-N 1000, escrow fund N all",
+	"ledger withdraw USD 2N, vesting fund N 1000, voting vote N 1 all",
 }
 
 // maxLoadInFlight bounds what waits while the network is down.

@@ -13,7 +13,7 @@ type metrics struct {
 	admitted, receipts prometheus.Counter
 	refusals           *prometheus.CounterVec
 	calls              *prometheus.HistogramVec
-	admission          prometheus.Histogram
+	admission, latency prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, watches *watchList) *metrics {
@@ -35,6 +35,11 @@ func newMetrics(registerer prometheus.Registerer, watches *watchList) *metrics {
 		calls: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "megablock_api_call_seconds", Help: "Duration of unary calls.", Buckets: seconds,
 		}, []string{"method"}),
+		// The buckets reach a minute, and are fine enough for the page to read a p99 from.
+		latency: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "megablock_api_receipt_seconds", Help: "Time from a submission's admission to its receipt.",
+			Buckets: prometheus.ExponentialBuckets(0.02, 1.15, 58),
+		}),
 		admission: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "megablock_api_admission_seconds", Help: "Time to admit one group of transactions.", Buckets: seconds,
 		}),

@@ -31,6 +31,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/page"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -135,10 +136,11 @@ func New(config Config) *Server {
 		s.log = slog.New(slog.DiscardHandler)
 	}
 	s.metrics = newMetrics(config.Metrics, &s.watches)
+	s.watches.latency = s.metrics.latency.Observe
 	return s
 }
 
-// Handler returns the service and the health checks, for [Server.Run].
+// Handler returns the service, the web page and the health checks, for [Server.Run].
 func (s *Server) Handler() http.Handler {
 	path, service := apiv1connect.NewNodeServiceHandler(s,
 		connect.WithInterceptors(coder{s}),
@@ -147,6 +149,9 @@ func (s *Server) Handler() http.Handler {
 	)
 	mux := http.NewServeMux()
 	mux.Handle(path, s.metered(service))
+	web := s.metered(page.New(page.Config{Genesis: s.genesis, History: s.history, Latency: s.metrics.latency, Logger: s.log}))
+	mux.Handle("GET /{$}", web)
+	mux.Handle("GET /page/", web)
 	mux.Handle("GET /readyz", s.metered(http.HandlerFunc(s.serveReadiness)))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "live\n") })
 	return mux

@@ -76,6 +76,8 @@ type watchList struct {
 	count   int
 	streams int // watchers that share the capacity
 
+	latency func(seconds float64) // unless nil, hears how long each receipt took
+
 	capacity     int // applies until crowdedUntil
 	crowdedUntil time.Time
 }
@@ -84,6 +86,7 @@ type watchList struct {
 type watch struct {
 	first *watcher
 	more  []*watcher
+	since int64 // when the first came, in Unix milliseconds
 	// ordered spares the sweep from looking the ID up again.
 	ordered bool
 }
@@ -113,7 +116,7 @@ func (l *watchList) add(w *watcher, txs []*format.Tx, now time.Time) int {
 			entry.more = append(entry.more, w)
 			l.watches[tx.ID] = entry
 		} else {
-			l.watches[tx.ID] = watch{first: w}
+			l.watches[tx.ID] = watch{first: w, since: now.UnixMilli()}
 		}
 	}
 	w.watches, l.count = w.watches+n, l.count+n
@@ -158,11 +161,11 @@ func (l *watchList) remove(w *watcher, ids ...format.ID) {
 }
 
 // release ends every watch of an ID, and lets tell add to each watcher's news.
-// The caller holds the lock.
-func (l *watchList) release(id format.ID, tell func(*news)) {
+// It returns when the first began, if there was one. The caller holds the lock.
+func (l *watchList) release(id format.ID, tell func(*news)) (since int64, ok bool) {
 	entry, ok := l.watches[id]
 	if !ok {
-		return
+		return 0, false
 	}
 	delete(l.watches, id)
 	l.count -= 1 + len(entry.more)
@@ -170,6 +173,7 @@ func (l *watchList) release(id format.ID, tell func(*news)) {
 	for _, w := range entry.more {
 		w.release(tell)
 	}
+	return entry.since, true
 }
 
 func (w *watcher) release(tell func(*news)) {
@@ -187,12 +191,14 @@ func (w *watcher) release(tell func(*news)) {
 func (l *watchList) announce(sub history.Settled) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := due{settled: &sub}
+	at, now := due{settled: &sub}, time.Now().UnixMilli()
 	tell := func(n *news) { n.receipts = append(n.receipts, at) }
 	for at.segment = range sub.Results {
 		list := sub.Results[at.segment].List
 		for at.index = 0; at.index < len(list) && l.count > 0; at.index++ {
-			l.release(list[at.index].ID, tell)
+			if since, ok := l.release(list[at.index].ID, tell); ok && l.latency != nil {
+				l.latency(float64(max(now-since, 0)) / 1000)
+			}
 		}
 	}
 }

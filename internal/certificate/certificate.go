@@ -87,11 +87,31 @@ func (v *Verifier) Verify(b []byte) (*Certificate, error) {
 	if err := v.network.Validators.VerifyCommit(d.ChainID, d.Commit.BlockID, d.Height, d.Commit); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	c.Signers = v.signers(d)
+	return c, nil
+}
+
+// Roll returns who proposed a certificate's megablock and who signed it, by
+// index in the genesis, WITHOUT checking a signature. It is for certificates
+// that this node has verified before.
+func (v *Verifier) Roll(c *Certificate) (proposer int, signers []int, err error) {
+	d, err := comet.Decode(c.Bytes)
+	if err != nil {
+		return 0, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	seat, _ := v.network.Validators.GetByAddress(d.ProposerAddress)
+	if seat < 0 || len(d.Commit.Signatures) != len(v.network.Index) {
+		return 0, nil, fmt.Errorf("%w: it names other validators", ErrInvalid)
+	}
+	return v.network.Index[seat], v.signers(d), nil
+}
+
+func (v *Verifier) signers(d comet.Decision) (signers []int) {
 	for seat, precommit := range d.Commit.Signatures {
 		if precommit.BlockIDFlag == types.BlockIDFlagCommit {
-			c.Signers = append(c.Signers, v.network.Index[seat])
+			signers = append(signers, v.network.Index[seat])
 		}
 	}
-	slices.Sort(c.Signers)
-	return c, nil
+	slices.Sort(signers)
+	return signers
 }

@@ -110,6 +110,22 @@ func (o outline) waiting() []format.Height {
 	return slices.Compact(heights)
 }
 
+// Unsettled returns, for each application, the height that ordered its oldest
+// segment which still waits after the record's height, or zero if none does.
+func (r *Record) Unsettled(g *genesis.Genesis) ([]format.Height, error) {
+	head, err := readHead(g, r.head)
+	if err != nil {
+		return nil, err
+	}
+	oldest := make([]format.Height, len(g.Applications))
+	for _, ordered := range slices.Backward(head.waiting()) {
+		for _, part := range head.parts[ordered] {
+			oldest[part] = ordered
+		}
+	}
+	return oldest, nil
+}
+
 // Verify checks a record from a peer against the certified manifest of its
 // height, and returns the heights whose batches the state after it still needs.
 // It cannot check Settled, so such a record is no good for a [Recall] of its own

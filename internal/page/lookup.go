@@ -1,0 +1,224 @@
+package page
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+)
+
+const (
+	// listingLength is how many transactions of a sub-block a browser gets at once.
+	listingLength = 20
+	// maxCallBytes bounds the readable form of a call.
+	maxCallBytes = 400
+)
+
+// A megablock is a summary with the roots.
+type megablock struct {
+	*summary
+	Root  format.Hash   `json:"root"`
+	Roots []format.Hash `json:"roots"` // of state, by application
+}
+
+func (p *page) megablock(r *http.Request) (m megablock, err error) {
+	height, err := readHeight(r.PathValue("height"))
+	if err != nil {
+		return m, err
+	}
+	c, err := p.History.Certificate(height)
+	if err != nil {
+		return m, err
+	}
+	if oldest := p.History.Oldest(); height < oldest {
+		return m, &history.PrunedError{Height: height, Oldest: oldest}
+	}
+	m.Root = c.Manifest.Root
+	for _, sub := range c.Manifest.Apps {
+		m.Roots = append(m.Roots, sub.Root)
+	}
+	if m.summary = p.kept(height); m.summary == nil {
+		m.summary, err = p.summarise(height)
+	}
+	return m, err
+}
+
+// A transaction is one transaction's fate and, if it has a receipt, its story.
+type transaction struct {
+	ID     format.ID     `json:"id"`
+	Expiry format.Height `json:"expiry"`
+	// State is unknown, pending or pruned, as of Height; or the status of the
+	// receipt, which Height gave.
+	State   string        `json:"state"`
+	Height  format.Height `json:"height"`
+	Ordered format.Height `json:"ordered,omitempty"`
+
+	Leg    uint8  `json:"leg"` // with Code and Reason, unless it applied
+	Code   string `json:"code,omitempty"`
+	Reason string `json:"reason,omitempty"`
+
+	// An expired bundle lacks these, since nothing records which height ordered it.
+	Sender format.Address `json:"sender,omitzero"`
+	Legs   []leg          `json:"legs,omitempty"`
+}
+
+type leg struct {
+	Application string `json:"application"`
+	Call        string `json:"call"`
+	Purse       *purse `json:"purse,omitempty"` // after a bundle's leg that its application accepted
+}
+
+type purse struct {
+	Coins       []coin   `json:"coins,omitempty"`
+	Obligations []string `json:"obligations,omitempty"` // their issuers
+}
+
+type coin struct {
+	Asset  string `json:"asset"`
+	Amount uint64 `json:"amount,string"` // too large for JavaScript's numbers
+}
+
+func (p *page) transaction(r *http.Request) (t transaction, err error) {
+	var id format.ID
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return t, err
+	}
+	fate, err := p.History.Lookup(id)
+	if err != nil || fate.State != history.Final {
+		return transaction{ID: id, Expiry: id.Expiry(), State: fate.State.String(), Height: fate.AsOf}, err
+	}
+	sub, err := p.subBlock(fate.Height, fate.Part)
+	if err != nil {
+		return t, err
+	}
+	receipt := fate.Receipt(false)
+	return p.tell(sub, receipt.Ordered, receipt.Index, format.Result{ID: id, Outcome: receipt.Outcome})
+}
+
+// A listing is some of a sub-block's transactions.
+type listing struct {
+	Total        int           `json:"total"` // how many match
+	Transactions []transaction `json:"transactions"`
+}
+
+// listing takes the parameters application (none means the node's own part),
+// skip, and failed, which leaves out what applied.
+func (p *page) listing(r *http.Request) (l listing, err error) {
+	height, err := readHeight(r.PathValue("height"))
+	if err != nil {
+		return l, err
+	}
+	query, part := r.URL.Query(), format.NodePart
+	if name := query.Get("application"); name != "" {
+		var known bool
+		if part, known = p.Genesis.Part(name); !known {
+			return l, fmt.Errorf("%w: there is no application %.40q", format.ErrMalformed, name)
+		}
+	}
+	skip, _ := strconv.Atoi(query.Get("skip")) // absent or malformed, it skips none
+	onlyFailed := query.Has("failed")
+	sub, err := p.subBlock(height, part)
+	if err != nil {
+		return l, err
+	}
+	l.Transactions = []transaction{}
+	for _, segment := range sub.results {
+		for index, result := range segment.List {
+			if onlyFailed && result.Outcome.Status == format.Applied {
+				continue
+			}
+			if l.Total++; l.Total <= skip || len(l.Transactions) == listingLength {
+				continue
+			}
+			t, err := p.tell(sub, segment.Ordered, index, result)
+			if err != nil {
+				return l, err
+			}
+			l.Transactions = append(l.Transactions, t)
+		}
+	}
+	return l, nil
+}
+
+type subBlock struct {
+	height     format.Height
+	results    format.Results
+	transcript format.Transcript // in the node's own part, that of the last results
+}
+
+func (p *page) subBlock(height format.Height, part format.Part) (sub subBlock, err error) {
+	sub.height = height
+	if sub.results, err = p.History.Results(height, part); err == nil && part == format.NodePart {
+		sub.transcript, err = p.transcript(height)
+	}
+	return sub, err
+}
+
+// tell finds the transaction behind a result, which is at an index of a segment.
+func (p *page) tell(sub subBlock, segment format.Height, index int, result format.Result) (transaction, error) {
+	outcome := result.Outcome
+	t := transaction{
+		ID: result.ID, Expiry: result.ID.Expiry(), State: outcome.Status.String(), Height: sub.height,
+		Leg: outcome.Leg, Code: outcome.Code, Reason: outcome.Reason,
+	}
+	if outcome.Status == format.Expired {
+		return t, nil
+	}
+	var purses []format.Purse
+	t.Ordered = segment
+	if at := index - (count(sub.results) - len(sub.transcript)); len(sub.transcript) > 0 && at >= 0 {
+		t.Ordered, purses = sub.transcript[at].Bundle.Ordered, sub.transcript[at].Purses
+	}
+	cut, err := p.History.Batches(t.Ordered)
+	if err != nil {
+		return t, err
+	}
+	for _, batch := range cut {
+		if at := slices.IndexFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
+			t.Sender, t.Legs = batch.Txs[at].Sender(), describeLegs(batch.Txs[at].Legs, purses)
+			break
+		}
+	}
+	return t, nil
+}
+
+func describeLegs(legs []format.Leg, purses []format.Purse) []leg {
+	described := make([]leg, len(legs))
+	for i, l := range legs {
+		described[i] = leg{Application: l.App, Call: readable(l.Call)}
+	}
+	for i, after := range purses {
+		held := &purse{}
+		for _, c := range after.Coins {
+			held.Coins = append(held.Coins, coin(c))
+		}
+		for _, o := range after.Obligations {
+			held.Obligations = append(held.Obligations, o.Issuer)
+		}
+		described[i].Purse = held
+	}
+	return described
+}
+
+// readable returns the start of a call as the command line would take it, with
+// every control character escaped.
+func readable(call []byte) (text string) {
+	start := call[:min(len(call), maxCallBytes)]
+	if parsed, err := format.ParseCall(call); err == nil {
+		parsed.Args = parsed.Args[:min(len(parsed.Args), maxCallBytes)]
+		text = parsed.String()
+	} else if slices.ContainsFunc(start, func(c byte) bool { return c < ' ' || c > '~' }) {
+		text = "0x" + hex.EncodeToString(start)
+	} else {
+		text = strconv.Quote(string(start))
+	}
+	if len(text) > maxCallBytes {
+		return strings.ToValidUTF8(text[:maxCallBytes], "") + "…"
+	}
+	return text
+}

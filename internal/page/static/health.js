@@ -1,0 +1,82 @@
+// The node's phase, its alarms, and its progress in catching up.
+
+import {byId, duration, fill, html, number, plural, short} from './dom.js';
+
+const phases = {
+  PHASE_STARTING: ['Starting', 'warn'],
+  PHASE_RESTORING: ['Restoring a snapshot', 'warn'],
+  PHASE_REPLAYING: ['Catching up', 'warn'],
+  PHASE_LIVE: ['Live', 'good'],
+  PHASE_DISSENTING: ['Dissenting', 'bad'],
+};
+
+// The chain counts as stalled after this many block intervals, and this long.
+const stallIntervals = 5;
+const stallMs = 5000;
+
+const notice = (tone, title, ...text) => html(`div.notice.${tone}`, html('strong', title), ...text);
+const sentence = text => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+function setPhase(text, tone) {
+  byId('phase').className = `state ${tone}`;
+  fill(byId('phase'), text);
+}
+
+export class Health {
+  #height;
+  #grewAt;
+  #behindFrom; // the height at which this page first saw the node behind
+
+  // show returns whether the node is at the tip of a chain that moves.
+  show(status, network, newsError) {
+    if (status.height !== this.#height || !this.#grewAt) [this.#height, this.#grewAt] = [status.height, performance.now()];
+    const quietMs = performance.now() - this.#grewAt;
+    const live = status.phase === 'PHASE_LIVE';
+    const stalled = quietMs > Math.max(stallMs, stallIntervals * network.intervalMs);
+    const behind = ['PHASE_RESTORING', 'PHASE_REPLAYING'].includes(status.phase);
+    this.#behindFrom = behind ? this.#behindFrom ?? Number(status.height ?? 0) : undefined;
+
+    const name = `${status.network} · ${status.validator ?? 'follower'}`;
+    document.title = `${name} · Megablock`;
+    document.body.classList.toggle('stale', !!newsError);
+    fill(byId('identity'), name);
+    fill(byId('release'), status.release && `Release ${status.release}.`);
+    setPhase(...(live && stalled ? ['Stalled', 'bad'] : phases[status.phase] ?? ['Unknown', 'warn']));
+    fill(byId('notices'),
+      status.disagreements?.map(disagreement),
+      newsError && notice('warn', 'No news of megablocks', html('span', sentence(newsError.message))),
+      behind && this.#progress(status),
+      status.phase === 'PHASE_STARTING' && notice('warn', 'Starting', html('span', sentence(status.detail))),
+      live && stalled && notice('bad', `No megablock for ${duration(quietMs)}`,
+        html('span', `This node is connected to ${plural(status.peers ?? 0, 'other validator')}.`)),
+      live && !!status.validator && !status.voting && notice('warn', 'Not voting', html('span', sentence(status.detail))),
+      status.equivocations?.map(e => notice('warn', `${e.validator} signed twice`,
+        html('span', `Two ${e.kind}s at height ${number(e.height ?? 0)}, round ${e.round ?? 0}.`))));
+    return !stalled && !behind;
+  }
+
+  showSilence(error) {
+    document.body.classList.add('stale');
+    setPhase('No answer', 'bad');
+    fill(byId('notices'), notice('bad', 'The node does not answer', html('span', sentence(error.message), ' The page keeps trying.')));
+  }
+
+  #progress(status) {
+    const [height, goal] = [Number(status.height ?? 0), Number(status.networkHeight ?? 0)];
+    const done = Math.max(0, height - this.#behindFrom);
+    return notice('warn', phases[status.phase][0],
+      html('span', `Height ${number(height)} of ${number(goal)}`,
+        status.timeLeftMs && `, about ${duration(Number(status.timeLeftMs))} left`, '. ', sentence(status.detail)),
+      html('progress', {value: done, max: Math.max(1, goal - this.#behindFrom), 'aria-label': 'Progress'}));
+  }
+}
+
+function disagreement(d) {
+  const disputed = d.kind === 'KIND_DISPUTE';
+  return notice('bad', disputed ? `${d.application} is disputed` : `This node dissents on ${d.application}`,
+    html('span',
+      disputed ? 'No result can reach two thirds of the power' : 'Its result differs from the committed one',
+      d.height && ` at height ${number(d.height)}`, '.',
+      d.transaction && [' It first differs on ', html('a.code', {href: `#/transaction/${d.transaction}`}, short(d.transaction)), '.'],
+      d.evidence && [' The evidence is in ', html('code', d.evidence), '.']));
+}

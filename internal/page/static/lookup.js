@@ -1,0 +1,178 @@
+// The search box, and the views of a height, a transaction and state. The
+// address's fragment names the view, so that each can be linked to.
+
+import {byId, fill, html, number, plural, short} from './dom.js';
+import {call, get} from './node.js';
+import {transactions} from './figures.js';
+import {quorum, signers} from './signers.js';
+
+let network;
+
+export function startLookUps(of) {
+  network = of;
+  byId('search').addEventListener('submit', event => {
+    event.preventDefault();
+    const text = event.target.q.value.trim();
+    if (location.hash === fragmentFor(text)) route();
+    location.hash = fragmentFor(text);
+  });
+  addEventListener('hashchange', route);
+  route();
+}
+
+function fragmentFor(text) {
+  if (/^[0-9a-f]{64}$/i.test(text)) return `#/transaction/${text.toLowerCase()}`;
+  if (/^\d[\d,]*$/.test(text)) return `#/height/${text.replaceAll(',', '')}`;
+  if (text.startsWith('@')) return `#/account/${encodeURIComponent(text.slice(1))}`;
+  return text && `#/state/${encodeURIComponent(text)}`;
+}
+
+const views = new Map(Object.entries({height, transaction, account, state}));
+
+async function route() {
+  const fragment = location.hash;
+  const [path, query] = fragment.split('?');
+  const [, name, subject = ''] = path.split('/');
+  const view = views.get(name);
+  const content = view && await (async () => view(decodeURIComponent(subject), new URLSearchParams(query)))()
+    .catch(error => card(html('h1', 'Nothing to show'), html('p', error.message)));
+  if (fragment !== location.hash) return; // a newer look-up has begun
+  [byId('live').hidden, byId('detail').hidden] = [!!view, !view];
+  fill(byId('detail'), html('a.back', {href: '#'}, '← Live'), content);
+  if (query === undefined) scrollTo(0, 0);
+}
+
+const card = (...content) => html('section.card', content);
+const facts = pairs => html('dl', Object.entries(pairs).map(([name, value]) => value && [html('dt', name), html('dd', value)]));
+const heightLink = h => html('a', {href: `#/height/${h}`}, number(h));
+const accountLink = address => html('a.code', {href: `#/account/${address}`, title: address}, `@${short(address)}`);
+
+// readable shows a call or a value, with its addresses as links.
+const readable = text => html('code', text.split(/@([0-9a-f]{64})\b/).map((piece, i) => (i % 2 ? accountLink(piece) : piece)));
+
+// A bundle that was rejected is said to have aborted.
+function outcome(t) {
+  const tone = {applied: 'good', rejected: 'bad'}[t.state] ?? 'warn';
+  return html(`span.state.${tone}`, t.state === 'rejected' && t.legs?.length > 1 ? 'aborted' : t.state);
+}
+
+async function height(subject, query) {
+  const m = await get(`heights/${encodeURIComponent(subject)}`);
+  const chosen = query.get('application') ?? '';
+  const part = (name, label, singles, legs, root) => html(`tr.${name === chosen ? 'chosen' : ''}`,
+    html('td', html('a', {href: `#/height/${m.height}?application=${name}`}, label)),
+    html('td.count', singles), html('td.count', legs), html('td.wide.code.quiet', {title: root}, root && short(root)));
+  return [
+    card(
+      html('div.heading', html('h1', `Height ${number(m.height)}`), html('nav',
+        m.height > 1 && html('a', {href: `#/height/${m.height - 1}`}, '‹ Earlier'), html('a', {href: `#/height/${m.height + 1}`}, 'Later ›'))),
+      facts({
+        'Time': new Date(m.time).toISOString().replace('T', ' ').replace('Z', ' UTC'),
+        'Settled': `${plural(transactions(m), 'transaction')}, with ${plural(m.bundles, 'bundle')} of which ${number(m.aborted)} aborted` +
+          (m.unrun ? `; ${number(m.unrun)} never ran` : ''),
+        'Root': html('code', m.root),
+        'Signed by': [quorum(network, m), html('ul.signers', signers(network, [m]))],
+      })),
+    html('div.split',
+      card(html('table.parts',
+        html('tr', html('th', 'Sub-block'), html('th.count', 'Singles'), html('th.count', 'Legs'), html('th.wide', 'State root')),
+        part('', 'bundles', '', '', ''),
+        network.applications.map((name, i) => part(name, [name, m.behind[i] > 0 && html('small.warn', ' waiting')],
+          number(m.singles[i]), number(m.legs[i]), m.roots[i])))),
+      await listing(m.height, chosen, query)),
+  ];
+}
+
+async function listing(h, application, query) {
+  const [skip, failed] = [Math.max(0, parseInt(query.get('skip')) || 0), query.has('failed')];
+  const parameters = (from, only) => `application=${encodeURIComponent(application)}&skip=${from}${only ? '&failed' : ''}`;
+  const to = (text, from, only) => html('a', {href: `#/height/${h}?${parameters(from, only)}`}, text);
+  const title = html('h2', application ? `Singles in ${application}` : 'Bundles');
+  const found = await get(`heights/${h}/results?${parameters(skip, failed)}`).catch(error => error);
+  if (found instanceof Error) return card(title, html('p.quiet', found.message));
+
+  const end = skip + found.transactions.length;
+  const gist = t => (t.legs?.length === 1 ? readable(t.legs[0].call) : t.legs?.map(leg => leg.application).join(' → '));
+  return card(
+    html('div.heading', title, html('span.quiet', end > skip ? `${number(skip + 1)}–${number(end)} of ${number(found.total)}` : 'none'),
+      html('nav', to(failed ? 'Show all' : 'Only failures', 0, !failed), skip > 0 && to('‹ First', 0, failed), end < found.total && to('Next ›', end, failed))),
+    html('ul.listing', found.transactions.map(t => html('li',
+      html('a.code', {href: `#/transaction/${t.id}`}, `…${t.id.slice(-8)}`), html('span.gist', gist(t)), outcome(t)))));
+}
+
+const withoutReceipt = {
+  pending: () => 'It is ordered, and its receipt will follow.',
+  pruned: () => 'This node has pruned the heights that may have settled it. Ask an archive.',
+  unknown: t => (t.height < t.expiry ? `No height up to ${number(t.height)} has ordered it. A later one still may.` :
+    'No height ordered it before its expiry, as far as this node knows.'),
+};
+
+async function transaction(id) {
+  const t = await get(`transactions/${encodeURIComponent(id)}`);
+  const heading = html('div.heading', html('h1', t.legs?.length > 1 ? 'Bundle' : 'Transaction'), outcome(t));
+  if (withoutReceipt[t.state]) {
+    return card(heading, facts({ID: html('code', t.id)}), html('p', withoutReceipt[t.state](t)),
+      t.state === 'unknown' && html('p', 'If that is an address, see the account ', accountLink(t.id), '.'));
+  }
+  return [
+    card(heading, facts({
+      'ID': html('code', t.id),
+      'Sender': t.sender && accountLink(t.sender),
+      'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
+      'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), ' Nothing that it did was kept.'],
+    })),
+    t.legs && card(html('ol.legs', t.legs.map((leg, i) => legOf(t, leg, i)))),
+  ];
+}
+
+const why = t => [html('bdi', t.reason), ' (', html('code.bad', t.code), ').'];
+
+function legOf(t, leg, i) {
+  const ran = t.state === 'applied' || !!leg.purse;
+  const fate = t.state === 'applied' ? 'applied' : t.state === 'rejected' && i === t.leg ? 'rejected' : ran ? 'undone' : 'not run';
+  return html(`li.${fate.replace(' ', '-')}`, html('span.step', i),
+    html('div',
+      html('p', html('strong', leg.application), ' ', html('span.fate', fate)),
+      html('p', readable(leg.call)),
+      fate === 'rejected' && html('p', why(t)),
+      leg.purse && purse(leg.purse)));
+}
+
+function purse({coins = [], obligations = []}) {
+  return html('p.purse', html('span.quiet', 'Purse after'),
+    coins.map(c => html('span.coin', `${number(c.amount)} ${c.asset}`)),
+    obligations.map(issuer => html('span.coin.owed', `obligation to ${issuer}`)),
+    coins.length + obligations.length === 0 && html('span.coin.none', 'empty'));
+}
+
+function value(answer) {
+  if (answer instanceof Error) return html('span.warn', answer.message);
+  if (!answer.value) return html('span.quiet', 'no such key');
+  if (!answer.valueText) return html('code', `base64 ${answer.value}`);
+  const fields = answer.valueText.match(/"(?:[^"\\]|\\.)*"|\S+/g);
+  return html('ol.fields', fields.map(field => html('li', /^\d+$/.test(field) ? number(field) : readable(field))));
+}
+
+// The node knows no application's keys. The page asks each for the one that is
+// customary, and state lets a person ask for any other.
+async function account(address) {
+  if (!/^[0-9a-f]{64}$/i.test(address)) throw new Error('An account is @ and 64 hexadecimal digits. “megablock keys” lists your own.');
+  const keyText = `account @${address}`;
+  const answers = await Promise.all(network.applications.map(application => call('Query', {application, keyText}).catch(error => error)));
+  const absent = network.applications.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
+  return card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
+    html('dl', network.applications.map((name, i) => !absent.includes(name) && [html('dt', name),
+      html('dd', value(answers[i]), answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
+    html('p.quiet.note', 'These are the fields under the key “account @…”; only each application knows what they mean. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
+      'For another key or a query, search for an application’s name followed by it.'));
+}
+
+async function state(text) {
+  const [, application, question] = text.match(/^(\S+)\s+(.+)$/) ?? [];
+  if (!network.applications.includes(application)) {
+    throw new Error('Search for a height, a transaction’s ID, @ and an address, or an application’s name followed by a key or a query.');
+  }
+  let answer = await call('Query', {application, keyText: question});
+  if (!answer.value) answer = await call('Query', {application, callText: question}).catch(() => answer);
+  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: heightLink(answer.height)}));
+}

@@ -1,0 +1,20 @@
+// Asking the node that served the page. Paths are relative, so that it works
+// under a proxy's prefix too.
+
+const timeoutMs = 8000;
+
+async function request(path, options) {
+  const reply = await fetch(path, {...options, signal: AbortSignal.timeout(timeoutMs)});
+  const body = await reply.json().catch(() => null);
+  if (!reply.ok || !body) throw new Error(body?.message ?? `the node answered ${reply.status}`);
+  return body;
+}
+
+// get reads one of the page's own views.
+export const get = path => request(`page/${path}`);
+
+// call calls a method of the public API, in whose JSON a 64-bit number is a
+// string and a zero is left out.
+export const call = (method, message) => request(`megablock.api.v1.NodeService/${method}`, {
+  method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify(message),
+});
