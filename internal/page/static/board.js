@@ -7,9 +7,9 @@ import {lately, transactions} from './figures.js';
 // In pixels. The first two are in page.css too.
 const rowHeight = 30;
 const headHeight = 26;
-const columnWidth = 48;
-const cell = {x: 3, width: 20, height: 20};
-const threadGap = 6.75;
+const columnWidth = 56;
+const cell = {x: 6, width: 20, height: 20};
+const threadGap = 6.5;
 
 const maxThreads = 3;
 const keptColumns = 40;

@@ -56,9 +56,13 @@ export class Health {
   }
 
   showSilence(error) {
+    this.showTrouble('No answer', 'The node does not answer', `${sentence(error.message)} The page keeps trying.`);
+  }
+
+  showTrouble(phase, title, text) {
     document.body.classList.add('stale');
-    setPhase('No answer', 'bad');
-    fill(byId('notices'), notice('bad', 'The node does not answer', html('span', sentence(error.message), ' The page keeps trying.')));
+    setPhase(phase, 'bad');
+    fill(byId('notices'), notice('bad', title, html('span', text)));
   }
 
   #progress(status) {

@@ -134,7 +134,7 @@ function legOf(t, leg, i) {
     html('div',
       html('p', html('strong', leg.application), ' ', html('span.fate', fate)),
       html('p', readable(leg.call)),
-      fate === 'rejected' && html('p', why(t)),
+      fate === 'rejected' && html('p', 'Because ', why(t)),
       leg.purse && purse(leg.purse)));
 }
 

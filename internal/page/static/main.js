@@ -13,6 +13,8 @@ const keptMegablocks = 1200; // a minute of the fastest chain
 
 const pause = () => new Promise(resolve => setTimeout(resolve, pollMs));
 const health = new Health();
+// An exception may end the polling, and a frozen page must not go on saying "Live".
+addEventListener('error', event => health.showTrouble('Broken', 'The page has failed', `${event.message}. Reload it.`));
 
 async function connect() {
   for (;; await pause()) {

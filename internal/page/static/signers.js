@@ -19,7 +19,7 @@ export function signers(network, megablocks) {
     const signed = megablocks.map(m => m.signers.includes(i));
     const count = signed.filter(Boolean).length;
     const record = signed.length > 1 ? `${count} of ${signed.length}` : count ? 'signed' : 'missing';
-    const state = signed.at(-1) ? 'signed' : count === 0 && signed.length > 1 ? 'silent' : '';
+    const state = signed.at(-1) ? 'signed' : count === 0 && signed.length === counted ? 'silent' : '';
     return tiles ? html(`li.tile.${state}`, {title: `${name}: ${record}`}, i) :
       html(`li.${state}`, html('span.name', name), html('span.quiet', record),
         signed.length > 1 && html('span.ticks', signed.map(yes => html(yes ? 'i.signed' : 'i'))));
@@ -29,5 +29,8 @@ export function signers(network, megablocks) {
 export function showSigners(network, megablocks) {
   if (megablocks.length === 0) return;
   fill(byId('quorum'), quorum(network, megablocks.at(-1)));
-  fill(byId('signers'), signers(network, megablocks.slice(-counted)));
+  const last = megablocks.slice(-counted);
+  fill(byId('signers'), signers(network, last));
+  const silent = network.validators.filter((_, i) => !last.some(m => m.signers.includes(i))).map(v => v.name);
+  fill(byId('silent'), last.length === counted && silent.length > 0 && `In none of the last ${counted}: ${silent.join(', ')}.`);
 }
