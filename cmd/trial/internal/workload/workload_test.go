@@ -28,8 +28,8 @@ func mustParse(t *testing.T) *Workload {
 
 func TestEveryShippedWorkloadParses(t *testing.T) {
 	files, _ := filepath.Glob("../../../../workloads/*.json")
-	short, _ := filepath.Glob("../../../../workloads/short/*.json")
-	files = append(files, short...)
+	nested, _ := filepath.Glob("../../../../workloads/*/*.json")
+	files = append(files, nested...)
 	if len(files) == 0 {
 		t.Fatal("no workloads found")
 	}
