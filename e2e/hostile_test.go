@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,7 @@ import (
 
 // A failover goes wrong: a copy of validator 3 is started while the original runs on,
 // and only some of the others are pointed at it.
-func TestTwinsNoticeEachOther(t *testing.T) {
+func TestTwinsAreNoticed(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
 	original, twin := n.nodes[3], n.nodes[3].clone()
 	start(n.nodes...)
@@ -46,12 +47,13 @@ func TestTwinsNoticeEachOther(t *testing.T) {
 		v.configure(func(c *config.Config) { c.Mesh.Dial = map[string]string{original.name: twin.Mesh} })
 		start(v)
 	}
-	for _, v := range []*node{twin, original} {
-		await(t, "a twin to see the other's votes", func() bool {
+	// The first to notice falls silent, so the other may never.
+	await(t, "a twin to see the other's votes", func() bool {
+		return slices.ContainsFunc([]*node{twin, original}, func(v *node) bool {
 			log, _ := os.ReadFile(v.home.Path("node.log"))
 			return strings.Contains(string(log), "its key runs twice")
 		})
-	}
+	})
 	b.awaitMore(50)
 	stop()
 	b.checkReceipts(n.nodes[:3]...)
