@@ -17,8 +17,12 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// DefaultKeep is how many past heights can be read, unless [Options] say otherwise.
-const DefaultKeep = 64
+// Unless [Options] say otherwise, reads reach back by whichever of these is
+// further. The time is for a client that retries a read while short blocks go by.
+const (
+	keepHeights = 64
+	keepTime    = 30 * time.Second
+)
 
 // saveEvery trades the work of saving against that of replaying after a crash.
 const saveEvery = 5 * time.Second
@@ -35,7 +39,8 @@ type Options struct {
 	// Dir holds its state. Without one, the state ends with the process.
 	Dir string
 	// Keep is how many heights before the newest can be read and proved, at a
-	// cost in memory that grows with their writes. Zero means [DefaultKeep].
+	// cost in memory that grows with their writes. Zero means 64, or as many as
+	// pass in 30 seconds if that is more.
 	Keep int
 	// Archive keeps every height readable, on disk.
 	Archive bool
@@ -89,7 +94,7 @@ func Open(app App, options Options) (*Host, error) {
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
-		Keep:      cmp.Or(options.Keep, DefaultKeep),
+		Keep:      cmp.Or(options.Keep, defaultKeep(options.Genesis)),
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Log:       h.log,
@@ -98,6 +103,10 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, err
 	}
 	return h, nil
+}
+
+func defaultKeep(g *genesis.Genesis) int {
+	return max(keepHeights, int(keepTime/max(g.BlockInterval.Duration, genesis.MinBlockInterval)))
 }
 
 func (h *Host) writeGenesis(v view, options Options) (err error) {

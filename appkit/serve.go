@@ -53,7 +53,7 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.StringVar(&options.Listen, "listen", "", "the `address` at which to await the node: unix:PATH or tls:HOST:PORT")
 	flags.StringVar(&keyFile, "key", "", "with tls, the `file` of its private key, which is made if it is missing")
 	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
-	flags.IntVar(&options.Keep, "keep", DefaultKeep, "how many past `heights` can be read")
+	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` can be read (default: 64, or 30 seconds' worth if more)")
 	flags.BoolVar(&options.Archive, "archive", false, "keep every height readable, on disk")
 
 	renamed := map[string]string{"name": "application", "dir": "data", "node-key": "node_key"}

@@ -78,6 +78,10 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// DefaultBlockInterval is about the shortest that validators 80 ms apart can keep.
+// A shorter one costs CPU and gains little; see journal/block-interval.md.
+const DefaultBlockInterval = 250 * time.Millisecond
+
 // DefaultWindow returns the heights that pass in a minute.
 func DefaultWindow(blockInterval time.Duration) format.Height {
 	return format.Height(max(time.Minute/blockInterval, 20))

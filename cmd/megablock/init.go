@@ -169,7 +169,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&name, "network", "", "the network's name, which every transaction signs")
 	cmd.Flags().StringVar(&out, "out", "genesis", "the `directory` to create")
-	cmd.Flags().DurationVar(&interval, "block-interval", time.Second, "the least time between megablocks")
+	cmd.Flags().DurationVar(&interval, "block-interval", genesis.DefaultBlockInterval, "the least time between megablocks")
 	cmd.Flags().StringSliceVar(&fund, "fund", nil, "the `addresses` that start with money; the first is the applications' operator")
 	_ = errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("fund"))
 	return cmd
@@ -227,7 +227,7 @@ func (c *cli) testnetCommand() *cobra.Command {
 	flags.Int64SliceVar(&powers, "powers", nil, "each validator's voting power (default equal)")
 	flags.StringVar(&spec.Name, "network", "testnet", "the network's name")
 	flags.StringVar(&spec.Seed, "seed", "", "derive every key from this text, so that any machine can repeat the command")
-	flags.DurationVar(&spec.BlockInterval, "block-interval", time.Second, "the least time between megablocks")
+	flags.DurationVar(&spec.BlockInterval, "block-interval", genesis.DefaultBlockInterval, "the least time between megablocks")
 	flags.BoolVar(&spec.Quarantine, "quarantine", false, "let the other applications go on while one is disputed")
 	return cmd
 }

@@ -160,7 +160,7 @@ func TestAnImportStartsAnewWhenPeersHaveMovedOn(t *testing.T) {
 	n := startWithApplication(t)
 	stale := n.chain.Height()
 	n.check(n.nodes[0].history.Skip(0, stale))
-	n.grow(2*appkit.DefaultKeep, 0)
+	n.grow(128, 0) // twice the heights that an application keeps
 	if info := n.expectRestored(n.host("", false)); info.Height <= stale {
 		t.Errorf("restored at height %d", info.Height)
 	}

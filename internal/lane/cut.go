@@ -32,14 +32,15 @@ func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
 
 // cut returns what to propose in a round.
 //
-// A round that failed may have failed for its data. So each later one keeps to
-// batches that have had time to reach everyone, and takes half as much.
+// A round that failed may have failed for its data. So each later one takes half
+// as much, and from the third on keeps to batches that have had time to reach
+// everyone. The second does not: it mostly follows an absent proposer.
 func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
 	doubted, common := reports.assess(p, now)
 	var offers [][][]*held
 	for lane := range p.lanes {
 		offers = append(offers, p.pieces(lane, func(h *held) bool {
-			return (!doubted[lane] || common[h]) && (round == 0 || now.Sub(h.arrived) >= flight)
+			return (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
 	return fairCut(offers, p.limits.total>>min(round, 4))

@@ -207,7 +207,7 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	txs := newTxs(200)
 	verdicts := n.nodes[0].Submit(t.Context(), txs)
 	admitted := slices.IndexFunc(verdicts, func(err error) bool { return err != nil })
-	if refusal, ok := errors.AsType[*OverloadedError](verdicts[199]); !ok || refusal.RetryAfter <= 0 || admitted != 130 {
+	if refusal, ok := errors.AsType[*OverloadedError](verdicts[199]); !ok || refusal.RetryAfter <= 0 || admitted != 170 {
 		t.Fatalf("admitted %d, and then %v", admitted, verdicts[199])
 	}
 	if got := value(n.nodes[0].metrics.signatures); got != admitted {

@@ -14,8 +14,11 @@ const (
 	// txWeight is the least that a transaction weighs. Weight is bytes, but a small
 	// transaction costs as much CPU as an ordinary one.
 	txWeight = 256
-	// flight is about how long a cut takes to be decided, and so to return credit.
-	flight = 300 * time.Millisecond
+	// flight is about how long a cut takes to be built and decided, and so to return
+	// credit, in a network that runs at capacity.
+	flight = 700 * time.Millisecond
+	// spread is about how long a batch takes to reach and be verified by everyone.
+	spread = 200 * time.Millisecond
 
 	// lookAhead is how far past the last ordered height a proposal can be.
 	lookAhead = 4

@@ -135,11 +135,14 @@ func TestCutIsFair(t *testing.T) {
 	if got := counts(p.cut(0, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
 		t.Errorf("first round: %v", got)
 	}
-	if got := counts(p.cut(1, rs, epoch)); got != nil {
+	if got := counts(p.cut(2, rs, epoch)); got != nil {
 		t.Errorf("a later round took fresh batches: %v", got)
 	}
-	if got := p.named(p.cut(1, rs, epoch.Add(flight))); len(got) != 12 {
-		t.Errorf("a later round took %d batches", len(got))
+	if got := p.named(p.cut(1, rs, epoch)); len(got) != 12 {
+		t.Errorf("the second round took %d batches", len(got))
+	}
+	if got := p.named(p.cut(2, rs, epoch.Add(spread))); len(got) != 6 {
+		t.Errorf("the third round took %d batches", len(got))
 	}
 }
 

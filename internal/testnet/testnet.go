@@ -33,7 +33,7 @@ type Spec struct {
 	Seed string
 	// Time is the genesis time. By default it is now, or with a Seed a fixed day.
 	Time          time.Time
-	BlockInterval time.Duration // one second by default
+	BlockInterval time.Duration // zero means [genesis.DefaultBlockInterval]
 	Quarantine    bool
 	// Nodes lists the validators, then any followers.
 	Nodes        []NodeSpec
@@ -103,7 +103,7 @@ func New(spec Spec) (*Network, error) {
 
 // Genesis returns the spec's genesis, as yet without validators.
 func (s Spec) Genesis() *genesis.Genesis {
-	interval := cmp.Or(s.BlockInterval, time.Second)
+	interval := cmp.Or(s.BlockInterval, genesis.DefaultBlockInterval)
 	g := &genesis.Genesis{
 		Network:       cmp.Or(s.Name, "testnet"),
 		Time:          s.Time,
