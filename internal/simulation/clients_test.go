@@ -1,0 +1,201 @@
+package simulation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+const (
+	// laneCapacity is low, so that a burst meets the lanes' credit and hand-offs.
+	laneCapacity = 100
+	// recoveryTime bounds the recovery after a storm. The longest wait that the
+	// product allows itself is the minute for which it does not ask a liar.
+	recoveryTime = 90 * time.Second
+)
+
+var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// clients write and read through any node, as the API would let them.
+type clients struct {
+	*world
+	sent      []*format.Tx
+	genuine   map[string]bool // by encoding
+	seen      format.Height   // the highest that any reply has shown
+	settledAt format.Height   // where all that was ordered in the storm was settled
+}
+
+func newClients(w *world) *clients { return &clients{world: w, genuine: map[string]bool{}} }
+
+func (c *clients) leg(method int) format.Leg {
+	app := pick(c.dice, c.genesis.Applications...).Name
+	if c.oneIn(100) {
+		app = "nobody"
+	}
+	return format.Leg{App: app, Call: []byte{byte(method), byte(1 + c.IntN(30))}}
+}
+
+// drawLegs returns a single, or a bundle that is likely to apply.
+func (c *clients) drawLegs() []format.Leg {
+	switch c.IntN(8) {
+	case 0:
+		loan := c.leg(lend)
+		return []format.Leg{loan, c.leg(exchange), {App: loan.App, Call: []byte{repay, 0}}}
+	case 1:
+		return []format.Leg{c.leg(give), c.leg(c.IntN(methods)), c.leg(pick(c.dice, take, moody))}
+	case 2, 3:
+		return []format.Leg{c.leg(give), c.leg(pick(c.dice, take, moody))}
+	}
+	return []format.Leg{c.leg(pick(c.dice, touch, touch, moody, give))}
+}
+
+func (c *clients) sign(expiry format.Height, legs []format.Leg) *format.Tx {
+	tx := must(format.Draft{Network: c.genesis.Network, Salt: uint64(len(c.sent)), Expiry: expiry, Legs: legs}.Sign(clientKey))
+	c.sent, c.genuine[string(tx.Bytes)] = append(c.sent, tx), true
+	return tx
+}
+
+func (c *clients) submit(n *node, txs ...*format.Tx) {
+	if !n.running() {
+		return
+	}
+	l := n.life
+	var admitted []*format.Tx
+	for i, err := range l.executor.Admit(txs) {
+		if err == nil {
+			admitted = append(admitted, txs[i])
+		}
+	}
+	l.tasks.Go(func() { l.lanes.Submit(l.ctx, admitted) })
+}
+
+func (c *clients) write() {
+	for sleep(c.ctx, c.upTo(2*c.genesis.BlockInterval.Duration)) && !c.calm {
+		txs := make([]*format.Tx, pick(c.dice, 1, 1, 1, 2, 2, 5))
+		for i := range txs {
+			if len(c.sent) > 0 && c.oneIn(6) {
+				txs[i] = c.recent()
+			} else {
+				txs[i] = c.sign(c.oracle.now().height+c.genesis.Window-pick[format.Height](c.dice, 0, 1, 1, 4), c.drawLegs())
+			}
+		}
+		c.submit(pick(c.dice, c.nodes...), txs...)
+	}
+}
+
+func (c *clients) recent() *format.Tx { return pick(c.dice, c.sent[max(len(c.sent)-12, 0):]...) }
+
+func (c *clients) read() {
+	for sleep(c.ctx, c.upTo(200*ms)) {
+		n := pick(c.dice, c.nodes...)
+		if !n.running() || n.adversary != nil {
+			continue
+		}
+		l, p := n.life, pick(c.dice, n.processes...)
+		c.seen = max(c.seen, l.executor.Height())
+		if len(c.sent) > 0 {
+			c.count("lookups " + c.oracle.checkLookup(l, c.recent().ID).String())
+		}
+		go c.query(l, p, c.seen)
+	}
+}
+
+func (c *clients) query(l *life, p *process, seen format.Height) {
+	ctx, cancel := context.WithTimeout(l.ctx, 100*ms)
+	defer cancel()
+	height, err := l.executor.QueryHeight(ctx, p.part, seen)
+	if err != nil {
+		c.count("reads refused")
+		return
+	} else if height < seen {
+		c.fail("promise 5: %v offers height %d to a client that has seen %d", p, height, seen)
+	}
+	c.seen, height = max(c.seen, height), height-min(height, pick[format.Height](c.dice, 0, 0, 1, 5))
+	if response, err := l.executor.Query(ctx, p.part, protocol.QueryRequest{Height: height}); err == nil {
+		c.count("reads answered")
+		c.oracle.checkState(p, "answers with", height, vault(binary.BigEndian.Uint64(response.Value)))
+	}
+}
+
+// demandProgress sees that, after the storm, new transactions run in every
+// application, old ones are settled, and every honest node catches up.
+func (c *clients) demandProgress() {
+	began := time.Now()
+	deadline := began.Add(recoveryTime)
+	honest := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.adversary != nil })
+
+	var (
+		probes [][]format.Leg
+		bundle []format.Leg
+	)
+	for _, app := range c.genesis.Applications {
+		leg := format.Leg{App: app.Name, Call: []byte{touch, 0}}
+		if probes = append(probes, []format.Leg{leg}); !app.SinglesOnly {
+			bundle = append(bundle, leg)
+		}
+	}
+	for probes = append(probes, append(bundle, bundle[0])); len(probes) > 0; {
+		if probes = c.probe(deadline, honest, probes); c.ctx.Err() != nil || time.Now().After(deadline) {
+			c.fail("progress: %d new transactions have not applied, at height %d", len(probes), c.oracle.now().height)
+			return
+		}
+	}
+	if !c.await(deadline, func() bool { return c.oracle.now().pending() == 0 }) {
+		c.fail("progress: %d transactions stay pending, at height %d", c.oracle.now().pending(), c.oracle.now().height)
+	}
+	c.settledAt = c.oracle.now().height
+	for _, n := range honest {
+		if !c.await(deadline, func() bool { return n.hasReached(c.settledAt) }) && n.running() {
+			c.fail("progress: %v does not reach height %d: %+v", n, c.settledAt, n.life.executor.Status())
+		} else if !n.running() {
+			c.fail("progress: %v does not start", n)
+		}
+	}
+	for _, limit := range []time.Duration{2 * time.Second, 10 * time.Second, 30 * time.Second} {
+		if time.Since(began) > limit {
+			c.count("recoveries of over " + limit.String())
+		}
+	}
+}
+
+// probe sends transactions until each is settled or has lapsed, and returns the
+// legs of those that have not applied.
+func (c *clients) probe(deadline time.Time, honest []*node, probes [][]format.Leg) (left [][]format.Leg) {
+	var txs []*format.Tx
+	for _, legs := range probes {
+		txs = append(txs, c.sign(c.oracle.now().height+c.genesis.Window, legs))
+	}
+	open := func(tx *format.Tx) bool {
+		f, ordered := c.oracle.now().fates[tx.ID]
+		return f.settled == 0 && (ordered || tx.ID.Expiry() > c.oracle.now().height)
+	}
+	for slices.ContainsFunc(txs, open) && time.Now().Before(deadline) && c.ctx.Err() == nil {
+		c.submit(pick(c.dice, honest...), txs...)
+		sleep(c.ctx, c.genesis.BlockInterval.Duration)
+	}
+	for _, tx := range txs {
+		if f := c.oracle.now().fates[tx.ID]; f.settled == 0 || f.outcome.Status != format.Applied {
+			left = append(left, tx.Legs)
+		}
+	}
+	return left
+}
+
+// hasReached reports whether a node would vote, and answer every query at a height.
+func (n *node) hasReached(height format.Height) bool {
+	if !n.running() {
+		return false
+	}
+	status := n.life.executor.Status()
+	for _, app := range status.Applications {
+		if !app.Running || app.Height < height {
+			return false
+		}
+	}
+	return status.Ready && status.Height >= height
+}

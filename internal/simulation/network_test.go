@@ -1,0 +1,186 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"tidewater.example/megablock/internal/mesh"
+)
+
+const usualJitter = 4 * ms
+
+var errLink = errors.New("the link failed")
+
+// A network carries messages as the mesh does: at most once, and in order
+// within a class.
+type network struct {
+	*world
+	links  [][]link // by sender and receiver
+	loss   float64
+	jitter time.Duration
+}
+
+type link struct {
+	delay   time.Duration
+	cuts    map[*int]bool            // the partitions that cut it
+	arrival [mesh.Sync + 1]time.Time // by class: of the last message
+}
+
+func newNetwork(w *world) *network {
+	net := &network{world: w, links: make([][]link, len(w.nodes)), jitter: usualJitter}
+	farthest := pick(w.dice, 2*ms, 20*ms, 60*ms)
+	for from := range w.nodes {
+		for range w.nodes {
+			net.links[from] = append(net.links[from], link{delay: w.upTo(farthest), cuts: map[*int]bool{}})
+		}
+	}
+	return net
+}
+
+// cut cuts some links, and returns the function that restores them.
+func (net *network) cut(which func(from, to *node) bool) (restore func()) {
+	partition := new(int)
+	net.each(func(from, to *node, l *link) {
+		if from != to && which(from, to) {
+			l.cuts[partition] = true
+		}
+	})
+	return func() { net.each(func(_, _ *node, l *link) { delete(l.cuts, partition) }) }
+}
+
+func (net *network) mend() {
+	net.loss, net.jitter = 0, usualJitter
+	net.each(func(_, _ *node, l *link) { clear(l.cuts) })
+}
+
+func (net *network) each(f func(from, to *node, l *link)) {
+	for _, from := range net.nodes {
+		for _, to := range net.nodes {
+			f(from, to, &net.links[from.peer][to.peer])
+		}
+	}
+}
+
+// reaches reports whether a message could get from one node to another now.
+func (net *network) reaches(from, to *node) bool {
+	return from.running() && to.running() && len(net.links[from.peer][to.peer].cuts) == 0
+}
+
+// carry calls arrive after the link's delay, and says whether the message made it.
+func (net *network) carry(from, to *node, class mesh.Class, arrive func(delivered bool)) {
+	l, receiver := &net.links[from.peer][to.peer], to.life
+	sent := net.reaches(from, to) && (from == to || net.Float64() >= net.loss)
+	at := time.Now().Add(l.delay + net.upTo(net.jitter))
+	if !at.After(l.arrival[class]) {
+		at = l.arrival[class].Add(1)
+	}
+	l.arrival[class] = at
+	time.AfterFunc(time.Until(at), func() { arrive(sent && receiver.ctx.Err() == nil && len(l.cuts) == 0) })
+}
+
+// An endpoint is the [mesh.Network] of one life of a node.
+type endpoint struct {
+	*life
+	handlers map[mesh.Topic]func(mesh.Peer, []byte)
+	services map[mesh.Topic]func(context.Context, mesh.Peer, []byte) ([]byte, error)
+}
+
+func newEndpoint(l *life) *endpoint {
+	return &endpoint{
+		life: l, handlers: map[mesh.Topic]func(mesh.Peer, []byte){},
+		services: map[mesh.Topic]func(context.Context, mesh.Peer, []byte) ([]byte, error){},
+	}
+}
+
+func (e *endpoint) Self() mesh.Peer { return e.peer }
+
+func (e *endpoint) Up(peer mesh.Peer) bool {
+	other := e.nodes[peer]
+	return other == e.node || e.ctx.Err() == nil && e.network.reaches(e.node, other) && e.network.reaches(other, e.node)
+}
+
+func (e *endpoint) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
+	e.handlers[topic] = handler
+}
+
+func (e *endpoint) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	e.services[topic] = answer
+}
+
+func (e *endpoint) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	e.oracle.overhear(topic, message)
+	if e.adversary != nil {
+		message = e.adversary.alter(to, topic, message)
+	}
+	if message != nil {
+		e.transmit(e.nodes[to], topic, message)
+	}
+}
+
+func (e *endpoint) transmit(to *node, topic mesh.Topic, message []byte) {
+	if e.ctx.Err() != nil {
+		return
+	}
+	e.note(message, int(e.peer), int(to.peer), int(topic.ID))
+	e.network.carry(e.node, to, topic.Class, func(delivered bool) {
+		if delivered {
+			to.life.endpoint.handlers[topic](e.peer, bytes.Clone(message))
+		}
+	})
+}
+
+func (e *endpoint) Broadcast(topic mesh.Topic, message []byte) {
+	for _, n := range e.validators() {
+		if n != e.node {
+			e.Send(n.peer, topic, message)
+		}
+	}
+}
+
+func (e *endpoint) BroadcastSoon(topic mesh.Topic, message []byte) { e.Broadcast(topic, message) }
+
+func (e *endpoint) Call(ctx context.Context, peer mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	if !e.Up(peer) {
+		return nil, errLink
+	}
+	e.note(request, int(e.peer), int(peer), int(topic.ID))
+	to, done, reply, err := e.nodes[peer], make(chan struct{}), []byte(nil), errLink
+	e.network.carry(e.node, to, topic.Class, func(delivered bool) {
+		if !delivered {
+			close(done)
+			return
+		}
+		server := to.life
+		server.tasks.Go(func() {
+			answer, failure := server.endpoint.answer(ctx, e.peer, topic, bytes.Clone(request))
+			e.network.carry(to, e.node, topic.Class, func(delivered bool) {
+				if delivered && server.ctx.Err() == nil {
+					reply, err = answer, failure
+				}
+				close(done)
+			})
+		})
+	})
+	select {
+	case <-done:
+		return reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (e *endpoint) answer(ctx context.Context, from mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	reply, err := e.services[topic](ctx, from, request)
+	if err != nil {
+		return nil, errors.New(err.Error()) // no error keeps its identity across the mesh
+	}
+	if e.adversary != nil {
+		return e.adversary.answer(ctx, topic, reply)
+	}
+	return reply, nil
+}

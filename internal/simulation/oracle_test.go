@@ -1,0 +1,210 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// The oracle hears everything, runs every proposal serially, and is told of each
+// vote, decision, commit, receipt and read as it happens. The promises are:
+//
+//  1. What is saved has the votes of a quorum, and survives the crash of a third.
+//  2. A bundle applies in all its applications at one height, or in none.
+//  3. Honest nodes have the same roots, and a query reflects exactly the blocks up to its height.
+//  4. No result commits but one that a quorum has computed, and only those who are wrong dissent.
+//  5. A read is never older than a height that the client has seen.
+type oracle struct {
+	*world
+	batches     map[format.Hash]*format.Batch
+	transcripts map[format.Hash][]byte
+	chain       []*proposal // by height; the first stands for the genesis
+}
+
+// A proposal is a manifest, as judged.
+type proposal struct {
+	*format.Manifest
+	encoded []byte
+	data    [][]byte // its batches and transcript
+	after   *serial
+	flaw    error // the promise that deciding it would break
+}
+
+func (p *proposal) String() string {
+	text := fmt.Sprintf("height %d with %d runs, segments and legs", p.Height, len(p.Cut))
+	for _, sub := range p.Apps {
+		text += fmt.Sprintf(" %d+%d", sub.Segments, sub.Legs)
+	}
+	return fmt.Sprintf("%s, root %.8s, flaw %v", text, p.Root, p.flaw)
+}
+
+func newOracle(w *world) *oracle {
+	return &oracle{
+		world: w, batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
+		chain: []*proposal{{after: newSerial(w.genesis)}},
+	}
+}
+
+func (o *oracle) now() *serial { return o.chain[len(o.chain)-1].after }
+
+func (o *oracle) overhear(topic mesh.Topic, message []byte) {
+	switch topic {
+	case lane.TopicBatch:
+		if digest := format.Sum(message); o.batches[digest] == nil {
+			o.batches[digest] = must(format.ParseBatch(message))
+		}
+	case lane.TopicTranscript:
+		o.transcripts[format.Sum(message)] = message
+	}
+}
+
+// judge runs a manifest for the next height.
+func (o *oracle) judge(encoded []byte) *proposal {
+	p := &proposal{Manifest: must(format.ParseManifest(encoded)), encoded: encoded}
+	var (
+		txs        []*format.Tx
+		transcript format.Transcript
+	)
+	for _, run := range p.Cut {
+		start := len(txs)
+		for digest, left := run.Tip, run.Count; left > 0; left-- {
+			b := o.batches[digest]
+			if b == nil {
+				p.flaw = errors.New("promise 1: it names a batch that does not exist")
+				return p
+			}
+			p.data, txs, digest = append(p.data, b.Bytes), slices.Insert(txs, start, b.Txs...), b.Prev
+		}
+	}
+	if slices.ContainsFunc(txs, func(tx *format.Tx) bool { return !o.clients.genuine[string(tx.Bytes)] }) {
+		p.flaw = errors.New("signatures: it orders a transaction that no client signed for this network")
+		return p
+	}
+	if encoded := o.transcripts[p.Transcript]; encoded != nil {
+		p.data, transcript = append(p.data, encoded), must(format.ParseTranscript(encoded))
+	}
+	p.after, p.flaw = o.now().next(p.Manifest, txs, transcript)
+	return p
+}
+
+// checkVote is told that an honest validator accepts a proposal.
+func (o *oracle) checkVote(n *node, p *proposal) {
+	o.count("honest votes")
+	if p.flaw != nil && !n.unsound {
+		o.fail("%v, and %v votes for it at height %d", p.flaw, n, p.Height)
+	}
+	// A vote that comes after the decision counts for nothing, and the data may be pruned by then.
+	if p.Height > o.now().height && len(p.data) > 0 && !survives(n.logDisk, p.data) {
+		o.fail("promise 1: %v votes at height %d for data that a power loss would take from it", n, p.Height)
+	}
+}
+
+func (o *oracle) decide(p *proposal) {
+	if p.flaw != nil {
+		o.fail("promise 4: height %d is decided, against %v", p.Height, p.flaw)
+		return
+	}
+	o.chain = append(o.chain, p)
+	o.count("heights")
+	for _, f := range p.after.fates {
+		if f.settled == p.Height {
+			o.count("transactions " + f.outcome.Status.String())
+		}
+	}
+	for _, n := range o.nodes {
+		o.checkAlarms(n)
+	}
+}
+
+// checkAlarms sees that adversaries alone make no honest node dissent or dispute.
+func (o *oracle) checkAlarms(n *node) {
+	if !n.running() || n.adversary != nil || n.unsound {
+		return
+	}
+	for _, app := range n.life.executor.Status().Applications {
+		if app.Dissenting || app.Disputed && !slices.ContainsFunc(o.nodes, func(n *node) bool { return n.unsound }) {
+			o.fail("promise 4: %v, whose results are right, has %+v", n, app)
+		}
+	}
+}
+
+// checkState is told that a copy of an application takes or gives a state as that of a height.
+func (o *oracle) checkState(p *process, how string, height format.Height, state vault) {
+	o.note(state.bytes(), int(p.node.peer), int(p.part), int(height))
+	if height > o.now().height || state != o.chain[height].after.vaults[p.part] {
+		o.fail("promise 3: %v %s a state that is not that of height %d", p, how, height)
+	}
+}
+
+// checkSettled is told of results that a node would send to its clients now.
+func (o *oracle) checkSettled(l *life, s history.Settled) {
+	height := s.Certificate.Height
+	o.note(nil, int(l.peer), int(s.Part), int(height))
+	if height > o.now().height || s.Certificate.Manifest.Root != o.chain[height].Root {
+		o.fail("promise 1: %v announces a height %d that was not decided", l.node, height)
+	}
+	for _, segment := range s.Results {
+		for _, result := range segment.List {
+			o.checkOutcome(l.node, result, height)
+		}
+	}
+}
+
+func (o *oracle) checkOutcome(n *node, result format.Result, height format.Height) {
+	if want := o.now().fates[result.ID]; want.settled != height || want.outcome != withoutReason(result.Outcome) {
+		o.fail("promise 3: %v says that %v is %v at height %d, and serially it is %+v", n, result.ID, result.Outcome, height, want)
+	}
+}
+
+// checkLookup asks a node about a transaction, and returns how far it says that has come.
+func (o *oracle) checkLookup(l *life, id format.ID) history.State {
+	got, err := l.store.Lookup(id)
+	want, ordered := o.now().fates[id]
+	ordered = ordered && want.ordered <= got.AsOf
+	switch {
+	case err != nil:
+		o.fail("recovery: %v: %v", l.node, err)
+	case got.State == history.Final:
+		receipt := got.Receipt(true)
+		if o.checkOutcome(l.node, format.Result{ID: id, Outcome: receipt.Outcome}, receipt.Height); receipt.Verify(o.chain[receipt.Height].Manifest) != nil {
+			o.fail("promise 3: the receipt of %v from %v does not verify", id, l.node)
+		}
+	case got.State == history.Unknown && ordered, got.State == history.Pending && !ordered, got.State == history.Pruned && !o.pruning:
+		o.fail("promise 1: %v says that %v is %v as of height %d, and serially it is %+v", l.node, id, got.State, got.AsOf, want)
+	}
+	return got.State
+}
+
+// checkRecovery sees that no application has come back ahead of its results. It
+// would never run those heights again, and after a blackout nobody would have them.
+func (o *oracle) checkRecovery(l *life) {
+	for _, p := range l.processes {
+		if p.imported || p.durable < l.store.Oldest() {
+			continue
+		}
+		if _, err := l.store.Results(p.durable, p.part); errors.Is(err, history.ErrNotYet) {
+			o.fail("promise 1: %v is durable at height %d, whose results the node has lost", p, p.durable)
+		}
+	}
+}
+
+// audit sees that, once all is settled, every honest node has every receipt.
+func (o *oracle) audit() {
+	for _, n := range o.nodes {
+		if o.ctx.Err() != nil || n.adversary != nil {
+			continue
+		}
+		o.checkAlarms(n)
+		for _, tx := range o.clients.sent {
+			f := o.now().fates[tx.ID]
+			if f.settled != 0 && f.settled <= o.clients.settledAt && o.checkLookup(n.life, tx.ID) == history.Pending {
+				o.fail("promise 1: %v has run height %d, and has no receipt for %v", n, f.settled, tx.ID)
+			}
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+)
+
+// plantedSeeds is the range in which each planted bug must be caught.
+const plantedSeeds = "1-2000"
+
+// A plant is a bug in the product's code, and how its failure must start. In the
+// new text, BUG is true only while the bug is being hunted, so one build has them all.
+type plant struct {
+	name, caught string
+	edit
+}
+
+var plants = []plant{
+	{"a quorum counted by heads", "promise",
+		swap("internal/report/tally.go", "t.senders[i].power = v.Power",
+			"${0}; if BUG { t.senders[i].power, t.quorum = 1, int64(2*len(t.senders)/3+1) }")},
+	{"a restart that withdraws no report", "progress",
+		swap("internal/report/tally.go", "if s.epoch != standing.Epoch", "${0} && !BUG")},
+	{"a vote before the batches are synced", "promise 1",
+		swap("internal/lane/data.go", "return w.batches(), l.log.Sync()", "if BUG { return w.batches(), nil }; ${0}")},
+	{"a vote before the transcript is synced", "promise 1",
+		swap("internal/lane/data.go", "return s.found.Bytes, l.log.Sync()", "if BUG { return s.found.Bytes, nil }; ${0}")},
+	{"signatures that are not checked in a batch", "signatures",
+		swap("internal/lane/verify.go", "c.all(txs)", "(BUG || ${0})")},
+	{"a signature taken as proven by its ID", "signatures",
+		swap("internal/lane/verify.go", "return sha256.Sum256(b[:])", "if BUG { clear(b[len(tx.ID):]) }; ${0}")},
+	{"a replay window that is not checked", "promise",
+		swap("internal/order/order.go", "s.window.has(tx.ID)", "${0} && !BUG")},
+	{"a replay window that a restart forgets", "recovery",
+		swap("internal/order/restore.go", "s.window.add(record.Placement, m.Height)", "if !BUG { ${0} }")},
+	{"an aborted bundle that is not undone", "promise",
+		swap("internal/bundle/bundle.go", "Undo: undo", "${0} && !BUG")},
+	{"a transcript that is not checked", "promise 2",
+		swap("internal/execute/verify.go", "if !truthful", "${0} && !BUG")},
+	{"a root that is not checked", "promise 3",
+		swap("internal/execute/verify.go", "if got != want", "${0} && !BUG")},
+	{"an application committed before its results are synced", "promise 1",
+		swap("internal/execute/drive.go", "a.x.history.Sync()", "func() error { if BUG { return nil }; return ${0} }()")},
+	{"a wrong application that commits", "promise 3",
+		swap("internal/execute/drive.go", "got != want || !truthful", "(${0}) && !(BUG && got.Results == want.Results)")},
+	{"a read that ignores the height seen", "promise 5",
+		swap("internal/execute/read.go", "case height < least", "${0} && !BUG")},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	const variable = "SIMULATION_BUG"
+	var edits []edit
+	for _, p := range plants {
+		dir := path.Dir(p.file)
+		p.new = strings.ReplaceAll(p.new, "BUG", fmt.Sprintf("(plantedBug == %q)", p.name))
+		edits = append(edits, p.edit, edit{
+			file: path.Join(dir, "planted.go"),
+			new:  fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", path.Base(dir), variable),
+		})
+	}
+	binary := seededBinary(t, edits...)
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			caught, tried := false, 0
+			runSeeds(binary, parseSeeds(t, plantedSeeds), []string{variable + "=" + p.name}, func(r report) bool {
+				if tried++; r.Failure != "" && strings.HasPrefix(r.Failure, p.caught) {
+					caught = true
+					t.Logf("after %d seeds, seed %d: %.200s", tried, r.Seed, r.Failure)
+				}
+				return !caught
+			})
+			if !caught {
+				t.Errorf("none of the seeds %s fails with %q", plantedSeeds, p.caught)
+			}
+		})
+	}
+}

@@ -1,0 +1,230 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/protocol"
+)
+
+// A process is one node's copy of an application. It forgets all that the
+// protocol lets it forget.
+type process struct {
+	node *node
+	part format.Part
+
+	versions     map[protocol.Version]*version
+	last, head   protocol.Version
+	height       format.Height
+	durable      format.Height
+	committed    map[format.Height]vault
+	imported     bool
+	saveEvery    int    // one commit in so many becomes durable
+	flaw         uint64 // unless zero, it is added to the state by every item
+	crashes      int
+	awayUntil    time.Time
+	stalledUntil time.Time
+}
+
+type version struct {
+	parent *version
+	states []vault // before each item of the call that made it, and after the last
+}
+
+func (v *version) state() vault { return v.states[len(v.states)-1] }
+
+func newProcess(n *node, part format.Part) *process {
+	p := &process{node: n, part: part, saveEvery: pick(n.dice, 1, 3, 10)}
+	p.wipe()
+	return p
+}
+
+func (p *process) String() string { return fmt.Sprint(p.node, "/app", p.part) }
+
+func (p *process) add(v *version) protocol.Version {
+	p.last++
+	p.versions[p.last] = v
+	return p.last
+}
+
+// crash takes the process away for a while, and brings it back at its durable height.
+func (p *process) crash(away time.Duration) {
+	p.crashes, p.awayUntil, p.stalledUntil = p.crashes+1, time.Now().Add(away), time.Time{}
+	p.rewind()
+}
+
+func (p *process) rewind() {
+	maps.DeleteFunc(p.committed, func(height format.Height, _ vault) bool { return height > p.durable })
+	p.versions = map[protocol.Version]*version{}
+	p.height, p.head = p.durable, p.add(&version{states: []vault{p.committed[p.durable]}})
+}
+
+func (p *process) wipe() {
+	p.committed, p.durable, p.imported = map[format.Height]vault{0: vault(p.part)}, 0, false
+	p.crash(0)
+}
+
+func (p *process) stall(d time.Duration) { p.stalledUntil = time.Now().Add(d) }
+
+// mend does what an operator would: it restarts a copy that is wrong, with the right code.
+func (p *process) mend() {
+	if p.awayUntil, p.stalledUntil = (time.Time{}), (time.Time{}); p.flaw != 0 {
+		p.flaw = 0
+		p.crash(0)
+	}
+}
+
+// runItem returns the state after an item, and its result.
+func (p *process) runItem(before vault, at visit, item protocol.Item) (vault, protocol.Result) {
+	v, result := before+vault(p.flaw), protocol.Result{}
+	for _, leg := range item.Legs {
+		var purse format.Purse
+		if v, purse, result.Code = v.run(at, leg.Call, leg.Purse); result.Code == "" && item.Single {
+			result.Code = leftover(purse)
+		}
+		if result.Code != "" {
+			return before, result
+		} else if !item.Single {
+			result.Purses = append(result.Purses, purse)
+		}
+	}
+	if item.Undo {
+		return before, result
+	}
+	return v, result
+}
+
+// A connection is the [protocol.Application] through which one life of a node
+// reaches a process.
+type connection struct {
+	*process
+	life *life
+}
+
+// travel takes the time of a message between the node and the process.
+func (c connection) travel(ctx context.Context, d time.Duration) error {
+	crashes := c.crashes
+	if !sleep(ctx, d) {
+		return ctx.Err()
+	}
+	if c.life.ctx.Err() != nil || c.crashes != crashes || time.Now().Before(c.awayUntil) {
+		return protocol.ErrUnavailable
+	}
+	return nil
+}
+
+func (c connection) Info(ctx context.Context) (protocol.Info, error) {
+	err := c.travel(ctx, c.node.upTo(ms))
+	return protocol.Info{
+		Bundles: true, Snapshots: true,
+		Version: c.head, Height: c.height, Root: c.committed[c.height].root(), Durable: c.durable,
+	}, err
+}
+
+func (c connection) Execute(ctx context.Context, request protocol.ExecuteRequest) (response protocol.ExecuteResponse, err error) {
+	began, items := time.Now(), request.Items
+	err = c.travel(ctx, c.node.upTo(4*ms))
+	for err == nil && time.Now().Before(c.stalledUntil) {
+		if request.Budget > 0 && time.Since(began) >= request.Budget && len(items) > 0 {
+			items = items[:c.node.IntN(len(items))]
+			break
+		}
+		err = c.travel(ctx, 40*ms)
+	}
+	parent := c.versions[request.Parent]
+	if err != nil {
+		return response, err
+	} else if parent == nil || request.Rewind >= len(parent.states) {
+		return response, protocol.ErrUnknownVersion
+	}
+	v := &version{parent: parent, states: []vault{parent.states[len(parent.states)-1-request.Rewind]}}
+	if request.Rewind > 0 {
+		v.parent = parent.parent
+	}
+	at := visit{c.node.genesis.Applications[c.part].Name, request.Height, request.Time}
+	for _, item := range items {
+		state, result := c.runItem(v.state(), at, item)
+		if a := c.node.adversary; a != nil {
+			result = a.forgeResult(request.Height, item, result)
+		}
+		v.states, response.Results = append(v.states, state), append(response.Results, result)
+	}
+	for _, released := range request.Release {
+		if released == c.head {
+			c.node.fail("protocol: %v is told to release its committed version", c.process)
+		}
+		delete(c.versions, released)
+	}
+	if response.Version = c.add(v); request.Seal {
+		response.Root = v.state().root()
+	}
+	return response, nil
+}
+
+func (c connection) Seal(ctx context.Context, v protocol.Version) (format.Hash, error) {
+	if err := c.travel(ctx, c.node.upTo(ms)); err != nil {
+		return format.Hash{}, err
+	} else if c.versions[v] == nil {
+		return format.Hash{}, protocol.ErrUnknownVersion
+	}
+	c.node.count("replays to a checkpoint")
+	return c.versions[v].state().root(), nil
+}
+
+func (c connection) Commit(ctx context.Context, v protocol.Version, height format.Height) (format.Height, error) {
+	if err := c.travel(ctx, c.node.upTo(ms)); err != nil {
+		return 0, err
+	}
+	head := c.versions[v]
+	if head == nil {
+		return 0, protocol.ErrUnknownVersion
+	} else if height <= c.height {
+		c.node.fail("protocol: %v is told to commit height %d after %d", c.process, height, c.height)
+	}
+	c.node.oracle.checkState(c.process, "commits", height, head.state())
+	maps.DeleteFunc(c.versions, func(_ protocol.Version, v *version) bool {
+		for v != nil && v != head {
+			v = v.parent
+		}
+		return v == nil
+	})
+	head.parent, head.states = nil, []vault{head.state()}
+	c.head, c.height, c.committed[height] = v, height, head.state()
+	if c.node.oneIn(c.saveEvery) {
+		c.durable = height
+	}
+	return c.durable, c.travel(ctx, c.node.upTo(ms))
+}
+
+func (c connection) Query(ctx context.Context, request protocol.QueryRequest) (protocol.QueryResponse, error) {
+	chunk, err := c.Export(ctx, request.Height, 0)
+	return protocol.QueryResponse{Value: chunk.Data}, err
+}
+
+func (c connection) Export(ctx context.Context, height format.Height, _ int) (protocol.Chunk, error) {
+	if err := c.travel(ctx, c.node.upTo(ms)); err != nil {
+		return protocol.Chunk{}, err
+	}
+	state, kept := c.committed[height]
+	if !kept {
+		return protocol.Chunk{}, protocol.ErrHeightNotKept
+	}
+	return protocol.Chunk{Data: state.bytes(), Count: 1}, nil
+}
+
+func (c connection) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if err := c.travel(ctx, c.node.upTo(20*ms)); err != nil || chunk == nil {
+		return protocol.ImportProgress{Missing: []int{0}}, err
+	} else if format.Sum(chunk) != root {
+		return protocol.ImportProgress{}, protocol.ErrBadChunk
+	}
+	state := vault(binary.BigEndian.Uint64(chunk))
+	c.node.oracle.checkState(c.process, "imports", height, state)
+	c.committed, c.durable, c.imported = map[format.Height]vault{height: state}, height, true
+	c.rewind()
+	return protocol.ImportProgress{Done: true}, nil
+}

@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// seedRuntime seeds the scheduler. It is nil but in a seeded build.
+var seedRuntime func(seed uint64)
+
+// An edit changes a source file for one build. It replaces the only match of a
+// regular expression, or if there is no expression it is the whole file.
+type edit struct{ file, old, new string }
+
+// swap is the edit that replaces literal text. In new, ${0} stands for old.
+func swap(file, old, new string) edit { return edit{file, regexp.QuoteMeta(old), new} }
+
+// runtimeEdits make a program with one processor and no garbage collection a
+// function of a seed. Their files are relative to the standard library.
+var runtimeEdits = []edit{
+	{file: "runtime/seeded.go", new: `package runtime
+
+import _ "unsafe"
+
+var seededState uint64
+
+func SeedScheduler(seed uint64) { seededState = seed }
+
+//go:nosplit
+//go:linkname seededRand
+func seededRand() uint64 {
+	seededState += 0x9e3779b97f4a7c15
+	x := (seededState ^ seededState>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+`},
+	// The seed chooses among ready cases, simultaneous timers and woken goroutines.
+	swap("runtime/select.go", "cheaprandn(uint32(norder + 1))", "uint32(seededRand() % uint64(norder+1))"),
+	swap("runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(seededRand())"),
+	swap("runtime/proc.go", "randomizeScheduler && next && randn(2) == 0", "next && (gp.bubble == nil || seededRand()%2 == 0)"),
+	swap("math/rand/rand.go", "runtime_rand runtime.rand", "runtime_rand runtime.seededRand"),
+	swap("math/rand/v2/rand.go", "runtime_rand runtime.rand", "runtime_rand runtime.seededRand"),
+	// Maps get constants: how many are made depends on what the process ran before.
+	swap("runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); ${0}"),
+	swap("runtime/rand.go", "func rand() uint64 {", "${0} if getg().bubble != nil { return 0x9e3779b97f4a7c15 }"),
+	// A context cancels its children in the order of their birth, not of their addresses.
+	{file: "context/seeded.go", new: `package context
+
+import (
+	"maps"
+	"slices"
+)
+
+var births int
+
+func byBirth(children map[canceler]int) []canceler {
+	return slices.SortedFunc(maps.Keys(children), func(a, b canceler) int { return children[a] - children[b] })
+}
+`},
+	swap("context/context.go", "children map[canceler]struct{}", "children map[canceler]int"),
+	swap("context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"),
+	swap("context/context.go", "p.children[child] = struct{}{}", "births++; p.children[child] = births"),
+	swap("context/context.go", "for child := range c.children", "for _, child := range byBirth(c.children)"),
+	// Nothing depends on real time, or on how long the process has run.
+	swap("runtime/proc.go", "if retake(now) != 0 {", "if false {"),
+	swap("runtime/proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"),
+	{"runtime/sema.go", `(func internal_sync_nanotime\(\) int64 \{\s+return) nanotime\(\)`, "${1} 1"},
+	// Fake time passes while a goroutine waits for a lock, as it does behind a slow disk.
+	swap("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
+		"${0} waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"),
+}
+
+// scaleEdits shrink constants of the product, so that a run of some tens of
+// heights reaches what they guard, and a node starts without clearing 14 MB.
+// Their files are relative to the module.
+var scaleEdits = []edit{
+	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
+	constant("internal/lane/pool.go", "cacheWeight", "4 << 10"),
+	constant("internal/signature/signature.go", "cachedKeys", "1 << 2"),
+	constant("internal/execute/drive.go", "checkpointEvery", "3"),
+	constant("internal/execute/drive.go", "replayLag", "4 + checkpointEvery"),
+	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
+	constant("internal/history/prune.go", "minHeights", "8"),
+}
+
+func constant(file, name, value string) edit {
+	return edit{file, `(?m)^((?:const |\t)` + name + ` +=).*$`, "${1} " + value}
+}
+
+var seededBuild = edit{file: "internal/simulation/overlay_test.go", new: `package simulation
+
+import "runtime"
+
+func init() { seedRuntime = runtime.SeedScheduler }
+`}
+
+// seededBinary returns the path of a seeded build of these tests, with further
+// edits to the module. No file on disk is changed.
+func seededBinary(t *testing.T, edits ...edit) string {
+	t.Helper()
+	if seedRuntime != nil {
+		if len(edits) > 0 {
+			t.Skip("this needs the sources: use go test")
+		}
+		return must(os.Executable())
+	}
+	sources := map[string]string{}
+	library := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src")
+	for root, edits := range map[string][]edit{
+		library:                     runtimeEdits,
+		must(filepath.Abs("../..")): append(append(edits, scaleEdits...), seededBuild),
+	} {
+		for _, e := range edits {
+			if err := e.apply(root, sources); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	dir, replace := t.TempDir(), map[string]string{}
+	write := func(name string, content []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for path, source := range sources {
+		replace[path] = write(fmt.Sprint(len(replace), ".go"), []byte(source))
+	}
+	overlay, binary := write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace}))), filepath.Join(dir, "simulation")
+	build := exec.Command("go", "test", "-c", "-trimpath", "-vet=off", "-overlay", overlay, "-o", binary)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("the seeded build failed: %v\n%s", err, output)
+	}
+	return binary
+}
+
+func (e edit) apply(root string, sources map[string]string) error {
+	path := filepath.Join(root, e.file)
+	if e.old == "" {
+		sources[path] = e.new
+		return nil
+	}
+	if _, read := sources[path]; !read {
+		source, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		sources[path] = string(source)
+	}
+	old := regexp.MustCompile(e.old)
+	if n := len(old.FindAllString(sources[path], -1)); n != 1 {
+		return fmt.Errorf("%s has %d matches of %s, not one: bring the simulation's edit up to date", path, n, e.old)
+	}
+	sources[path] = old.ReplaceAllString(sources[path], e.new)
+	return nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,199 @@
+package simulation
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	seedsFlag = flag.String("seeds", "1-100", "a seed, or a `range` of them")
+	storyFlag = flag.Bool("story", false, "print every event, and the nodes' logs")
+	keepFlag  = flag.String("keep", "", "copy the seeded binary to this `path`")
+)
+
+const (
+	// workerVariable holds the seeds that a process runs for its parent.
+	workerVariable = "SIMULATION_SEEDS"
+	reportPrefix   = "report: "
+	// workerSeeds is the most seeds that one process is given, and workerTimeout
+	// is when it is taken to spin.
+	workerSeeds   = 100
+	workerTimeout = 10 * time.Minute
+	// maxFailures ends a range early.
+	maxFailures = 20
+)
+
+// A report is how one seed went.
+type report struct {
+	Seed    uint64
+	History string // a hash of every event, with its time
+	Failure string
+	Counts  map[string]int
+}
+
+func TestSeeds(t *testing.T) {
+	binary := seededBinary(t)
+	if *keepFlag != "" {
+		if err := os.WriteFile(*keepFlag, must(os.ReadFile(binary)), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	seeds := parseSeeds(t, *seedsFlag)
+	passed, failed, counts := 0, 0, map[string]int{}
+	runSeeds(binary, seeds, nil, func(r report) bool {
+		for name, n := range r.Counts {
+			counts[name] += n
+		}
+		if r.Failure == "" {
+			passed++
+		} else {
+			failed++
+			t.Errorf("seed %d: %s\nreplay it: go test ./internal/simulation -run Seeds -seeds %[1]d -story", r.Seed, r.Failure)
+		}
+		return failed < maxFailures
+	})
+	t.Logf("%d of %d seeds passed", passed, len(seeds))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[name], name)
+	}
+}
+
+// The second run has other processes, and in each a seed follows other seeds.
+func TestOneSeedGivesOneHistory(t *testing.T) {
+	binary, seeds := seededBinary(t), parseSeeds(t, *seedsFlag)
+	histories := map[uint64]string{}
+	runSeeds(binary, seeds, nil, func(r report) bool {
+		histories[r.Seed] = r.History
+		return true
+	})
+	if distinct := len(slices.Compact(slices.Sorted(maps.Values(histories)))); distinct != len(seeds) {
+		t.Errorf("%d seeds gave %d histories", len(seeds), distinct)
+	}
+	slices.Reverse(seeds)
+	runSeeds(binary, seeds, nil, func(r report) bool {
+		if r.History != histories[r.Seed] {
+			t.Errorf("seed %d gave the history %s, and then %s", r.Seed, histories[r.Seed], r.History)
+		}
+		return true
+	})
+}
+
+func parseSeeds(t *testing.T, text string) (seeds []uint64) {
+	t.Helper()
+	for span := range strings.SplitSeq(text, ",") {
+		ends := strings.SplitN(span, "-", 2)
+		first, firstErr := strconv.ParseUint(ends[0], 10, 63)
+		last, lastErr := strconv.ParseUint(ends[len(ends)-1], 10, 63)
+		if firstErr != nil || lastErr != nil || last < first {
+			t.Fatalf("%q is neither a seed nor a range such as 1-1000", span)
+		}
+		for seed := first; seed <= last; seed++ {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+// runSeeds runs seeds in a process for each core, with further environment
+// variables, and passes on their reports until more returns false.
+func runSeeds(binary string, seeds []uint64, env []string, more func(report) bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	cores := runtime.GOMAXPROCS(0)
+	shares := slices.Collect(slices.Chunk(seeds, min(len(seeds)/cores+4, workerSeeds)))
+	queue, reports := make(chan []uint64, len(shares)), make(chan report)
+	for _, share := range shares {
+		queue <- share
+	}
+	close(queue)
+
+	var workers sync.WaitGroup
+	for range cores {
+		workers.Go(func() {
+			for share := range queue {
+				for len(share) > 0 && ctx.Err() == nil {
+					share = share[runWorker(ctx, binary, share, env, reports):]
+				}
+			}
+		})
+	}
+	go func() {
+		workers.Wait()
+		close(reports)
+	}()
+	for r := range reports {
+		if ctx.Err() == nil && !more(r) {
+			cancel()
+		}
+	}
+}
+
+// runWorker runs seeds in one process, and returns how many it has reported on.
+// If the process dies, that is the failure of the seed that it was running.
+func runWorker(ctx context.Context, binary string, seeds []uint64, env []string, reports chan<- report) (done int) {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
+	worker := exec.CommandContext(ctx, binary, "-test.run=^TestWorker$", fmt.Sprint("-story=", *storyFlag))
+	list := strings.Trim(string(must(json.Marshal(seeds))), "[]")
+	worker.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=1", workerVariable + "=" + list})
+	var stderr strings.Builder
+	worker.Stderr = &stderr
+	lines := bufio.NewScanner(must(worker.StdoutPipe()))
+	err := worker.Start()
+	for err == nil && lines.Scan() {
+		var r report
+		if text, ok := strings.CutPrefix(lines.Text(), reportPrefix); ok && json.Unmarshal([]byte(text), &r) == nil {
+			reports <- r
+			done++
+		} else if *storyFlag {
+			fmt.Println(lines.Text())
+		}
+	}
+	if err == nil {
+		err = worker.Wait()
+	}
+	if done < len(seeds) {
+		reports <- report{Seed: seeds[done], Failure: fmt.Sprintf("the process died: %v\n%.4000s", err, stderr.String())}
+		done++
+	}
+	return done
+}
+
+func TestWorker(t *testing.T) {
+	if os.Getenv(workerVariable) == "" {
+		t.Skip("only the other tests start workers")
+	}
+	// A collection would reorder the goroutines. Only a run that is out of hand gets one.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(2 << 30)
+	for _, seed := range parseSeeds(t, os.Getenv(workerVariable)) {
+		var r report
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, seed)
+			synctest.Test(t, func(*testing.T) {
+				seedRuntime(seed)
+				r = newWorld(seed).run()
+			})
+		})
+		fmt.Printf("%s%s\n", reportPrefix, must(json.Marshal(r)))
+		// Twice, so that no sync.Pool hands the next seed something of this one's.
+		runtime.GC()
+		runtime.GC()
+	}
+}

@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+const ms = time.Millisecond
+
+// A world is one run: a storm of faults under traffic, then a calm in which only
+// the adversaries go on, and the network must recover.
+type world struct {
+	dice
+	seed  uint64
+	began time.Time
+	ctx   context.Context // ends with the run, or at its first failure
+	end   context.CancelFunc
+
+	genesis *genesis.Genesis
+	nodes   []*node // the validators, then any follower
+	pruning bool    // nodes keep little history, and use snapshots
+	calm    bool
+
+	network   *network
+	consensus *consensus
+	oracle    *oracle
+	clients   *clients
+
+	history hash.Hash64
+	counts  map[string]int
+	failure string
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{
+		dice: dice{rand.New(rand.NewPCG(seed, 0))}, seed: seed, began: time.Now(),
+		history: fnv.New64a(), counts: map[string]int{},
+	}
+	w.ctx, w.end = context.WithCancel(context.Background())
+	w.genesis = &genesis.Genesis{
+		Network: "simulation", Time: w.began, Validators: certificatetest.Validators(w.drawPowers()...),
+		BlockInterval: genesis.Duration{Duration: pick(w.dice, 100*ms, 250*ms, 250*ms, 500*ms)},
+		Window:        pick[format.Height](w.dice, 6, 10, 20), Quarantine: w.oneIn(4),
+		Applications: vaultGenesis(2+w.IntN(3), w.oneIn(4)),
+	}
+	w.pruning = w.oneIn(4)
+	for i := range len(w.genesis.Validators) + pick(w.dice, 0, 0, 0, 1) {
+		w.nodes = append(w.nodes, newNode(w, mesh.Peer(i)))
+	}
+	w.network, w.consensus, w.oracle, w.clients = newNetwork(w), &consensus{world: w}, newOracle(w), newClients(w)
+	w.tell("interval %v, window %d, quarantine %t, pruning %t, applications %+v",
+		w.genesis.BlockInterval, w.genesis.Window, w.genesis.Quarantine, w.pruning, w.genesis.Applications)
+	w.cast()
+	return w
+}
+
+func (w *world) drawPowers() []int64 {
+	switch w.IntN(20) {
+	case 0: // enough validators for hand-offs between lanes
+		return slices.Repeat([]int64{1}, 8)
+	case 1, 2, 3: // most of the heads have under a third of the power
+		return pick(w.dice, []int64{7, 1, 1, 1}, []int64{1, 6, 1, 1, 6, 1, 1})
+	case 4, 5, 6, 7, 8, 9:
+		return []int64{1, 1, 1, 1}
+	}
+	powers := make([]int64, 3+w.IntN(3))
+	for i := range powers {
+		powers[i] = 1 + w.Int64N(6)
+	}
+	return powers
+}
+
+// cast shares out the faulty third among adversaries and a node that loses its data.
+func (w *world) cast() {
+	room, vices := w.genesis.TotalPower()-w.quorum(), drawVices(w.dice)
+	if w.oneIn(4) {
+		vices = 0
+	}
+	fragile := false
+	for _, i := range w.Perm(len(w.nodes)) {
+		n := w.nodes[i]
+		switch {
+		case n.power > room:
+		case vices != 0 && n.power > 0:
+			n.adversary, room = &adversary{node: n, vices: vices}, room-n.power
+		case !fragile:
+			n.fragile, fragile, room = true, true, room-n.power
+		}
+		w.tell("%v has power %d; adversary %v, fragile %t", n, n.power, n.adversary, n.fragile)
+	}
+}
+
+// quorum does not ask the genesis, which is under test.
+func (w *world) quorum() int64 { return w.power(func(*node) bool { return true })*2/3 + 1 }
+
+func (w *world) power(counts func(*node) bool) (power int64) {
+	for _, n := range w.nodes {
+		if counts(n) {
+			power += n.power
+		}
+	}
+	return power
+}
+
+func (w *world) validators() []*node { return w.nodes[:len(w.genesis.Validators)] }
+
+func (w *world) run() report {
+	for _, n := range w.nodes {
+		n.start()
+		if n.adversary != nil {
+			go n.adversary.run()
+		}
+	}
+	go w.consensus.run()
+	go w.clients.write()
+	go w.clients.read()
+	w.storm()
+	w.heal()
+	w.clients.demandProgress()
+	w.oracle.audit()
+
+	r := report{Seed: w.seed, History: fmt.Sprintf("%016x", w.history.Sum64()), Failure: w.failure, Counts: w.counts}
+	w.end()
+	for _, n := range w.nodes {
+		n.halt()
+	}
+	time.Sleep(time.Hour) // what has not ended by then is a leak, and synctest panics
+	return r
+}
+
+// fail ends the run. A failure starts with the promise that is broken.
+func (w *world) fail(text string, args ...any) {
+	if w.ctx.Err() == nil {
+		w.failure = fmt.Sprintf("%s (at %v)", fmt.Sprintf(text, args...), time.Since(w.began))
+		w.tell("FAILURE: %s", w.failure)
+		w.end()
+	}
+}
+
+// tell adds an event to the history.
+func (w *world) tell(text string, args ...any) {
+	text = fmt.Sprintf(text, args...)
+	if w.note([]byte(text)); *storyFlag && w.ctx.Err() == nil {
+		fmt.Printf("%10.6f %s\n", time.Since(w.began).Seconds(), text)
+	}
+}
+
+// note adds to the history an event that is too small to tell.
+func (w *world) note(data []byte, numbers ...int) {
+	b := binary.AppendVarint(make([]byte, 0, 32), int64(time.Since(w.began)))
+	for _, n := range numbers {
+		b = binary.AppendVarint(b, int64(n))
+	}
+	_, _ = w.history.Write(b)
+	_, _ = w.history.Write(data)
+}
+
+// count shows in the summary that the seeds reach something.
+func (w *world) count(what string) {
+	if w.ctx.Err() == nil {
+		w.counts[what]++
+	}
+}
+
+// await polls a condition, and reports whether it held before the deadline.
+func (w *world) await(deadline time.Time, condition func() bool) bool {
+	for !condition() {
+		if time.Now().After(deadline) || !sleep(w.ctx, 50*ms) {
+			return false
+		}
+	}
+	return true
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+type dice struct{ *rand.Rand }
+
+func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+// upTo draws a duration of at most limit, short ones more often than long.
+func (d dice) upTo(limit time.Duration) time.Duration {
+	return 1 + time.Duration(d.Int64N(int64(limit)>>d.IntN(3)))
+}
+
+func pick[T any](d dice, among ...T) T { return among[d.IntN(len(among))] }
