@@ -129,7 +129,7 @@ func (a *adversary) garble(message []byte) []byte {
 }
 
 // alter returns what to send in place of a message, or nil.
-func (a *adversary) alter(_ mesh.Peer, topic mesh.Topic, message []byte) []byte {
+func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
 	switch {
 	case (topic == lane.TopicBatch || topic == lane.TopicTranscript) && a.does(withholds, 2):
 		return nil

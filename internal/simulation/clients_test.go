@@ -140,7 +140,7 @@ func (c *clients) demandProgress() {
 		}
 	}
 	for probes = append(probes, append(bundle, bundle[0])); len(probes) > 0; {
-		if probes = c.probe(deadline, honest, probes); c.ctx.Err() != nil || time.Now().After(deadline) {
+		if probes = c.probe(deadline, honest, probes); len(probes) > 0 && (c.ctx.Err() != nil || !time.Now().Before(deadline)) {
 			c.fail("progress: %d new transactions have not applied, at height %d", len(probes), c.oracle.now().height)
 			return
 		}

@@ -46,6 +46,7 @@ func (c *consensus) run() {
 			return
 		case voters == nil:
 			c.count("rounds that failed")
+			sleep(c.ctx, time.Duration(c.round.Number)*20*ms) // as timeouts grow in the engine
 			c.round.Number++
 		case !c.calm && c.oneIn(20):
 			c.count("rounds that failed after a quorum")

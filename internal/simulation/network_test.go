@@ -112,7 +112,7 @@ func (e *endpoint) Serve(topic mesh.Topic, answer func(context.Context, mesh.Pee
 func (e *endpoint) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
 	e.oracle.overhear(topic, message)
 	if e.adversary != nil {
-		message = e.adversary.alter(to, topic, message)
+		message = e.adversary.alter(topic, message)
 	}
 	if message != nil {
 		e.transmit(e.nodes[to], topic, message)

@@ -31,10 +31,10 @@ const (
 	// workerVariable holds the seeds that a process runs for its parent.
 	workerVariable = "SIMULATION_SEEDS"
 	reportPrefix   = "report: "
-	// workerSeeds is the most seeds that one process is given, and workerTimeout
-	// is when it is taken to spin.
-	workerSeeds   = 100
-	workerTimeout = 10 * time.Minute
+	// workerSeeds is the most seeds that one process is given.
+	workerSeeds = 100
+	// seedTimeout is when a seed, which takes a twentieth of a second, is taken to spin.
+	seedTimeout = 2 * time.Minute
 	// maxFailures ends a range early.
 	maxFailures = 20
 )
@@ -147,8 +147,10 @@ func runSeeds(binary string, seeds []uint64, env []string, more func(report) boo
 // runWorker runs seeds in one process, and returns how many it has reported on.
 // If the process dies, that is the failure of the seed that it was running.
 func runWorker(ctx context.Context, binary string, seeds []uint64, env []string, reports chan<- report) (done int) {
-	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	watchdog := time.AfterFunc(seedTimeout, cancel)
+	defer watchdog.Stop()
 	worker := exec.CommandContext(ctx, binary, "-test.run=^TestWorker$", fmt.Sprint("-story=", *storyFlag))
 	list := strings.Trim(string(must(json.Marshal(seeds))), "[]")
 	worker.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=1", workerVariable + "=" + list})
@@ -160,6 +162,7 @@ func runWorker(ctx context.Context, binary string, seeds []uint64, env []string,
 		var r report
 		if text, ok := strings.CutPrefix(lines.Text(), reportPrefix); ok && json.Unmarshal([]byte(text), &r) == nil {
 			reports <- r
+			watchdog.Reset(seedTimeout)
 			done++
 		} else if *storyFlag {
 			fmt.Println(lines.Text())

@@ -14,8 +14,11 @@ func (w *world) storm() {
 	for i := range kinds {
 		kinds[i] = pick(w.dice, all...)
 	}
-	gap := pick(w.dice, 500*ms, 1500*ms, 3000*ms)
-	for end := time.Now().Add(time.Second + w.upTo(24*w.genesis.BlockInterval.Duration+4*time.Second)); time.Now().Before(end); {
+	gap, length := pick(w.dice, 500*ms, 1500*ms, 3000*ms), time.Second+w.upTo(24*w.genesis.BlockInterval.Duration+4*time.Second)
+	if w.pruning {
+		kinds, gap, length = append(kinds, w.wipe, w.leave), 3000*ms, length+5*time.Second
+	}
+	for end := time.Now().Add(length); time.Now().Before(end); {
 		if !sleep(w.ctx, w.upTo(gap)) {
 			return
 		}
@@ -54,6 +57,15 @@ func (w *world) crash(n *node) {
 		n.losePower()
 	}
 	w.later(n.start)
+}
+
+// leave stops a node that the others can do without, for some tens of heights.
+func (w *world) leave(n *node) {
+	if w.power(func(other *node) bool { return other != n && other.alive() }) >= w.quorum() {
+		w.strike("long absence", n)
+		n.losePower()
+		time.AfterFunc(3*time.Second+w.upTo(3*time.Second), n.start)
+	}
 }
 
 func (w *world) blackout(*node) {

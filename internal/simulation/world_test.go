@@ -54,7 +54,9 @@ func newWorld(seed uint64) *world {
 		Window:        pick[format.Height](w.dice, 6, 10, 20), Quarantine: w.oneIn(4),
 		Applications: vaultGenesis(2+w.IntN(3), w.oneIn(4)),
 	}
-	w.pruning = w.oneIn(4)
+	if w.pruning = w.oneIn(4); w.pruning { // short heights, so that an absence outlasts the history
+		w.genesis.BlockInterval.Duration, w.genesis.Window = 100*ms, 6
+	}
 	for i := range len(w.genesis.Validators) + pick(w.dice, 0, 0, 0, 1) {
 		w.nodes = append(w.nodes, newNode(w, mesh.Peer(i)))
 	}
