@@ -23,8 +23,6 @@ type consensus struct {
 	certificates []*certificate.Certificate
 }
 
-func (c *consensus) tip() format.Height { return format.Height(len(c.certificates)) }
-
 func (c *consensus) proposerOf(height format.Height, round int) mesh.Peer {
 	return mesh.Peer((int(height) + round) % len(c.validators()))
 }

@@ -79,7 +79,7 @@ func (n *node) alive() bool   { return n.life != nil && n.life.ctx.Err() == nil 
 func (n *node) running() bool { return n.alive() && n.life.executor != nil }
 
 func (n *node) start() {
-	if n.alive() || n.world.ctx.Err() != nil {
+	if n.alive() || n.ctx.Err() != nil {
 		return
 	}
 	l := &life{node: n, accepted: map[format.Hash]bool{}}
