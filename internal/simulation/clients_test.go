@@ -124,9 +124,8 @@ func (c *clients) query(l *life, p *process, seen format.Height) {
 
 // demandProgress sees that, after the storm, new transactions run in every
 // application, old ones are settled, and every honest node catches up.
-func (c *clients) demandProgress() {
+func (c *clients) demandProgress(deadline time.Time) {
 	began := time.Now()
-	deadline := began.Add(recoveryTime)
 	honest := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.adversary != nil })
 
 	var (

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
@@ -194,15 +195,22 @@ func (o *oracle) checkRecovery(l *life) {
 }
 
 // audit sees that, once all is settled, every honest node has every receipt.
-func (o *oracle) audit() {
+// One that has imported a snapshot fetches those that it jumped over, and has
+// until the deadline to do so.
+func (o *oracle) audit(deadline time.Time) {
 	for _, n := range o.nodes {
 		if o.ctx.Err() != nil || n.adversary != nil {
 			continue
 		}
 		o.checkAlarms(n)
+		var until time.Time
+		if slices.ContainsFunc(n.processes, func(p *process) bool { return p.imported }) {
+			until = deadline
+		}
 		for _, tx := range o.clients.sent {
 			f := o.now().fates[tx.ID]
-			if f.settled != 0 && f.settled <= o.clients.settledAt && o.checkLookup(n.life, tx.ID) == history.Pending {
+			answered := func() bool { return o.checkLookup(n.life, tx.ID) != history.Pending }
+			if f.settled != 0 && f.settled <= o.clients.settledAt && !o.await(until, answered) {
 				o.fail("promise 1: %v has run height %d, and has no receipt for %v", n, f.settled, tx.ID)
 			}
 		}

@@ -129,8 +129,9 @@ func (w *world) run() report {
 	go w.clients.read()
 	w.storm()
 	w.heal()
-	w.clients.demandProgress()
-	w.oracle.audit()
+	deadline := time.Now().Add(recoveryTime)
+	w.clients.demandProgress(deadline)
+	w.oracle.audit(deadline)
 
 	r := report{Seed: w.seed, History: fmt.Sprintf("%016x", w.history.Sum64()), Failure: w.failure, Counts: w.counts}
 	w.end()
