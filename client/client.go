@@ -4,8 +4,9 @@
 // A receipt, a root, a megablock or a key's value is returned only once it has
 // been verified up to precommits of more than two thirds of the voting power.
 // What cannot be proven, such as that a transaction was never ordered, is
-// believed only from more than a third of the power. The client remembers the
-// highest height that it has verified, and accepts no read from below it.
+// believed only from more than a third of the power, and that one only with their
+// signatures. The client verifies the height of every read, remembers the
+// highest, and accepts no read from below it.
 //
 // A transaction takes effect at most once. Retries send the same bytes, and the
 // client signs anew only when the earlier signing can never run.
@@ -109,14 +110,15 @@ func (r Retry) or(fallback Retry) Retry {
 
 // A Client talks to one network. It is safe for concurrent use.
 type Client struct {
-	genesis   *genesis.Genesis
-	verifier  *Verifier
-	retry     Retry
-	linger    time.Duration
-	roster    roster
-	links     []*link
-	shards    [shardCount]shard
-	transport *http.Transport
+	genesis     *genesis.Genesis
+	genesisHash format.Hash
+	verifier    *Verifier
+	retry       Retry
+	linger      time.Duration
+	roster      roster
+	links       []*link
+	shards      [shardCount]shard
+	transport   *http.Transport
 	// stale wakes keepFresh.
 	stale chan struct{}
 
@@ -138,13 +140,14 @@ func New(config Config) (*Client, error) {
 	}
 	now := time.Now()
 	c := &Client{
-		genesis:   config.Genesis,
-		verifier:  NewVerifier(config.Genesis),
-		retry:     config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
-		linger:    config.Linger,
-		roster:    roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
-		transport: newTransport(config.TLS),
-		stale:     make(chan struct{}, 1),
+		genesis:     config.Genesis,
+		genesisHash: config.Genesis.Hash(),
+		verifier:    NewVerifier(config.Genesis),
+		retry:       config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
+		linger:      config.Linger,
+		roster:      roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
+		transport:   newTransport(config.TLS),
+		stale:       make(chan struct{}, 1),
 	}
 	if c.linger <= 0 {
 		c.linger = max(minLinger, time.Duration(len(endpoints))*lingerPerEndpoint)

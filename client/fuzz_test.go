@@ -15,7 +15,7 @@ import (
 // may panic, and no height but the real one may come to count as verified.
 func FuzzReplies(f *testing.F) {
 	chain := apitest.NewChain(f, 1)
-	node, tx := chain.Serve(nil), chain.Sign(0, 5, apitest.Write("a", "b"))
+	node, tx := chain.Serve(0, nil), chain.Sign(0, 5, apitest.Write("a", "b"))
 	chain.Offer(tx, chain.Sign(0, 5, apitest.Write("a", "b"), apitest.Write("c", "d")))
 	height := chain.Commit(apitest.Plan{})
 	query := Query{Key: apitest.NoteKey("a")}

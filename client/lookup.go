@@ -38,8 +38,22 @@ type Fate struct {
 
 // Lapsed reports whether the transaction can never be ordered, so that it is
 // safe to sign anew.
-func (f *Fate) Lapsed(id format.ID) bool {
-	return f.Certain && f.State == Unknown && f.Height >= id.Expiry()
+func (f *Fate) Lapsed(id format.ID) bool { return f.Certain && f.claimsLapse(id) }
+
+func (f *Fate) claimsLapse(id format.ID) bool { return f.State == Unknown && f.Height >= id.Expiry() }
+
+// checkLapse fails unless the validator behind an endpoint has signed that
+// transactions lapsed. The word of any other endpoint weighs nothing anyway.
+func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
+	validator := c.roster.members[l.index].validator
+	if len(ids) == 0 || validator == none {
+		return nil
+	}
+	v := c.genesis.Validators[validator]
+	if !(format.Lapse{Genesis: c.genesisHash, IDs: ids}).Verify(v.NodeKey, signature) {
+		return unverifiable("%s has not signed that the transactions lapsed", v.Name)
+	}
+	return nil
 }
 
 // Lookup finds out what has become of a transaction. A receipt proves itself.
@@ -55,6 +69,9 @@ func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate
 			return account{}, err
 		}
 		fate, err := r.fate(id, response.Msg)
+		if err == nil && fate.claimsLapse(id) {
+			err = c.checkLapse(l, [][]byte{id[:]}, response.Msg.GetLapseSignature())
+		}
 		return account{endpoint: l.index, fate: fate}, err
 	}
 	first, err := ask(ctx, c, o, call)

@@ -157,7 +157,9 @@ func TestLookupOutvotesALiar(t *testing.T) {
 	n.Offer(pending)
 	n.Commit(apitest.Plan{Stall: true})
 	n.corrupt(t, lie(func(r *apiv1.GetReceiptsResponse) {
-		r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}
+		var id format.ID
+		_ = id.UnmarshalText([]byte(r.Fates[0].Id))
+		r.Fates[0], r.LapseSignature = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}, n.signLapse(id[:])
 	}))
 	c := n.client()
 	for id, want := range map[format.ID]client.State{settled.ID: client.Final, pending.ID: client.Pending, unsent.ID: client.Unknown} {

@@ -201,6 +201,9 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 		}
 	}
 	clear(admitted)
+	if err := c.checkLapse(s.link, reply.GetLapsed(), reply.GetLapseSignature()); err != nil {
+		return err
+	}
 	return errors.Join(
 		c.eachFlight(reply.GetLapsed(), func(t *turn, f *flight) { t.lapse(f, s) }),
 		c.eachFlight(reply.GetPruned(), func(_ *turn, f *flight) { f.unwatch(s) }),

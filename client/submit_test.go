@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -40,7 +41,7 @@ type network struct {
 func newNetwork(t testing.TB, powers ...int64) *network {
 	n := &network{Chain: apitest.NewChain(t, powers...), t: t}
 	for i := range powers {
-		n.nodes = append(n.nodes, n.Serve(nil))
+		n.nodes = append(n.nodes, n.Serve(i, nil))
 		n.Genesis.Validators[i].API = n.nodes[i].URL
 	}
 	return n
@@ -51,6 +52,11 @@ func (n *network) corrupt(t *testing.T, forge func(proto.Message)) *liar {
 	l, url := serveLiar(t, n.nodes[0].Service, forge)
 	n.Genesis.Validators[0].API = url
 	return l
+}
+
+// signLapse lets the liar sign as the first validator.
+func (n *network) signLapse(ids ...[]byte) []byte {
+	return format.Lapse{Genesis: n.Genesis.Hash(), IDs: ids}.Sign(certificatetest.Key(0))
 }
 
 func (n *network) client() *client.Client {
@@ -138,7 +144,7 @@ func TestSubmitOverTLSReturnsEvidence(t *testing.T) {
 	roots := x509.NewCertPool()
 	roots.AddCert(donor.Certificate())
 	chain := apitest.NewChain(t, 1, 1, 1, 1)
-	node := chain.Serve(&tls.Config{Certificates: donor.TLS.Certificates})
+	node := chain.Serve(0, &tls.Config{Certificates: donor.TLS.Certificates})
 	c, err := client.New(client.Config{Genesis: chain.Genesis, Endpoints: []client.Endpoint{{URL: node.URL}}, TLS: &tls.Config{RootCAs: roots}})
 	if err != nil {
 		t.Fatal(err)
@@ -305,7 +311,10 @@ func TestSignsAnewOnceAThirdSaysItLapsed(t *testing.T) {
 func TestAThirdCannotMakeTheClientPayTwice(t *testing.T) {
 	n := newNetwork(t, 3, 2, 2, 2)
 	tx := n.Sign(0, 3, sink)
-	l := n.corrupt(t, lie(func(r *apiv1.SubmitStreamResponse) { r.Lapsed, r.Settlements = [][]byte{tx.ID[:], tx.ID[:]}, nil }))
+	l := n.corrupt(t, lie(func(r *apiv1.SubmitStreamResponse) {
+		r.Lapsed, r.Settlements = [][]byte{tx.ID[:], tx.ID[:]}, nil
+		r.LapseSignature = n.signLapse(r.Lapsed...)
+	}))
 	n.Offer(tx)
 	for n.Height() <= tx.ID.Expiry() {
 		n.Commit(apitest.Plan{Stall: true})
@@ -320,6 +329,39 @@ func TestAThirdCannotMakeTheClientPayTwice(t *testing.T) {
 	n.Commit(apitest.Plan{})
 	if r := <-done; r == nil || r.ID != tx.ID {
 		t.Errorf("got %v", r)
+	}
+}
+
+// Somebody on the path to every validator hides a receipt, and has a signature of
+// each on another lapse, and the first one's key.
+func TestNobodyOnThePathCanMakeTheClientPayTwice(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	tx, unsent := n.Sign(0, 3, sink), n.Sign(1, 3, sink)
+	n.Offer(tx)
+	for n.Height() <= tx.ID.Expiry() {
+		n.Commit(apitest.Plan{})
+	}
+	for i, node := range n.nodes {
+		signature := format.Lapse{Genesis: n.Genesis.Hash(), IDs: [][]byte{unsent.ID[:]}}.Sign(certificatetest.Key(i))
+		if i < 2 {
+			signature = n.signLapse(tx.ID[:])
+		}
+		_, n.Genesis.Validators[i].API = serveLiar(t, node.Service, func(m proto.Message) {
+			switch r := m.(type) {
+			case *apiv1.SubmitStreamResponse:
+				r.Settlements, r.Lapsed, r.LapseSignature = nil, [][]byte{tx.ID[:]}, signature
+			case *apiv1.GetReceiptsResponse:
+				r.Fates[0], r.LapseSignature = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: r.Height}, signature
+			}
+		})
+	}
+	route := client.Route{Retry: client.Retry{After: time.Second, Tries: 3}}
+	if fate, err := n.client().Lookup(t.Context(), tx.ID, client.ReadOptions{Route: route}); !errors.Is(err, client.ErrGaveUp) {
+		t.Errorf("the lookup gives %+v, %v", fate, err)
+	}
+	r := begin(t, n.client(), route, tx.Bytes)
+	if <-r.done; !errors.Is(r.err, client.ErrGaveUp) || errors.Is(r.err, client.ErrLapsed) {
+		t.Errorf("the submission ends with %v", r.err)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	tagBatch      = 'B'
 	tagTranscript = 'S'
 	tagManifest   = 'M'
+	tagLapse      = 'L'
 )
 
 // Limits that are part of the formats.

@@ -80,6 +80,7 @@ func TestVectors(t *testing.T) {
 		{"manifest", manifest.Encode()},
 		{"manifest.root", manifest.Root[:]},
 		{"receipt", receipt.Append(nil)},
+		{"lapse", format.Lapse{Genesis: format.Hash{0: 6}, IDs: [][]byte{single.ID[:], bundle.ID[:]}}.Signed()},
 	} {
 		fmt.Fprintf(&got, "%s %s\n", v.name, hex.EncodeToString(v.bytes))
 	}

@@ -134,7 +134,9 @@ func (tx *Tx) Signature() []byte { return tx.Bytes[len(tx.Bytes)-ed25519.Signatu
 
 // Verify reports whether the signature is right under the rules of ZIP-215,
 // which give the same answer for one signature as for a group.
-func (tx *Tx) Verify() bool {
+func (tx *Tx) Verify() bool { return verify(tx.Bytes[senderAt:saltAt], tx.Signed(), tx.Signature()) }
+
+func verify(key, signed, signature []byte) bool {
 	options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-	return voi.VerifyWithOptions(tx.Bytes[senderAt:saltAt], tx.Signed(), tx.Signature(), options)
+	return voi.VerifyWithOptions(key, signed, signature, options)
 }

@@ -26,7 +26,7 @@ var sink = format.Leg{App: apitest.Sink}
 
 func start(t testing.TB) (*apitest.Chain, *apitest.Node) {
 	chain := apitest.NewChain(t, 1, 1, 1, 1)
-	return chain, chain.Serve(nil)
+	return chain, chain.Serve(0, nil)
 }
 
 // refusalIn returns the API's error in a failed call.

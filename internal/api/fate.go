@@ -26,6 +26,10 @@ func lapsed(id format.ID, f history.Fate) bool {
 	return f.State == history.Unknown && f.AsOf >= id.Expiry()
 }
 
+func (s *Server) signLapse(ids [][]byte) []byte {
+	return format.Lapse{Genesis: s.genesisHash, IDs: ids}.Sign(s.config.Key)
+}
+
 // asOf returns the height at which a fate is true. A transaction that the
 // network has settled, in a sub-block that this node has yet to run, was last
 // pending at the height before.
@@ -99,6 +103,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		response = &apiv1.GetReceiptsResponse{}
 		least    = format.Height(request.Msg.GetMinHeight())
 		deadline = time.Now().Add(maxHeightWait)
+		lapses   [][]byte
 	)
 	for _, text := range request.Msg.GetIds() {
 		var id format.ID
@@ -120,6 +125,9 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		if err != nil {
 			return nil, err
 		}
+		if proofs.wanted && lapsed(id, f) {
+			lapses = append(lapses, id[:])
+		}
 		if f.State != history.Final {
 			continue
 		}
@@ -129,7 +137,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 			response.Certificates = append(response.Certificates, c)
 		}
 	}
-	response.Height = uint64(s.height())
+	response.Height, response.LapseSignature = uint64(s.height()), s.signLapse(lapses)
 	return connect.NewResponse(response), nil
 }
 

@@ -9,6 +9,7 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -97,7 +98,8 @@ type Config struct {
 	Catchup  Catchup
 	Network  Network
 
-	Validator string // this node's name in the genesis; empty for a follower
+	Validator string             // this node's name in the genesis; empty for a follower
+	Key       ed25519.PrivateKey // the node key, which signs each [format.Lapse]
 	Release   string
 
 	TLS     *tls.Config           // nil serves plain HTTP/1.1 and HTTP/2
@@ -109,7 +111,7 @@ type Config struct {
 type Server struct {
 	config      Config
 	genesis     *genesis.Genesis
-	genesisHash string
+	genesisHash format.Hash
 	history     *history.Store
 	executor    Executor
 	lane        Lane
@@ -126,7 +128,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, genesis: config.Genesis, history: config.History, executor: config.Executor, lane: config.Lane,
-		genesisHash: config.Genesis.Hash().String(),
+		genesisHash: config.Genesis.Hash(),
 		log:         config.Logger,
 		faultLog:    rate.Sometimes{Interval: time.Second},
 		watches:     watchList{watches: map[format.ID]watch{}},

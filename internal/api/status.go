@@ -41,7 +41,7 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 	executor, engine, progress := s.executor.Status(), s.config.Engine.Status(), s.config.Catchup.Status()
 	peers, cutOff := s.links()
 	status := &apiv1.GetStatusResponse{
-		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash,
+		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash.String(),
 		Validator: s.config.Validator, Release: s.config.Release,
 		Phase: phases[progress.Phase], Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
 		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),

@@ -305,6 +305,7 @@ func (st *submitStream) tell(reply *apiv1.SubmitStreamResponse, n news) error {
 	for n.len() > 0 || len(reply.Refusals) > 0 || reply.Answered != st.told {
 		reply.Settlements, n.receipts = st.settlements(n.receipts)
 		reply.Lapsed, n.lapsed = packIDs(n.lapsed)
+		reply.LapseSignature = st.signLapse(reply.Lapsed)
 		reply.Pruned, n.pruned = packIDs(n.pruned)
 		reply.Height = uint64(st.height())
 		if err := st.call.send(func() error { return st.wire.Send(reply) }); err != nil {

@@ -237,7 +237,7 @@ func (n *node) assemble() error {
 	server := api.New(api.Config{
 		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,
 		Engine: consensus, Catchup: source, Network: n.network,
-		Validator: n.validator, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
+		Validator: n.validator, Key: n.nodeKey, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
 	})
 	handler := decorate(server.Handler(), n.options.WrapHandler)
 

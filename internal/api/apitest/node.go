@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -48,8 +49,8 @@ type Health struct {
 // Set changes the node's health.
 func (n *Node) Set(h Health) { n.health.Store(&h) }
 
-// Serve starts a node, with TLS unless that is nil.
-func (c *Chain) Serve(config *tls.Config) *Node {
+// Serve starts a validator's node, with TLS unless that is nil.
+func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	n := &Node{URL: "http://" + listener.Addr().String(), chain: c}
 	if config != nil {
@@ -58,7 +59,8 @@ func (c *Chain) Serve(config *tls.Config) *Node {
 	n.Set(Health{})
 	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
 	server := api.New(api.Config{
-		Genesis: c.Genesis, History: c.History, TLS: config, Validator: "v0",
+		Genesis: c.Genesis, History: c.History, TLS: config,
+		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
 	})
 	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, server.Handler()) })

@@ -49,7 +49,7 @@ type adversary struct {
 	panel        *hook.Panel
 	genesis      *genesis.Genesis
 	comet        *comet.Network
-	key          ed25519.PrivateKey
+	key, nodeKey ed25519.PrivateKey
 
 	// Set while the node is assembled, and only read after that.
 	handlers map[mesh.Topic]func(mesh.Peer, []byte)
@@ -79,8 +79,12 @@ func Run(ctx context.Context, home config.Home, panel *hook.Panel, log *slog.Log
 	if err != nil {
 		return err
 	}
+	nodeKey, err := keyfile.Load(home.NodeKeyFile())
+	if err != nil {
+		return err
+	}
 	a := &adversary{
-		panel: panel, genesis: g, comet: comet.NewNetwork(g), key: key,
+		panel: panel, genesis: g, comet: comet.NewNetwork(g), key: key, nodeKey: nodeKey,
 		handlers: map[mesh.Topic]func(mesh.Peer, []byte){},
 		said:     map[mesh.Topic][]byte{}, answered: map[mesh.Topic][]byte{},
 		rivals: map[wire.Turn]signer.Block{}, planted: map[format.Hash][]byte{},

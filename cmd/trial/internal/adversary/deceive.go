@@ -157,5 +157,7 @@ func (s *stream) rewrite() bool {
 	if s.brazen() {
 		return forgeSettlements(reply)
 	}
-	return denySubmissions(reply, from)
+	lied := denySubmissions(reply, from)
+	reply.LapseSignature = s.signLapse(reply.Lapsed)
+	return lied
 }

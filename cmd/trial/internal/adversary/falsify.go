@@ -39,9 +39,15 @@ func (d deceiver) falsify(reply proto.Message) bool {
 	case *apiv1.SubmitResponse:
 		d.falsifyFate(m.Fate)
 	case *apiv1.GetReceiptsResponse:
+		var lapsed [][]byte
 		for _, fate := range m.Fates {
-			d.falsifyFate(fate)
+			if d.falsifyFate(fate); fate.State == apiv1.Fate_STATE_UNKNOWN {
+				var id format.ID
+				must(id.UnmarshalText([]byte(fate.Id)))
+				lapsed = append(lapsed, id[:])
+			}
 		}
+		m.LapseSignature = d.signLapse(lapsed)
 	case *apiv1.GetStatusResponse:
 		m.Height, m.NetworkHeight = m.Height/2, 1<<40
 		m.Equivocations = append(m.Equivocations, &apiv1.Equivocation{Validator: d.genesis.Validators[0].Name, Height: 1, Kind: "prevote"})
@@ -50,6 +56,10 @@ func (d deceiver) falsify(reply proto.Message) bool {
 		forgeEvidence(reply)
 	}
 	return !proto.Equal(before, reply)
+}
+
+func (d deceiver) signLapse(ids [][]byte) []byte {
+	return format.Lapse{Genesis: d.genesis.Hash(), IDs: ids}.Sign(d.nodeKey)
 }
 
 // falsifyFate says that a transaction expired unordered, which invites its sender to

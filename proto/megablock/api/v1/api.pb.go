@@ -657,10 +657,12 @@ type SubmitStreamResponse struct {
 	// The IDs of admitted transactions whose expiry passed before any height
 	// ordered them, and of those whose fate lies in pruned heights. On a stream,
 	// these take the place of the errors EXPIRED and PRUNED.
-	Lapsed        [][]byte `protobuf:"bytes,5,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
-	Pruned        [][]byte `protobuf:"bytes,6,rep,name=pruned,proto3" json:"pruned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lapsed [][]byte `protobuf:"bytes,5,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Pruned [][]byte `protobuf:"bytes,6,rep,name=pruned,proto3" json:"pruned,omitempty"`
+	// The node key's signature over lapsed, as docs/encoding.md defines it.
+	LapseSignature []byte `protobuf:"bytes,7,opt,name=lapse_signature,json=lapseSignature,proto3" json:"lapse_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -731,6 +733,13 @@ func (x *SubmitStreamResponse) GetLapsed() [][]byte {
 func (x *SubmitStreamResponse) GetPruned() [][]byte {
 	if x != nil {
 		return x.Pruned
+	}
+	return nil
+}
+
+func (x *SubmitStreamResponse) GetLapseSignature() []byte {
+	if x != nil {
+		return x.LapseSignature
 	}
 	return nil
 }
@@ -918,10 +927,13 @@ type GetReceiptsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// One for each ID, in order.
-	Fates         []*Fate        `protobuf:"bytes,2,rep,name=fates,proto3" json:"fates,omitempty"`
-	Certificates  []*Certificate `protobuf:"bytes,3,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fates        []*Fate        `protobuf:"bytes,2,rep,name=fates,proto3" json:"fates,omitempty"`
+	Certificates []*Certificate `protobuf:"bytes,3,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// With a proof: the node key's signature over the IDs, in order, that are
+	// unknown as of their expiry or later. docs/encoding.md defines it.
+	LapseSignature []byte `protobuf:"bytes,4,opt,name=lapse_signature,json=lapseSignature,proto3" json:"lapse_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetReceiptsResponse) Reset() {
@@ -971,6 +983,13 @@ func (x *GetReceiptsResponse) GetFates() []*Fate {
 func (x *GetReceiptsResponse) GetCertificates() []*Certificate {
 	if x != nil {
 		return x.Certificates
+	}
+	return nil
+}
+
+func (x *GetReceiptsResponse) GetLapseSignature() []byte {
+	if x != nil {
+		return x.LapseSignature
 	}
 	return nil
 }
@@ -2162,14 +2181,15 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x04fate\x18\x02 \x01(\v2\x16.megablock.api.v1.FateR\x04fate\x12?\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1d.megablock.api.v1.CertificateR\vcertificate\"9\n" +
 	"\x13SubmitStreamRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"\xf1\x01\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"\x9a\x02\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x125\n" +
 	"\brefusals\x18\x02 \x03(\v2\x19.megablock.api.v1.RefusalR\brefusals\x12\x1a\n" +
 	"\banswered\x18\x03 \x01(\x04R\banswered\x12>\n" +
 	"\vsettlements\x18\x04 \x03(\v2\x1c.megablock.api.v1.SettlementR\vsettlements\x12\x16\n" +
 	"\x06lapsed\x18\x05 \x03(\fR\x06lapsed\x12\x16\n" +
-	"\x06pruned\x18\x06 \x03(\fR\x06pruned\"T\n" +
+	"\x06pruned\x18\x06 \x03(\fR\x06pruned\x12'\n" +
+	"\x0flapse_signature\x18\a \x01(\fR\x0elapseSignature\"T\n" +
 	"\aRefusal\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.megablock.api.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bordinals\x18\x02 \x03(\x04R\bordinals\"b\n" +
@@ -2182,11 +2202,12 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12-\n" +
-	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\x9e\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\xc7\x01\n" +
 	"\x13GetReceiptsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\x05fates\x18\x02 \x03(\v2\x16.megablock.api.v1.FateR\x05fates\x12A\n" +
-	"\fcertificates\x18\x03 \x03(\v2\x1d.megablock.api.v1.CertificateR\fcertificates\"P\n" +
+	"\fcertificates\x18\x03 \x03(\v2\x1d.megablock.api.v1.CertificateR\fcertificates\x12'\n" +
+	"\x0flapse_signature\x18\x04 \x01(\fR\x0elapseSignature\"P\n" +
 	"\rDryRunRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12\x1d\n" +
 	"\n" +
