@@ -61,6 +61,19 @@ func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
 // power agrees. It ignores [ReadOptions.Height].
 func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
 	o.Height = 0
+	fate, err := c.inquire(ctx, id, o)
+	if err != nil || fate.Height <= c.Height() {
+		return fate, err
+	}
+	// The caller is about to see that height, so no later read may fall below it.
+	o.MinHeight = fate.Height
+	if _, err := c.Roots(ctx, o); err != nil {
+		return nil, err
+	}
+	return fate, nil
+}
+
+func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
 	r := c.newReading(o)
 	request := &apiv1.GetReceiptsRequest{Ids: []string{id.String()}, MinHeight: uint64(r.least), Proof: r.proof()}
 	call := func(ctx context.Context, l *link) (account, error) {

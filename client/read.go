@@ -142,23 +142,35 @@ func (c *Client) noteSetback(o ReadOptions, endpoint int, err error) blame {
 // Roots returns the certificate of a height. Its manifest holds the combined
 // root and the root of every application.
 func (c *Client) Roots(ctx context.Context, o ReadOptions) (*Certificate, error) {
-	r := c.newReading(o)
+	return ask(ctx, c, o, c.newReading(o).roots)
+}
+
+func (r reading) roots(ctx context.Context, l *link) (*Certificate, error) {
 	request := &apiv1.GetRootsRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
-	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Certificate, error) {
-		response, err := l.service.GetRoots(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
-		}
-		reply := response.Msg
-		certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate().GetEncoding())
-		if err != nil {
-			return nil, err
-		}
-		if reply.GetCombinedRoot() != certificate.Manifest.Root.String() {
-			return nil, unverifiable("the combined root of height %d is not the certified one", reply.GetHeight())
-		}
-		return certificate, nil
-	})
+	response, err := l.service.GetRoots(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	reply := response.Msg
+	certificate, err := r.verify(reply.GetHeight(), reply.GetCertificate().GetEncoding())
+	if err != nil {
+		return nil, err
+	}
+	if reply.GetCombinedRoot() != certificate.Manifest.Root.String() {
+		return nil, unverifiable("the combined root of height %d is not the certified one", reply.GetHeight())
+	}
+	return certificate, nil
+}
+
+// confirm has an endpoint prove the height of a reply that came without proof,
+// so that no later read falls below it. Taking its word would let one liar put
+// the client's height beyond every honest node.
+func (c *Client) confirm(ctx context.Context, l *link, height format.Height) error {
+	if height <= c.Height() {
+		return nil
+	}
+	_, err := c.newReading(ReadOptions{Height: height}).roots(ctx, l)
+	return err
 }
 
 // A Query asks an application for the value of Key or, if that is empty, for
@@ -167,7 +179,8 @@ func (c *Client) Roots(ctx context.Context, o ReadOptions) (*Certificate, error)
 type Query struct {
 	Application string
 	Key, Call   []byte
-	// Unproven takes one node's word, for applications that give no proofs.
+	// Unproven takes one node's word for the value, for applications that give no
+	// proofs. The height is still verified.
 	Unproven bool
 }
 
@@ -205,7 +218,11 @@ func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, er
 		if err != nil {
 			return nil, err
 		}
-		return r.answer(q, part, response.Msg)
+		answer, err := r.answer(q, part, response.Msg)
+		if err != nil {
+			return nil, err
+		}
+		return answer, c.confirm(ctx, l, answer.Height)
 	})
 }
 
@@ -273,7 +290,11 @@ func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Tra
 		if err != nil {
 			return nil, err
 		}
-		return r.trace(response.Msg)
+		trace, err := r.trace(response.Msg)
+		if err != nil {
+			return nil, err
+		}
+		return trace, c.confirm(ctx, l, trace.Height)
 	})
 }
 

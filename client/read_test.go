@@ -151,6 +151,47 @@ func TestForgedReadsAreCaught(t *testing.T) {
 	}
 }
 
+func TestReadsWithoutProofNeverGoBack(t *testing.T) {
+	unproven := note("a")
+	unproven.Unproven = true
+	for name, read := range map[string]func(*client.Client, client.ReadOptions) error{
+		"query": func(c *client.Client, o client.ReadOptions) error {
+			_, err := c.Query(t.Context(), unproven, o)
+			return err
+		},
+		"dry run": func(c *client.Client, o client.ReadOptions) error {
+			_, err := c.DryRun(t.Context(), bundle, o)
+			return err
+		},
+		"lookup": func(c *client.Client, o client.ReadOptions) error {
+			_, err := c.Lookup(t.Context(), format.ID{7: 9}, o)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := written(t)
+			n.corrupt(t, lie(func(r *apiv1.QueryRequest) { r.Height, r.MinHeight = 4, 0 }))
+			c, newest := n.client(), n.Commit(apitest.Plan{})
+			if err := read(c, client.ReadOptions{Route: client.Route{Entry: []int{1}}}); err != nil {
+				t.Fatal(err)
+			}
+			if a, err := c.Query(t.Context(), unproven, client.ReadOptions{Route: fromFirst}); err != nil || a.Height != newest {
+				t.Errorf("after height %d, got %+v, %v", newest, a, err)
+			}
+		})
+	}
+}
+
+func TestAnUnprovenAnswerCannotInventAHeight(t *testing.T) {
+	n, _ := written(t)
+	n.corrupt(t, lie(func(r *apiv1.QueryResponse) { r.Height = 1000 }))
+	c, q := n.client(), note("a")
+	q.Unproven = true
+	if a, err := c.Query(t.Context(), q, client.ReadOptions{Route: fromFirst}); err != nil || a.Height != 4 || c.Height() != 4 {
+		t.Errorf("got %+v, %v, and the client is at height %d", a, err, c.Height())
+	}
+}
+
 func TestLookupOutvotesALiar(t *testing.T) {
 	n, settled := written(t)
 	pending, unsent := n.Sign(1, 5, sink), n.Sign(2, 5, sink)
