@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/durable"
 	"tidewater.example/megablock/internal/signer"
 )
 
@@ -45,7 +46,7 @@ type evidence struct {
 
 func openEvidence(dir string, roster *roster, log *slog.Logger, metrics *metrics) (*evidence, error) {
 	e := &evidence{dir: dir, roster: roster, log: log, metrics: metrics}
-	if err := makeDir(dir); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	for validator := range roster.size() {
@@ -83,7 +84,7 @@ func (e *evidence) report(validator int, first, second signer.Statement) {
 
 	data, err := json.MarshalIndent(offence, "", "  ")
 	if err == nil {
-		err = replaceFile(e.path(validator), data)
+		err = durable.ReplaceFile(e.path(validator), data)
 	}
 	if err != nil {
 		e.log.Error("cannot save the proof of an equivocation", "error", err)

@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/durable"
 )
 
 const (
@@ -55,7 +56,7 @@ type storeFile struct {
 
 func openStore(dir string) (*store, error) {
 	s := &store{dir: dir, held: map[format.Height]*certificate.Certificate{}, grown: make(chan struct{})}
-	if err := makeDir(dir); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dir)
@@ -143,7 +144,7 @@ func (s *store) beginFile(first format.Height) error {
 		return err
 	}
 	s.handle, s.records, s.files = handle, 0, append(s.files, storeFile{path: path})
-	return syncDir(s.dir)
+	return durable.SyncDir(s.dir)
 }
 
 // publish makes c the tip, and forgets all below the height that it returns.

@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/durable"
 )
 
 // A wal is the path of CometBFT's write-ahead log, from which a restart recovers
@@ -28,7 +29,7 @@ type wal string
 // that followed it. CometBFT then never meets a torn record, which it repairs only
 // sometimes, nor a log without that marker, after which it would ignore the log.
 func (w wal) reset(decided format.Height) error {
-	if err := makeDir(filepath.Dir(string(w))); err != nil {
+	if err := durable.MakeDir(filepath.Dir(string(w))); err != nil {
 		return err
 	}
 	renamed, err := w.renamed()
@@ -51,7 +52,7 @@ func (w wal) reset(decided format.Height) error {
 			return err
 		}
 	}
-	if err := replaceFile(string(w), content.Bytes()); err != nil {
+	if err := durable.ReplaceFile(string(w), content.Bytes()); err != nil {
 		return err
 	}
 	return w.dropRenamed()

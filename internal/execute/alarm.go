@@ -21,30 +21,6 @@ const (
 	witnessWait  = time.Second
 )
 
-// dissenting returns the committed height that this node's copy got wrong, or zero.
-func (a *application) dissenting() format.Height {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.dissent
-}
-
-// setDissent stops this node from voting and from serving the application's
-// state, or with zero lets it again.
-func (a *application) setDissent(height format.Height) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	switch {
-	case a.dissent == 0 && height != 0:
-		a.x.dissenters.Add(1)
-	case a.dissent != 0 && height == 0:
-		a.x.dissenters.Add(-1)
-		a.alarm = nil
-		a.log.Info("application agrees with the network again", "height", a.dissent)
-	}
-	a.dissent = height
-	a.changed.fire()
-}
-
 // watchDispute raises the alarm, once, if this node ran a step on which no result
 // can reach a quorum.
 func (a *application) watchDispute() {

@@ -181,7 +181,9 @@ func BenchmarkBundles(b *testing.B) {
 		{"none-fails", func(*rand.Rand, uint64) uint64 { return 0 }},
 		{"fifth-fails-last", func(r *rand.Rand, amount uint64) uint64 { return amount * 2 * uint64(r.IntN(5)/4) }},
 		// The limits lie within the range over which these bundles move the price.
-		{"fails-by-price", func(r *rand.Rand, amount uint64) uint64 { return uint64(float64(amount) * (firstRate - r.Float64()*0.002)) }},
+		{"fails-by-price", func(r *rand.Rand, amount uint64) uint64 {
+			return uint64(float64(amount) * (firstRate - r.Float64()*0.002))
+		}},
 	} {
 		bundles := m.bundles(b, n, c.least)
 		want := m.byLegs(b, bundles)

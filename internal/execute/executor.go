@@ -74,6 +74,11 @@ func New(c Config) (*Executor, error) {
 			x: x, log: c.Logger.With("application", spec.Name), tally: report.NewTally(c.Genesis),
 		})
 	}
+	for _, a := range x.apps {
+		if err := a.loadDissent(); err != nil {
+			return nil, err
+		}
+	}
 	x.metrics = newMetrics(c.Metrics, x)
 	if err := x.load(); err != nil {
 		return nil, err

@@ -245,6 +245,38 @@ func TestMinorityThatDiffersStopsUntilMended(t *testing.T) {
 	})
 }
 
+func TestDissentOutlivesTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.decide(0)
+
+		// Its replay is slow to come to the bad height again.
+		restart := func(app appkit.App) {
+			odd.stop()
+			odd.restart("a", app)
+			odd.process("a").stall(3 * time.Second)
+			odd.start()
+		}
+		restart(wrongVault(500))
+		c.submit(touching("a"))
+		if votes := c.votes(1, c.propose(1)); votes != 3 || !odd.Status().Applications[partOf("a")].Dissenting {
+			t.Errorf("%d votes, and the restarted dissenter says %+v", votes, odd.Status())
+		}
+
+		restart(vault)
+		if time.Sleep(5 * time.Second); !odd.Ready() {
+			t.Error("it does not vote after the repair")
+		}
+		if restart(vault); !odd.Ready() {
+			t.Error("a restart brings back a dissent that was mended")
+		}
+	})
+}
+
 func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 	for _, quarantine := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/durable"
 	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/supervise"
 )
@@ -139,5 +140,5 @@ func (s *settings) claimData() error {
 			return err
 		}
 	}
-	return errors.Join(config.SyncDir(string(s.data)), config.SyncDir(filepath.Dir(string(s.data))))
+	return errors.Join(durable.SyncDir(string(s.data)), durable.SyncDir(filepath.Dir(string(s.data))))
 }

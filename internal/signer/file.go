@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/durable"
 )
 
 // The file is two pages, each a checksum, a serial number and a record. A save
@@ -40,18 +41,10 @@ func openFile(path string, flags int) (*file, error) {
 		return nil, err
 	}
 	// What a killed process wrote may be readable and not yet on the disk.
-	if err := errors.Join(handle.Sync(), syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
+	if err := errors.Join(handle.Sync(), durable.SyncDir(dir), durable.SyncDir(filepath.Dir(dir))); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
 	return &file{handle: handle}, nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // load returns the newest intact record, or one that is lost.

@@ -1,4 +1,6 @@
-package engine
+// Package durable changes files and directories so that the change survives a
+// power loss.
+package durable
 
 import (
 	"errors"
@@ -6,16 +8,17 @@ import (
 	"path/filepath"
 )
 
-// makeDir creates a directory in the engine's own, and makes both names durable.
-func makeDir(dir string) error {
+// MakeDir creates a directory and, if need be, its parent.
+func MakeDir(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	return errors.Join(syncDir(dir), syncDir(parent), syncDir(filepath.Dir(parent)))
+	return errors.Join(SyncDir(dir), SyncDir(parent), SyncDir(filepath.Dir(parent)))
 }
 
-func syncDir(path string) error {
+// SyncDir makes a directory's entries durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
@@ -23,8 +26,9 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// replaceFile writes a file so that a crash leaves either the old content or the new.
-func replaceFile(path string, content []byte) error {
+// ReplaceFile writes a file so that a crash leaves either the old content or the
+// new. Only one file of a directory may be replaced at a time.
+func ReplaceFile(path string, content []byte) error {
 	dir := filepath.Dir(path)
 	next, err := os.OpenFile(filepath.Join(dir, "next"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -37,5 +41,5 @@ func replaceFile(path string, content []byte) error {
 	if err := os.Rename(next.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return SyncDir(dir)
 }
