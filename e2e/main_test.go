@@ -26,6 +26,9 @@ const patience = 4 * time.Minute
 var megablock string // the program under test
 
 func TestMain(m *testing.M) {
+	if address := os.Getenv("ABCI_ADDRESS"); address != "" { // an adapter has started this program
+		panic(serveSnapshottingApp(address, os.Getenv("ABCI_DATA")))
+	}
 	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
 		appkit.Main(counter(os.Getenv("COUNTER_IS_FAULTY") != ""))
 		return

@@ -148,6 +148,7 @@ func startCopy(ctx context.Context, shared, home config.Home, name string, comma
 		cancel(nil)
 		running.Wait()
 		client.Close()
+		os.RemoveAll(filepath.Dir(strings.TrimPrefix(endpoint.Address, "unix:"))) // its own, and perhaps outside the home
 	})
 	if err := node.AwaitApplication(ctx, client); err != nil {
 		kill()

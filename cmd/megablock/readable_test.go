@@ -5,9 +5,25 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 )
 
 var testAccounts = accounts{{"alice", format.Address{1}}}
+
+func TestAnABCIApplicationsWordsGoAsTheyAre(t *testing.T) {
+	g := &genesis.Genesis{Applications: []genesis.Application{{Name: "kv", SinglesOnly: true}}}
+	for want, args := range map[string][]string{
+		`kv "name"`:            {"kv", "name"},
+		`kv "{\"a\": 1, 2}"`:   {"kv", `{"a": 1, 2}`},
+		`kv 0x696e`:            {"kv", "-"},
+		`kv 0x00`:              {"kv 0x00"},
+		`a kv name , kv "a=b"`: {"a kv name, kv a=b"},
+	} {
+		if got, err := wordsFor(g, args, strings.NewReader("in")); err != nil || strings.Join(got, " ") != want {
+			t.Errorf("%q: got %q, %v; want %s", args, got, err, want)
+		}
+	}
+}
 
 func TestReadLegs(t *testing.T) {
 	stranger := "@" + format.Address{2}.String()

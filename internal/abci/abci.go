@@ -8,11 +8,10 @@
 //
 //	settled ≤ committed ≤ finalized ≤ committed+1
 //
-// The newest block stays uncommitted until a megablock settles it or the next
-// must run, so that the application's own committed state is usually the one that
-// queries are about. A journal keeps the results of recent blocks, because after
-// a restart the node asks again for those that are not settled, and the
-// application cannot run them twice.
+// A query is about a settled block, and is refused unless the application can be
+// trusted to answer from exactly that one. A journal keeps the results of recent
+// blocks, because after a restart the node asks again for those that are not
+// settled, and the application cannot run them twice.
 //
 // An application that has finalized a block can neither say so nor forget it,
 // except by ending. So the adapter runs the application, and any fault ends both.
@@ -51,6 +50,11 @@ type Settings struct {
 	KeyPath string `json:"key_path,omitempty"`
 	// Snapshots says that the application takes and restores snapshots.
 	Snapshots bool `json:"snapshots,omitempty"`
+	// CommittedReads says that a query never sees a block before its Commit. ABCI
+	// asks for that, but not every application obeys. The newest block then stays
+	// uncommitted until it is settled or the next must run, so that the committed
+	// state is usually the one that queries are about.
+	CommittedReads bool `json:"committed_reads,omitempty"`
 	// DeterministicPrepare says that PrepareProposal answers alike on every
 	// validator, which ABCI does not promise. It then screens transactions too.
 	DeterministicPrepare bool `json:"deterministic_prepare,omitempty"`
@@ -91,6 +95,7 @@ type Adapter struct {
 	gate      sync.RWMutex
 	process   *process
 	committed int64
+	open      bool // a block has begun since the last commit
 
 	mu    sync.Mutex
 	base  protocol.Version // a block's version is this plus its number
@@ -194,7 +199,7 @@ func (a *Adapter) resume() error {
 
 // begin starts a new line of versions, with the application at a committed block.
 func (a *Adapter) begin(spans spans, root format.Hash, committed int64) {
-	a.finalized, a.committed = committed, committed
+	a.finalized, a.committed, a.open = committed, committed, false
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.base, a.spans, a.root = protocol.Version(rand.Int64()), spans, root
@@ -324,6 +329,6 @@ func (a *Adapter) commitThrough(number int64) error {
 	if _, err := a.process.consensus.Commit(a.life, &types.RequestCommit{}); err != nil {
 		return a.fatal(fmt.Errorf("commit block %d: %w", number, err))
 	}
-	a.committed = number
+	a.committed, a.open = number, false
 	return nil
 }

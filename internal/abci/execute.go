@@ -65,11 +65,14 @@ func segmentOf(request protocol.ExecuteRequest) (format.Hash, error) {
 	return format.Sum(b), nil
 }
 
-// run makes a segment the next block, and leaves that uncommitted.
+// run makes a segment the next block.
 func (a *Adapter) run(segment format.Hash, request protocol.ExecuteRequest) (*block, error) {
 	if err := a.commitThrough(a.finalized); err != nil {
 		return nil, err
 	}
+	a.gate.Lock()
+	a.open = true
+	a.gate.Unlock()
 	b := &block{number: a.finalized + 1, time: request.Time, segment: segment}
 	candidates := make([]candidate, len(request.Items))
 	for i, item := range request.Items {
@@ -93,8 +96,10 @@ func (a *Adapter) run(segment format.Hash, request protocol.ExecuteRequest) (*bl
 	if err := a.journal.addBlock(b); err != nil {
 		return nil, err
 	}
-	a.finalized = b.number
-	return b, nil
+	if a.finalized = b.number; a.settings.CommittedReads {
+		return b, nil
+	}
+	return b, a.commitThrough(b.number)
 }
 
 // resultOf uses only the fields that ABCI requires to be deterministic. The log

@@ -41,6 +41,9 @@ func (a *Adapter) Query(ctx context.Context, q protocol.QueryRequest) (protocol.
 	if err != nil {
 		return protocol.QueryResponse{}, err
 	}
+	if a.open && !a.settings.CommittedReads {
+		return protocol.QueryResponse{}, protocol.ErrHeightNotKept
+	}
 	// Every application can read its committed state, which the gate holds still.
 	// Many ignore a request for an older one, so that must be confirmed.
 	if number != a.committed {

@@ -37,6 +37,7 @@ type Config struct {
 	API     API     `toml:"api" comment:"The public service: gRPC and JSON."`
 	Admin   Admin   `toml:"admin" comment:"Metrics and profiling."`
 	History History `toml:"history"`
+	Signer  Signer  `toml:"signer" comment:"A remote signer, such as tmkms or Horcrux, in place of the consensus key in keys/."`
 
 	Applications map[string]Application `toml:"applications,omitempty" comment:"How to reach each application of the genesis. One that is not listed runs as 'megablock app NAME'."`
 }
@@ -71,6 +72,25 @@ type History struct {
 	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts, blocks and old state."`
 	Archive   bool      `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay."`
+}
+
+// Signer configures a remote signer, which dials the node.
+type Signer struct {
+	Listen string `toml:"listen" comment:"As CometBFT's priv_validator_laddr: tcp://HOST:PORT or unix://PATH. Empty means none."`
+	// Key, if it is set, is the only identity accepted from a signer over TCP.
+	Key format.Address `toml:"key,omitzero"`
+}
+
+func (s Signer) check() error {
+	switch scheme, rest, _ := strings.Cut(s.Listen, "://"); {
+	case scheme == "tcp":
+		return checkAddress("signer.listen", rest)
+	case s.Listen != "" && (scheme != "unix" || rest == ""):
+		return errors.New("signer.listen must be tcp://HOST:PORT or unix://PATH")
+	case s.Key != format.Address{}:
+		return errors.New("signer.key goes only with a tcp:// address")
+	}
+	return nil
 }
 
 // An Application is either a command that the node runs and restarts, or the
@@ -145,6 +165,7 @@ func (c Config) check() error {
 	problems := []error{
 		checkAddress("mesh.listen", c.Mesh.Listen),
 		checkAddress("api.listen", c.API.Listen),
+		c.Signer.check(),
 	}
 	require := func(ok bool, problem string) {
 		if !ok {

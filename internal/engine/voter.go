@@ -145,6 +145,8 @@ func (v *voter) objection(height format.Height) string {
 		return "waiting to hear from validators with more than two thirds of the power"
 	case height <= abstain:
 		return fmt.Sprintf("the signer's file was missing or out of date, so the key abstains through height %d", abstain)
+	case !v.signer.Connected():
+		return "the remote signer is not connected, or has just refused"
 	case height < v.engine.Newest():
 		return "consensus is catching up"
 	case chain == nil || !(*chain).Ready():

@@ -26,11 +26,11 @@ type settings struct {
 	genesis *genesis.Genesis
 
 	nodeKey      ed25519.PrivateKey
-	consensusKey ed25519.PrivateKey // nil on a follower
-	validator    string             // its name, or empty on a follower
+	consensusKey ed25519.PrivateKey // nil on a follower, and with a remote signer
+	validator    genesis.Validator  // zero on a follower
 }
 
-func (s *settings) isValidator() bool { return s.consensusKey != nil }
+func (s *settings) isValidator() bool { return s.validator.Power > 0 }
 
 // LoadConfig reads a home's configuration.
 func LoadConfig(home config.Home) (config.Config, error) {
@@ -76,6 +76,13 @@ func (s *settings) loadKeys() (err error) {
 	}
 	address := config.AddressOf(s.nodeKey)
 	i := slices.IndexFunc(s.genesis.Validators, func(v genesis.Validator) bool { return v.NodeKey == address })
+	if s.config.Signer.Listen != "" {
+		if i < 0 {
+			return fmt.Errorf("signer.listen is set, but %s lists no validator with this home's node key", s.home.GenesisFile())
+		}
+		s.validator = s.genesis.Validators[i]
+		return nil
+	}
 	s.consensusKey, err = keyfile.Load(s.home.ConsensusKeyFile())
 	switch {
 	case i < 0 && errors.Is(err, fs.ErrNotExist):
@@ -86,7 +93,7 @@ func (s *settings) loadKeys() (err error) {
 		return fmt.Errorf("%s lists no validator with this home's keys: copy the right genesis there, or to run as a follower move %s away",
 			s.home.GenesisFile(), s.home.ConsensusKeyFile())
 	}
-	s.validator = s.genesis.Validators[i].Name
+	s.validator = s.genesis.Validators[i]
 	return nil
 }
 

@@ -204,7 +204,11 @@ func (n *node) assemble() error {
 
 	engineConfig := engine.Config{Genesis: n.genesis, Dir: n.data.Engine(), Network: n.network, Logger: n.log, Metrics: n.metrics}
 	if n.isValidator() {
-		engineConfig.Key, engineConfig.SignerFile = n.consensusKey, n.data.SignerFile()
+		key, err := n.openKey()
+		if err != nil {
+			return err
+		}
+		engineConfig.Key, engineConfig.SignerFile = key, n.data.SignerFile()
 	}
 	consensus, err := engine.New(engineConfig)
 	if err != nil {
@@ -237,7 +241,7 @@ func (n *node) assemble() error {
 	server := api.New(api.Config{
 		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,
 		Engine: consensus, Catchup: source, Network: n.network,
-		Validator: n.validator, Key: n.nodeKey, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
+		Validator: n.validator.Name, Key: n.nodeKey, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
 	})
 	handler := decorate(server.Handler(), n.options.WrapHandler)
 
@@ -262,7 +266,7 @@ func decorate[T any](plain T, wrap func(T) T) T {
 // run runs every part until ctx ends or one of them returns, and closes the node.
 func (n *node) run(ctx context.Context) error {
 	height, _ := n.history.Last()
-	n.log.Info("started", "network", n.genesis.Network, "validator", n.validator, "height", height, "api", n.config.API.Listen)
+	n.log.Info("started", "network", n.genesis.Network, "validator", n.validator.Name, "height", height, "api", n.config.API.Listen)
 
 	group, running := errgroup.WithContext(ctx)
 	for _, p := range n.parts {

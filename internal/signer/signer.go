@@ -40,6 +40,16 @@ func Create(path string) error {
 	return nil
 }
 
+// A Remote is a key in another process, which insists on reading what it signs.
+type Remote interface {
+	crypto.Signer
+	// SignStatement returns the statement with a valid signature. It may change the
+	// time to that at which it signed the same before, and changes nothing else.
+	SignStatement(Statement) (Statement, error)
+	// Connected reports whether SignStatement is worth trying. It does not block.
+	Connected() bool
+}
+
 // A Signer is a key and its record. It is safe for concurrent use.
 type Signer struct {
 	key       crypto.Signer
@@ -96,18 +106,31 @@ func (s *Signer) Sign(want Statement, released bool) (Statement, error) {
 	if err != nil || repeat {
 		return say, err
 	}
-	signature, err := s.key.Sign(rand.Reader, s.signBytes(say), crypto.Hash(0))
-	if err != nil {
+	if say, err = s.useKey(say); err != nil {
 		return Statement{}, fmt.Errorf("signer: key: %w", err)
 	}
-	if len(signature) != ed25519.SignatureSize {
-		return Statement{}, fmt.Errorf("signer: key: a signature of %d bytes", len(signature))
-	}
-	copy(say.Signature[:], signature)
 	if err := s.save(s.record.with(say)); err != nil {
 		return Statement{}, err
 	}
 	return say, nil
+}
+
+func (s *Signer) useKey(say Statement) (Statement, error) {
+	if remote, ok := s.key.(Remote); ok {
+		return remote.SignStatement(say)
+	}
+	signature, err := s.key.Sign(rand.Reader, s.signBytes(say), crypto.Hash(0))
+	if err == nil && len(signature) != ed25519.SignatureSize {
+		err = fmt.Errorf("a signature of %d bytes", len(signature))
+	}
+	copy(say.Signature[:], signature)
+	return say, err
+}
+
+// Connected reports whether the key is within reach.
+func (s *Signer) Connected() bool {
+	remote, ok := s.key.(Remote)
+	return !ok || remote.Connected()
 }
 
 // Abstain makes the signer refuse every height up to and including through, for
