@@ -12,6 +12,8 @@
 //	go test ./internal/simulation -run Seeds -keep /tmp/sim            keeps the binary, which needs no Go:
 //	/tmp/sim -test.run Seeds -test.v -seeds 1-100000
 //
+// A seed names one history for one commit: any change to the product may alter it.
+//
 // Go's scheduler takes no seed, so the tests build themselves again with a few
 // lines of the runtime overlaid (see seeded_test.go). There a goroutine runs until
 // it blocks, and only one at a time, which is why this package takes no locks.

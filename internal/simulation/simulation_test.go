@@ -33,7 +33,7 @@ const (
 	reportPrefix   = "report: "
 	// workerSeeds is the most seeds that one process is given.
 	workerSeeds = 100
-	// seedTimeout is when a seed, which takes a twentieth of a second, is taken to spin.
+	// seedTimeout is when a seed, which takes a tenth of a second, is taken to spin.
 	seedTimeout = 2 * time.Minute
 	// maxFailures ends a range early.
 	maxFailures = 20
