@@ -81,7 +81,8 @@ Those counts are of one run, in which eight processes raced. In another the larg
 CometBFT, the signer, the mesh, the API, the client and the kit's store are not simulated, so neither are conflicting
 votes and proposals, nor wrong clocks. Promise 5 is checked at the executor, not through the client. Goroutines switch
 only where they block, so data races are the race detector's to find. A seed has some 60 transactions, which reach no
-bound on a queue or a cut. Only the batch log's syncs fail.
+bound on a queue or a cut. Only the batch log's syncs fail. Evidence and the note of a dissent are real files, which no
+power loss touches.
 
 A seed names one history only for one commit and one Go. The go command refuses to overlay files in its module cache,
 so the toolchain must be an installed one, not one that it downloaded.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -41,6 +40,7 @@ type node struct {
 	logDisk, historyDisk *vfs.MemFS
 	syncTime             time.Duration
 	failSync             bool
+	wipes                int
 	processes            []*process
 	engine               *engineStub
 
@@ -74,6 +74,9 @@ func newNode(w *world, peer mesh.Peer) *node {
 }
 
 func (n *node) String() string { return fmt.Sprint("node", int(n.peer)) }
+
+// evidenceDir is the only part of a node that is on the real disk.
+func (n *node) evidenceDir() string { return filepath.Join(n.dir, fmt.Sprint(n, "-", n.wipes)) }
 
 func (n *node) alive() bool   { return n.life != nil && n.life.ctx.Err() == nil }
 func (n *node) running() bool { return n.alive() && n.life.executor != nil }
@@ -116,6 +119,7 @@ func (n *node) losePower() {
 
 func (n *node) wipe() {
 	n.halt()
+	n.wipes++
 	n.logDisk, n.historyDisk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 	if n.engine != nil {
 		n.engine = newEngineStub(n)
@@ -186,7 +190,7 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 	}
 	executing := execute.Config{
 		Genesis: l.genesis, Applications: apps, History: l.store, Logger: logger,
-		EvidenceDir: filepath.Join(os.DevNull, "evidence"), // an alarm must not depend on saving it
+		EvidenceDir: l.evidenceDir(),
 	}
 	if l.engine != nil {
 		catching.Engine, catching.Lanes = l.engine, l.lanes

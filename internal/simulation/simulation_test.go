@@ -154,6 +154,10 @@ func runWorker(ctx context.Context, binary string, seeds []uint64, env []string,
 	worker := exec.CommandContext(ctx, binary, "-test.run=^TestWorker$", fmt.Sprint("-story=", *storyFlag))
 	list := strings.Trim(string(must(json.Marshal(seeds))), "[]")
 	worker.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=1", workerVariable + "=" + list})
+	// A worker that is stopped cannot remove its own files.
+	dir := must(os.MkdirTemp("", "simulation"))
+	defer func() { _ = os.RemoveAll(dir) }()
+	worker.Env = append(worker.Env, "TMPDIR="+dir, "GOTMPDIR="+dir)
 	var stderr strings.Builder
 	worker.Stderr = &stderr
 	lines := bufio.NewScanner(must(worker.StdoutPipe()))
@@ -188,10 +192,11 @@ func TestWorker(t *testing.T) {
 	for _, seed := range parseSeeds(t, os.Getenv(workerVariable)) {
 		var r report
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			dir := t.TempDir()
 			cryptotest.SetGlobalRandom(t, seed)
 			synctest.Test(t, func(*testing.T) {
 				seedRuntime(seed)
-				r = newWorld(seed).run()
+				r = newWorld(seed, dir).run()
 			})
 		})
 		fmt.Printf("%s%s\n", reportPrefix, must(json.Marshal(r)))

@@ -23,6 +23,7 @@ const ms = time.Millisecond
 type world struct {
 	dice
 	seed  uint64
+	dir   string
 	began time.Time
 	ctx   context.Context // ends with the run, or at its first failure
 	end   context.CancelFunc
@@ -42,9 +43,9 @@ type world struct {
 	failure string
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64, dir string) *world {
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, 0))}, seed: seed, began: time.Now(),
+		dice: dice{rand.New(rand.NewPCG(seed, 0))}, seed: seed, dir: dir, began: time.Now(),
 		history: fnv.New64a(), counts: map[string]int{},
 	}
 	w.ctx, w.end = context.WithCancel(context.Background())
