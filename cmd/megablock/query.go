@@ -52,7 +52,8 @@ func (c *cli) queryCommand() *cobra.Command {
 		Example: `  megablock query ledger account @alice
   megablock query --height 12 exchange pool 0
   megablock query --call exchange quote 0 USD 5000`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		words, err := wordsFor(s.genesis, args, os.Stdin)
 		if err != nil {

@@ -28,7 +28,8 @@ An ABCI application's text needs no quotes, and - reads its bytes from standard 
 The command fails unless the transaction applies.`,
 		Example: `  megablock tx --from alice ledger transfer @bob USD 100
   megablock tx --from alice ledger withdraw USD 5000, exchange swap 0 USD all 1, ledger deposit @bob EUR all`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		t, err := s.readTransaction(from, args)
 		if err != nil {
@@ -51,6 +52,7 @@ The command fails unless the transaction applies.`,
 	cmd.Flags().StringVar(&memo, "memo", "", "text to sign and store with it")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what each leg would do, and send nothing")
 	cmd.Flags().BoolVar(&signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
+	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "sign-only")
 	return cmd
 }
