@@ -46,6 +46,23 @@ func newMetrics(registerer prometheus.Registerer, watches *watchList) *metrics {
 	}
 }
 
+// exportStatus gives alerts the verdicts that GetStatus gives people. A follower
+// has no gauge for voting, so that one rule serves every node.
+func (s *Server) exportStatus() {
+	flag := func(name, help string, is func() bool) {
+		promauto.With(s.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if is() {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("megablock_api_ready", "Whether the node takes submissions.", func() bool { return s.status().GetReady() })
+	if s.config.Validator != "" {
+		flag("megablock_api_voting", "Whether the validator votes.", func() bool { return s.status().GetVoting() })
+	}
+}
+
 func (m *metrics) refused(why refusal, count int) {
 	m.refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(why.code.String(), "ERROR_CODE_"))).Add(float64(count))
 }

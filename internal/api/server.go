@@ -139,6 +139,7 @@ func New(config Config) *Server {
 	}
 	s.metrics = newMetrics(config.Metrics, &s.watches)
 	s.watches.latency = s.metrics.latency.Observe
+	s.exportStatus()
 	return s
 }
 
