@@ -1,0 +1,91 @@
+# docs/operations.md says what to do about each alert. The thresholds suit a
+# block interval of about a second.
+groups:
+  - name: megablock
+    rules:
+      - alert: MegablockDispute
+        expr: megablock_execute_disputed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "No result of {{ $labels.application }} can reach two thirds of the power."
+
+      - alert: MegablockDissent
+        expr: megablock_execute_dissenting == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "This node's result for {{ $labels.application }} differs from the committed one."
+
+      - alert: MegablockEquivocation
+        expr: increase(megablock_engine_equivocations_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A validator signed two conflicting statements.
+
+      - alert: MegablockDown
+        # A node that starts and fails again between scrapes would reset a plain "for".
+        expr: avg_over_time(up{job="megablock"}[2m]) < 0.5
+        labels: { severity: critical }
+        annotations:
+          summary: The node is not running, or keeps exiting.
+
+      - alert: MegablockStalled
+        expr: changes(megablock_execute_height[1m]) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The node has applied no megablock for over a minute.
+
+      - alert: MegablockNotVoting
+        expr: megablock_api_voting == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The validator does not vote.
+
+      - alert: MegablockNotReady
+        expr: megablock_api_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node takes no submissions.
+
+      - alert: MegablockApplicationDown
+        expr: megablock_execute_running == 0 or increase(megablock_supervise_restarts_total[10m]) > 3
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.application }} is not running, or keeps dying."
+
+      - alert: MegablockApplicationSlow
+        expr: megablock_execute_backlog_segments > 10 or megablock_execute_lag_heights > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.application }} does not keep up."
+
+      - alert: MegablockOverloaded
+        expr: sum without (code) (rate(megablock_api_refusals_total{code=~"overloaded|backlog"}[1m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node turns work away.
+
+      - alert: MegablockSlowReceipts
+        expr: histogram_quantile(0.99, rate(megablock_api_receipt_seconds_bucket[2m])) > 5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of receipts take over 5 seconds.
+
+      - alert: MegablockSlowDisk
+        expr: histogram_quantile(0.9, rate(megablock_engine_sign_seconds_bucket[2m])) > 0.1 or histogram_quantile(0.9, rate(megablock_history_sync_seconds_bucket[2m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 10% of syncs take over 100 ms.
+
+      - alert: MegablockDamagedDisk
+        expr: increase(megablock_batchlog_damaged_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The node read back something other than it wrote.

@@ -1,0 +1,72 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: a restart, a burst and one crash of an application wake nobody
+    interval: 10s
+    input_series:
+      - { series: 'up{job="megablock"}', values: 1x20 0x2 1x40 }
+      - { series: megablock_execute_height, values: 0+10x20 stale _x2 240+10x40 }
+      - { series: megablock_api_ready, values: 1x20 stale _x2 0x5 1x34 }
+      - { series: megablock_api_voting, values: 1x20 stale _x2 0x10 1x29 }
+      - { series: megablock_execute_disputed, values: 0x64 }
+      - { series: megablock_execute_dissenting, values: 0x64 }
+      - { series: megablock_engine_equivocations_total, values: 0x64 }
+      - { series: megablock_batchlog_damaged_total, values: 0x64 }
+      - { series: megablock_execute_running, values: 1x40 0 1x22 }
+      - { series: megablock_supervise_restarts_total, values: 0x40 1x23 }
+      - { series: megablock_execute_backlog_segments, values: 1x40 30x4 1x18 }
+      - { series: 'megablock_api_refusals_total{code="overloaded"}', values: 0x10 0+500x6 3000x46 }
+      - { series: 'megablock_api_refusals_total{code="malformed"}', values: 0+100x64 }
+      - { series: 'megablock_api_receipt_seconds_bucket{le="2"}', values: 0+995x64 }
+      - { series: 'megablock_api_receipt_seconds_bucket{le="8"}', values: 0+1000x64 }
+      - { series: 'megablock_api_receipt_seconds_bucket{le="+Inf"}', values: 0+1000x64 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
+
+  - name: each fault raises its alert, for its node alone
+    interval: 10s
+    input_series:
+      - { series: 'megablock_execute_disputed{instance="a"}', values: 0x10 1x50 }
+      - { series: 'megablock_execute_dissenting{instance="b"}', values: 0x10 1x50 }
+      - { series: 'megablock_engine_equivocations_total{instance="c"}', values: 0x10 1x50 }
+      - { series: 'up{job="megablock", instance="dead"}', values: 1x10 0x50 }
+      - { series: 'up{job="megablock", instance="flapping"}', values: 1x47 0 0 1 0 0 1 0 0 1 0 0 0 1 }
+      - { series: 'up{job="other"}', values: 0x60 }
+      - { series: 'megablock_execute_height{instance="d"}', values: 0+10x10 100x50 }
+      - { series: 'megablock_api_voting{instance="e"}', values: 1x10 0x50 }
+      - { series: 'megablock_api_ready{instance="f"}', values: 1x10 0x50 }
+      - { series: 'megablock_execute_running{instance="dead"}', values: 1x10 0x50 }
+      - { series: 'megablock_supervise_restarts_total{instance="flapping"}', values: 0+1x60 }
+      - { series: 'megablock_execute_backlog_segments{instance="everywhere"}', values: 0+5x60 }
+      - { series: 'megablock_execute_lag_heights{instance="here"}', values: 0+5x60 }
+      - { series: 'megablock_api_refusals_total{instance="g", code="backlog"}', values: 0+100x60 }
+      - { series: 'megablock_api_receipt_seconds_bucket{instance="h", le="6"}', values: 0+950x60 }
+      - { series: 'megablock_api_receipt_seconds_bucket{instance="h", le="+Inf"}', values: 0+1000x60 }
+      - { series: 'megablock_engine_sign_seconds_bucket{instance="signer", le="0.128"}', values: 0+10x60 }
+      - { series: 'megablock_engine_sign_seconds_bucket{instance="signer", le="+Inf"}', values: 0+20x60 }
+      - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="0.128"}', values: 0+10x60 }
+      - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="+Inf"}', values: 0+20x60 }
+      - { series: 'megablock_batchlog_damaged_total{instance="i"}', values: 0x10 1x50 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { value: 1, labels: '{alertname="MegablockDispute", instance="a"}' }
+          - { value: 1, labels: '{alertname="MegablockDissent", instance="b"}' }
+          - { value: 1, labels: '{alertname="MegablockEquivocation", instance="c"}' }
+          - { value: 1, labels: '{alertname="MegablockDown", instance="dead"}' }
+          - { value: 1, labels: '{alertname="MegablockDown", instance="flapping"}' }
+          - { value: 1, labels: '{alertname="MegablockStalled", instance="d"}' }
+          - { value: 1, labels: '{alertname="MegablockNotVoting", instance="e"}' }
+          - { value: 1, labels: '{alertname="MegablockNotReady", instance="f"}' }
+          - { value: 1, labels: '{alertname="MegablockApplicationDown", instance="dead"}' }
+          - { value: 1, labels: '{alertname="MegablockApplicationDown", instance="flapping"}' }
+          - { value: 1, labels: '{alertname="MegablockApplicationSlow", instance="everywhere"}' }
+          - { value: 1, labels: '{alertname="MegablockApplicationSlow", instance="here"}' }
+          - { value: 1, labels: '{alertname="MegablockOverloaded", instance="g"}' }
+          - { value: 1, labels: '{alertname="MegablockSlowReceipts", instance="h"}' }
+          - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="signer"}' }
+          - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="history"}' }
+          - { value: 1, labels: '{alertname="MegablockDamagedDisk", instance="i"}' }
