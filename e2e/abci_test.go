@@ -202,7 +202,8 @@ func serveSnapshottingApp(address, dir string) error {
 
 func TestANewNodeRestoresAnABCIApplicationFromItsSnapshot(t *testing.T) {
 	n := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"snapshots": true}`)}}, 1, 1, 1, 1)
-	n.genesis.Window = 64 // History keeps at least a window.
+	short := *n.genesis
+	short.Window, n.genesis = 64, &short // History keeps at least a window.
 	for _, v := range n.nodes {
 		check(t, n.genesis.Save(v.home.GenesisFile()))
 		v.configure(func(c *config.Config) {
@@ -223,8 +224,8 @@ func TestANewNodeRestoresAnABCIApplicationFromItsSnapshot(t *testing.T) {
 	for value := 1; value <= 5; value++ { // a snapshot, and two blocks after it
 		height = set(value)
 	}
-	for _, v := range old {
-		await(t, v.name+" to prune", func() bool { return v.status().GetOldestHeight() > uint64(height) })
+	for _, v := range old { // A node can still replay to its peers the window before its oldest height.
+		await(t, v.name+" to prune", func() bool { return v.status().GetOldestHeight() > uint64(height+short.Window) })
 	}
 
 	start(late)
@@ -237,6 +238,9 @@ func TestANewNodeRestoresAnABCIApplicationFromItsSnapshot(t *testing.T) {
 	}
 	wantCount("5", height)
 	wantCount("6", set(6))
+	log, err := os.ReadFile(late.home.Path("node.log"))
+	check(t, err)
+	wantText(t, string(log), "restored an application")
 }
 
 func TestConform(t *testing.T) {
