@@ -286,3 +286,21 @@ func TestFates(t *testing.T) {
 	_, err = node.Service.Submit(t.Context(), connect.NewRequest(&apiv1.SubmitRequest{Transaction: tx.Bytes}))
 	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_PRUNED) // not EXPIRED, which would invite paying twice
 }
+
+func TestAPrunedQueryNamesAHeightThatAnswers(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	node := chain.Serve(0, nil)
+	for chain.Height() < 200 {
+		chain.Commit(apitest.Plan{})
+	}
+	chain.Prune()
+	node.Set(apitest.Health{Kept: 190})
+	for _, height := range []uint64{1, 189} { // history lacks the one, and only the application the other
+		_, err := node.Service.Query(t.Context(), connect.NewRequest(&apiv1.QueryRequest{
+			Application: apitest.Notes, Question: &apiv1.QueryRequest_Key{Key: apitest.NoteKey("a")}, Height: height,
+		}))
+		if oldest := wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_PRUNED).GetOldestHeight(); oldest != 190 {
+			t.Errorf("a query at height %d is told that the oldest is %d", height, oldest)
+		}
+	}
+}

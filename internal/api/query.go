@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,12 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	}
 	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {
 		return nil, err
+	}
+	if oldest := s.oldest(); request.Msg.GetHeight() != 0 && question.Height < oldest {
+		// The application may keep fewer heights still, and then names its own oldest.
+		question.Height = oldest
+		_, err := s.query(ctx, part, question)
+		return nil, cmp.Or[error](err, prunedBelow(oldest))
 	}
 	question.Prove = proofs.wanted
 	answer, err := s.query(ctx, part, question)

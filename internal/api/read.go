@@ -80,6 +80,10 @@ func wanted(request heightRequest) (height format.Height, exact bool, err error)
 	}
 }
 
+// oldest returns the lowest height that a read may name. History has scraps of
+// those below, for its own use. Right after a snapshot it is the newest height.
+func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.height()) }
+
 // certificateFor returns the certificate of the height that answers a request.
 func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
 	height, exact, err := wanted(request)
@@ -88,6 +92,9 @@ func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *
 	}
 	if !exact && s.behind() {
 		return nil, errCatchingUp
+	}
+	if oldest := s.oldest(); exact && height < oldest {
+		return nil, prunedBelow(oldest)
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), reads, func() (err error) {
 		if !exact {

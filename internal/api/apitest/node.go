@@ -39,6 +39,7 @@ type Health struct {
 	Lane        error         // what the lane says of every submission
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
+	Kept        format.Height // the oldest height that the applications can read
 	CutOff      bool          // whether its links to all others are down
 	// Hang, unless nil, holds up the lane until it is closed.
 	Hang chan struct{}
@@ -147,6 +148,9 @@ func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.H
 }
 
 func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
+	if oldest := x.health.Load().Kept; request.Height < oldest {
+		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
+	}
 	return x.chain.host.Query(ctx, request)
 }
 
