@@ -26,7 +26,7 @@ import (
 const (
 	statusTimeout = 5 * time.Second // for one node to answer once
 	statusPoll    = 200 * time.Millisecond
-	barWidth      = 30
+	barWidth      = 20 // leaves room for seven-digit heights in 80 columns
 )
 
 func (c *cli) statusCommand() *cobra.Command {
@@ -153,7 +153,7 @@ func (c *cli) awaitReady(ctx context.Context, p prober) error {
 			line = all[0].progress()
 		}
 		if live {
-			fmt.Fprint(c.stderr, eraseLine, line)
+			fmt.Fprint(c.stderr, eraseLine, stopWrapping, line, resumeWrapping)
 		} else if !c.json && time.Since(printed) >= quiet {
 			fmt.Fprintln(c.stderr, line)
 			printed = time.Now()
@@ -166,7 +166,12 @@ func (c *cli) awaitReady(ctx context.Context, p prober) error {
 	}
 }
 
-const eraseLine = "\r\x1b[K"
+// A line that wrapped could not be erased.
+const (
+	eraseLine      = "\r\x1b[K"
+	stopWrapping   = "\x1b[?7l"
+	resumeWrapping = "\x1b[?7h"
+)
 
 func bar(done, total uint64) string {
 	filled := int(barWidth * float64(min(done, total)) / float64(max(total, 1)))
@@ -200,6 +205,9 @@ func (s nodeStatus) phase() string {
 }
 
 func (s nodeStatus) progress() string {
+	if s.err != nil {
+		return "no answer yet from " + s.url
+	}
 	if s.GetLag() == 0 {
 		return strings.TrimSuffix(s.phase()+": "+s.GetDetail(), ": ")
 	}
