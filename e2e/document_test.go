@@ -45,7 +45,7 @@ func shell(t *testing.T, dir, script string) string {
 	t.Helper()
 	cmd := exec.CommandContext(patient(t), "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir, cmd.WaitDelay = dir, time.Second
-	cmd.Env = append(cmd.Environ(), "PATH="+filepath.Dir(megablock)+":"+os.Getenv("PATH"))
+	cmd.Env = append(cmd.Environ(), "PATH="+filepath.Dir(megablock)+":"+os.Getenv("PATH"), "TMPDIR="+t.TempDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	output, err := cmd.CombinedOutput()
@@ -63,10 +63,10 @@ until grep -qs 'export MEGABLOCK_HOME' %[3]q; do kill -0 $! || { cat %[3]q; exit
 eval "$(grep 'export MEGABLOCK_HOME' %[3]q)"
 `
 
-// follow does what a guide says, as one shell session in dir. A text block
-// lists, in order, lines that the commands before it print, with … for anything.
-// Any other block must be an excerpt from the sources.
-func follow(t *testing.T, guide, dir string, sources ...string) {
+// follow does what a guide says, as one shell session from the repository's root.
+// A text block lists, in order, lines that the commands before it print, with …
+// for anything. Any other block must be an excerpt from the sources.
+func follow(t *testing.T, guide string, sources ...string) {
 	const next = "-- next snippet --"
 	var script, code string
 	for _, source := range sources {
@@ -84,7 +84,7 @@ func follow(t *testing.T, guide, dir string, sources ...string) {
 		}
 		script += "echo '" + next + "'\n"
 	}
-	outputs := strings.Split(shell(t, dir, script), next)
+	outputs := strings.Split(shell(t, "..", script), next)
 	for i, s := range all {
 		if s.language != "text" {
 			continue
@@ -99,19 +99,14 @@ func follow(t *testing.T, guide, dir string, sources ...string) {
 func TestTheApplicationGuide(t *testing.T) {
 	need(t, "bash", "jq")
 	takeSlot(t)
-	// The guide makes a directory beside the checkout, which a link keeps within the test's.
-	root, err := filepath.Abs("..")
-	check(t, err)
-	checkout := filepath.Join(t.TempDir(), "megablock")
-	check(t, os.Symlink(root, checkout))
-	follow(t, "../docs/guide-application.md", checkout, "../examples/tips/main.go", "../examples/tips/main_test.go")
+	follow(t, "../docs/guide-application.md", "../examples/tips/main.go", "../examples/tips/main_test.go")
 	shell(t, "../examples/tips", "go vet") // its own go.mod is up to date
 }
 
 func TestTheClientGuide(t *testing.T) {
 	need(t, "bash", "curl", "jq", "node")
 	takeSlot(t)
-	follow(t, "../docs/guide-client.md", "..", "../examples/bundle.mjs")
+	follow(t, "../docs/guide-client.md", "../examples/bundle.mjs")
 }
 
 func TestCompletionAndVersion(t *testing.T) {
