@@ -32,6 +32,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -120,7 +121,7 @@ type Client struct {
 	shards      [shardCount]shard
 	transport   *http.Transport
 	// stale wakes keepFresh.
-	stale chan struct{}
+	stale wait.Bell
 
 	// life ends with Close. mu orders that against the start of a goroutine.
 	life    context.Context
@@ -147,7 +148,7 @@ func New(config Config) (*Client, error) {
 		linger:      config.Linger,
 		roster:      roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
 		transport:   newTransport(config.TLS),
-		stale:       make(chan struct{}, 1),
+		stale:       wait.NewBell(),
 	}
 	if c.linger <= 0 {
 		c.linger = max(minLinger, time.Duration(len(endpoints))*lingerPerEndpoint)
@@ -268,19 +269,14 @@ func (c *Client) keepFresh() {
 		}
 		// A failure here shows in the next request, which has someone to tell.
 		_, _ = c.Sync(c.life)
-		if !sleep(c.life, c.genesis.BlockInterval.Duration) {
+		if !wait.Sleep(c.life, c.genesis.BlockInterval.Duration) {
 			return
 		}
 	}
 }
 
 // suspectStale makes keepFresh ask now.
-func (c *Client) suspectStale() {
-	select {
-	case c.stale <- struct{}{}:
-	default:
-	}
-}
+func (c *Client) suspectStale() { c.stale.Ring() }
 
 // Status returns one endpoint's account of itself, which nothing proves. It
 // makes a single attempt.
@@ -290,14 +286,4 @@ func (c *Client) Status(ctx context.Context, endpoint int) (*apiv1.GetStatusResp
 		return nil, callError(err)
 	}
 	return response.Msg, nil
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

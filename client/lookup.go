@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -102,7 +103,7 @@ func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fat
 		if round >= retry.Tries {
 			return nil, fmt.Errorf("%w: too few validators agree on what became of %s", ErrGaveUp, id)
 		}
-		if !sleep(ctx, time.Until(next)) {
+		if !wait.Sleep(ctx, time.Until(next)) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -110,7 +111,7 @@ func ask[T any](ctx context.Context, c *Client, o ReadOptions, call func(context
 				continue
 			}
 		}
-		if hops = 0; !sleep(ctx, time.Until(next)) {
+		if hops = 0; !wait.Sleep(ctx, time.Until(next)) {
 			return zero, errors.Join(context.Cause(ctx), err)
 		}
 	}

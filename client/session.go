@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -46,7 +47,7 @@ type link struct {
 // A session is the life of one submit stream.
 type session struct {
 	link *link
-	wake chan struct{}
+	wake wait.Bell
 
 	queue       [][]byte // not yet written
 	queuedBytes int
@@ -71,7 +72,7 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	defer l.mu.Unlock()
 	s := l.session
 	if s == nil {
-		s = &session{link: l, wake: make(chan struct{}, 1)}
+		s = &session{link: l, wake: wait.NewBell()}
 		l.session = s
 		c.spawn(func() { c.runSession(s) })
 	}
@@ -84,10 +85,7 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	s.queue, s.queuedBytes = append(s.queue, encoded), s.queuedBytes+len(encoded)
 	s.unanswered = append(s.unanswered, sent)
 	if len(s.queue) == 1 {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+		s.wake.Ring()
 	}
 	return s
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -50,7 +51,7 @@ type submitStream struct {
 	watcher *watcher
 
 	// The wake-ups of admit, recall and send. The watcher has another for send.
-	received, doubtful, admitted chan struct{}
+	received, doubtful, admitted wait.Bell
 
 	mu         sync.Mutex
 	inbox      []inboxBatch
@@ -83,7 +84,7 @@ func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv
 	defer release()
 	st := &submitStream{
 		Server: s, wire: wire, call: callOf(ctx), watcher: s.watches.open(),
-		received: make(chan struct{}, 1), doubtful: make(chan struct{}, 1), admitted: make(chan struct{}, 1),
+		received: wait.NewBell(), doubtful: wait.NewBell(), admitted: wait.NewBell(),
 		refused: map[refusal][]uint64{}, lookups: map[format.ID]struct{}{},
 	}
 	defer s.watches.close(st.watcher)
@@ -129,7 +130,7 @@ func (st *submitStream) receive() error {
 			st.mu.Lock()
 			st.closed = true
 			st.mu.Unlock()
-			signal(st.watcher.wake)
+			st.watcher.wake.Ring()
 			return nil
 		}
 		if err != nil {
@@ -164,12 +165,12 @@ func (st *submitStream) enqueue(txs [][]byte) error {
 		for ordinal := batch.first; ordinal < st.next; ordinal++ {
 			st.refuse(ordinal, errBusy)
 		}
-		signal(st.watcher.wake)
+		st.watcher.wake.Ring()
 		return nil
 	}
 	st.inbox = append(st.inbox, batch)
 	st.account(batch, +1)
-	signal(st.received)
+	st.received.Ring()
 	return nil
 }
 
@@ -216,12 +217,12 @@ func (st *submitStream) admitNext(ctx context.Context) (more bool, err error) {
 	}
 	st.inbox = slices.Delete(st.inbox, 0, batches)
 	if len(st.lookups) > 0 {
-		signal(st.doubtful)
+		st.doubtful.Ring()
 	}
 	if st.untold > 0 {
-		signal(st.watcher.wake)
+		st.watcher.wake.Ring()
 	}
-	signal(st.admitted)
+	st.admitted.Ring()
 	return len(st.inbox) > 0, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // A watcher is owed the receipts of the IDs that it watches.
 type watcher struct {
 	// wake has room for one signal that there is news.
-	wake chan struct{}
+	wake wait.Bell
 
 	// The rest is guarded by the lock of the watch list.
 	watches int
@@ -56,14 +57,7 @@ func (d due) receipt() format.Receipt {
 	return d.settled.Results.Receipt(d.height(), d.settled.Part, d.segment, d.index)
 }
 
-func newWatcher() *watcher { return &watcher{wake: make(chan struct{}, 1)} }
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
+func newWatcher() *watcher { return &watcher{wake: wait.NewBell()} }
 
 // A watchList knows who waits for which receipt.
 //
@@ -182,7 +176,7 @@ func (w *watcher) release(tell func(*news)) {
 	}
 	// Only the first piece of news need wake the watcher, and the last watch.
 	if w.news.len() == 0 || w.watches == 0 {
-		signal(w.wake)
+		w.wake.Ring()
 	}
 	tell(&w.news)
 }

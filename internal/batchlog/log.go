@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // DefaultFileBytes is ten seconds of Tidewater's traffic.
@@ -55,7 +56,7 @@ type Log struct {
 	options Options
 	metrics *metrics
 	lastHit atomic.Pointer[file] // readers of history go through the files in order
-	attend  chan struct{}        // the active file is full, or the log has failed
+	attend  wait.Bell            // the active file is full, or the log has failed
 
 	// Locks are taken in this order. Readers need only mu, so they wait for no disk.
 	syncing sync.Mutex
@@ -81,7 +82,7 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	l := &Log{dir: dir, options: options, attend: make(chan struct{}, 1)}
+	l := &Log{dir: dir, options: options, attend: wait.NewBell()}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("open the batch log in %s: %w", dir, err)
 	}
@@ -119,16 +120,9 @@ func (l *Log) fail(err error) error {
 	defer l.mu.Unlock()
 	if err != nil && l.failure == nil {
 		l.failure = fmt.Errorf("batch log in %s: %w", l.dir, err)
-		l.alert()
+		l.attend.Ring()
 	}
 	return l.failure
-}
-
-func (l *Log) alert() {
-	select {
-	case l.attend <- struct{}{}:
-	default:
-	}
 }
 
 // Put appends entries. They can be read at once, and are durable after Sync.
@@ -157,7 +151,7 @@ func (l *Log) Put(entries ...Entry) error {
 	}
 	l.written++
 	if f.size >= l.options.FileBytes {
-		l.alert()
+		l.attend.Ring()
 	}
 	return nil
 }

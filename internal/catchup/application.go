@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -65,8 +66,8 @@ func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app p
 			return false, nil
 		default:
 			s.obstruct(part, "no peer exports a snapshot of "+name)
-			if err := sleep(ctx, stuckPause); err != nil {
-				return false, err
+			if !wait.Sleep(ctx, stuckPause) {
+				return false, ctx.Err()
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -39,7 +40,7 @@ func (s *Source) backfill(ctx context.Context) error {
 			return err
 		}
 		if idle {
-			_ = sleep(ctx, backfillEvery)
+			wait.Sleep(ctx, backfillEvery)
 		}
 	}
 	return nil

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // Every test has four validators and a follower. Validator 0 is the one that is
@@ -274,8 +275,8 @@ type face struct {
 func (f *face) behave(m manner) { f.manner.Store(&m) }
 
 func (f *face) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
-	if err := sleep(ctx, f.delay); err != nil {
-		return nil, err
+	if !wait.Sleep(ctx, f.delay) {
+		return nil, ctx.Err()
 	}
 	return f.Network.Call(ctx, to, topic, request)
 }

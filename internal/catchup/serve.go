@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // DefaultServeRate lets one node feed a replay of 400,000 transactions a second.
@@ -58,14 +59,14 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, message []byte) ([]
 		return nil, err
 	}
 	last, _ := s.history.Last()
-	throttle, wait := s.past, time.Duration(0)
+	throttle, patience := s.past, time.Duration(0)
 	switch {
 	case q.kind == kindTip:
-		throttle, wait = s.fresh, tipWait
+		throttle, patience = s.fresh, tipWait
 	case q.kind != kindChunk && q.height+freshHeights > last:
-		throttle, wait = s.fresh, freshWait
+		throttle, patience = s.fresh, freshWait
 	}
-	s.await(ctx, q, wait)
+	s.await(ctx, q, patience)
 
 	var reply page
 	err = throttle.do(ctx, from, func() (cost int, err error) {
@@ -225,5 +226,8 @@ func (t *throttle) do(ctx context.Context, peer mesh.Peer, work func() (cost int
 		return err
 	}
 	time.AfterFunc(delay, func() { <-turns })
-	return cmp.Or(sleep(ctx, delay), err)
+	if !wait.Sleep(ctx, delay) {
+		return ctx.Err()
+	}
+	return err
 }

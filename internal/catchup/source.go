@@ -30,6 +30,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -93,7 +94,7 @@ type Source struct {
 
 	mu         sync.Mutex
 	tip        *certificate.Certificate // the highest that a peer has shown, if any
-	tipMoved   chan struct{}            // closed and replaced when it changes
+	tipMoved   wait.Change              // fired when it changes
 	nextImport []time.Time              // by application: when it may again try a snapshot by choice
 }
 
@@ -107,7 +108,6 @@ func New(config Config) *Source {
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		verifier:   certificate.NewVerifier(config.Genesis),
 		chunks:     make(chan struct{}, maxChunks),
-		tipMoved:   make(chan struct{}),
 		nextImport: make([]time.Time, len(config.Genesis.Applications)),
 	}
 	s.metrics = newMetrics(config.Metrics, s.Status)
@@ -174,8 +174,8 @@ func (s *Source) Next(ctx context.Context, height format.Height) (*execute.Megab
 			return nil, err
 		case pruned:
 			s.obstruct(format.NodePart, "the peers have pruned the next height: allow snapshots, or connect to an archive")
-			if err := sleep(ctx, stuckPause); err != nil {
-				return nil, err
+			if !wait.Sleep(ctx, stuckPause) {
+				return nil, ctx.Err()
 			}
 		}
 		pruned = true
@@ -267,14 +267,5 @@ func newMegablock(c *certificate.Certificate) *execute.Megablock {
 func (s *Source) obstruct(part format.Part, obstacle string) {
 	if s.progress.setObstacle(part, obstacle) {
 		s.logger.Error("cannot catch up", "reason", obstacle)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/wait"
 )
 
 func TestTheTipNeedsNoPeer(t *testing.T) {
@@ -133,7 +134,7 @@ func TestWithoutSnapshotsANodeWaitsForAnArchive(t *testing.T) {
 	n.nodes[3].face.behave(misbehaviours["is never ready"])
 	o := n.nodes[0]
 	go func() {
-		for !strings.Contains(o.Status().Detail, "pruned") && sleep(n.ctx, roundPause) == nil {
+		for !strings.Contains(o.Status().Detail, "pruned") && wait.Sleep(n.ctx, roundPause) {
 		}
 		n.nodes[3].face.manner.Store(nil)
 	}()

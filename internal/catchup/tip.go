@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // tipWatchers is how many validators a follower polls at once. It hears of a
@@ -19,7 +20,7 @@ const tipWatchers = 3
 func (s *Source) shown() (*certificate.Certificate, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tip, s.tipMoved
+	return s.tip, s.tipMoved.Next()
 }
 
 // learn notes a verified certificate.
@@ -30,8 +31,8 @@ func (s *Source) learn(c *certificate.Certificate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tip == nil || c.Height > s.tip.Height {
-		close(s.tipMoved)
-		s.tip, s.tipMoved = c, make(chan struct{})
+		s.tip = c
+		s.tipMoved.Fire()
 	}
 }
 
@@ -42,7 +43,7 @@ func (s *Source) watch(ctx context.Context) {
 		peer, ok := s.peers.take(known+1, asked)
 		if !ok {
 			clear(asked)
-			_ = sleep(ctx, roundPause)
+			wait.Sleep(ctx, roundPause)
 			continue
 		}
 		err := s.poll(ctx, peer, known)

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // gapPatience is how long peers get to fill a small gap above the tip, before the
@@ -18,7 +19,7 @@ const gapPatience = 500 * time.Millisecond
 // ahead holds verified certificates above the tip: the next few, and the highest.
 type ahead struct {
 	store *store
-	added signal
+	added wait.Bell
 
 	mu      sync.Mutex
 	held    map[format.Height]*certificate.Certificate
@@ -27,7 +28,7 @@ type ahead struct {
 }
 
 func newAhead(store *store) *ahead {
-	return &ahead{store: store, added: newSignal(), held: map[format.Height]*certificate.Certificate{}}
+	return &ahead{store: store, added: wait.NewBell(), held: map[format.Height]*certificate.Certificate{}}
 }
 
 func (a *ahead) newest() format.Height {
@@ -56,7 +57,7 @@ func (a *ahead) add(c *certificate.Certificate, now time.Time) {
 	}
 	a.held[c.Height], a.highest = c, max(a.highest, c.Height)
 	maps.DeleteFunc(a.held, func(height format.Height, _ *certificate.Certificate) bool { return !a.keeps(height) })
-	a.added.raise()
+	a.added.Ring()
 }
 
 // next returns the certificate that should become the tip, if there is one yet.

@@ -267,15 +267,3 @@ func (e *Engine) Status() Status {
 	}
 	return status
 }
-
-// A signal wakes one goroutine. Wake-ups that it has not yet taken merge.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -76,8 +77,8 @@ type inbox struct {
 	roster   *roster
 	network  mesh.Network
 	evidence *evidence
-	queued   signal // for whoever feeds the state machine
-	news     signal // for the pacer
+	queued   wait.Bell // for whoever feeds the state machine
+	news     wait.Bell // for the pacer
 
 	mu      sync.Mutex
 	now     view
@@ -92,7 +93,7 @@ type inbox struct {
 func newInbox(roster *roster, network mesh.Network, evidence *evidence, height format.Height) *inbox {
 	return &inbox{
 		roster: roster, network: network, evidence: evidence,
-		queued: newSignal(), news: newSignal(),
+		queued: wait.NewBell(), news: wait.NewBell(),
 		now:     view{Turn: wire.Turn{Height: height}},
 		shelves: map[format.Height]*shelf{},
 		latest:  make([]signer.Statement, roster.size()),
@@ -164,7 +165,7 @@ func (in *inbox) shelfFor(turn wire.Turn) *shelf {
 
 func (in *inbox) enqueue(deliveries ...delivery) {
 	in.queue = append(in.queue, deliveries...)
-	in.queued.raise()
+	in.queued.Ring()
 }
 
 // take empties the queue.
@@ -241,7 +242,7 @@ func (in *inbox) shelve(turn wire.Turn, p *proposal) (first *proposal) {
 	}
 	if first == nil || wire.FromBlockID(polka) == p.Block {
 		shelf.proposals[turn.Round] = p
-		in.news.raise()
+		in.news.Ring()
 	}
 	if turn.Height == in.now.Height && turn.Round <= in.now.Round && (first == nil || len(in.queue) <= maxQueued) {
 		in.enqueue(delivery{from: peerID(in.roster.proposer(turn)), proposal: p})
@@ -255,7 +256,7 @@ func (in *inbox) addPass(turn wire.Turn) {
 	defer in.mu.Unlock()
 	if shelf := in.shelfFor(turn); shelf != nil {
 		shelf.passed[turn.Round] = true
-		in.news.raise()
+		in.news.Ring()
 	}
 }
 

@@ -30,8 +30,8 @@ const (
 	awaitPrecommits // likewise; the end of this wait opens the next round
 )
 
-// A wait is all that decides when the state machine stops waiting.
-type wait struct {
+// A pause is all that decides when the state machine stops waiting.
+type pause struct {
 	what  awaited
 	round int
 	since time.Time
@@ -39,16 +39,16 @@ type wait struct {
 	slot time.Time
 	// pointless says that the proposal or the votes will not come, or cannot matter.
 	pointless bool
-	// paced says that the round which this wait opens has a proposer who is present,
+	// paced says that the round which this pause opens has a proposer who is present,
 	// and has not proposed yet.
 	paced bool
 }
 
-// deadline returns when the wait ends, as things stand.
+// deadline returns when the pause ends, as things stand.
 //
 // Only a round that can succeed waits for the slot. Those of absent proposers are
 // played out at once, in time that would have been idle.
-func (w wait) deadline() time.Time {
+func (w pause) deadline() time.Time {
 	grown := func(base, growth time.Duration) time.Duration {
 		return min(base+time.Duration(w.round)*growth, maxWait)
 	}

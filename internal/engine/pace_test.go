@@ -29,17 +29,17 @@ func TestNextSlot(t *testing.T) {
 func TestDeadline(t *testing.T) {
 	since, slot := at(1000), at(1800)
 	for name, c := range map[string]struct {
-		wait
+		pause
 		want time.Time
 	}{
-		"a height opens at its slot":               {wait{what: awaitSlot, paced: true}, slot},
-		"or at once, if its proposer is absent":    {wait{what: awaitSlot}, since},
-		"who is not waited for":                    {wait{what: awaitProposal, pointless: true}, since},
-		"nor is the next, if absent too":           {wait{what: awaitPrecommits, pointless: true}, since},
-		"the first who is present gets the slot":   {wait{what: awaitPrecommits, pointless: true, paced: true}, slot},
-		"and its time counts from there":           {wait{what: awaitProposal, round: 1}, slot.Add(proposeWait + proposeGrowth)},
-		"rounds that keep failing slow down":       {wait{what: awaitPrevotes, round: briskRounds, pointless: true}, since.Add(restGrowth)},
-		"but never wait more than the named bound": {wait{what: awaitPrevotes, round: 1 << 30}, since.Add(maxWait)},
+		"a height opens at its slot":               {pause{what: awaitSlot, paced: true}, slot},
+		"or at once, if its proposer is absent":    {pause{what: awaitSlot}, since},
+		"who is not waited for":                    {pause{what: awaitProposal, pointless: true}, since},
+		"nor is the next, if absent too":           {pause{what: awaitPrecommits, pointless: true}, since},
+		"the first who is present gets the slot":   {pause{what: awaitPrecommits, pointless: true, paced: true}, slot},
+		"and its time counts from there":           {pause{what: awaitProposal, round: 1}, slot.Add(proposeWait + proposeGrowth)},
+		"rounds that keep failing slow down":       {pause{what: awaitPrevotes, round: briskRounds, pointless: true}, since.Add(restGrowth)},
+		"but never wait more than the named bound": {pause{what: awaitPrevotes, round: 1 << 30}, since.Add(maxWait)},
 	} {
 		c.since, c.slot = since, slot
 		if got := c.deadline(); !got.Equal(c.want) {

@@ -88,7 +88,7 @@ func (p *pacer) schedule(next timeout) {
 		now = later(now, p.slot)
 	}
 	p.inbox.expect(now)
-	p.inbox.news.raise()
+	p.inbox.news.Ring()
 }
 
 func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {
@@ -133,9 +133,9 @@ func (p *pacer) poll(now time.Time) (due timeout, left time.Duration) {
 	return due, min(left, linkPoll)
 }
 
-func (p *pacer) assess() wait {
+func (p *pacer) assess() pause {
 	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
-	w := wait{round: turn.Round, since: p.since, slot: p.slot}
+	w := pause{round: turn.Round, since: p.since, slot: p.slot}
 	switch p.current.Step {
 	case cstypes.RoundStepNewHeight:
 		w.what, w.paced = awaitSlot, p.coming(turn)

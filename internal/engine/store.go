@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/durable"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ type store struct {
 	held     map[format.Height]*certificate.Certificate
 	top      format.Height
 	released format.Height
-	grown    chan struct{} // closed and replaced when top rises
+	grown    wait.Change // fired when top rises
 }
 
 type storeFile struct {
@@ -55,7 +56,7 @@ type storeFile struct {
 }
 
 func openStore(dir string) (*store, error) {
-	s := &store{dir: dir, held: map[format.Height]*certificate.Certificate{}, grown: make(chan struct{})}
+	s := &store{dir: dir, held: map[format.Height]*certificate.Certificate{}}
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -152,8 +153,7 @@ func (s *store) publish(c *certificate.Certificate) (floor format.Height) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held[c.Height], s.top = c, c.Height
-	close(s.grown)
-	s.grown = make(chan struct{})
+	s.grown.Fire()
 
 	below := func(n format.Height) format.Height { return s.top - min(s.top, n-1) }
 	floor = min(max(s.released, below(maxKept)), below(minKept))
@@ -197,17 +197,8 @@ func (s *store) get(height format.Height) *certificate.Certificate {
 
 // await waits until the tip is at a height or above.
 func (s *store) await(ctx context.Context, height format.Height) error {
-	for {
-		s.mu.Lock()
-		top, grown := s.top, s.grown
-		s.mu.Unlock()
-		if top >= height {
-			return nil
-		}
-		select {
-		case <-grown:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if !s.grown.Await(ctx, &s.mu, func() bool { return s.top >= height }) {
+		return ctx.Err()
 	}
+	return nil
 }

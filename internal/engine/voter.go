@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -51,7 +52,7 @@ type voter struct {
 	self   int
 	signer *signer.Signer
 	chain  atomic.Pointer[Chain]
-	wake   signal
+	wake   wait.Bell
 
 	mu         sync.Mutex
 	intents    []*intent
@@ -73,7 +74,7 @@ func openVoter(e *Engine, key crypto.Signer, file string) (*voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &voter{engine: e, self: self, signer: s, wake: newSignal(), heard: make([]bool, len(validators))}
+	v := &voter{engine: e, self: self, signer: s, wake: wait.NewBell(), heard: make([]bool, len(validators))}
 	// The last votes may have been saved and never sent.
 	for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
 		if last := s.Record().Signed[step]; last.Height > e.store.height() {
@@ -89,7 +90,7 @@ func (v *voter) intend(i *intent) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.intents = append(v.intents[max(len(v.intents)+1-maxIntents, 0):], i)
-	v.wake.raise()
+	v.wake.Ring()
 }
 
 // hear records that a validator has answered the greeting. The caller has already
@@ -100,7 +101,7 @@ func (v *voter) hear(validator int) {
 	if !v.heard[validator] {
 		v.heard[validator] = true
 		v.heardPower += v.engine.roster.power(validator)
-		v.wake.raise()
+		v.wake.Ring()
 	}
 }
 
@@ -125,7 +126,7 @@ func (v *voter) witness(position signer.Position) {
 	defer v.mu.Unlock()
 	if position.After(v.unknown) {
 		v.unknown, v.vetted = position, false
-		v.wake.raise()
+		v.wake.Ring()
 	}
 }
 

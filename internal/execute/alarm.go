@@ -86,7 +86,7 @@ func (a *application) firstDifference(ctx context.Context, st *step) format.ID {
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
 	var witnesses []int
-	a.changed.await(ctx, &a.mu, func() bool {
+	a.changed.Await(ctx, &a.mu, func() bool {
 		witnesses = a.tally.Opponents(st.input, st.Result)
 		_, agreed := a.tally.Agreed(st.input)
 		return agreed || len(witnesses) > 0

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // keptPrints bounds the steps whose fingerprints are kept for peers that differ.
@@ -26,7 +27,7 @@ type application struct {
 	log     *slog.Logger
 
 	mu      sync.Mutex
-	changed signal
+	changed wait.Change
 	session *session // nil while the process is away
 
 	// committed is the newest height that the process has been given, and durable
@@ -66,7 +67,7 @@ func (a *application) open(s *session, info protocol.Info) {
 		a.alarm = nil
 	}
 	a.epoch, a.unsent = rand.Uint64(), nil
-	a.changed.fire()
+	a.changed.Fire()
 }
 
 // setBacklog says what stays queued after height.
@@ -93,8 +94,8 @@ func (a *application) ran(st *step, prints []byte) {
 		a.unsent = append(a.unsent, report.Report{Input: st.input, Result: st.Result})
 	}
 	a.x.metrics.step.WithLabelValues(a.Name).Observe(st.took.Seconds())
-	a.x.wakeReporter()
-	a.changed.fire()
+	a.x.reportable.Ring()
+	a.changed.Fire()
 }
 
 // A base is the committed state that a megablock starts from.
@@ -114,7 +115,7 @@ func (a *application) steps(b base, tasks []*task) ([]*step, bool) {
 
 // start has tasks run on the base as soon as this node's copy is there.
 func (a *application) start(ctx context.Context, b base, tasks []*task) {
-	a.changed.await(ctx, &a.mu, func() bool {
+	a.changed.Await(ctx, &a.mu, func() bool {
 		_, started := a.steps(b, tasks)
 		return started
 	})
@@ -124,7 +125,7 @@ func (a *application) start(ctx context.Context, b base, tasks []*task) {
 // known when ctx ends. Each is this node's own, or while that is late, the one
 // that more than two thirds of the power report.
 func (a *application) await(ctx context.Context, b base, tasks []*task) (products []product) {
-	a.changed.await(ctx, &a.mu, func() bool {
+	a.changed.Await(ctx, &a.mu, func() bool {
 		steps, _ := a.steps(b, tasks)
 		products = products[:0]
 		for _, st := range steps {
@@ -177,7 +178,7 @@ func (a *application) ripe(b base, backlog []*task, patience time.Duration) int 
 // version returns this node's own version after tasks are run on the base, with
 // the session that it belongs to. The session is nil if ctx ends first.
 func (a *application) version(ctx context.Context, b base, tasks []*task) (s *session, version protocol.Version) {
-	a.changed.await(ctx, &a.mu, func() bool {
+	a.changed.Await(ctx, &a.mu, func() bool {
 		steps, ok := a.steps(b, tasks)
 		if !ok {
 			return false

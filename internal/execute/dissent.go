@@ -33,7 +33,7 @@ func (a *application) setDissent(height format.Height) {
 		a.log.Info("application agrees with the network again", "height", before)
 	}
 	a.dissent = height
-	a.changed.fire()
+	a.changed.Fire()
 	a.mu.Unlock()
 
 	if height != before {

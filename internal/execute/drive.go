@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -53,10 +54,7 @@ func (a *application) drive(ctx context.Context) error {
 			last = err.Error()
 			a.log.Warn("application is away", "error", err)
 		}
-		select {
-		case <-time.After(reconnectEvery):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, reconnectEvery)
 	}
 }
 
@@ -175,16 +173,12 @@ func (a *application) checkSame(ctx context.Context, version protocol.Version) e
 }
 
 func (a *application) awaitRestart(ctx context.Context, version protocol.Version) error {
-	for {
-		select {
-		case <-time.After(checkEvery):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	for wait.Sleep(ctx, checkEvery) {
 		if err := a.checkSame(ctx, version); err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
 }
 
 // apply runs the next height's sub-block, which has usually been run already,
@@ -272,7 +266,7 @@ func (a *application) answer(height format.Height, products []product) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.answered = height
-	a.changed.fire()
+	a.changed.Fire()
 	return nil
 }
 
@@ -284,7 +278,7 @@ func (a *application) commit(s *session, head *step, height format.Height) error
 	a.mu.Lock()
 	s.advance(head, height)
 	a.runBacklog()
-	a.changed.fire()
+	a.changed.Fire()
 	a.mu.Unlock()
 
 	// An application never runs a height again once that is durable in it. If
@@ -299,7 +293,7 @@ func (a *application) commit(s *session, head *step, height format.Height) error
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.committed, a.durable = height, min(durable, height)
-	a.changed.fire()
+	a.changed.Fire()
 	return nil
 }
 
@@ -314,7 +308,7 @@ const (
 func (a *application) relay(ctx context.Context, m *format.Manifest) error {
 	soon, cancel := context.WithTimeout(ctx, relayAfter)
 	defer cancel()
-	if a.changed.await(soon, &a.mu, func() bool { return a.answered >= m.Height }) {
+	if a.changed.Await(soon, &a.mu, func() bool { return a.answered >= m.Height }) {
 		return nil
 	}
 	ctx, cancel = context.WithTimeout(ctx, relayTimeout)

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // While the node catches up it stays within leadHeights of each driver, so that
@@ -44,14 +45,14 @@ type Executor struct {
 	decided    decidedBlocks
 	overruns   overruns
 	notices    []atomic.Int32 // by validator: its notices in progress
-	reportable chan struct{}
+	reportable wait.Bell
 	dissenters atomic.Int32 // applications whose copy dissents
 
 	stateMu sync.RWMutex
 	state   *order.State
 
 	mu      sync.Mutex
-	changed signal
+	changed wait.Change
 	open    *openHeight // the height before it is in history
 }
 
@@ -66,7 +67,7 @@ func New(c Config) (*Executor, error) {
 		archive: c.Archive, evidenceDir: c.EvidenceDir, log: c.Logger,
 		decided:    decidedBlocks{genesis: c.Genesis, history: c.History},
 		notices:    make([]atomic.Int32, len(c.Genesis.Validators)),
-		reportable: make(chan struct{}, 1),
+		reportable: wait.NewBell(),
 	}
 	for part, spec := range c.Genesis.Applications {
 		x.apps = append(x.apps, &application{
@@ -129,7 +130,7 @@ func (x *Executor) openAfter(last *format.Manifest, headerTime int64) {
 		x.open.close()
 	}
 	x.open = h
-	x.changed.fire()
+	x.changed.Fire()
 }
 
 // Run follows the chain until ctx ends. An error is fatal to the node, and is
@@ -204,7 +205,7 @@ func (x *Executor) tend(ctx context.Context, group *errgroup.Group, m *format.Ma
 	answered, durable := format.Height(math.MaxUint64), format.Height(math.MaxUint64)
 	for part, a := range x.apps {
 		var skips bool // its store is ahead of history, so it will not run this height
-		a.changed.await(lead, &a.mu, func() bool {
+		a.changed.Await(lead, &a.mu, func() bool {
 			at := max(a.answered, a.committed)
 			skips, answered, durable = a.committed >= m.Height && a.answered < m.Height, min(answered, at), min(durable, a.durable)
 			return live || a.session == nil || a.dissent != 0 || at+leadHeights >= m.Height || x.decided.find(at+1) == nil
@@ -240,7 +241,7 @@ func (x *Executor) Height() format.Height { return x.current().height - 1 }
 
 // Await waits until [Executor.Height] has reached height.
 func (x *Executor) Await(ctx context.Context, height format.Height) error {
-	if !x.changed.await(ctx, &x.mu, func() bool { return x.open.height > height }) {
+	if !x.changed.Await(ctx, &x.mu, func() bool { return x.open.height > height }) {
 		return ctx.Err()
 	}
 	return nil

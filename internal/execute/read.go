@@ -58,7 +58,7 @@ func (x *Executor) Admit(txs []*format.Tx) []error {
 // least the given height.
 func (x *Executor) QueryHeight(ctx context.Context, part format.Part, least format.Height) (height format.Height, err error) {
 	a := x.apps[part]
-	a.changed.await(ctx, &a.mu, func() bool {
+	a.changed.Await(ctx, &a.mu, func() bool {
 		switch height = a.committed; {
 		case a.dissent != 0:
 			err = fmt.Errorf("%s: %w", a.Name, ErrDissenting)

@@ -20,13 +20,6 @@ const (
 	repeatReports = 500 * time.Millisecond
 )
 
-func (x *Executor) wakeReporter() {
-	select {
-	case x.reportable <- struct{}{}:
-	default:
-	}
-}
-
 // sendReports tells the other validators what this node computes.
 func (x *Executor) sendReports(ctx context.Context) error {
 	ticker := time.NewTicker(repeatReports)
@@ -68,7 +61,7 @@ func (a *application) standing(repeat bool) report.Standing {
 		standing.Reports = a.session.reports()
 	}
 	if a.tally.Add(int(a.x.network.Self()), standing) {
-		a.changed.fire()
+		a.changed.Fire()
 	}
 	return standing
 }
@@ -85,7 +78,7 @@ func (x *Executor) handleReports(from mesh.Peer, message []byte) {
 		a := x.apps[standing.Part]
 		a.mu.Lock()
 		if a.tally.Add(int(from), standing) {
-			a.changed.fire()
+			a.changed.Fire()
 		}
 		a.mu.Unlock()
 	}

@@ -43,7 +43,7 @@ func (l *Lanes) awaitValid(ctx context.Context, batches []*held) error {
 	defer l.mu.Unlock()
 	l.pool.want(batches)
 	defer l.pool.unwant(batches)
-	signal(l.checkable)
+	l.checkable.Ring()
 	for rest := batches; len(rest) > 0; {
 		switch h := rest[0]; {
 		case h.status == valid:
@@ -53,7 +53,7 @@ func (l *Lanes) awaitValid(ctx context.Context, batches []*held) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		default:
-			changed := l.changes()
+			changed := l.changed.Next()
 			l.mu.Unlock()
 			select {
 			case <-ctx.Done():
@@ -76,7 +76,7 @@ func (l *Lanes) receiveTranscript(from mesh.Peer, transcript []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.transcripts[from] = entry
-	l.announce()
+	l.changed.Fire()
 }
 
 // Transcript returns the encoded transcript with that digest, once it is synced

@@ -51,7 +51,7 @@ func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 	defer due.Stop()
 	for {
 		l.mu.Lock()
-		arrived := l.changes()
+		arrived := l.changed.Next()
 		l.mu.Unlock()
 		wants, err := q.advance(last.offered)
 		if err != nil || len(wants) == 0 {

@@ -35,6 +35,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // The topics of this package.
@@ -95,8 +96,8 @@ type Lanes struct {
 	proven    *proven
 	admitters chan *checker // idle checkers for submissions
 	gathering sync.Mutex    // held by the worker that waits for the next group
-	checkable chan struct{} // a group may be due
-	sealable  chan struct{} // transactions wait for a batch
+	checkable wait.Bell     // a group may be due
+	sealable  wait.Bell     // transactions wait for a batch
 
 	mu          sync.Mutex
 	pool        *pool
@@ -104,7 +105,7 @@ type Lanes struct {
 	intake      *intake
 	transcripts []batchlog.Entry // by validator, the last that it published
 	shunned     []time.Time      // by validator, until when
-	changed     chan struct{}    // closed when data arrives or is judged; nil if nobody waits
+	changed     wait.Change      // fired when data arrives or is judged
 }
 
 // New returns a node's lanes, and sets their handlers on the network.
@@ -125,8 +126,8 @@ func New(config Config) *Lanes {
 		metrics:     newMetrics(config.Metrics),
 		proven:      new(proven),
 		admitters:   make(chan *checker, (workers+1)/2),
-		checkable:   make(chan struct{}, 1),
-		sealable:    make(chan struct{}, 1),
+		checkable:   wait.NewBell(),
+		sealable:    wait.NewBell(),
 		pool:        newPool(limits, n, config.Height),
 		reports:     newReports(g),
 		intake:      newIntake(limits),
@@ -176,7 +177,7 @@ func (l *Lanes) Cut(round int) format.Cut {
 func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 	l.mu.Lock()
 	ordered, stale := l.pool.order(height, batches)
-	l.announce()
+	l.changed.Fire()
 	var overdue []*held
 	if l.isValidator() {
 		for _, peer := range l.intake.order(height, batches, l.own(ordered), l.own(stale)) {
@@ -195,7 +196,7 @@ func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 		l.network.Broadcast(TopicBatch, h.Bytes)
 	}
 	l.metrics.resent.Add(float64(len(overdue)))
-	signal(l.sealable)
+	l.sealable.Ring()
 }
 
 // own returns the transactions of those batches that are in this node's lane.
@@ -226,9 +227,9 @@ func (l *Lanes) receiveBatch(from mesh.Peer, message []byte) {
 	defer l.mu.Unlock()
 	if l.pool.isNew(b.Digest) {
 		if l.pool.schedule(l.pool.extend(b, now), now) {
-			signal(l.checkable)
+			l.checkable.Ring()
 		}
-		l.announce()
+		l.changed.Fire()
 	}
 }
 
@@ -248,7 +249,7 @@ func (l *Lanes) chores(ctx context.Context) error {
 		saidAt time.Time
 		wasUp  = make([]bool, len(l.genesis.Validators))
 	)
-	for sleep(ctx, choresPeriod) {
+	for wait.Sleep(ctx, choresPeriod) {
 		for peer := range wasUp {
 			up := l.network.Up(mesh.Peer(peer))
 			if up && !wasUp[peer] && peer != l.self {
@@ -279,38 +280,5 @@ func (l *Lanes) resend(to mesh.Peer) {
 	l.mu.Unlock()
 	for _, h := range batches {
 		l.network.Send(to, TopicBatch, h.Bytes)
-	}
-}
-
-// changes returns a channel that the next announce closes. The caller holds l.mu.
-func (l *Lanes) changes() <-chan struct{} {
-	if l.changed == nil {
-		l.changed = make(chan struct{})
-	}
-	return l.changed
-}
-
-// announce wakes those who wait for data or for its status. The caller holds l.mu.
-func (l *Lanes) announce() {
-	if l.changed != nil {
-		close(l.changed)
-		l.changed = nil
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // passOnTimeout bounds a follower's wait for a validator's verdicts.
@@ -70,7 +71,7 @@ func (l *Lanes) admit(ctx context.Context, txs []*format.Tx, verdicts []error, m
 		l.mu.Lock()
 		l.intake.admit(txs[at:end], verdicts[at:end], mayHandOff)
 		l.mu.Unlock()
-		signal(l.sealable)
+		l.sealable.Ring()
 	}
 	return len(txs)
 }
@@ -132,7 +133,7 @@ func (l *Lanes) send(ctx context.Context) error {
 			return err
 		}
 		if len(made)+len(handOffs) > 0 {
-			sleep(ctx, time.Until(next))
+			wait.Sleep(ctx, time.Until(next))
 		}
 	}
 }

@@ -122,7 +122,7 @@ func (l *Lanes) verify(ctx context.Context) error {
 		for _, h := range group {
 			l.pool.judge(h, len(good) == len(group) || slices.Contains(good, h))
 		}
-		l.announce()
+		l.changed.Fire()
 		l.mu.Unlock()
 		if len(good) < len(group) {
 			l.metrics.invalid.Add(float64(len(group) - len(good)))

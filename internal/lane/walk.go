@@ -145,7 +145,7 @@ func (l *Lanes) adopt(w *walk) (batches []*held) {
 		}
 		batches = append(batches, h)
 	}
-	l.announce()
+	l.changed.Fire()
 	return batches
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tidewater.example/megablock/internal/wait"
 )
 
 // queueBytes bounds what waits for one peer, by class. An empty queue takes a
@@ -25,8 +27,8 @@ type link struct {
 	peer  *peer
 	class Class
 
-	wake      chan struct{} // there is something to write
-	redial    chan struct{} // a dial is worth trying now
+	wake      wait.Bell     // there is something to write
+	redial    wait.Bell     // a dial is worth trying now
 	wrote     atomic.Int64  // the tick of the last write
 	calling   chan struct{} // a token for each of our calls in progress
 	answering chan struct{} // a token for each of the peer's calls in progress
@@ -45,18 +47,11 @@ func newLink(p *peer, class Class) *link {
 	return &link{
 		peer:      p,
 		class:     class,
-		wake:      make(chan struct{}, 1),
-		redial:    make(chan struct{}, 1),
+		wake:      wait.NewBell(),
+		redial:    wait.NewBell(),
 		calling:   make(chan struct{}, maxCalls),
 		answering: make(chan struct{}, maxAnswers),
 		calls:     make(map[uint32]*call),
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 
@@ -73,10 +68,10 @@ func (l *link) push(f frame, urgent bool) bool {
 	l.queue = append(l.queue, f)
 	l.bytes += size
 	if l.route == nil && len(l.queue) == 1 {
-		signal(l.redial)
+		l.redial.Ring()
 	}
 	if urgent {
-		signal(l.wake)
+		l.wake.Ring()
 	}
 	return true
 }
@@ -86,7 +81,7 @@ func (l *link) flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) > 0 {
-		signal(l.wake)
+		l.wake.Ring()
 	}
 }
 
@@ -148,11 +143,11 @@ func (l *link) attach(c *conn) {
 		p.connected.Store(true)
 	}
 	l.mu.Unlock()
-	signal(l.wake)
+	l.wake.Ring()
 	if l.class == Votes {
 		l.push(frame{kind: kindHeartbeat}, true)
-		signal(p.links[Batches].redial)
-		signal(p.links[Sync].redial)
+		p.links[Batches].redial.Ring()
+		p.links[Sync].redial.Ring()
 	}
 }
 
@@ -192,7 +187,7 @@ func (l *link) listen(ctx context.Context, c *conn) error {
 	l.accepted = append(l.accepted, c)
 	l.mu.Unlock()
 	// Whoever can reach us can probably be reached.
-	signal(l.peer.links[Votes].redial)
+	l.peer.links[Votes].redial.Ring()
 
 	err := c.read(ctx)
 	l.mu.Lock()

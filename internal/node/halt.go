@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // errHalted ends a node that has saved its halt height.
@@ -25,10 +26,7 @@ func (n *node) awaitHalt(ctx context.Context, executor *execute.Executor) error 
 		return err
 	}
 	n.log.Info("saved the halt height", "height", n.config.HaltHeight)
-	select {
-	case <-time.After(haltLinger):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, haltLinger)
 	return errHalted
 }
 

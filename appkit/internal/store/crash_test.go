@@ -212,7 +212,7 @@ func TestFailedDiskStopsCommits(t *testing.T) {
 	})), nil)))
 	commit(t, s, model{"a": "1"})
 	full.Store(true)
-	signal(s.saver.urgent)
+	s.saver.urgent.Ring()
 	<-s.Failed()
 	full.Store(false)
 	if _, err := s.Commit(t.Context(), must(s.Info()).Version, 2); !errors.Is(err, errorfs.ErrInjected) || must(s.Info()).Durable != 0 {

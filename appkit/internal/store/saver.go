@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -28,8 +29,8 @@ type saver struct {
 	every   time.Duration
 	keep    int
 
-	pending chan struct{} // signalled when a height is queued
-	urgent  chan struct{} // signalled when saveBytes are
+	pending wait.Bell // rung when a height is queued
+	urgent  wait.Bell // rung when saveBytes are
 	closing chan struct{}
 	stopped chan struct{}
 	failed  chan struct{}
@@ -41,9 +42,9 @@ type saver struct {
 	states  []state // held only for an archive; the disk needs no more than a root
 	layers  stack
 	past    []pastState
-	queued  int           // the bytes of those
-	unsaved int           // those, and the bytes being saved
-	saved   chan struct{} // closed and replaced after each save
+	queued  int         // the bytes of those
+	unsaved int         // those, and the bytes being saved
+	saved   wait.Change // fired after each save
 	durable format.Height
 	err     error
 }
@@ -59,9 +60,8 @@ type savedState struct {
 func openSaver(o Options) (*saver, savedState, error) {
 	s := &saver{
 		every: o.SaveEvery, keep: o.Keep,
-		pending: make(chan struct{}, 1), urgent: make(chan struct{}, 1),
+		pending: wait.NewBell(), urgent: wait.NewBell(),
 		closing: make(chan struct{}), stopped: make(chan struct{}), failed: make(chan struct{}),
-		saved: make(chan struct{}),
 	}
 	var err error
 	if s.disk, err = openDisk(o); err != nil {
@@ -151,9 +151,9 @@ func (s *saver) enqueue(next state, layers stack, previous pastState) {
 	s.past = recent(append(s.past, previous), next.height, s.keep)
 	s.queued += size
 	s.unsaved += size
-	signal(s.pending)
+	s.pending.Ring()
 	if s.queued >= saveBytes {
-		signal(s.urgent)
+		s.urgent.Ring()
 	}
 }
 
@@ -163,18 +163,11 @@ func releaseAll(states []state) {
 	}
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // awaitRoom waits until another height may be queued.
 func (s *saver) awaitRoom(ctx context.Context) error {
 	for {
 		s.mu.Lock()
-		full, saved, err := s.unsaved >= maxUnsavedBytes, s.saved, s.err
+		full, saved, err := s.unsaved >= maxUnsavedBytes, s.saved.Next(), s.err
 		s.mu.Unlock()
 		if err != nil || !full {
 			return err
@@ -247,8 +240,7 @@ func (s *saver) record(height format.Height, size int, err error) error {
 		s.durable = height
 	}
 	s.unsaved -= size
-	close(s.saved)
-	s.saved = make(chan struct{})
+	s.saved.Fire()
 	return s.err
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // maxStall ends a call whose caller never gives up.
@@ -58,9 +59,6 @@ func (a *adversary) forkBatch(message []byte) []byte {
 // stall leaves a call unanswered, which costs the caller more than a refusal.
 func (a *adversary) stall(ctx context.Context, mode workload.Mode) ([]byte, error) {
 	a.panel.Did(mode)
-	select {
-	case <-ctx.Done():
-	case <-time.After(maxStall):
-	}
+	wait.Sleep(ctx, maxStall)
 	return nil, errors.New("no answer")
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -78,7 +80,7 @@ type chunk struct {
 type pipe struct {
 	from, to        net.Conn
 	route           Route
-	filled, drained chan struct{} // each holds one wake-up
+	filled, drained wait.Bell
 
 	mu     sync.Mutex
 	queue  []chunk
@@ -86,7 +88,7 @@ type pipe struct {
 }
 
 func newPipe(from, to net.Conn, route Route) *pipe {
-	return &pipe{from: from, to: to, route: route, filled: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	return &pipe{from: from, to: to, route: route, filled: wait.NewBell(), drained: wait.NewBell()}
 }
 
 func (p *pipe) fill(ctx context.Context) {
@@ -102,8 +104,8 @@ func (p *pipe) fill(ctx context.Context) {
 		p.queue = append(p.queue, chunk{bytes.Clone(buffer[:n]), arrives})
 		p.queued += n
 		p.mu.Unlock()
-		wake(p.filled)
-		if n == 0 || !sleep(ctx, leaves) {
+		p.filled.Ring()
+		if n == 0 || !sleepUntil(ctx, leaves) {
 			return
 		}
 		for p.full() {
@@ -133,11 +135,11 @@ func (p *pipe) drain(ctx context.Context) {
 		ready, next, ended := p.take(time.Now())
 		switch {
 		case len(ready) > 0:
-			wake(p.drained)
+			p.drained.Ring()
 			if _, err := ready.WriteTo(p.to); err != nil {
 				return
 			}
-		case ended, next.IsZero() && !await(ctx, p.filled), !sleep(ctx, next):
+		case ended, next.IsZero() && !await(ctx, p.filled), !sleepUntil(ctx, next):
 			return
 		}
 	}
@@ -163,14 +165,7 @@ func (p *pipe) take(now time.Time) (ready net.Buffers, next time.Time, ended boo
 	return ready, time.Time{}, false
 }
 
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-func await[T any](ctx context.Context, c <-chan T) bool {
+func await(ctx context.Context, c <-chan struct{}) bool {
 	select {
 	case <-c:
 		return true
@@ -179,7 +174,7 @@ func await[T any](ctx context.Context, c <-chan T) bool {
 	}
 }
 
-func sleep(ctx context.Context, until time.Time) bool {
-	wait := time.Until(until)
-	return wait <= 0 || await(ctx, time.After(wait))
+func sleepUntil(ctx context.Context, until time.Time) bool {
+	d := time.Until(until)
+	return d <= 0 || wait.Sleep(ctx, d)
 }

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"strconv"
 	"time"
+
+	"tidewater.example/megablock/internal/wait"
 )
 
 // A Process is a process's account of itself.
@@ -78,9 +80,7 @@ func SampleVerify(ctx context.Context) []float64 {
 			ed25519.Verify(public, message, signature)
 		}
 		samples = append(samples, float64(threadCPU()-before)/1e3/rounds)
-		select {
-		case <-time.After(period):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, period) {
 			return samples
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/wait"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -188,9 +189,7 @@ func (k *Keeper) AwaitReady(ctx context.Context) error {
 			}
 			state = fmt.Sprintf("%v at height %d with %d peers: %s", status.Phase, status.Height, status.Peers, status.Detail)
 		}
-		select {
-		case <-time.After(poll):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, poll) {
 			return fmt.Errorf("validator %d was not ready in time: %s", k.index, state)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -104,9 +105,7 @@ func (k *Keeper) takeStock(sample record.Sample) error {
 func (k *Keeper) collectRoots(ctx context.Context) error {
 	known, next, starts := map[record.Root]bool{}, uint64(1), 1
 	for {
-		select {
-		case <-time.After(record.SamplePeriod):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, record.SamplePeriod) {
 			return ctx.Err()
 		}
 		status, err := k.status(ctx)
