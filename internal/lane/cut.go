@@ -32,9 +32,9 @@ func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
 
 // cut returns what to propose in a round.
 //
-// A round that failed may have failed for its data. So each later one takes half
-// as much, and from the third on keeps to batches that have had time to reach
-// everyone. The second does not: it mostly follows an absent proposer.
+// One failed round is mostly its proposer's fault, but two may be the data's. So
+// from the third on, each takes half as much as the one before, and keeps to
+// batches that have had time to reach everyone.
 func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
 	doubted, common := reports.assess(p, now)
 	var offers [][][]*held
@@ -43,7 +43,7 @@ func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
 			return (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
-	return fairCut(offers, p.limits.total>>min(round, 4))
+	return fairCut(offers, p.limits.cut>>min(max(round-1, 0), 4))
 }
 
 // fairCut takes batches from the lanes' chains until the cut has the given

@@ -204,7 +204,7 @@ func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
 func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 100)
-	txs := newTxs(200)
+	txs := newTxs(220)
 	verdicts := n.nodes[0].Submit(t.Context(), txs)
 	admitted := slices.IndexFunc(verdicts, func(err error) bool { return err != nil })
 	if refusal, ok := errors.AsType[*OverloadedError](verdicts[199]); !ok || refusal.RetryAfter <= 0 || admitted != 170 {

@@ -17,6 +17,13 @@ const (
 	// flight is about how long a cut takes to be built and decided, and so to return
 	// credit, in a network that runs at capacity.
 	flight = 700 * time.Millisecond
+	// leastCredit is the time at capacity that the lanes can hold however short the
+	// blocks. What arrives during a failed round must fit, or it is refused although
+	// the next cuts have room. Much more would make a flood's clients time out.
+	leastCredit = 1400 * time.Millisecond
+	// stuckAfter is how many cuts may pass a batch by before it stops counting
+	// against the credit of other lanes.
+	stuckAfter = 3
 	// spread is about how long a batch takes to reach and be verified by everyone.
 	spread = 200 * time.Millisecond
 
@@ -35,8 +42,8 @@ const (
 // limits are the bounds that follow from a network's size, pace and capacity.
 type limits struct {
 	// total is the unordered weight of all lanes together in a network that runs
-	// at capacity. It is also where a cut ends.
-	total int
+	// at capacity, and cut is the weight at which a cut ends.
+	total, cut int
 	// share is the unordered weight that a lane may always have, and most is what
 	// it may have while the others leave room.
 	share, most int
@@ -55,12 +62,14 @@ type limits struct {
 }
 
 func newLimits(validators int, interval time.Duration, capacity int) limits {
-	total := int(int64(capacity) * txWeight * (interval + flight).Milliseconds() / 1000)
-	total = min(total, format.MaxCutBytes)
+	weight := func(d time.Duration) int { return int(int64(capacity) * txWeight * d.Milliseconds() / 1000) }
+	cut := min(weight(interval+flight), format.MaxCutBytes)
+	total := max(cut, weight(leastCredit))
 	period := max(5*time.Millisecond, time.Duration(validators)*500*time.Microsecond, 4*interval/maxUnordered)
 	patience := format.Height(max(3, 2*time.Second/interval))
 	return limits{
 		total:     total,
+		cut:       cut,
 		share:     total / validators,
 		most:      min(total, 4*total/validators),
 		shareRate: capacity * txWeight / validators,

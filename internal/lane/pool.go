@@ -48,6 +48,7 @@ type laneState struct {
 	// restart or fork can block what follows it.
 	unordered []*held
 	weight    int
+	stuck     int     // the weight of those that cut after cut has passed by
 	backlog   []*held // those that may still be unchecked
 	tainted   bool    // the owner has sent an invalid batch
 }
@@ -59,6 +60,7 @@ type pool struct {
 	all    map[format.Hash]*held
 	lanes  []laneState
 	weight int // of all unordered batches
+	stuck  int // of all lanes
 
 	cache       []*held // oldest first
 	cacheWeight int
@@ -138,7 +140,7 @@ func (p *pool) keep(b *format.Batch) *held {
 // order moves on to a height that ordered these batches. It returns the batches
 // that have left their lanes: those, and the stale ones.
 func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, stale []*held) {
-	p.height = height
+	p.height, p.stuck = height, 0
 	leaving := make(map[*held]bool, len(batches))
 	for _, b := range batches {
 		h := p.keep(b)
@@ -151,12 +153,16 @@ func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, st
 	}
 	for i := range p.lanes {
 		lane := &p.lanes[i]
+		lane.stuck = 0
 		lane.unordered = slices.DeleteFunc(lane.unordered, func(h *held) bool {
 			switch {
 			case leaving[h]:
 				ordered = append(ordered, h)
 			case height >= h.height+p.limits.stale:
 				stale = append(stale, h)
+			case height >= h.height+stuckAfter:
+				lane.stuck, p.stuck = lane.stuck+h.weight, p.stuck+h.weight
+				return false
 			default:
 				return false
 			}
@@ -192,4 +198,11 @@ func shift[T any](queue *[]*T) *T {
 	first := (*queue)[0]
 	(*queue)[0], *queue = nil, (*queue)[1:]
 	return first
+}
+
+// others returns the weight that counts against a lane's credit. It leaves out what
+// is stuck, or lanes that withhold or are invalid would use up the honest ones' room.
+func (p *pool) others(lane int) int {
+	own := &p.lanes[lane]
+	return p.weight - p.stuck - (own.weight - own.stuck)
 }

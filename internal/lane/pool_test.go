@@ -90,7 +90,7 @@ func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
 	txs := newTxs(2)
 	rapid.Check(t, func(t *rapid.T) {
 		p, rs := testPool(3)
-		p.limits.total = rapid.IntRange(1, 20*txWeight).Draw(t, "cut weight")
+		p.limits.cut = rapid.IntRange(1, 20*txWeight).Draw(t, "cut weight")
 		var made []*format.Batch
 		for _, lane := range rapid.SliceOfN(rapid.IntRange(0, 2), 1, 6).Draw(t, "chains") {
 			made = append(made, newChain(lane, 12, txs)...)
@@ -125,7 +125,7 @@ func TestCutIsFair(t *testing.T) {
 	for lane, length := range []int{100, 3, 50} {
 		p.addValid(newChain(lane, length, txs)...)
 	}
-	p.limits.total = 23 * p.lanes[0].unordered[0].weight
+	p.limits.cut = 23 * p.lanes[0].unordered[0].weight
 	counts := func(cut format.Cut) (counts []int) {
 		for _, run := range cut {
 			counts = append(counts, run.Count)
@@ -138,11 +138,27 @@ func TestCutIsFair(t *testing.T) {
 	if got := counts(p.cut(2, rs, epoch)); got != nil {
 		t.Errorf("a later round took fresh batches: %v", got)
 	}
-	if got := p.named(p.cut(1, rs, epoch)); len(got) != 12 {
+	if got := p.named(p.cut(1, rs, epoch)); len(got) != 23 {
 		t.Errorf("the second round took %d batches", len(got))
 	}
-	if got := p.named(p.cut(2, rs, epoch.Add(spread))); len(got) != 6 {
+	if got := p.named(p.cut(2, rs, epoch.Add(spread))); len(got) != 12 {
 		t.Errorf("the third round took %d batches", len(got))
+	}
+}
+
+func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
+	p, _ := testPool(4)
+	p.addValid(newChain(3, 5, newTxs(1))...)
+	stuck := p.weight
+	for height := range format.Height(stuckAfter) {
+		if p.others(0) != stuck || p.others(3) != 0 {
+			t.Fatalf("after %d cuts the others weigh %d and %d", height, p.others(0), p.others(3))
+		}
+		p.order(height+1, nil)
+	}
+	p.addValid(newChain(1, 1, newTxs(1))...)
+	if fresh := p.weight - stuck; p.others(0) != fresh || p.others(3) != fresh {
+		t.Errorf("the others weigh %d and %d, want %d", p.others(0), p.others(3), fresh)
 	}
 }
 

@@ -58,8 +58,7 @@ func (l *Lanes) Submit(ctx context.Context, txs []*format.Tx) []error {
 // admit fills in verdicts, and returns how many transactions had credit.
 func (l *Lanes) admit(ctx context.Context, txs []*format.Tx, verdicts []error, mayHandOff bool) int {
 	l.mu.Lock()
-	own := l.pool.lanes[l.self].weight
-	txs = l.intake.reserve(txs, own, l.pool.weight-own)
+	txs = l.intake.reserve(txs, l.pool.lanes[l.self].weight, l.pool.others(l.self))
 	l.mu.Unlock()
 	if len(txs) < len(verdicts) {
 		fill(verdicts[len(txs):], l.overloaded())
