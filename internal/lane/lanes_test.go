@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -275,15 +276,19 @@ func TestInvalidCuts(t *testing.T) {
 		n.nodes[0].receiveBatch(1, b.Bytes)
 	}
 	longRun := format.Run{Lane: 1, Tip: long[len(long)-1].Digest, Count: len(long)}
-	for name, cut := range map[string]format.Cut{
-		"no such lane": {{Lane: 2, Count: 1}},
-		"another lane": {{Lane: 0, Tip: b.Digest, Count: 1}},
-		"too large":    slices.Repeat(format.Cut{longRun}, maxRuns),
-		"many holes":   slices.Repeat(format.Cut{run}, maxRuns+1),
+	// Each must fail for its own reason, and not for that of another.
+	for reason, cut := range map[string]format.Cut{
+		"there is no lane": {{Lane: 2, Count: 1}},
+		"is not of lane":   {{Lane: 0, Tip: b.Digest, Count: 1}},
+		"the cut is over":  slices.Repeat(format.Cut{longRun}, maxRuns),
+		"lane 1 has over":  slices.Repeat(format.Cut{run}, maxRuns+1),
 	} {
-		if _, err := n.nodes[0].Batches(t.Context(), cut, 1); !errors.Is(err, ErrInvalid) {
-			t.Errorf("%s: %v", name, err)
+		if _, err := n.nodes[0].Batches(t.Context(), cut, 1); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), reason) {
+			t.Errorf("want %q, got %v", reason, err)
 		}
+	}
+	if _, err := n.nodes[0].Batches(t.Context(), slices.Repeat(format.Cut{run}, maxRuns), 1); err != nil {
+		t.Errorf("a small cut of as many runs as are allowed: %v", err)
 	}
 }
 
