@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/pebblefs"
 )
 
 const (
@@ -52,18 +53,10 @@ func (l *Log) create(number uint64) (*file, vfs.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := l.syncDir(l.dir); err != nil {
+	if err := pebblefs.SyncDir(l.options.FS, l.dir); err != nil {
 		return nil, nil, errors.Join(err, handle.Close())
 	}
 	return f, handle, nil
-}
-
-func (l *Log) syncDir(path string) error {
-	dir, err := l.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // seal writes the index of a file whose data is complete and durable. The index
@@ -98,7 +91,7 @@ func (l *Log) recover() error {
 	if err := disk.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	if err := l.syncDir(disk.PathDir(l.dir)); err != nil {
+	if err := pebblefs.SyncDir(l.options.FS, disk.PathDir(l.dir)); err != nil {
 		return err
 	}
 	names, err := disk.List(l.dir)

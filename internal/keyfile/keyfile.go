@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"tidewater.example/megablock/internal/durable"
 )
 
 // Load reads a private key: its 32-byte seed, in hexadecimal. It refuses a
@@ -46,9 +48,5 @@ func Save(path string, key ed25519.PrivateKey) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(filepath.Dir(path))
 }

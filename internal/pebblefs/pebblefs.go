@@ -1,5 +1,5 @@
-// Package pebblefs mends how Pebble uses the file system, for every database in
-// the module.
+// Package pebblefs adds to Pebble's file system what every store in the module
+// needs to survive a power loss.
 package pebblefs
 
 import (
@@ -21,14 +21,19 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
 		return file, err
 	}
-	dir, err := fs.OpenDir(fs.PathDir(name))
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
-	}
-	if err != nil {
+	if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
 func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
+
+// SyncDir makes a directory's entries durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/pebblefs"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -143,7 +144,7 @@ func (m *importer) resume(height format.Height, root trie.Hash) error {
 		if err := m.fs.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		if err := errors.Join(m.sync(m.dir), m.sync(m.fs.PathDir(m.dir))); err != nil {
+		if err := errors.Join(pebblefs.SyncDir(m.fs, m.dir), pebblefs.SyncDir(m.fs, m.fs.PathDir(m.dir))); err != nil {
 			return err
 		}
 	}
@@ -187,7 +188,7 @@ func (m *importer) keep(chunk trie.Chunk, data []byte) error {
 	}
 	// A vfs.File may change what it is given to write, which is the caller's.
 	_, err = file.Write(bytes.Clone(data))
-	if err := errors.Join(err, file.Sync(), file.Close(), m.sync(dir)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), pebblefs.SyncDir(m.fs, dir)); err != nil {
 		return err
 	}
 	m.note(chunk)
@@ -205,12 +206,4 @@ func (m *importer) read(name string) (trie.Chunk, error) {
 		return trie.Chunk{}, err
 	}
 	return parseChunk(m.root, data)
-}
-
-func (m *importer) sync(dir string) error {
-	file, err := m.fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

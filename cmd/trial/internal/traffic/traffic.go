@@ -13,7 +13,6 @@
 package traffic
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -46,18 +45,6 @@ var (
 	appNames = apps.Names()
 	assets   = apps.Assets()
 )
-
-// Lookup returns the application with a workload's name for it, such as "small1",
-// or its own, and whether there is one.
-func Lookup(name string) (App, bool) {
-	for app := Escrow; app < Apps; app++ {
-		if name == fmt.Sprint("small", int(app-Names)) {
-			return app, true
-		}
-	}
-	i := slices.Index(appNames, name)
-	return App(i), i >= 0
-}
 
 // String returns the application's name in the genesis.
 func (a App) String() string { return appNames[a] }

@@ -187,17 +187,6 @@ func TestKeysExistFromGenesis(t *testing.T) {
 	}
 }
 
-func TestLookup(t *testing.T) {
-	for name, want := range map[string]App{"ledger": Ledger, "names": Names, "small1": Escrow, "small8": Loyalty, "oracle": Oracle} {
-		if got, ok := Lookup(name); !ok || got != want {
-			t.Errorf("%s is %d, want %s", name, got, want)
-		}
-	}
-	if _, ok := Lookup("small9"); ok {
-		t.Error("there is a small9")
-	}
-}
-
 func BenchmarkSingle(b *testing.B) {
 	m := New(make([]format.Address, 2), rand.New(rand.NewPCG(1, 1)))
 	b.ReportAllocs()
