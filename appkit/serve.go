@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/keyfile"
 	"tidewater.example/megablock/internal/protocol"
@@ -108,7 +109,7 @@ func Serve(ctx context.Context, app App, options Options) (err error) {
 	}
 	log := host.log
 	if options.Key != nil {
-		log = log.With("key", Address(options.Key.Public().(ed25519.PublicKey)))
+		log = log.With("key", format.AddressOf(options.Key))
 	}
 	if info, err := host.Info(ctx); err == nil {
 		log.Info("serving", "address", options.Listen, "height", info.Height, "root", info.Root,

@@ -89,7 +89,7 @@ func TestTLSToAnApplicationAndToClients(t *testing.T) {
 	check(t, keyfile.Save(keyFile, key))
 	writeCertificate(t, v.home)
 	v.configure(func(c *config.Config) {
-		c.Applications = map[string]config.Application{"ledger": {Address: "tls:" + address[0], Key: config.AddressOf(key)}}
+		c.Applications = map[string]config.Application{"ledger": {Address: "tls:" + address[0], Key: format.AddressOf(key)}}
 		c.API.TLSCertificate, c.API.TLSKey = "api.pem", "api.key"
 	})
 	start(v)

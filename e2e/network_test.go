@@ -31,7 +31,7 @@ const blockInterval = 200 * time.Millisecond
 
 var (
 	alice = testnet.Key("e2e", "alice") // funded at genesis
-	payee = config.AddressOf(testnet.Key("e2e", "payee"))
+	payee = format.AddressOf(testnet.Key("e2e", "payee"))
 )
 
 // networkSlots keeps each network, which is some fifty processes, to about
@@ -74,7 +74,7 @@ func newNetworkOf(t *testing.T, applications []genesis.Application, powers ...in
 		BlockInterval: blockInterval,
 		Nodes:         specs,
 		Applications:  applications,
-		Accounts:      []format.Address{config.AddressOf(alice)},
+		Accounts:      []format.Address{format.AddressOf(alice)},
 	})
 	check(t, err)
 	layout.Genesis.Window = genesis.MaxWindow // nothing expires, however slow the machine

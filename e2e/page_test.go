@@ -22,7 +22,6 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -179,12 +178,12 @@ func lookThingsUp(p tab, submit func(...format.Leg) *client.Receipt) {
 		p.t.Errorf("a transaction put %s images on the page", images)
 	}
 
-	p.search("@" + config.AddressOf(alice).String())
+	p.search("@" + format.AddressOf(alice).String())
 	p.see("#detail dl", "ledger", "100,000,000,000", "exchange", "lending")
 	p.fitsAPhone()
 	p.search("exchange pool 0")
 	p.see(".fields li", "USD\nEUR\n5\n")
-	p.search("ledger balance @" + config.AddressOf(alice).String() + " CHF")
+	p.search("ledger balance @" + format.AddressOf(alice).String() + " CHF")
 	p.see("#detail dl", "Answer100,000,000,000")
 	p.search(strings.Repeat("7", 64))
 	p.see("#detail", "unknown", "A later one still may")

@@ -8,6 +8,7 @@
 package format
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -57,6 +58,9 @@ func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
 
 // An Address is an ed25519 public key. As text it is hexadecimal.
 type Address [32]byte
+
+// AddressOf returns the public half of a key.
+func AddressOf(key ed25519.PrivateKey) Address { return Address(key.Public().(ed25519.PublicKey)) }
 
 func (a Address) String() string { return hex.EncodeToString(a[:]) }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/conform"
@@ -114,7 +115,7 @@ func (f conformFlags) subject(home config.Home, command []string) (subject confo
 	if command[0], err = findProgram(command[0]); err != nil {
 		return subject, err
 	}
-	subject.Time, subject.Sender = network.Genesis.Time.UnixMilli(), config.AddressOf(keys[fundedNames[0]])
+	subject.Time, subject.Sender = network.Genesis.Time.UnixMilli(), format.AddressOf(keys[fundedNames[0]])
 	subject.Start = func(ctx context.Context, name string) (protocol.Application, func(), error) {
 		return startCopy(ctx, home, config.Home(filepath.Join(string(home), name)), f.name, command)
 	}

@@ -108,7 +108,7 @@ func (c *cli) initFollower(genesisFile string, node testnet.NodeSpec) error {
 	if err := saveGenesis(c.home, g, funded); err != nil {
 		return err
 	}
-	return c.show(initView{Home: c.home, NodeKey: config.AddressOf(follower.NodeKey)})
+	return c.show(initView{Home: c.home, NodeKey: format.AddressOf(follower.NodeKey)})
 }
 
 func saveGenesis(home config.Home, g *genesis.Genesis, funded []format.Address) error {

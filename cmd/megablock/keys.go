@@ -76,7 +76,7 @@ func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account
 	if errors.Is(err, fs.ErrExist) {
 		err = fmt.Errorf("%s already has a key named %s: choose another name", home, name)
 	}
-	return account{name, config.AddressOf(key)}, err
+	return account{name, format.AddressOf(key)}, err
 }
 
 func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
@@ -100,7 +100,7 @@ func loadAccounts(home config.Home) (accounts, error) {
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, account{name, config.AddressOf(key)})
+			all = append(all, account{name, format.AddressOf(key)})
 		}
 	}
 	return all, nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/testnet"
@@ -34,7 +35,7 @@ func layOut(spec testnet.Spec, names ...string) (*testnet.Network, keyring, erro
 	keys := keyring{}
 	for _, name := range names {
 		keys[name] = testnet.Key(spec.Seed, "account "+name)
-		spec.Accounts = append(spec.Accounts, config.AddressOf(keys[name]))
+		spec.Accounts = append(spec.Accounts, format.AddressOf(keys[name]))
 	}
 	builtIn := apps.Genesis(len(names))
 	spec.Applications = slices.DeleteFunc(spec.Applications, func(extra genesis.Application) bool {

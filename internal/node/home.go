@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/durable"
@@ -74,7 +75,7 @@ func (s *settings) loadKeys() (err error) {
 	if s.nodeKey, err = keyfile.Load(s.home.NodeKeyFile()); err != nil {
 		return err
 	}
-	address := config.AddressOf(s.nodeKey)
+	address := format.AddressOf(s.nodeKey)
 	i := slices.IndexFunc(s.genesis.Validators, func(v genesis.Validator) bool { return v.NodeKey == address })
 	if s.config.Signer.Listen != "" {
 		if i < 0 {
@@ -89,7 +90,7 @@ func (s *settings) loadKeys() (err error) {
 		return nil // a follower
 	case err != nil:
 		return err
-	case i < 0 || s.genesis.Validators[i].ConsensusKey != config.AddressOf(s.consensusKey):
+	case i < 0 || s.genesis.Validators[i].ConsensusKey != format.AddressOf(s.consensusKey):
 		return fmt.Errorf("%s lists no validator with this home's keys: copy the right genesis there, or to run as a follower move %s away",
 			s.home.GenesisFile(), s.home.ConsensusKeyFile())
 	}

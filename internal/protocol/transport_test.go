@@ -210,7 +210,7 @@ func TestTLSAdmitsOnlyThePinnedKeys(t *testing.T) {
 	key := func(name byte) ed25519.PrivateKey {
 		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{name}, ed25519.SeedSize))
 	}
-	public := func(name byte) format.Address { return format.Address(key(name).Public().(ed25519.PublicKey)) }
+	public := func(name byte) format.Address { return format.AddressOf(key(name)) }
 	listener := must(Listen(t.Context(), Endpoint{"tls:127.0.0.1:0", key('a'), public('n')}))
 	serve(t, listener, echo{})
 	for _, c := range []struct {

@@ -83,14 +83,14 @@ func New(spec Spec) (*Network, error) {
 		switch {
 		case s.Power == 0:
 			node.Name = fmt.Sprint("follower", len(followers))
-			followers = append(followers, config.AddressOf(node.NodeKey))
+			followers = append(followers, format.AddressOf(node.NodeKey))
 		case len(followers) > 0:
 			return nil, errors.New("list the validators before the followers")
 		default:
 			node.Name, node.ConsensusKey = fmt.Sprint("validator", i), Key(spec.Seed, fmt.Sprint("consensus ", i))
 			g.Validators = append(g.Validators, genesis.Validator{
 				Name: node.Name, Power: s.Power, Mesh: s.Mesh, API: "http://" + s.API,
-				ConsensusKey: config.AddressOf(node.ConsensusKey), NodeKey: config.AddressOf(node.NodeKey),
+				ConsensusKey: format.AddressOf(node.ConsensusKey), NodeKey: format.AddressOf(node.NodeKey),
 			})
 		}
 		n.Nodes = append(n.Nodes, node)

@@ -40,7 +40,7 @@ func TestTheSeedDecidesTheGenesis(t *testing.T) {
 
 func TestHomesLoad(t *testing.T) {
 	n := layOut(t, "")
-	follower := config.AddressOf(n.Nodes[2].NodeKey)
+	follower := format.AddressOf(n.Nodes[2].NodeKey)
 	for i, node := range n.Nodes {
 		home := config.Home(t.TempDir())
 		if err := n.WriteHome(i, home); err != nil {

@@ -25,7 +25,7 @@ func Key(i int) ed25519.PrivateKey {
 func Validators(powers ...int64) []genesis.Validator {
 	validators := make([]genesis.Validator, len(powers))
 	for i, power := range powers {
-		key := format.Address(Key(i).Public().(ed25519.PublicKey))
+		key := format.AddressOf(Key(i))
 		validators[i] = genesis.Validator{Name: fmt.Sprint("v", i), Power: power, ConsensusKey: key, NodeKey: key}
 	}
 	return validators
