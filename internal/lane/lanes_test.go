@@ -204,19 +204,26 @@ func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
 
 func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 4, 0, 100)
-	txs := newTxs(220)
-	verdicts := n.nodes[0].Submit(t.Context(), txs)
-	admitted := slices.IndexFunc(verdicts, func(err error) bool { return err != nil })
-	if refusal, ok := errors.AsType[*OverloadedError](verdicts[199]); !ok || refusal.RetryAfter <= 0 || admitted != 170 {
-		t.Fatalf("admitted %d, and then %v", admitted, verdicts[199])
+	const capacity = 100
+	n := newNetwork(t, 4, 0, capacity)
+	// A lane that is alone may hold what the network handles until a cut returns credit.
+	credit := int(capacity * (n.genesis.BlockInterval.Duration + flight) / time.Second)
+	txs := newTxs(credit + 70)
+	for i, verdict := range n.nodes[0].Submit(t.Context(), txs) {
+		refusal, refused := errors.AsType[*OverloadedError](verdict)
+		if i < credit && verdict != nil || i >= credit && (!refused || refusal.RetryAfter <= 0) {
+			t.Fatalf("with credit for %d, transaction %d got %v", credit, i, verdict)
+		}
 	}
-	if got := value(n.nodes[0].metrics.signatures); got != admitted {
+	if n.nodes[0].Submit(t.Context(), txs[credit:])[0] == nil {
+		t.Error("credit returned before a cut")
+	}
+	if got := value(n.nodes[0].metrics.signatures); got != credit {
 		t.Errorf("verified %d signatures", got)
 	}
 	n.submit(1, newTxs(30)) // another lane keeps its share
-	n.settle(txs[:admitted], 0)
-	n.submit(0, txs[admitted:admitted+50])
+	n.settle(txs[:credit], 0)
+	n.submit(0, txs[credit:credit+50])
 }
 
 func TestReceiverBoundsALanesCredit(t *testing.T) {
