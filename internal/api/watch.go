@@ -22,8 +22,7 @@ const (
 
 // A watcher is owed the receipts of the IDs that it watches.
 type watcher struct {
-	// wake has room for one signal that there is news.
-	wake wait.Bell
+	wake wait.Bell // rung when there is news
 
 	// The rest is guarded by the lock of the watch list.
 	watches int

@@ -64,9 +64,9 @@ type Config struct {
 	Network mesh.Network
 	History *history.Store
 	Log     *batchlog.Log // the one that History and Lanes use
-	// Engine and Lanes are nil on a follower.
+	// Engine may be nil. The source then polls validators for the tip itself.
 	Engine Engine
-	Lanes  execute.Lanes
+	Lanes  execute.Lanes // nil on a follower
 	// Applications, in genesis order, export their snapshots to peers.
 	Applications []protocol.Application
 	// Snapshots lets this node skip heights. It serves snapshots either way.

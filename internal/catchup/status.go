@@ -15,7 +15,7 @@ type Phase uint8
 
 // The phases, in the order in which a node far behind goes through them.
 const (
-	Starting  Phase = iota // a follower has not heard lately where the network is
+	Starting  Phase = iota // a source without an engine has not heard lately where the network is
 	Restoring              // the node's state or an application is being restored from a snapshot
 	Replaying
 	Live
@@ -45,7 +45,7 @@ func (s *Source) Status() Status {
 const (
 	// sampleEvery is over how long the pace of a replay is measured.
 	sampleEvery = time.Second
-	// silence is how long a follower counts as live without word from a validator.
+	// silence is how long a source without an engine counts as live, unanswered.
 	silence = 5 * tipWait
 )
 

@@ -11,8 +11,8 @@ import (
 	"tidewater.example/megablock/internal/wait"
 )
 
-// tipWatchers is how many validators a follower polls at once. It hears of a
-// height from the first of them to have it.
+// tipWatchers is how many validators a source without an engine polls at once. It
+// hears of a height from the first of them to have it.
 const tipWatchers = 3
 
 // shown returns the highest certificate that a peer has shown, or nil, and a

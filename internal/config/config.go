@@ -1,5 +1,5 @@
-// Package config defines a node's home directory and reads what is in it: one
-// TOML file, which rejects unknown keys, and private key files.
+// Package config defines a node's home directory: where each file is, and what
+// its one TOML file says. Unknown keys in that are rejected.
 package config
 
 import (

@@ -78,7 +78,7 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 }
 
 // startApplications starts the applications that the node supervises, and dials
-// all of them. It waits for none. They stop after the parts that call them.
+// all of them. It waits for none. They stop after the services that call them.
 func (n *node) startApplications() error {
 	supervisor := supervise.New(n.log, n.metrics)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -36,7 +36,7 @@ const (
 	// batches on their way through. GOGC overrides it.
 	gcPercent = 200
 
-	// stopTimeout bounds the wait for the parts to stop, so that a node whose
+	// stopTimeout bounds the wait for the services to stop, so that a node whose
 	// disk hangs still ends.
 	stopTimeout = 30 * time.Second
 )
@@ -83,8 +83,8 @@ type node struct {
 	log     *slog.Logger
 	metrics *prometheus.Registry
 
-	parts   []part         // what runs, once all is open
-	closers []func() error // what to close after that, last first
+	services []service      // what runs, once all is open
+	closers  []func() error // what to close after that, last first
 
 	meshPort, apiPort net.Listener
 	apiTLS            *tls.Config
@@ -94,14 +94,14 @@ type node struct {
 	network           mesh.Network
 }
 
-// A part runs until its context ends. If it returns sooner, the node ends.
-type part struct {
+// A service runs until its context ends. If it returns sooner, the node ends.
+type service struct {
 	name string
 	run  func(context.Context) error
 }
 
 func (n *node) add(name string, run func(context.Context) error) {
-	n.parts = append(n.parts, part{name, run})
+	n.services = append(n.services, service{name, run})
 }
 
 func (n *node) onClose(close func() error) { n.closers = append(n.closers, close) }
@@ -196,7 +196,7 @@ func (n *node) connectMesh() error {
 	return nil
 }
 
-// assemble makes the parts that move transactions. The engine signs nothing
+// assemble makes the services that move transactions. The engine signs nothing
 // until the executor says that the rest of them are ready.
 func (n *node) assemble() error {
 	last, _ := n.history.Last()
@@ -263,15 +263,15 @@ func decorate[T any](plain T, wrap func(T) T) T {
 	return wrap(plain)
 }
 
-// run runs every part until ctx ends or one of them returns, and closes the node.
+// run runs every service until ctx ends or one of them returns, and closes the node.
 func (n *node) run(ctx context.Context) error {
 	height, _ := n.history.Last()
 	n.log.Info("started", "network", n.genesis.Network, "validator", n.validator.Name, "height", height, "api", n.config.API.Listen)
 
 	group, running := errgroup.WithContext(ctx)
-	for _, p := range n.parts {
+	for _, s := range n.services {
 		group.Go(func() error {
-			err := p.run(running)
+			err := s.run(running)
 			switch {
 			case running.Err() != nil:
 				return nil
@@ -280,7 +280,7 @@ func (n *node) run(ctx context.Context) error {
 			case err == nil:
 				err = errors.New("ended by itself")
 			}
-			return n.withRemedy(p.name, err)
+			return n.withRemedy(s.name, err)
 		})
 	}
 	<-running.Done()
@@ -305,8 +305,8 @@ func (n *node) run(ctx context.Context) error {
 	}
 }
 
-// withRemedy explains a failure of a part that owns some of the data directory.
-func (n *node) withRemedy(part string, err error) error {
+// withRemedy explains a failure of a service that owns some of the data directory.
+func (n *node) withRemedy(service string, err error) error {
 	return fmt.Errorf("%s: %w\nCheck that the disk under %s is sound and has room, and start again. "+
-		"If this repeats and the other validators are well, empty that directory: the node then fetches everything from them", part, err, n.data)
+		"If this repeats and the other validators are well, empty that directory: the node then fetches everything from them", service, err, n.data)
 }
