@@ -32,9 +32,9 @@ import (
 )
 
 const (
-	// gcPercent trades memory for fewer collections. The node's heap is mostly
+	// GCPercent trades memory for fewer collections. The node's heap is mostly
 	// batches on their way through. GOGC overrides it.
-	gcPercent = 200
+	GCPercent = 200
 
 	// stopTimeout bounds the wait for the services to stop, so that a node whose
 	// disk hangs still ends.
@@ -65,7 +65,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(GCPercent)
 	}
 	n := &node{settings: s, options: options, log: options.Logger, metrics: newRegistry()}
 	for _, step := range []func() error{n.claimHome, n.openPorts, n.openStores, n.startApplications, n.connectMesh, n.assemble} {
