@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/cmd/trial/internal/traffic"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
@@ -46,7 +48,7 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 	check(g.Save(genesisFile))
 	g = must(genesis.Load(genesisFile))
 
-	m := openMachine(b, g, dir)
+	m := openMachine(b, g, dir, vfs.Default)
 	defer m.stop()
 	m.startApplications(genesisFile)
 	s := &stage{decided: make(chan *execute.Megablock)}

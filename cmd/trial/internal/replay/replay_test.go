@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
@@ -63,7 +65,7 @@ func BenchmarkReplay(b *testing.B) {
 		makeChain(b, genesisFile, format.Height(*heights))
 	}
 	g := must(genesis.Load(genesisFile))
-	peers := openMachine(b, g, dir)
+	peers := openMachine(b, g, dir, &keptOpen{FS: vfs.Default})
 	defer peers.stop()
 	last, _ := peers.history.Last()
 	tip, far := must(peers.history.Record(last)).Manifest, last-min(last, nearTip)
@@ -71,7 +73,7 @@ func BenchmarkReplay(b *testing.B) {
 	var whileFar time.Duration
 	for b.Loop() {
 		b.StopTimer()
-		cluster, m := meshtest.New(b, validators, 1), openMachine(b, g, b.TempDir())
+		cluster, m := meshtest.New(b, validators, 1), openMachine(b, g, b.TempDir(), vfs.Default)
 		for i := range validators - 1 {
 			catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(i), History: peers.history, Log: peers.log})
 		}
@@ -102,6 +104,29 @@ func BenchmarkReplay(b *testing.B) {
 	b.ReportMetric(float64(b.N)*float64(far*blockTxs)/whileFar.Seconds(), "far-tx/s")
 }
 
+// keptOpen opens each file once. That halves what the peers take from the cores
+// of the node that is measured.
+type keptOpen struct {
+	vfs.FS
+	files sync.Map
+}
+
+type unclosed struct{ vfs.File }
+
+func (unclosed) Close() error { return nil }
+
+func (k *keptOpen) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if file, ok := k.files.Load(name); ok {
+		return file.(vfs.File), nil
+	}
+	file, err := k.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	k.files.Store(name, unclosed{file})
+	return unclosed{file}, nil
+}
+
 // A machine is a node's stores and applications, and whatever runs on them.
 type machine struct {
 	b            *testing.B
@@ -116,8 +141,8 @@ type machine struct {
 	stop    func()
 }
 
-func openMachine(b *testing.B, g *genesis.Genesis, dir string) *machine {
-	m := &machine{b: b, genesis: g, dir: dir, log: must(batchlog.Open(filepath.Join(dir, "batches"), batchlog.Options{}))}
+func openMachine(b *testing.B, g *genesis.Genesis, dir string, disk vfs.FS) *machine {
+	m := &machine{b: b, genesis: g, dir: dir, log: must(batchlog.Open(filepath.Join(dir, "batches"), batchlog.Options{FS: disk}))}
 	m.history = must(history.Open(history.Config{Genesis: g, Dir: filepath.Join(dir, "history"), Log: m.log}))
 	ctx, cancel := context.WithCancel(b.Context())
 	m.ctx, m.stop = ctx, sync.OnceFunc(func() {
