@@ -7,6 +7,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
 	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/prefetch"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/report"
 )
@@ -80,6 +81,7 @@ func (t *task) request(parent protocol.Version) protocol.ExecuteRequest {
 func singles(txs []*format.Tx) []protocol.Item {
 	items, legs := make([]protocol.Item, len(txs)), make([]protocol.Leg, len(txs))
 	for i, tx := range txs {
+		order.Expect(txs[i:])
 		legs[i].Call = tx.Legs[0].Call
 		items[i] = protocol.Item{Sender: tx.Sender(), Legs: legs[i : i+1], Single: true}
 	}
@@ -103,8 +105,10 @@ func (t *task) product(response protocol.ExecuteResponse) product {
 	if t.segment == nil {
 		return product{Result: report.Result{Root: response.Root, Outputs: bundle.Digest(response.Results)}}
 	}
+	const ahead = 16
 	segment := &format.SegmentResults{Ordered: t.height, List: make([]format.Result, len(response.Results))}
 	for i, result := range response.Results {
+		prefetch.At(t.segment.Txs[min(i+ahead, t.size()-1)], len(format.ID{}))
 		segment.List[i] = format.Result{ID: t.id(i), Outcome: singleOutcome(result)}
 	}
 	return product{Result: report.Result{Root: response.Root, Outputs: segment.Root()}, segment: segment}

@@ -3,10 +3,12 @@ package order
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/prefetch"
 )
 
 // An Ordering is a cut applied to a state. It never changes, and stays usable
@@ -37,6 +39,7 @@ func (s *State) Order(time int64, batches []*format.Batch) *Ordering {
 	seen := make(map[idHash]struct{}, len(txs))
 	singles := make([][]*format.Tx, len(s.backlog.Queues))
 	for index, tx := range txs {
+		Expect(txs[index:])
 		distinct := len(seen)
 		seen[idHash(tx.ID[8:])] = struct{}{}
 		if len(seen) == distinct || !s.Timely(tx.ID.Expiry()) || s.window.has(tx.ID) {
@@ -77,6 +80,16 @@ func (o *Ordering) expire() {
 		o.ended = append(o.ended, format.Result{ID: b.Tx.ID, Outcome: expired})
 		return true
 	})
+}
+
+// Expect prepares for a loop that has txs still to read. They lie all over their
+// batches, and waiting for memory would cost more than the work on each.
+func Expect(txs []*format.Tx) {
+	const ahead = 8
+	if len(txs) > 2*ahead {
+		prefetch.At(txs[2*ahead], int(unsafe.Sizeof(format.Tx{})))
+		prefetch.Bytes(txs[ahead].Signed())
+	}
 }
 
 func flatten(batches []*format.Batch) []*format.Tx {

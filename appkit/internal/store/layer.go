@@ -7,8 +7,8 @@ import (
 	"slices"
 	"unsafe"
 
-	"tidewater.example/megablock/appkit/internal/prefetch"
 	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/internal/prefetch"
 )
 
 // keySeed makes the hashes of keys comparable across layers, and unguessable.

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"sync"
 
-	"tidewater.example/megablock/appkit/internal/prefetch"
+	"tidewater.example/megablock/internal/prefetch"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"tidewater.example/megablock/appkit/internal/prefetch"
+	"tidewater.example/megablock/internal/prefetch"
 )
 
 // A ref is the place of a node in an arena, counted in units. Zero is no node.

@@ -9,7 +9,7 @@ import (
 	"sort"
 	"unsafe"
 
-	"tidewater.example/megablock/appkit/internal/prefetch"
+	"tidewater.example/megablock/internal/prefetch"
 	"tidewater.example/megablock/internal/proof"
 )
 

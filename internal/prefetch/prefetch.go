@@ -1,5 +1,5 @@
 // Package prefetch asks the processor for memory that will soon be needed, and
-// does not wait for it. The store spends more time on cache misses than on
+// does not wait for it. A store spends more time on cache misses than on
 // hashing, unless they overlap with each other and with that work.
 package prefetch
 
