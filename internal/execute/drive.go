@@ -19,11 +19,13 @@ const (
 
 	// restoreLag is how far behind a driver must be to ask about a snapshot.
 	restoreLag = 8
-	// A driver that is more than replayLag heights behind the network hashes
-	// only every checkpointEvery heights. The heights between cannot be queried,
-	// so the lag leaves 64 whole ones before the tip.
-	checkpointEvery = 16
-	replayLag       = 64 + checkpointEvery
+	// A driver that is far behind the network hashes only at checkpoints. The
+	// heights between cannot be queried, so it leaves wholeHeights before the tip.
+	wholeHeights = 64
+	// A checkpoint comes after so many heights or items at the latest. Until then
+	// the application holds all their writes.
+	checkpointHeights = 64
+	checkpointItems   = 1 << 20
 )
 
 // quietStart is how long after the node's start an absent application is no news.
@@ -131,9 +133,10 @@ func (a *application) follow(s *session) error {
 			}
 		}
 		var err error
-		if a.x.source.Newest() > s.height+replayLag && s.height >= careful && !a.SinglesOnly && !a.x.archive {
-			if err = a.replay(s); errors.Is(err, errDiffers) {
-				careful, err = s.height+checkpointEvery, nil
+		if newest := a.x.source.Newest(); newest > s.height+wholeHeights+1 && s.height >= careful && !a.SinglesOnly && !a.x.archive {
+			last := min(s.height+checkpointHeights, newest-wholeHeights-1)
+			if err = a.replay(s, last); errors.Is(err, errDiffers) {
+				careful, err = last, nil
 			}
 		} else {
 			err = a.apply(s)
@@ -215,11 +218,12 @@ func (a *application) apply(s *session) error {
 
 var errDiffers = errors.New("the replay differs from the committed result")
 
-// replay runs the heights up to the next checkpoint, and hashes only that.
-func (a *application) replay(s *session) error {
-	version, last := s.head.version, s.height+checkpointEvery
+// replay runs the heights up to a checkpoint no later than last, and hashes only that.
+func (a *application) replay(s *session, last format.Height) error {
+	version, height := s.head.version, s.height
 	var want format.SubBlock
-	for height := s.height + 1; height <= last; height++ {
+	for items := 0; height < last && items < checkpointItems; {
+		height++
 		if err := a.x.Await(s.ctx, height); err != nil {
 			return err
 		}
@@ -239,6 +243,7 @@ func (a *application) replay(s *session) error {
 				return err
 			}
 			version, products[i] = response.Version, t.product(response)
+			items += t.size()
 		}
 		want = block.manifest.Apps[a.part]
 		if got, truthful := summarize(format.Hash{}, tasks, products); got.Results != want.Results || !truthful {
@@ -255,7 +260,7 @@ func (a *application) replay(s *session) error {
 	if root != want.Root {
 		return errDiffers
 	}
-	return a.commit(s, s.given(version, root), last)
+	return a.commit(s, s.given(version, root), height)
 }
 
 // answer puts a sub-block's results in history, which releases its receipts.

@@ -84,8 +84,8 @@ var scaleEdits = []edit{
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
 	constant("internal/lane/pool.go", "cacheWeight", "4 << 10"),
 	constant("internal/signature/signature.go", "cachedKeys", "1 << 2"),
-	constant("internal/execute/drive.go", "checkpointEvery", "3"),
-	constant("internal/execute/drive.go", "replayLag", "4 + checkpointEvery"),
+	constant("internal/execute/drive.go", "checkpointHeights", "3"),
+	constant("internal/execute/drive.go", "wholeHeights", "4"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/history/prune.go", "minHeights", "8"),
 }

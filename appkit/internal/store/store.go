@@ -206,7 +206,7 @@ func (s *Store) commit(id protocol.Version, height format.Height) (pruned []stat
 		}
 	}
 
-	_, layers := v.ancestry(s.isCommitted)
+	layers := s.since(s.committed, v)
 	previous := pastState{s.height(), s.committed.tree.Hash(), s.forest.Advance(v.tree)}
 	for otherID, other := range s.versions {
 		if other.below = nil; otherID == id || !other.descends(v) {

@@ -56,6 +56,16 @@ func (v *version) ancestry(stop func(*version) bool) (*version, stack) {
 	return v, layers
 }
 
+// since returns layers that lead to v from an ancestor. From the committed one it
+// prefers those that drafts have merged already, where a hot key occurs few times.
+func (s *Store) since(ancestor, v *version) stack {
+	if ancestor == s.committed && v.below != nil {
+		return append(slices.Clip(v.below), v.writes)
+	}
+	_, layers := v.ancestry(func(a *version) bool { return a == ancestor })
+	return layers
+}
+
 func (s *Store) isCommitted(v *version) bool { return v == s.committed }
 
 // descends reports whether v is ancestor, or one of its descendants.
@@ -186,11 +196,11 @@ func (s *Store) Seal(id protocol.Version) (trie.Hash, error) {
 // seal gives v, which the caller holds, a tree. It unlocks the mutex meanwhile.
 // Unless a commit intervenes, the tree extends the committed one.
 func (s *Store) seal(v *version) error {
-	ancestor, layers := v.ancestry(func(a *version) bool { return a.tree != nil && a.tree.ExtendsHead() })
+	ancestor, _ := v.ancestry(func(a *version) bool { return a.tree != nil && a.tree.ExtendsHead() })
 	if ancestor == nil {
 		return protocol.ErrUnknownVersion
 	}
-	base := ancestor.tree.Hold()
+	base, layers := ancestor.tree.Hold(), s.since(ancestor, v)
 	s.mu.Unlock()
 	tree := base.Apply(layers.changes())
 	base.Release()
