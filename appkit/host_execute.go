@@ -139,6 +139,6 @@ func (e *execution) Set(key, value []byte) {
 	e.result.Effects = crc32.Update(sum, castagnoli, value)
 	if e.trace {
 		writes := &e.result.Writes[len(e.result.Writes)-1]
-		*writes = append(*writes, protocol.Write{Key: bytes.Clone(key), Value: value})
+		*writes = append(*writes, protocol.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 	}
 }

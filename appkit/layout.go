@@ -106,21 +106,39 @@ func (l layout[T]) append(b []byte, record *T) []byte {
 
 // decode reports whether b holds exactly a T. Its strings share memory with b.
 func (l layout[T]) decode(b []byte) (record T, ok bool) {
-	for i := range l {
+	if !decodeFields(l, unsafe.Pointer(&record), b) {
+		return *new(T), false
+	}
+	return record, true
+}
+
+// decodeFields is not generic, so that its reader stays on the stack wherever a
+// layout is instantiated.
+func decodeFields(fields []field, record unsafe.Pointer, b []byte) bool {
+	for i := range fields {
+		f := &fields[i]
+		at := unsafe.Add(record, f.offset)
+		// Most fields are numbers, which need not pass through a value.
+		if f.shape == shapeUint && len(b) > 0 && format.Kind(b[0]) == format.KindUint {
+			r := codec.NewReader(b[1:])
+			if *(*uint64)(at) = r.Uint(); r.Err() != nil {
+				return false
+			}
+			b = b[len(b)-r.Len():]
+			continue
+		}
 		value, rest, err := format.CutValue(b)
-		if err != nil || !l[i].store(unsafe.Add(unsafe.Pointer(&record), l[i].offset), &value) {
-			return *new(T), false
+		if err != nil || !f.store(at, &value) {
+			return false
 		}
 		b = rest
 	}
-	return record, len(b) == 0
+	return len(b) == 0
 }
 
 // store reports whether v is of the field's kind, and if so writes it at its place.
 func (f *field) store(at unsafe.Pointer, v *format.Value) bool {
 	switch {
-	case f.shape == shapeUint && v.Kind == format.KindUint:
-		*(*uint64)(at) = v.Uint
 	case f.shape == shapeText && v.Kind == format.KindText:
 		*(*string)(at) = v.Data
 	case f.shape == shapeAddress && v.Kind == format.KindAddress,

@@ -17,7 +17,7 @@ import (
 type mapView map[string][]byte
 
 func (m mapView) Get(key []byte) []byte { return m[string(key)] }
-func (m mapView) Set(key, value []byte) { m[string(key)] = value }
+func (m mapView) Set(key, value []byte) { m[string(key)] = []byte(string(value)) }
 func (m mapView) Delete(key []byte)     { delete(m, string(key)) }
 
 func runAsLeg(v view, purse format.Purse, single bool, run func(*Leg) error) (format.Purse, *Rejection) {

@@ -1,7 +1,6 @@
 package appkit
 
 import (
-	"bytes"
 	"fmt"
 
 	"tidewater.example/megablock/appkit/internal/trie"
@@ -33,8 +32,8 @@ type Writer interface {
 
 // A view is one version of the application's state.
 //
-// A key is valid only during the call. A value, in either direction, is not
-// empty and never changes again. Get returns nil for an absent key.
+// Arguments are valid only during the call. A value is not empty, and one that
+// Get returns never changes again. Get returns nil for an absent key.
 type view interface {
 	Get(key []byte) []byte
 	Set(key, value []byte)
@@ -134,10 +133,10 @@ func (t *Table[K, R]) Lookup(r Reader, key K) (record R, ok bool) {
 // Set stores record under key.
 func (t *Table[K, R]) Set(w Writer, key K, record R) {
 	s := w.writer()
-	s.scratch = t.record.append(s.scratch[:0], &record)
-	value := bytes.Clone(s.scratch)
 	s.scratch = t.appendKey(s.scratch[:0], &key)
-	s.put(s.scratch, value)
+	keyBytes := len(s.scratch)
+	s.scratch = t.record.append(s.scratch, &record)
+	s.put(s.scratch[:keyBytes], s.scratch[keyBytes:])
 }
 
 // Delete removes the record under key, if there is one.

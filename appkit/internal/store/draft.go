@@ -29,7 +29,8 @@ type Draft struct {
 	items  []int32 // the number of writes after each item
 }
 
-// Get returns a copy of the key's value, or nil if it has none.
+// Get returns the key's value, or nil if it has none. It never changes, and the
+// caller must not change it.
 func (d *Draft) Get(key []byte) []byte {
 	hash := hashKey(key)
 	d.mu.Lock()
@@ -37,12 +38,15 @@ func (d *Draft) Get(key []byte) []byte {
 	if d.writes == nil {
 		return nil
 	}
-	value, written := d.writes.find(hash, key)
-	if !written {
-		value, written = d.below.find(hash, key)
+	if p := d.writes.slotOf(hash, key).latest; p != 0 {
+		value := d.writes.value(&d.writes.log[p-1])
+		if int(p) > writesAfter(d.items) {
+			return bytes.Clone(value) // The current item may be undone, and its bytes used again.
+		}
+		return value
 	}
-	if written {
-		return bytes.Clone(value)
+	if value, written := d.below.find(hash, key); written {
+		return value
 	}
 	return d.forest.Get(key)
 }

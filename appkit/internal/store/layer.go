@@ -66,7 +66,7 @@ func (l *layer) value(w *write) []byte {
 	if w.valueBytes == 0 {
 		return nil
 	}
-	return l.data[w.offset+int(w.keyBytes):][:w.valueBytes]
+	return l.data[w.offset+int(w.keyBytes):][:w.valueBytes:w.valueBytes]
 }
 
 func (l *layer) home(hash uint32) int { return int(hash) & (len(l.slots) - 1) }
