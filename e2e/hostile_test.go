@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,6 +40,9 @@ func TestTwinsAreNoticed(t *testing.T) {
 	stop := b.keepPaying()
 	b.awaitMore(10)
 
+	if original.sawItsKeyElsewhere() {
+		t.Fatal("a validator that runs once has seen a twin")
+	}
 	start(twin)
 	for _, v := range n.nodes[:2] {
 		v.process.stop()
@@ -48,16 +50,39 @@ func TestTwinsAreNoticed(t *testing.T) {
 		start(v)
 	}
 	// The first to notice falls silent, so the other may never.
-	await(t, "a twin to see the other's votes", func() bool {
-		return slices.ContainsFunc([]*node{twin, original}, func(v *node) bool {
-			log, _ := os.ReadFile(v.home.Path("node.log"))
-			return strings.Contains(string(log), "its key runs twice")
-		})
-	})
+	twins := []*node{twin, original}
+	await(t, "a twin to see the other's votes", func() bool { return slices.ContainsFunc(twins, (*node).sawItsKeyElsewhere) })
 	b.awaitMore(50)
 	stop()
 	b.checkReceipts(n.nodes[:3]...)
 	b.checkNewest(n.nodes[:3]...)
+
+	for _, v := range append(twins, n.nodes[:3]...) {
+		v.process.stop()
+		if saw, abstained := v.sawItsKeyElsewhere(), v.hasAbstained(); saw != abstained || saw && !slices.Contains(twins, v) {
+			t.Errorf("%s saw its key elsewhere: %t, and abstained: %t", v.name, saw, abstained)
+		}
+	}
+}
+
+// keyElsewhere does not match the same warning about a signer's file that is missing.
+var keyElsewhere = regexp.MustCompile(`its key runs twice.*missing"?[=:]false`)
+
+func (v *node) sawItsKeyElsewhere() bool {
+	log, _ := os.ReadFile(v.home.Path("node.log"))
+	return keyElsewhere.Match(log)
+}
+
+// hasAbstained reads the signer's file of a node that has stopped.
+func (v *node) hasAbstained() bool {
+	s, err := signer.Open(config.Data(v.home.Path("data")).SignerFile(), nil, nil)
+	check(v.t, err)
+	defer s.Close()
+	record := s.Record()
+	if record.Lost {
+		v.t.Fatalf("%s has no signer's file", v.name)
+	}
+	return record.Abstain > 0
 }
 
 // clone copies a node that has not started, keys and all, and gives the copy ports of its own.
