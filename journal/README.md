@@ -1,0 +1,39 @@
+# Journal
+
+Why the system is as it is. Each entry gives a problem, the options, what was measured, and what went wrong.
+[docs/architecture.md](../docs/architecture.md) has the result, and the words that are used here.
+
+| Entry | Question |
+|---|---|
+| **Execution** | |
+| [bundles](bundles.md) | How can legs in several processes apply together without a call for each? |
+| [executor](executor.md) | How does each segment run once, and a slow application hold up no other? |
+| **Consensus** | |
+| [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |
+| [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
+| [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |
+| **Transactions on their way** | |
+| [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |
+| [signatures](signatures.md) | How cheap can the node's largest cost be made? |
+| [mesh](mesh.md) | How do votes stay ahead of batches, and who counts as up? |
+| [batch-log](batch-log.md) | How are millions of batches found by digest, without an index in memory? |
+| **History and clients** | |
+| [receipts](receipts.md) | How does a receipt get out soon, and a duplicate find it? |
+| [receipt-index](receipt-index.md) | How is a receipt found by its ID, cheaply and never wrongly? |
+| [client-trust](client-trust.md) | What may a client believe of a reply that has no proof? |
+| [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
+| **Applications** | |
+| [application-protocol](application-protocol.md) | What crosses the process boundary, and how often? |
+| [kit-api](kit-api.md) | How little can an application's author write? |
+| [store](store.md) | How does the kit hash, branch, prove and save its state in time? |
+| [money](money.md) | Where do the twelve applications keep their balances? |
+| [abci](abci.md) | How does an ABCI application, which cannot branch, take part? |
+| **Operating** | |
+| [processes](processes.md) | Who starts a validator's thirteen processes, and how do they end? |
+| [page](page.md) | What web page can a busy validator afford? |
+| [guides](guides.md) | What keeps the guides true, and what should raise an alert? |
+| **Testing** | |
+| [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |
+| [checker](checker.md) | How is every receipt and read checked while a run goes on? |
+| [adversaries](adversaries.md) | How are dishonest validators built, and what did they break? |
+| [simulation](simulation.md) | How does one seed repeat a whole network's faults exactly? |
