@@ -18,6 +18,10 @@ linters:
           deny:
             - {pkg: tidewater.example/megablock/internal/node, desc: only commands wire a node}
             - {pkg: tidewater.example/megablock/cmd, desc: commands are not libraries}
+        errors-are-handled:
+          files: ["!**/*test/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/must, desc: only tests may panic on an error}
         node-knows-no-application:
           files: ["**/internal/**", "!**/cmd/**", "!**/apps/**", "!**/internal/testnet/**", "!$test"]
           deny:

@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write testdata/vectors.txt anew; that changes the protocol")
@@ -24,8 +25,8 @@ var (
 	key  = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 	call = format.EncodeCall("transfer", format.Address{0: 2}.Value(), format.Text("USD"), format.Uint(300), format.Bytes([]byte{0xff}))
 
-	single = must(format.Draft{Network: "tidewater", Salt: 7, Expiry: 60, Legs: []format.Leg{{App: "ledger", Call: call}}}.Sign(key))
-	bundle = must(format.Draft{
+	single = must.Get(format.Draft{Network: "tidewater", Salt: 7, Expiry: 60, Legs: []format.Leg{{App: "ledger", Call: call}}}.Sign(key))
+	bundle = must.Get(format.Draft{
 		Network: "tidewater", Salt: 8, Expiry: 300, Memo: []byte("memo"),
 		Legs: []format.Leg{{App: "lending", Call: []byte{1}}, {App: "exchange", Call: []byte{2}}},
 	}.Sign(key))
@@ -47,13 +48,6 @@ var (
 	})
 	receipt = results.Receipt(5, 0, 1, 0)
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func sealed(m format.Manifest) *format.Manifest {
 	m.Root = m.CombinedRoot()
@@ -90,7 +84,7 @@ func TestVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if diff := cmp.Diff(string(must(os.ReadFile(path))), got.String()); diff != "" {
+	if diff := cmp.Diff(string(must.Get(os.ReadFile(path))), got.String()); diff != "" {
 		t.Errorf("an encoding has changed (-frozen +now):\n%s", diff)
 	}
 }
@@ -123,7 +117,7 @@ func FuzzTx(f *testing.F) {
 	fuzzCanonical(f, format.ParseTx, func(tx *format.Tx) []byte {
 		tx.Verify()
 		// Signing the same network and legs must give the same bytes up to the memo.
-		again := must(format.Draft{Network: tx.Network(), Expiry: tx.ID.Expiry(), Legs: tx.Legs}.Sign(key)).Signed()
+		again := must.Get(format.Draft{Network: tx.Network(), Expiry: tx.ID.Expiry(), Legs: tx.Legs}.Sign(key)).Signed()
 		const expiryAt = 41
 		return slices.Concat(tx.Bytes[:expiryAt], again[expiryAt:len(again)-1], tx.Bytes[len(again)-1:])
 	}, single.Bytes, bundle.Bytes)
@@ -163,7 +157,7 @@ func FuzzReceipt(f *testing.F) {
 func FuzzCall(f *testing.F) {
 	fuzzCanonical(f, format.ParseCall, func(c format.Call) []byte {
 		for i, arg := range c.Args {
-			c.Args[i] = must(format.ReadValue(arg.String()))
+			c.Args[i] = must.Get(format.ReadValue(arg.String()))
 		}
 		return c.Append(nil)
 	}, call, format.EncodeCall("m", format.Text("12"), format.Text(""), format.Text("0x"), format.Text("a b")))

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -33,7 +34,7 @@ func (n *network) host(dir string, certified bool) *appkit.Host {
 		}
 		return nil
 	}}
-	host := must(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: dir}))
+	host := must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: dir}))
 	n.t.Cleanup(func() { _ = host.Close() })
 	return host
 }
@@ -45,7 +46,7 @@ func startWithApplication(t *testing.T) *network {
 	n.open(0, vfs.NewMem(), Config{Snapshots: true})
 	for i := 1; i < validators; i++ {
 		host := n.host("", true)
-		n.chain.Roots[0] = must(host.Info(n.ctx)).Root
+		n.chain.Roots[0] = must.Get(host.Info(n.ctx)).Root
 		n.open(i, vfs.NewMem(), Config{Applications: []protocol.Application{host}})
 	}
 	n.cluster.Start()
@@ -57,7 +58,7 @@ func startWithApplication(t *testing.T) *network {
 func (n *network) expectRestored(app protocol.Application) protocol.Info {
 	n.t.Helper()
 	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0)
-	info := must(app.Info(n.ctx))
+	info := must.Get(app.Info(n.ctx))
 	if !restored || err != nil || info.Root != n.chain.Roots[0] || info.Height+1 < n.nodes[0].history.Oldest() {
 		n.t.Fatalf("restored: %v, %v; the application is at %+v", restored, err, info)
 	}
@@ -81,7 +82,7 @@ func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
 		// The receipts of the heights that it jumped over come from peers.
 		for height := o.history.Oldest(); height <= info.Height; height++ {
 			meshtest.Await(t, "results to be filled in", func() bool {
-				fate := must(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID))
+				fate := must.Get(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID))
 				if fate.State != history.Pending && fate.State != history.Final {
 					t.Fatalf("a transaction of height %d is %v, and history starts at %d", height, fate.State, o.history.Oldest())
 				}
@@ -105,12 +106,12 @@ func TestHistoryStartsAfterResultsThatNoPeerHas(t *testing.T) {
 		h.Write(t, o.history, 1)
 	}
 	n.check(o.history.Skip(1, 100))
-	meshtest.Await(t, "the gap to be dealt with", func() bool { return len(must(o.history.Missing(1, 1))) == 0 })
+	meshtest.Await(t, "the gap to be dealt with", func() bool { return len(must.Get(o.history.Missing(1, 1))) == 0 })
 	if oldest := o.history.Oldest(); oldest == 1 || oldest > n.nodes[1].history.Oldest() {
 		t.Errorf("history starts at %d, and a peer's at %d", oldest, n.nodes[1].history.Oldest())
 	}
 	for height := o.history.Oldest(); height <= 100; height++ {
-		must(o.history.Megablock(height, true))
+		must.Get(o.history.Megablock(height, true))
 	}
 }
 
@@ -134,7 +135,7 @@ func (m *mortal) Import(ctx context.Context, height format.Height, root format.H
 func TestAnImportResumesAfterACrashAtEveryChunk(t *testing.T) {
 	t.Parallel()
 	n := startWithApplication(t)
-	chunks := must(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0)).Count
+	chunks := must.Get(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0)).Count
 	if chunks < 3 {
 		t.Fatalf("only %d chunks", chunks)
 	}

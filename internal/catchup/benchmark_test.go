@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -51,17 +52,17 @@ func BenchmarkCatchUp(b *testing.B) {
 // replay does what the executor does with the node's own state.
 func (n *network) replay(o *node) {
 	for state := order.New(n.genesis); state.Height() < n.chain.Height(); {
-		block := must(o.Next(n.ctx, state.Height()+1))
+		block := must.Get(o.Next(n.ctx, state.Height()+1))
 		m := block.Manifest
 		var transcript format.Transcript
 		if block.Transcript != nil {
-			transcript = must(format.ParseTranscript(block.Transcript))
+			transcript = must.Get(format.ParseTranscript(block.Transcript))
 		}
 		var segments []int
 		for _, sub := range m.Apps {
 			segments = append(segments, sub.Segments)
 		}
-		settlement := must(state.Order(m.Time, block.Batches).Settle(segments, transcript))
+		settlement := must.Get(state.Order(m.Time, block.Batches).Settle(segments, transcript))
 		n.check(o.history.Append(block, settlement.Record(m, n.genesis.Window), settlement.Results))
 		o.lanes.Ordered(m.Height, block.Batches)
 		state.Advance(settlement)

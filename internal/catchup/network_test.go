@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -85,8 +86,8 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 		old.stop()
 	}
 	o := &node{face: &face{Network: n.cluster.Mesh(i)}, engine: newEngine()}
-	o.log = must(batchlog.Open(dir+"/batches", batchlog.Options{FS: disk}))
-	o.history = must(history.Open(history.Config{
+	o.log = must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: disk}))
+	o.history = must.Get(history.Open(history.Config{
 		Genesis: n.genesis, Dir: dir + "/history", FS: disk, Log: o.log, Retention: history.Retention{Age: time.Second},
 	}))
 	last, _ := o.history.Last()
@@ -128,13 +129,6 @@ func (n *network) check(err error) {
 	}
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // grow decides more heights, which reach the history of validators 1 to 3.
 func (n *network) grow(heights, txs int, slow ...format.Part) {
 	for range heights {
@@ -144,7 +138,7 @@ func (n *network) grow(heights, txs int, slow ...format.Part) {
 			h.Log(n.t, o.log)
 			h.Write(n.t, o.history)
 			for _, app := range o.config.Applications {
-				must(app.Commit(n.ctx, must(app.Info(n.ctx)).Version, h.Manifest.Height))
+				must.Get(app.Commit(n.ctx, must.Get(app.Info(n.ctx)).Version, h.Manifest.Height))
 			}
 		}
 	}
@@ -154,7 +148,7 @@ func (n *network) grow(heights, txs int, slow ...format.Part) {
 // announce makes a node's engine jump to the tip.
 func (n *network) announce(o *node) {
 	if len(n.heights) > 0 {
-		o.engine.Learn(must(certificate.Parse(n.heights[len(n.heights)-1].Certificate)))
+		o.engine.Learn(must.Get(certificate.Parse(n.heights[len(n.heights)-1].Certificate)))
 	}
 }
 
@@ -178,7 +172,7 @@ func (n *network) follow(o *node) (snapshots int) {
 		block, err := o.Next(n.ctx, last+1)
 		if errors.Is(err, execute.ErrRestored) {
 			last, _ = o.history.Last()
-			must(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
+			must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
 			snapshots++
 			continue
 		}
@@ -192,7 +186,7 @@ func (n *network) follow(o *node) (snapshots int) {
 				n.t.Fatalf("a batch of height %d is logged until %d: %v", last+1, entry.Until, err)
 			}
 		}
-		must(o.history.Transcript(last + 1))
+		must.Get(o.history.Transcript(last + 1))
 	}
 }
 
@@ -287,7 +281,7 @@ func (f *face) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, [
 		return
 	}
 	f.Network.Serve(topic, func(ctx context.Context, from mesh.Peer, message []byte) ([]byte, error) {
-		q := must(parseRequest(message))
+		q := must.Get(parseRequest(message))
 		f.asked[q.kind].Add(1)
 		m := f.manner.Load()
 		if m == nil {
@@ -298,7 +292,7 @@ func (f *face) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, [
 			if err != nil {
 				return page{verdict: notYet}
 			}
-			return must(parsePage(reply))
+			return must.Get(parsePage(reply))
 		}).encode(), nil
 	})
 }

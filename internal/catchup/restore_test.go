@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -41,10 +42,10 @@ func TestRestorePastABadPeer(t *testing.T) {
 		for range window + 1 {
 			n.grow(1, 8)
 			n.follow(o)
-			must(o.history.Megablock(n.chain.Height(), true))
-			must(order.Restore(n.genesis, n.heights[n.chain.Height()-1].Manifest, o.history))
+			must.Get(o.history.Megablock(n.chain.Height(), true))
+			must.Get(order.Restore(n.genesis, n.heights[n.chain.Height()-1].Manifest, o.history))
 		}
-		if fate := must(o.history.Lookup(waiting)); fate.State != history.Final {
+		if fate := must.Get(o.history.Lookup(waiting)); fate.State != history.Final {
 			t.Errorf("a transaction that waited across the snapshot is %v", fate.State)
 		}
 	})
@@ -82,12 +83,12 @@ func TestAnOldTransactionIsStillInTheWindowAfterASnapshot(t *testing.T) {
 	n.follow(o)
 
 	last := n.chain.Height()
-	state, old := must(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history)), n.heights[last-3].Batches
+	state, old := must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history)), n.heights[last-3].Batches
 	ordering := state.Order(0, old)
 	if got, want := len(ordering.Queues[0]), len(state.Backlog().Queues[0]); got != want || !state.Has(old[0].Txs[0].ID) {
 		t.Error("a batch that had applied before the snapshot was queued again")
 	}
-	if fate := must(o.history.Lookup(old[0].Txs[0].ID)); fate.State != history.Pruned {
+	if fate := must.Get(o.history.Lookup(old[0].Txs[0].ID)); fate.State != history.Pruned {
 		t.Errorf("a transaction that had applied before the snapshot is %v", fate.State)
 	}
 }
@@ -159,7 +160,7 @@ func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
 		o := n.restart(0, loss, Config{Snapshots: true})
 		last, _ := o.history.Last()
 		seen[last]++
-		must(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
+		must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
 		n.follow(o)
 		n.expectNoneUnknown(o)
 	}

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -58,8 +59,8 @@ func TestThrottleKeepsItsRateAndSharesIt(t *testing.T) {
 
 func FuzzAnswer(f *testing.F) {
 	g, disk := historytest.Genesis(validators, 3, window), vfs.NewMem()
-	chain, log := historytest.NewChain(g), must(batchlog.Open("batches", batchlog.Options{FS: disk}))
-	store := must(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
+	chain, log := historytest.NewChain(g), must.Get(batchlog.Open("batches", batchlog.Options{FS: disk}))
+	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
 	f.Cleanup(func() { _, _ = store.Close(), log.Close() })
 	for range 3 {
 		h := chain.Next(chain.Traffic(20))
@@ -74,7 +75,7 @@ func FuzzAnswer(f *testing.F) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		if reply, err := server.answer(ctx, 0, message); err == nil {
-			must(parsePage(reply))
+			must.Get(parsePage(reply))
 		}
 	})
 }

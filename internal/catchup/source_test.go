@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/wait"
 )
 
@@ -25,7 +26,7 @@ func TestTheTipNeedsNoPeer(t *testing.T) {
 		h := n.chain.Next(n.chain.Traffic(20))
 		h.Log(t, n.nodes[0].log)
 		n.heights = append(n.heights, h)
-		go n.nodes[0].engine.Learn(must(certificate.Parse(h.Certificate)))
+		go n.nodes[0].engine.Learn(must.Get(certificate.Parse(h.Certificate)))
 		n.follow(n.nodes[0])
 	}
 	if status := n.nodes[0].Status(); status.Phase != Live || status.Lag() != 0 {
@@ -44,7 +45,7 @@ func TestAHeightThatNoHistoryHoldsComesFromTheLanes(t *testing.T) {
 			h.Log(t, o.log)
 		}
 		n.heights = append(n.heights, h)
-		n.nodes[0].engine.Learn(must(certificate.Parse(h.Certificate)))
+		n.nodes[0].engine.Learn(must.Get(certificate.Parse(h.Certificate)))
 	}
 	n.follow(n.nodes[0])
 }
@@ -155,7 +156,7 @@ func TestResultsComeFromAPeerThatHasThem(t *testing.T) {
 		h.Write(t, n.nodes[3].history)
 		for _, part := range []format.Part{0, format.NodePart} {
 			want, _ := h.Manifest.SubBlock(part)
-			if must(n.nodes[0].Results(n.ctx, h.Manifest, part)).Root() != want.Results {
+			if must.Get(n.nodes[0].Results(n.ctx, h.Manifest, part)).Root() != want.Results {
 				t.Errorf("other results of part %d", part)
 			}
 		}
@@ -172,8 +173,8 @@ func TestALargeHeightComesInPages(t *testing.T) {
 	h := n.chain.Next(n.chain.Traffic(pageBytes / 29))
 	h.Log(t, n.nodes[2].log)
 	h.Write(t, n.nodes[2].history)
-	n.check(same(must(n.nodes[0].megablock(n.ctx, 1)), h.Megablock))
-	must(n.nodes[0].Results(n.ctx, h.Manifest, 0))
+	n.check(same(must.Get(n.nodes[0].megablock(n.ctx, 1)), h.Megablock))
+	must.Get(n.nodes[0].Results(n.ctx, h.Manifest, 0))
 	if _, _, err := n.nodes[0].past(n.ctx, 1); err != nil {
 		t.Fatal(err)
 	}
@@ -188,7 +189,7 @@ func (n *network) expectNoneUnknown(o *node) {
 	for _, h := range n.heights {
 		for _, batch := range h.Batches {
 			for _, tx := range batch.Txs {
-				if must(o.history.Lookup(tx.ID)).State == history.Unknown {
+				if must.Get(o.history.Lookup(tx.ID)).State == history.Unknown {
 					n.t.Fatalf("a transaction of height %d is unknown", h.Manifest.Height)
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 )
 
 // A fabric is a mesh in memory, on which every message takes the same time.
@@ -106,7 +107,7 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	defer running.Wait()
 	defer cancel()
 	for i, n := range c.nodes {
-		n.Engine, n.chain.work = must(New(c.configOn(f.ports[i]))), 30*time.Millisecond
+		n.Engine, n.chain.work = must.Get(New(c.configOn(f.ports[i]))), 30*time.Millisecond
 		running.Go(func() {
 			if err := n.Run(ctx, n.chain); err != nil {
 				b.Error(err)
@@ -126,7 +127,7 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	var gaps, decisions []time.Duration
 	e, rounds, messages, cpu, last := c.nodes[observer], 0, f.messages.Load(), cpuTime(), time.Now()
 	for height := e.store.height() + 1; b.Loop(); height++ {
-		rounds += must(e.Await(ctx, height)).Round + 1
+		rounds += must.Get(e.Await(ctx, height)).Round + 1
 		gaps, decisions, last = append(gaps, time.Since(last)), append(decisions, time.Since(e.inbox.proposedAt(height))), time.Now()
 	}
 	each := float64(b.N * (validators - len(down)))

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/signer"
 )
 
@@ -243,7 +244,7 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 func TestAbstentionDoesNotHoldUpTheNextHeight(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1)
-	e := must(New(c.config(0)))
+	e := must.Get(New(c.config(0)))
 	defer e.voter.signer.Close()
 	e.voter.chain.Store(new(Chain(c.nodes[0].chain)))
 	check(t, e.voter.signer.Abstain(5))
@@ -264,7 +265,7 @@ func TestAbstentionDoesNotHoldUpTheNextHeight(t *testing.T) {
 func TestProposes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)
-	e := must(New(c.config(0)))
+	e := must.Get(New(c.config(0)))
 	defer e.voter.signer.Close()
 	e.inbox.advance(view{Turn: wire.Turn{Height: 7, Round: 2}})
 	for turn, near := range map[wire.Turn]bool{

@@ -15,14 +15,8 @@ import (
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -34,7 +28,7 @@ func check(t testing.TB, err error) {
 func certificateAt(height format.Height) *certificate.Certificate {
 	m := &format.Manifest{Height: height}
 	m.Root = m.CombinedRoot()
-	return must(certificate.Parse(certificatetest.Sign(testGenesis(1), m, 1)))
+	return must.Get(certificate.Parse(certificatetest.Sign(testGenesis(1), m, 1)))
 }
 
 func TestStoreSurvivesTornWrite(t *testing.T) {
@@ -42,26 +36,26 @@ func TestStoreSurvivesTornWrite(t *testing.T) {
 	whole := 2*recordHeaderBytes + len(first.Bytes) + len(second.Bytes)
 	for size := 0; size < whole; size += 53 {
 		dir := filepath.Join(t.TempDir(), "store")
-		s := must(openStore(dir))
+		s := must.Get(openStore(dir))
 		check(t, s.append(first))
 		check(t, s.append(second))
 		check(t, s.close())
 		check(t, os.Truncate(s.files[0].path, int64(size)))
 
-		s = must(openStore(dir))
+		s = must.Get(openStore(dir))
 		if intact := size >= recordHeaderBytes+len(first.Bytes); (s.get(1) != nil) != intact || s.height() > 1 {
 			t.Fatalf("cut to %d bytes, the store is at height %d", size, s.height())
 		}
 		check(t, s.append(second))
 		check(t, s.close())
-		if tip := must(openStore(dir)).tip(); !bytes.Equal(tip.Bytes, second.Bytes) {
+		if tip := must.Get(openStore(dir)).tip(); !bytes.Equal(tip.Bytes, second.Bytes) {
 			t.Fatalf("cut to %d bytes and written again, the store is at height %d", size, tip.Height)
 		}
 	}
 }
 
 func TestStoreKeepsWhatIsNotReleased(t *testing.T) {
-	s := must(openStore(filepath.Join(t.TempDir(), "store")))
+	s := must.Get(openStore(filepath.Join(t.TempDir(), "store")))
 	defer s.close()
 	expect := func(tip, oldest, gone format.Height) {
 		t.Helper()
@@ -79,13 +73,13 @@ func TestStoreKeepsWhatIsNotReleased(t *testing.T) {
 	s.release(302)
 	expect(302, 303-minKept, 302-minKept)
 	expect(301+maxKept+1, 301+maxKept+1, 302)
-	if files := must(os.ReadDir(s.dir)); len(files) != 1 {
+	if files := must.Get(os.ReadDir(s.dir)); len(files) != 1 {
 		t.Errorf("%d files are left", len(files))
 	}
 }
 
 func TestAheadFillsSmallGapsAndJumpsLargeOnes(t *testing.T) {
-	s := must(openStore(filepath.Join(t.TempDir(), "store")))
+	s := must.Get(openStore(filepath.Join(t.TempDir(), "store")))
 	defer s.close()
 	a, now := newAhead(s), time.Now()
 	expect := func(want format.Height) {
@@ -144,13 +138,13 @@ func TestWALReset(t *testing.T) {
 		}
 		path := filepath.Join(dir, "wal")
 		check(t, wal(path).reset(5))
-		content := must(os.ReadFile(path))
+		content := must.Get(os.ReadFile(path))
 		var got []int32
 		for _, record := range recordsAfter(5, [][]byte{content}) {
 			got = append(got, record.Msg.(types.EventDataRoundState).Round)
 		}
-		if !slices.Equal(got, c.want) || len(content) == 0 || len(must(os.ReadDir(dir))) != 1 {
-			t.Errorf("%s: got %v in %v, want %v", name, got, must(os.ReadDir(dir)), c.want)
+		if !slices.Equal(got, c.want) || len(content) == 0 || len(must.Get(os.ReadDir(dir))) != 1 {
+			t.Errorf("%s: got %v in %v, want %v", name, got, must.Get(os.ReadDir(dir)), c.want)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -56,8 +57,8 @@ func (c *cluster) audit(n *node) {
 func (c *cluster) auditBooks(n *node) {
 	var net [2]uint64
 	for _, app := range vaults {
-		value := must(n.Query(context.Background(), partOf(app), protocol.QueryRequest{Height: c.Newest(), Key: format.EncodeCall("book")})).Value
-		fields := append(must(format.ParseValues(value)), make(format.Values, 5)...)
+		value := must.Get(n.Query(context.Background(), partOf(app), protocol.QueryRequest{Height: c.Newest(), Key: format.EncodeCall("book")})).Value
+		fields := append(must.Get(format.ParseValues(value)), make(format.Values, 5)...)
 		for i, asset := range assets {
 			gained := fields[3+i].Uint - fields[1+i].Uint
 			net[i] += gained
@@ -102,7 +103,7 @@ func (c *cluster) forge(honest *format.Manifest, transcript format.Transcript) *
 	m.Apps, m.Transcript = slices.Clone(m.Apps), transcript.Digest()
 	c.Publish(transcript.Encode())
 	segments := make([]int, len(m.Apps))
-	settlement, err := order.New(c.genesis).Order(m.Time, must(c.Batches(context.Background(), m.Cut, 0))).Settle(segments, transcript)
+	settlement, err := order.New(c.genesis).Order(m.Time, must.Get(c.Batches(context.Background(), m.Cut, 0))).Settle(segments, transcript)
 	if err == nil {
 		m.Node = settlement.Node
 		for part, work := range settlement.Work {
@@ -115,8 +116,8 @@ func (c *cluster) forge(honest *format.Manifest, transcript format.Transcript) *
 
 func (c *cluster) rootAfter(app string, share bundle.Share) format.Hash {
 	host := c.nodes[0].process(app).host.Load()
-	request := protocol.ExecuteRequest{Parent: must(host.Info(context.Background())).Version, Height: 1, Time: c.timeOf(1), Items: share.Items, Seal: true}
-	return must(host.Execute(context.Background(), request)).Root
+	request := protocol.ExecuteRequest{Parent: must.Get(host.Info(context.Background())).Version, Height: 1, Time: c.timeOf(1), Items: share.Items, Seal: true}
+	return must.Get(host.Execute(context.Background(), request)).Root
 }
 
 // tamperings returns every way to change one entry that the test knows.
@@ -152,7 +153,7 @@ func TestVerifierRejectsTamperedTranscripts(t *testing.T) {
 			c := newCluster(t, vaultGenesis(2))
 			c.submit(bundles...)
 			honest := c.propose(0)
-			transcript := must(format.ParseTranscript(must(c.Transcript(context.Background(), honest.Transcript, 0))))
+			transcript := must.Get(format.ParseTranscript(must.Get(c.Transcript(context.Background(), honest.Transcript, 0))))
 			if c.votes(0, c.forge(honest, transcript)) != 2 {
 				t.Fatalf("the forger cannot even copy the honest megablock")
 			}
@@ -183,7 +184,7 @@ func TestVerifierRejectsTamperedManifests(t *testing.T) {
 			[]format.Leg{leg("a", "give", 0, 6), leg("b", "take", 0, 0)},
 		)
 		honest := c.propose(0)
-		transcript := must(format.ParseTranscript(must(c.Transcript(t.Context(), honest.Transcript, 0))))
+		transcript := must.Get(format.ParseTranscript(must.Get(c.Transcript(t.Context(), honest.Transcript, 0))))
 		slices.Reverse(transcript)
 		if c.votes(0, c.forge(honest, transcript)) > 0 {
 			t.Error("a reordering is accepted")
@@ -199,7 +200,7 @@ func TestVerifierRejectsTamperedManifests(t *testing.T) {
 			"a missing sub-block":  func(m *format.Manifest) { m.Apps = m.Apps[:3] },
 			"a missing transcript": func(m *format.Manifest) { m.Transcript = format.Hash{} },
 		} {
-			m := must(format.ParseManifest(honest.Encode()))
+			m := must.Get(format.ParseManifest(honest.Encode()))
 			tamper(m)
 			if m.Root = m.CombinedRoot(); c.votes(0, m) > 0 {
 				t.Errorf("%s is accepted", name)
@@ -236,7 +237,7 @@ func TestBadInputIsRejectedWithoutTrace(t *testing.T) {
 			{"1 panic", []format.Leg{touch, leg("b", "panic", 0, 0)}},
 		} {
 			id := c.submit(bad.legs)[0]
-			trace := must(c.nodes[1].DryRun(t.Context(), c.txs[id]))
+			trace := must.Get(c.nodes[1].DryRun(t.Context(), c.txs[id]))
 			m := c.decide(0)
 			if got := c.nodes[1].outcome(id); got != bad.want || brief(trace.Outcome) != bad.want {
 				t.Errorf("got %s, and %s in a dry run; want %s", got, trace.Outcome, bad.want)
@@ -282,7 +283,7 @@ func TestDryRunTracesEachLeg(t *testing.T) {
 		c := newCluster(t, vaultGenesis(1))
 		id := c.submit([]format.Leg{leg("a", "lend", 0, 10), leg("b", "swap", 1, 0), leg("a", "repay", 0, 0)})[0]
 		root := c.nodes[0].root("a")
-		trace := must(c.nodes[0].DryRun(t.Context(), c.txs[id]))
+		trace := must.Get(c.nodes[0].DryRun(t.Context(), c.txs[id]))
 		if trace.Outcome.Status != format.Applied || len(trace.Legs) != 3 || c.nodes[0].root("a") != root {
 			t.Fatalf("trace %+v", trace)
 		}

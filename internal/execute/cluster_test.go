@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -44,10 +45,10 @@ func newCluster(t testingT, g *genesis.Genesis) *cluster {
 		t: t, genesis: g, txs: map[format.ID]*format.Tx{}, grown: make(chan struct{}),
 		batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
 	}
-	evidence := must(os.MkdirTemp("", "evidence"))
+	evidence := must.Get(os.MkdirTemp("", "evidence"))
 	t.Cleanup(func() { _ = os.RemoveAll(evidence) })
 	for i := range g.Validators {
-		n := &node{cluster: c, self: mesh.Peer(i), evidence: must(os.MkdirTemp(evidence, "")), results: map[resultsKey]format.Results{}}
+		n := &node{cluster: c, self: mesh.Peer(i), evidence: must.Get(os.MkdirTemp(evidence, "")), results: map[resultsKey]format.Results{}}
 		for _, name := range vaults {
 			p := new(process)
 			p.host.Store(openVault(t, g, name, vault))
@@ -72,7 +73,7 @@ func newCluster(t testingT, g *genesis.Genesis) *cluster {
 func (c *cluster) submit(legs ...[]format.Leg) (ids []format.ID) {
 	var txs []*format.Tx
 	for _, legs := range legs {
-		tx := must(format.Draft{Network: "test", Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
+		tx := must.Get(format.Draft{Network: "test", Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
 		txs, ids, c.txs[tx.ID] = append(txs, tx), append(ids, tx.ID), tx
 	}
 	batch := format.NewBatch(0, 1, format.Hash{}, txs)
@@ -92,7 +93,7 @@ func (c *cluster) timeOf(height format.Height) int64 {
 }
 
 func (c *cluster) propose(proposer int) *format.Manifest {
-	return must(format.ParseManifest(must(c.nodes[proposer].Propose(context.Background(), c.round(proposer)))))
+	return must.Get(format.ParseManifest(must.Get(c.nodes[proposer].Propose(context.Background(), c.round(proposer)))))
 }
 
 // votes returns how many validators accept a proposal.
@@ -125,7 +126,7 @@ func (c *cluster) decide(proposer int) *format.Manifest {
 }
 
 func (c *cluster) commit(m *format.Manifest) {
-	block := &execute.Megablock{Manifest: m, HeaderTime: c.timeOf(m.Height + 1), Batches: must(c.Batches(context.Background(), m.Cut, 0))}
+	block := &execute.Megablock{Manifest: m, HeaderTime: c.timeOf(m.Height + 1), Batches: must.Get(c.Batches(context.Background(), m.Cut, 0))}
 	c.mu.Lock()
 	block.Transcript = c.transcripts[m.Transcript]
 	c.blocks, c.unordered = append(c.blocks, block), c.unordered[len(m.Cut):]
@@ -232,7 +233,7 @@ func (n *node) start() {
 	for _, p := range n.processes {
 		config.Applications = append(config.Applications, p)
 	}
-	x := must(execute.New(config))
+	x := must.Get(execute.New(config))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- x.Run(ctx) }()
@@ -252,7 +253,7 @@ func (n *node) restart(name string, app appkit.App) {
 }
 
 func (n *node) root(app string) format.Hash {
-	return must(n.process(app).Info(context.Background())).Root
+	return must.Get(n.process(app).Info(context.Background())).Root
 }
 
 func (n *node) resultsAt(height format.Height, part format.Part) format.Results {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -226,7 +227,7 @@ func TestMinorityThatDiffersStopsUntilMended(t *testing.T) {
 		if odd.Ready() || !errors.Is(err, execute.ErrDissenting) {
 			t.Errorf("the dissenter is ready (%t) or answers (%v)", odd.Ready(), err)
 		}
-		comparison := must(execute.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", vault)))
+		comparison := must.Get(execute.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", vault)))
 		if comparison.Replayed != m.Apps[1].Root || comparison.Differences[0].ID != ids[1] || !strings.Contains(comparison.String(), "take 0 0") {
 			t.Errorf("the replay shows %s", comparison)
 		}
@@ -361,7 +362,7 @@ func TestLanesFollowASnapshot(t *testing.T) {
 		for _, p := range c.nodes[0].processes {
 			config.Applications = append(config.Applications, p)
 		}
-		x := must(execute.New(config))
+		x := must.Get(execute.New(config))
 		go func() { _ = x.Run(t.Context()) }()
 		if err := x.Await(t.Context(), 2); err != nil || lanes.height.Load() != 2 {
 			t.Errorf("the lanes are at height %d: %v", lanes.height.Load(), err)

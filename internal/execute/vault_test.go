@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -152,7 +153,7 @@ func newSerial(t testingT, g *genesis.Genesis) *serial {
 	s := &serial{apps: map[string]*appkit.Host{}, versions: map[string]protocol.Version{}, holdings: map[[2]string]uint64{}}
 	for _, app := range g.Applications {
 		s.apps[app.Name] = openVault(t, g, app.Name, vault)
-		s.versions[app.Name] = must(s.apps[app.Name].Info(context.Background())).Version
+		s.versions[app.Name] = must.Get(s.apps[app.Name].Info(context.Background())).Version
 		for asset, amount := range app.Holdings {
 			s.holdings[[2]string{app.Name, asset}] = amount
 		}
@@ -165,7 +166,7 @@ func (s *serial) run(tx *format.Tx, height format.Height, time int64) string {
 	versions, holdings := maps.Clone(s.versions), maps.Clone(s.holdings)
 	var purse format.Purse
 	for i, leg := range tx.Legs {
-		response := must(s.apps[leg.App].Execute(context.Background(), protocol.ExecuteRequest{
+		response := must.Get(s.apps[leg.App].Execute(context.Background(), protocol.ExecuteRequest{
 			Parent: versions[leg.App], Height: height, Time: time,
 			Items: []protocol.Item{{Sender: tx.Sender(), Legs: []protocol.Leg{{Call: leg.Call, Purse: purse}}}},
 		}))
@@ -193,7 +194,7 @@ func (s *serial) run(tx *format.Tx, height format.Height, time int64) string {
 }
 
 func (s *serial) root(app string) format.Hash {
-	return must(s.apps[app].Seal(context.Background(), s.versions[app]))
+	return must.Get(s.apps[app].Seal(context.Background(), s.versions[app]))
 }
 
 func brief(o format.Outcome) string {
@@ -211,16 +212,9 @@ type testingT interface {
 }
 
 func openVault(t testingT, g *genesis.Genesis, name string, app appkit.App) *appkit.Host {
-	host := must(appkit.Open(app, appkit.Options{Genesis: g, Name: name}))
+	host := must.Get(appkit.Open(app, appkit.Options{Genesis: g, Name: name}))
 	t.Cleanup(func() { _ = host.Close() })
 	return host
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func partOf(app string) format.Part { return format.Part(slices.Index(vaults, app)) }

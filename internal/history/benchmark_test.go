@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 )
 
 const fullHeight = 30_000
@@ -84,20 +85,20 @@ func BenchmarkLookup(b *testing.B) {
 	}
 	b.Run("recent", func(b *testing.B) {
 		for b.Loop() {
-			must(f.Lookup(from(heights[110:]))).Receipt(true)
+			must.Get(f.Lookup(from(heights[110:]))).Receipt(true)
 		}
 	})
 	b.Run("unknown", func(b *testing.B) {
 		for b.Loop() {
 			id := from(heights)
 			id[9]++
-			must(f.Lookup(id))
+			must.Get(f.Lookup(id))
 		}
 	})
 	for name, prove := range map[string]bool{"old": false, "old with proof": true} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				must(f.Lookup(from(heights))).Receipt(prove)
+				must.Get(f.Lookup(from(heights))).Receipt(prove)
 			}
 		})
 	}

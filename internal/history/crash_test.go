@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -21,12 +22,12 @@ import (
 func (f *fixture) stage(heights []*historytest.Height) Snapshot {
 	top, snapshot := heights[len(heights)-1], Snapshot{}
 	add := func(h *historytest.Height) Past {
-		return Past{Certificate: must(certificate.Parse(h.Certificate)), Record: h.Record}
+		return Past{Certificate: must.Get(certificate.Parse(h.Certificate)), Record: h.Record}
 	}
 	for _, h := range heights[max(0, len(heights)-int(f.genesis.Window)):] {
 		snapshot[h.Manifest.Height] = add(h)
 	}
-	for _, height := range must(top.Record.Verify(f.genesis, top.Manifest)) {
+	for _, height := range must.Get(top.Record.Verify(f.genesis, top.Manifest)) {
 		h := heights[height-1]
 		past := add(h)
 		for _, batch := range h.Batches {
@@ -123,14 +124,14 @@ func (f *fixture) checkRecovered(heights []*historytest.Height, synced format.He
 		f.t.Fatalf("history ends at %d, and was synced at %d", last, synced)
 	}
 	if last > 0 {
-		must(order.Restore(f.genesis, heights[last-1].Manifest, f))
+		must.Get(order.Restore(f.genesis, heights[last-1].Manifest, f))
 	}
 	for height := f.Oldest(); height <= synced; height++ {
-		must(f.Megablock(height, true))
+		must.Get(f.Megablock(height, true))
 	}
 	for _, h := range heights[max(last, 25)-25 : last] {
 		for _, tx := range h.Batches[0].Txs {
-			if fate := must(f.Lookup(tx.ID)); fate.State == Unknown {
+			if fate := must.Get(f.Lookup(tx.ID)); fate.State == Unknown {
 				f.t.Fatalf("a transaction of height %d is unknown at height %d", h.Manifest.Height, last)
 			}
 		}

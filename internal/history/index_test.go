@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 )
 
 func TestATransactionIsPendingFromOrderingUntilItsResultIsHere(t *testing.T) {
@@ -53,7 +54,7 @@ func TestResultsThatWerePassedOverAreMissingUntilAddedOrAbandoned(t *testing.T) 
 	chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
 	expectMissing := func(part format.Part, want ...format.Height) {
 		t.Helper()
-		if got := must(f.Missing(part, 2)); !slices.Equal(got, want) {
+		if got := must.Get(f.Missing(part, 2)); !slices.Equal(got, want) {
 			t.Fatalf("part %d misses heights %v, want %v", part, got, want)
 		}
 	}
@@ -134,7 +135,7 @@ func TestLookupAgreesWithAMap(t *testing.T) {
 				want = Pending
 			}
 			mayBePruned := want == Final && ordered[tx.ID] < f.Oldest() || want == Unknown && tx.ID.Expiry() < f.Oldest()
-			if mayBePruned && must(f.Lookup(tx.ID)).State == Pruned {
+			if mayBePruned && must.Get(f.Lookup(tx.ID)).State == Pruned {
 				continue
 			}
 			f.expect(tx.ID, want)

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -24,7 +25,7 @@ func TestPruningByAge(t *testing.T) {
 		if f.check(f.Prune()); f.Oldest() != step.oldest {
 			t.Fatalf("with applications durable at %d the oldest height is %d, want %d", step.durable, f.Oldest(), step.oldest)
 		}
-		must(f.Megablock(step.oldest, true))
+		must.Get(f.Megablock(step.oldest, true))
 	}
 	_, err := f.Megablock(199, false)
 	wantPruned(t, err, 200)
@@ -52,10 +53,10 @@ func TestPruningSparesWorkThatWaits(t *testing.T) {
 
 	f = open(t, g, fs, Retention{})
 	f.expect(stuck.ID, Pending)
-	must(order.Restore(g, must(f.Certificate(200)).Manifest, f))
+	must.Get(order.Restore(g, must.Get(f.Certificate(200)).Manifest, f))
 	f.add(chain.Next(nil))
 	f.expect(stuck.ID, Final)
-	must(f.Megablock(201, true))
+	must.Get(f.Megablock(201, true))
 }
 
 func TestDiskStaysWithinItsRetention(t *testing.T) {

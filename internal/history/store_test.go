@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 )
 
 const window = 10
@@ -32,7 +33,7 @@ func open(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retention) *fix
 	if fs == vfs.Default {
 		dir = t.TempDir()
 	}
-	log := must(batchlog.Open(dir+"/batches", batchlog.Options{FS: fs, FileBytes: 256 << 10}))
+	log := must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: fs, FileBytes: 256 << 10}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = log.Run(ctx) })
@@ -52,13 +53,6 @@ func open(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retention) *fix
 func start(t testing.TB) (*historytest.Chain, *fixture) {
 	g := historytest.Genesis(4, 3, window)
 	return historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{})
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (f *fixture) check(err error) {
@@ -84,7 +78,7 @@ func (f *fixture) expect(id format.ID, want State) Fate {
 	}
 	if want == Final {
 		receipt, plain := fate.Receipt(true), fate.Receipt(false)
-		f.check(receipt.Verify(must(f.Certificate(fate.Height)).Manifest))
+		f.check(receipt.Verify(must.Get(f.Certificate(fate.Height)).Manifest))
 		if plain.Path = receipt.Path; receipt.ID != id || !bytes.Equal(plain.Append(nil), receipt.Append(nil)) {
 			f.t.Fatalf("receipts of %s: %+v and %+v", id, receipt, plain)
 		}
@@ -109,7 +103,7 @@ func TestMegablockListsWhatAHeightSettled(t *testing.T) {
 	}
 	f.check(f.AddResults(2, 1, second.Results[1]))
 
-	m := must(f.Megablock(2, true))
+	m := must.Get(f.Megablock(2, true))
 	var got [][]byte
 	for _, sub := range m.Parts {
 		for i, segment := range sub.Segments {
@@ -169,7 +163,7 @@ func TestStoreRefusesAnotherGenesisAndAGap(t *testing.T) {
 
 func TestCacheLoadsOnceAndKeepsItsBounds(t *testing.T) {
 	c, loads := newCache[int](3, 10, func(v int) int { return v }), 0
-	get := func(key int) { must(c.get(key, func() (int, error) { loads++; return key, nil })) }
+	get := func(key int) { must.Get(c.get(key, func() (int, error) { loads++; return key, nil })) }
 	var readers sync.WaitGroup
 	for range 8 {
 		readers.Go(func() { get(4) })

@@ -27,6 +27,7 @@ import (
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
 )
 
 const window = 10
@@ -43,11 +44,11 @@ type fixture struct {
 
 func start(t testing.TB, g *genesis.Genesis) *fixture {
 	disk := vfs.NewMem()
-	log := must(batchlog.Open("batches", batchlog.Options{FS: disk}))
+	log := must.Get(batchlog.Open("batches", batchlog.Options{FS: disk}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = log.Run(ctx) })
-	store := must(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
+	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
 	t.Cleanup(func() {
 		cancel()
 		running.Wait()
@@ -58,13 +59,6 @@ func start(t testing.TB, g *genesis.Genesis) *fixture {
 		Latency: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency", Buckets: []float64{0.5, 1}}),
 	}
 	return &fixture{historytest.NewChain(g), t, log, config, New(config)}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (f *fixture) commit(txs []*format.Tx, slow ...format.Part) {
@@ -105,7 +99,7 @@ func TestSummariesFollowASlowApplication(t *testing.T) {
 		t.Fatalf("got %d megablocks, want %d", len(got.Megablocks), len(want))
 	}
 	for i, s := range got.Megablocks {
-		verified := must(certificate.NewVerifier(f.Genesis).Verify(must(f.config.History.Certificate(s.Height)).Bytes))
+		verified := must.Get(certificate.NewVerifier(f.Genesis).Verify(must.Get(f.config.History.Certificate(s.Height)).Bytes))
 		want[i].Time, want[i].Signers, want[i].Proposer = verified.Time, verified.Signers, s.Proposer
 		if !reflect.DeepEqual(*s, want[i]) {
 			t.Errorf("got  %+v\nwant %+v", *s, want[i])
@@ -172,7 +166,7 @@ func TestListingsCoverASubBlock(t *testing.T) {
 	f.commit(f.Traffic(600))
 	var want, got []format.ID
 	failed := 0
-	for _, result := range must(f.config.History.Results(1, 0))[0].List {
+	for _, result := range must.Get(f.config.History.Results(1, 0))[0].List {
 		if want = append(want, result.ID); result.Outcome.Status != format.Applied {
 			failed++
 		}
@@ -194,7 +188,7 @@ func TestListingsCoverASubBlock(t *testing.T) {
 func TestFilesNeedNothingThatThePolicyForbids(t *testing.T) {
 	f := start(t, historytest.Genesis(1, 1, window))
 	forbidden := regexp.MustCompile(`innerHTML|outerHTML|insertAdjacentHTML|document\.write|eval\(| style=| on[a-z]+=|https?://[^"']*`)
-	for _, file := range must(fs.Glob(static, "static/*")) {
+	for _, file := range must.Get(fs.Glob(static, "static/*")) {
 		path := "/page/" + file
 		if file == "static/index.html" {
 			path = "/"
@@ -262,12 +256,12 @@ func BenchmarkViews(b *testing.B) {
 			b.ReportMetric(float64(size), "reply-bytes")
 		})
 	}
-	measure("first watcher", func() []byte { clear(p.summaries[:]); return must(json.Marshal(must(p.recent(r)))) })
-	measure("other watchers", func() []byte { return must(json.Marshal(must(p.recent(r)))) })
-	measure("bundle", func() []byte { return must(json.Marshal(must(p.transaction(r)))) })
-	measure("listing", func() []byte { return must(json.Marshal(must(p.listing(r)))) })
+	measure("first watcher", func() []byte { clear(p.summaries[:]); return must.Get(json.Marshal(must.Get(p.recent(r)))) })
+	measure("other watchers", func() []byte { return must.Get(json.Marshal(must.Get(p.recent(r)))) })
+	measure("bundle", func() []byte { return must.Get(json.Marshal(must.Get(p.transaction(r)))) })
+	measure("listing", func() []byte { return must.Get(json.Marshal(must.Get(p.listing(r)))) })
 	measure("whole megablock", func() (whole []byte) {
-		for _, part := range must(f.config.History.Megablock(1, true)).Parts {
+		for _, part := range must.Get(f.config.History.Megablock(1, true)).Parts {
 			whole = part.Results.Append(whole)
 			for _, segment := range part.Segments {
 				whole = append(whole, slices.Concat(segment.Txs...)...)

@@ -12,15 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	pb "tidewater.example/megablock/proto/megablock/application/v1"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func each[A, B any](list []A, convert func(A) B) []B {
 	converted := make([]B, len(list))
@@ -114,7 +108,7 @@ func checkCodec[T any, M proto.Message](t rapid.TB, value T, generate func(T) M,
 		t.Fatalf("the generated code reads something else (%v):\n%s", err, cmp.Diff(want, got, protocmp.Transform()))
 	}
 	unknownField := []byte{15<<3 | byte(delimited), 1, 0}
-	decoded, err := decode(append(must(proto.Marshal(want)), unknownField...))
+	decoded, err := decode(append(must.Get(proto.Marshal(want)), unknownField...))
 	if diff := cmp.Diff(value, decoded, cmpopts.EquateEmpty()); err != nil || diff != "" {
 		t.Fatalf("what the generated code writes reads as something else (%v):\n%s", err, diff)
 	}
@@ -129,7 +123,7 @@ func TestCodecMatchesGeneratedCode(t *testing.T) {
 
 func FuzzDecodeRequest(f *testing.F) {
 	for seed := range 8 {
-		f.Add(must(proto.Marshal(generatedRequest(someRequest.Example(seed)))))
+		f.Add(must.Get(proto.Marshal(generatedRequest(someRequest.Example(seed)))))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if request, err := decodeRequest(b); err == nil {
@@ -140,7 +134,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeResponse(f *testing.F) {
 	for seed := range 8 {
-		f.Add(must(proto.Marshal(generatedResponse(someResponse.Example(seed)))))
+		f.Add(must.Get(proto.Marshal(generatedResponse(someResponse.Example(seed)))))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		response, err := decodeResponse(b)
@@ -165,19 +159,19 @@ func singles(count int) ExecuteRequest {
 // spared the conversion to this package's types at the receiving end.
 func BenchmarkCodec(b *testing.B) {
 	request := singles(10_000)
-	response := must(echo{}.Execute(b.Context(), request))
+	response := must.Get(echo{}.Execute(b.Context(), request))
 	b.Run("ours", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			must(decodeRequest(encodeRequest(&request)))
-			must(decodeResponse(encodeResponse(&response)))
+			must.Get(decodeRequest(encodeRequest(&request)))
+			must.Get(decodeResponse(encodeResponse(&response)))
 		}
 	})
 	b.Run("generated", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			must(0, proto.Unmarshal(must(proto.Marshal(generatedRequest(request))), new(pb.ExecuteRequest)))
-			must(0, proto.Unmarshal(must(proto.Marshal(generatedResponse(response))), new(pb.ExecuteResponse)))
+			must.Get(0, proto.Unmarshal(must.Get(proto.Marshal(generatedRequest(request))), new(pb.ExecuteRequest)))
+			must.Get(0, proto.Unmarshal(must.Get(proto.Marshal(generatedResponse(response))), new(pb.ExecuteResponse)))
 		}
 	})
 }

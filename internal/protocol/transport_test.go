@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	pb "tidewater.example/megablock/proto/megablock/application/v1"
 )
 
@@ -68,7 +69,7 @@ func (e echo) Import(_ context.Context, height format.Height, root format.Hash, 
 
 // newSocket avoids t.TempDir, whose names can be too long for a socket.
 func newSocket(t testing.TB) Endpoint {
-	dir := must(os.MkdirTemp("", "protocol"))
+	dir := must.Get(os.MkdirTemp("", "protocol"))
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	return Endpoint{Address: "unix:" + filepath.Join(dir, "socket")}
 }
@@ -88,14 +89,14 @@ func serve(t testing.TB, listener *Listener, app Application) (stop func()) {
 }
 
 func dial(t testing.TB, e Endpoint) *Client {
-	client := must(Dial(e))
+	client := must.Get(Dial(e))
 	t.Cleanup(func() { client.Close() })
 	return client
 }
 
 func connect(t testing.TB, app Application) *Client {
 	socket := newSocket(t)
-	serve(t, must(Listen(t.Context(), socket)), app)
+	serve(t, must.Get(Listen(t.Context(), socket)), app)
 	return dial(t, socket)
 }
 
@@ -103,15 +104,15 @@ func TestCallsCrossUnchanged(t *testing.T) {
 	ctx := t.Context()
 	calls := func(app Application) []any {
 		return []any{
-			must(app.Info(ctx)),
-			must(app.Execute(ctx, singles(100_000))),
-			must(app.Seal(ctx, 5)),
-			must(app.Commit(ctx, 5, 7)),
-			must(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true})),
-			must(app.Export(ctx, 7, 3)),
-			must(app.Import(ctx, 7, format.Hash{4}, nil)),
-			must(app.Import(ctx, 7, format.Hash{4}, []byte{})),
-			must(app.Import(ctx, 7, format.Hash{4}, make([]byte, MaxChunkBytes))),
+			must.Get(app.Info(ctx)),
+			must.Get(app.Execute(ctx, singles(100_000))),
+			must.Get(app.Seal(ctx, 5)),
+			must.Get(app.Commit(ctx, 5, 7)),
+			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true})),
+			must.Get(app.Export(ctx, 7, 3)),
+			must.Get(app.Import(ctx, 7, format.Hash{4}, nil)),
+			must.Get(app.Import(ctx, 7, format.Hash{4}, []byte{})),
+			must.Get(app.Import(ctx, 7, format.Hash{4}, make([]byte, MaxChunkBytes))),
 		}
 	}
 	want, got := calls(echo{}), calls(connect(t, echo{}))
@@ -124,13 +125,13 @@ func TestCallsCrossUnchanged(t *testing.T) {
 
 func TestStockGRPCClientIsServed(t *testing.T) {
 	socket := newSocket(t)
-	serve(t, must(Listen(t.Context(), socket)), echo{})
-	conn := must(grpc.NewClient(socket.Address, grpc.WithTransportCredentials(insecure.NewCredentials())))
+	serve(t, must.Get(Listen(t.Context(), socket)), echo{})
+	conn := must.Get(grpc.NewClient(socket.Address, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
 	service := pb.File_megablock_application_v1_application_proto.Services().Get(0)
 	var got pb.ExecuteResponse
 	err := conn.Invoke(t.Context(), fmt.Sprintf("/%s/Execute", service.FullName()), generatedRequest(singles(3)), &got)
-	if want := generatedResponse(must(echo{}.Execute(t.Context(), singles(3)))); err != nil || !proto.Equal(&got, want) {
+	if want := generatedResponse(must.Get(echo{}.Execute(t.Context(), singles(3)))); err != nil || !proto.Equal(&got, want) {
 		t.Errorf("got %v and %v, want %v", &got, err, want)
 	}
 }
@@ -184,7 +185,7 @@ func TestClientOutlivesTheApplication(t *testing.T) {
 		if _, err := client.Info(ctx); !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("with nobody listening a call returns %v", err)
 		}
-		listener := must(Listen(ctx, socket))
+		listener := must.Get(Listen(ctx, socket))
 		listener.Listener.(*net.UnixListener).SetUnlinkOnClose(false) // as after a kill
 		called := make(chan struct{})
 		stop := serve(t, listener, echo{execute: func(ctx context.Context) ExecuteResponse {
@@ -211,7 +212,7 @@ func TestTLSAdmitsOnlyThePinnedKeys(t *testing.T) {
 		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{name}, ed25519.SeedSize))
 	}
 	public := func(name byte) format.Address { return format.AddressOf(key(name)) }
-	listener := must(Listen(t.Context(), Endpoint{"tls:127.0.0.1:0", key('a'), public('n')}))
+	listener := must.Get(Listen(t.Context(), Endpoint{"tls:127.0.0.1:0", key('a'), public('n')}))
 	serve(t, listener, echo{})
 	for _, c := range []struct {
 		own, peer byte
@@ -236,7 +237,7 @@ func BenchmarkExecuteOverASocket(b *testing.B) {
 		b.Run(fmt.Sprint("items=", count), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				must(client.Execute(b.Context(), request))
+				must.Get(client.Execute(b.Context(), request))
 			}
 		})
 	}

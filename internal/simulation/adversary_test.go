@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 	reports "tidewater.example/megablock/internal/report"
 )
@@ -104,9 +105,9 @@ func (a *adversary) crookedBatch() *format.Batch {
 	if a.does(forgesSignatures, 2) {
 		draft := format.Draft{Network: pick(a.dice, a.genesis.Network, a.genesis.Network, "other"), Salt: a.Uint64(), Legs: a.clients.drawLegs()}
 		draft.Expiry = a.oracle.now().height + 3
-		forged := must(draft.Sign(clientKey))
+		forged := must.Get(draft.Sign(clientKey))
 		if len(a.clients.sent) > 0 && a.oneIn(2) { // its ID is that of one that others have verified
-			forged = must(format.ParseTx(bytes.Clone(a.clients.recent().Bytes)))
+			forged = must.Get(format.ParseTx(bytes.Clone(a.clients.recent().Bytes)))
 		}
 		if forged.Network() == a.genesis.Network {
 			forged.Signature()[40] ^= 1
@@ -134,12 +135,12 @@ func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
 	case (topic == lane.TopicBatch || topic == lane.TopicTranscript) && a.does(withholds, 2):
 		return nil
 	case topic == lane.TopicBatch && len(a.clients.sent) > 0 && a.does(forks, 3):
-		b := must(format.ParseBatch(message))
+		b := must.Get(format.ParseBatch(message))
 		fork := format.NewBatch(b.Lane, b.Seq, b.Prev, append(b.Txs[1:], a.clients.recent()))
 		a.oracle.overhear(topic, fork.Bytes)
 		return fork.Bytes
 	case topic.MaxBytes == reports.MaxMessageBytes && a.does(reportsFalsely, 1):
-		standings := must(reports.Parse(message))
+		standings := must.Get(reports.Parse(message))
 		for i, s := range standings {
 			for j := range s.Reports {
 				s.Reports[j].Root = twist(s.Reports[j].Root)
@@ -177,7 +178,7 @@ func (a *adversary) propose(ctx context.Context, round engine.Round) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	m := must(format.ParseManifest(encoded))
+	m := must.Get(format.ParseManifest(encoded))
 	part := a.IntN(len(m.Apps))
 	switch sub := &m.Apps[part]; {
 	case sub.Legs > 0 && a.does(splitsBundles, 2):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -55,7 +56,7 @@ func (c *clients) drawLegs() []format.Leg {
 }
 
 func (c *clients) sign(expiry format.Height, legs []format.Leg) *format.Tx {
-	tx := must(format.Draft{Network: c.genesis.Network, Salt: uint64(len(c.sent)), Expiry: expiry, Legs: legs}.Sign(clientKey))
+	tx := must.Get(format.Draft{Network: c.genesis.Network, Salt: uint64(len(c.sent)), Expiry: expiry, Legs: legs}.Sign(clientKey))
 	c.sent, c.genuine[string(tx.Bytes)] = append(c.sent, tx), true
 	return tx
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 )
 
 // consensus stands in for the engines of all validators. It is safe by
@@ -167,7 +168,7 @@ func (c *consensus) decide(manifest []byte, voters []int) {
 	if c.oracle.decide(p); c.ctx.Err() != nil {
 		return
 	}
-	decided := must(certificate.Parse(certificatetest.Sign(c.genesis, p.Manifest, time.Now().UnixMilli(), voters...)))
+	decided := must.Get(certificate.Parse(certificatetest.Sign(c.genesis, p.Manifest, time.Now().UnixMilli(), voters...)))
 	decided.Signers = voters
 	c.certificates = append(c.certificates, decided)
 	c.round, c.locked = engine.Round{Height: decided.Height + 1, Time: decided.Time}, nil

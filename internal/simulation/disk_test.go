@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/must"
 )
 
 const usualSyncTime = 20 * ms
@@ -69,7 +71,7 @@ func survives(fs *vfs.MemFS, entries [][]byte) bool {
 	names, _ := fs.List(logDir)
 	entries = slices.Clone(entries)
 	for _, name := range names {
-		data := must(io.ReadAll(must(fs.Open(fs.PathJoin(logDir, name)))))
+		data := must.Get(io.ReadAll(must.Get(fs.Open(fs.PathJoin(logDir, name)))))
 		entries = slices.DeleteFunc(entries, func(entry []byte) bool { return bytes.Contains(data, entry) })
 	}
 	return len(entries) == 0

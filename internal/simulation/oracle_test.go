@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 )
 
 // The oracle hears everything, runs every proposal serially, and is told of each
@@ -57,7 +58,7 @@ func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 	switch topic {
 	case lane.TopicBatch:
 		if digest := format.Sum(message); o.batches[digest] == nil {
-			o.batches[digest] = must(format.ParseBatch(message))
+			o.batches[digest] = must.Get(format.ParseBatch(message))
 		}
 	case lane.TopicTranscript:
 		o.transcripts[format.Sum(message)] = message
@@ -66,7 +67,7 @@ func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 
 // judge runs a manifest for the next height.
 func (o *oracle) judge(encoded []byte) *proposal {
-	p := &proposal{Manifest: must(format.ParseManifest(encoded)), encoded: encoded}
+	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded)), encoded: encoded}
 	var (
 		txs        []*format.Tx
 		transcript format.Transcript
@@ -87,7 +88,7 @@ func (o *oracle) judge(encoded []byte) *proposal {
 		return p
 	}
 	if encoded := o.transcripts[p.Transcript]; encoded != nil {
-		p.data, transcript = append(p.data, encoded), must(format.ParseTranscript(encoded))
+		p.data, transcript = append(p.data, encoded), must.Get(format.ParseTranscript(encoded))
 	}
 	p.after, p.flaw = o.now().next(p.Manifest, txs, transcript)
 	return p

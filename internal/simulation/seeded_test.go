@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater.example/megablock/internal/must"
 )
 
 // seedRuntime seeds the scheduler. It is nil but in a seeded build.
@@ -109,13 +111,13 @@ func seededBinary(t *testing.T, edits ...edit) string {
 		if len(edits) > 0 {
 			t.Skip("this needs the sources: use go test")
 		}
-		return must(os.Executable())
+		return must.Get(os.Executable())
 	}
 	sources := map[string]string{}
-	library := filepath.Join(strings.TrimSpace(string(must(exec.Command("go", "env", "GOROOT").Output()))), "src")
+	library := filepath.Join(strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOROOT").Output()))), "src")
 	for root, edits := range map[string][]edit{
-		library:                     runtimeEdits,
-		must(filepath.Abs("../..")): append(append(edits, scaleEdits...), seededBuild),
+		library:                         runtimeEdits,
+		must.Get(filepath.Abs("../..")): append(append(edits, scaleEdits...), seededBuild),
 	} {
 		for _, e := range edits {
 			if err := e.apply(root, sources); err != nil {
@@ -135,7 +137,7 @@ func seededBinary(t *testing.T, edits ...edit) string {
 	for path, source := range sources {
 		replace[path] = write(fmt.Sprint(len(replace), ".go"), []byte(source))
 	}
-	overlay, binary := write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace}))), filepath.Join(dir, "simulation")
+	overlay, binary := write("overlay.json", must.Get(json.Marshal(map[string]any{"Replace": replace}))), filepath.Join(dir, "simulation")
 	build := exec.Command("go", "test", "-c", "-trimpath", "-vet=off", "-overlay", overlay, "-o", binary)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
@@ -163,11 +165,4 @@ func (e edit) apply(root string, sources map[string]string) error {
 	}
 	sources[path] = old.ReplaceAllString(sources[path], e.new)
 	return nil
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

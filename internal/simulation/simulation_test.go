@@ -19,6 +19,8 @@ import (
 	"testing/cryptotest"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/internal/must"
 )
 
 var (
@@ -50,7 +52,7 @@ type report struct {
 func TestSeeds(t *testing.T) {
 	binary := seededBinary(t)
 	if *keepFlag != "" {
-		if err := os.WriteFile(*keepFlag, must(os.ReadFile(binary)), 0o755); err != nil {
+		if err := os.WriteFile(*keepFlag, must.Get(os.ReadFile(binary)), 0o755); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -152,15 +154,15 @@ func runWorker(ctx context.Context, binary string, seeds []uint64, env []string,
 	watchdog := time.AfterFunc(seedTimeout, cancel)
 	defer watchdog.Stop()
 	worker := exec.CommandContext(ctx, binary, "-test.run=^TestWorker$", fmt.Sprint("-story=", *storyFlag))
-	list := strings.Trim(string(must(json.Marshal(seeds))), "[]")
+	list := strings.Trim(string(must.Get(json.Marshal(seeds))), "[]")
 	worker.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=1", workerVariable + "=" + list})
 	// A worker that is stopped cannot remove its own files.
-	dir := must(os.MkdirTemp("", "simulation"))
+	dir := must.Get(os.MkdirTemp("", "simulation"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	worker.Env = append(worker.Env, "TMPDIR="+dir, "GOTMPDIR="+dir)
 	var stderr strings.Builder
 	worker.Stderr = &stderr
-	lines := bufio.NewScanner(must(worker.StdoutPipe()))
+	lines := bufio.NewScanner(must.Get(worker.StdoutPipe()))
 	err := worker.Start()
 	for err == nil && lines.Scan() {
 		var r report
@@ -199,7 +201,7 @@ func TestWorker(t *testing.T) {
 				r = newWorld(seed, dir).run()
 			})
 		})
-		fmt.Printf("%s%s\n", reportPrefix, must(json.Marshal(r)))
+		fmt.Printf("%s%s\n", reportPrefix, must.Get(json.Marshal(r)))
 		// Twice, so that no sync.Pool hands the next seed something of this one's.
 		runtime.GC()
 		runtime.GC()

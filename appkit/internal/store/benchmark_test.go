@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -46,7 +47,7 @@ func benchOptions(b *testing.B) Options {
 
 // transfers reads and writes uniformly chosen keys, two to an item.
 func transfers(s *Store, parent protocol.Version, writes int) protocol.Version {
-	d := must(s.Begin(parent, 0, writes))
+	d := must.Get(s.Begin(parent, 0, writes))
 	var a account
 	for i := range writes {
 		key, value := a.at(rand.IntN(*benchKeys), uint64(parent))
@@ -56,7 +57,7 @@ func transfers(s *Store, parent protocol.Version, writes int) protocol.Version {
 		}
 	}
 	id, _, err := d.Finish()
-	return must(id, err)
+	return must.Get(id, err)
 }
 
 // A stopwatch adds up the wall time and the whole process's CPU time of one step.
@@ -64,7 +65,7 @@ type stopwatch struct{ wall, cpu time.Duration }
 
 func processCPU() time.Duration {
 	var usage syscall.Rusage
-	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	must.Get(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -80,7 +81,7 @@ func (w *stopwatch) report(b *testing.B, name string) {
 }
 
 func reportMemory(b *testing.B, s *Store) {
-	must(0, s.saver.save())
+	must.Get(0, s.saver.save())
 	runtime.GC()
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)
@@ -101,13 +102,13 @@ func BenchmarkHeight(b *testing.B) {
 			options.Keep, options.Archive = c.keep, c.archive
 			s := open(b, options)
 			var execute, seal, commit, save stopwatch
-			id, cpu := must(s.Info()).Version, processCPU()
+			id, cpu := must.Get(s.Info()).Version, processCPU()
 			for height := format.Height(1); b.Loop(); height++ {
 				execute.time(func() { id = transfers(s, id, benchWrites) })
-				seal.time(func() { must(s.Seal(id)) })
-				commit.time(func() { must(s.Commit(b.Context(), id, height)) })
+				seal.time(func() { must.Get(s.Seal(id)) })
+				commit.time(func() { must.Get(s.Commit(b.Context(), id, height)) })
 				if height%5 == 0 {
-					save.time(func() { must(0, s.saver.save()) })
+					save.time(func() { must.Get(0, s.saver.save()) })
 				}
 			}
 			b.ReportMetric((processCPU()-cpu).Seconds()*1000/float64(b.N), "all-cpu-ms")
@@ -124,14 +125,14 @@ func BenchmarkHeight(b *testing.B) {
 func BenchmarkReplay(b *testing.B) {
 	const heights = 32
 	s := open(b, benchOptions(b))
-	id := must(s.Info()).Version
+	id := must.Get(s.Info()).Version
 	for height := format.Height(heights); b.Loop(); height += heights {
 		for range heights {
 			parent := id
 			id = transfers(s, parent, benchWrites)
 			s.Release(parent)
 		}
-		must(s.Commit(b.Context(), id, height))
+		must.Get(s.Commit(b.Context(), id, height))
 	}
 	b.ReportMetric(float64(b.N*heights*benchWrites)/b.Elapsed().Seconds(), "writes/s")
 }
@@ -141,7 +142,7 @@ func BenchmarkPasses(b *testing.B) {
 	const passes = 5000
 	s := open(b, benchOptions(b))
 	for b.Loop() {
-		id := must(s.Info()).Version
+		id := must.Get(s.Info()).Version
 		for range passes {
 			parent := id
 			id = transfers(s, parent, 8)
@@ -160,7 +161,7 @@ func BenchmarkProve(b *testing.B) {
 	for b.Loop() {
 		key, _ := a.at(rand.IntN(*benchKeys), 0)
 		_, encoded, err := reader.Prove(key)
-		size = len(must(encoded, err))
+		size = len(must.Get(encoded, err))
 	}
 	b.ReportMetric(float64(size), "B/proof")
 }
@@ -171,19 +172,19 @@ func BenchmarkStart(b *testing.B) {
 	for b.Loop() {
 		options := benchOptions(b)
 		var s *Store
-		genesis.time(func() { s = must(Open(options)) })
-		must(0, s.Close())
-		restart.time(func() { s = must(Open(options)) })
+		genesis.time(func() { s = must.Get(Open(options)) })
+		must.Get(0, s.Close())
+		restart.time(func() { s = must.Get(Open(options)) })
 
 		options.Dir, options.Genesis = b.TempDir(), func(*Genesis) error { return nil }
-		other, root := must(Open(options)), must(s.Info()).Root
-		for progress := must(other.Import(1, root, nil)); !progress.Done; {
+		other, root := must.Get(Open(options)), must.Get(s.Info()).Root
+		for progress := must.Get(other.Import(1, root, nil)); !progress.Done; {
 			var chunk protocol.Chunk
-			export.time(func() { chunk = must(s.Export(0, progress.Missing[0])) })
-			imports.time(func() { progress = must(other.Import(1, root, chunk.Data)) })
+			export.time(func() { chunk = must.Get(s.Export(0, progress.Missing[0])) })
+			imports.time(func() { progress = must.Get(other.Import(1, root, chunk.Data)) })
 		}
-		must(0, s.Close())
-		must(0, other.Close())
+		must.Get(0, s.Close())
+		must.Get(0, other.Close())
 	}
 	genesis.report(b, "genesis")
 	restart.report(b, "restart")

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -41,13 +42,13 @@ func (fs exclusiveLinks) Link(oldName, newName string) error {
 
 // fingerprint stands for the names and contents of everything under a path.
 func fingerprint(fs vfs.FS, path string) string {
-	if !must(fs.Stat(path)).IsDir() {
-		file, sum := must(fs.Open(path)), sha256.New()
+	if !must.Get(fs.Stat(path)).IsDir() {
+		file, sum := must.Get(fs.Open(path)), sha256.New()
 		defer file.Close()
-		must(io.Copy(sum, file))
+		must.Get(io.Copy(sum, file))
 		return fmt.Sprintf("%s=%x", path, sum.Sum(nil))
 	}
-	entries := must(fs.List(path))
+	entries := must.Get(fs.List(path))
 	slices.Sort(entries)
 	for i, name := range entries {
 		entries[i] = fingerprint(fs, fs.PathJoin(path, name))
@@ -98,23 +99,23 @@ func TestCrashAtEveryWrite(t *testing.T) {
 			return options
 		}
 		all := crashes(func(fs vfs.FS, durable *atomic.Int64) {
-			s := must(Open(optionsOn(fs)))
+			s := must.Get(Open(optionsOn(fs)))
 			for h := 1; h <= heights; h++ {
 				writes := model{fmt.Sprint("key", h%5): fmt.Sprint(h), fmt.Sprint("key", (h+3)%5): ""}
 				states = append(states, states[h-1].with(writes))
 				if commit(t, s, writes); h%2 == 0 {
-					must(0, s.saver.save())
-					durable.Store(int64(must(s.Info()).Durable))
+					must.Get(0, s.saver.save())
+					durable.Store(int64(must.Get(s.Info()).Durable))
 				}
 			}
-			must(0, s.Close())
+			must.Get(0, s.Close())
 		})
 		for _, c := range all {
 			s, err := Open(optionsOn(c.fs))
 			if err != nil {
 				t.Fatalf("after a crash at %s: %v", c.at, err)
 			}
-			info := must(s.Info())
+			info := must.Get(s.Info())
 			if int64(info.Height) < c.promised || archive && info.Oldest != 0 || int(info.Oldest) > max(int(info.Height)-s.options.Keep, 0) {
 				t.Errorf("after a crash at %s it has %+v, though height %d was durable", c.at, info, c.promised)
 			}
@@ -123,7 +124,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 					t.Fatalf("after a crash at %s: %v", c.at, err)
 				}
 			}
-			must(0, s.Close())
+			must.Get(0, s.Close())
 		}
 		t.Logf("archive %t: %d crashes", archive, len(all))
 	}
@@ -133,33 +134,33 @@ func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 	const height = 9
 	old, imported := model{"old": "1", "bulk1": "old"}, bulk(5, "x")
 	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()
-	chunks := make([][]byte, must(source.Export(0, 0)).Count)
+	chunks := make([][]byte, must.Get(source.Export(0, 0)).Count)
 	for i := range chunks {
-		chunks[i] = must(source.Export(0, i)).Data
+		chunks[i] = must.Get(source.Export(0, i)).Data
 	}
 	all := crashes(func(fs vfs.FS, kept *atomic.Int64) {
-		s := must(Open(optionsFor(fs, old)))
+		s := must.Get(Open(optionsFor(fs, old)))
 		commit(t, s, nil)
 		for _, chunk := range slices.Backward(chunks) {
-			must(s.Import(height, root, chunk))
+			must.Get(s.Import(height, root, chunk))
 			kept.Add(1)
 		}
-		must(0, s.Close())
+		must.Get(0, s.Close())
 	})
 	for _, c := range all {
-		s := must(Open(optionsFor(c.fs, old)))
-		info := must(s.Info())
+		s := must.Get(Open(optionsFor(c.fs, old)))
+		info := must.Get(s.Info())
 		if whole := info.Height == height && info.Root == root; !whole && (info.Root != old.root() || c.promised == int64(len(chunks))) {
 			t.Fatalf("after a crash at %s it has %+v", c.at, info)
 		}
 		fetched := 0
-		for progress := must(s.Import(height, root, nil)); !progress.Done; fetched++ {
-			progress = must(s.Import(height, root, chunks[progress.Missing[0]]))
+		for progress := must.Get(s.Import(height, root, nil)); !progress.Done; fetched++ {
+			progress = must.Get(s.Import(height, root, chunks[progress.Missing[0]]))
 		}
-		if info := must(s.Info()); info.Root != root || info.Durable != height || fetched > len(chunks)-int(c.promised) {
+		if info := must.Get(s.Info()); info.Root != root || info.Durable != height || fetched > len(chunks)-int(c.promised) {
 			t.Fatalf("after a crash at %s it fetched %d chunks, and has %+v", c.at, fetched, info)
 		}
-		must(0, s.Close())
+		must.Get(0, s.Close())
 	}
 	t.Logf("%d crashes", len(all))
 }
@@ -173,28 +174,28 @@ func TestImportReplacesALiveState(t *testing.T) {
 	for h := range 5 {
 		commit(t, s, model{"old": fmt.Sprint(h + 1)})
 	}
-	draft := must(s.Begin(must(s.Info()).Version, 0, 0))
+	draft := must.Get(s.Begin(must.Get(s.Info()).Version, 0, 0))
 	reader, release, _ := s.Read(5)
 	defer release()
 
-	if _, err := s.Import(3, root, must(s.Export(5, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
+	if _, err := s.Import(3, root, must.Get(s.Export(5, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
 		t.Errorf("a chunk of another state returns %v", err)
 	}
-	for progress := must(s.Import(3, root, nil)); !progress.Done; {
-		progress = must(s.Import(3, root, must(source.Export(0, slices.Max(progress.Missing))).Data))
+	for progress := must.Get(s.Import(3, root, nil)); !progress.Done; {
+		progress = must.Get(s.Import(3, root, must.Get(source.Export(0, slices.Max(progress.Missing))).Data))
 	}
 	if _, _, err := draft.Finish(); !errors.Is(err, protocol.ErrUnknownVersion) {
 		t.Errorf("a draft on the old state finishes with %v", err)
 	}
-	if value := must(reader.Get([]byte("old"))); string(value) != "5" {
+	if value := must.Get(reader.Get([]byte("old"))); string(value) != "5" {
 		t.Errorf("a read in progress finds %q", value)
 	}
-	must(s.Commit(t.Context(), must(execute(s, must(s.Info()).Version, model{"new": "1"})), 6))
-	must(0, s.Close())
+	must.Get(s.Commit(t.Context(), must.Get(execute(s, must.Get(s.Info()).Version, model{"new": "1"})), 6))
+	must.Get(0, s.Close())
 
 	s = open(t, options)
 	for height, want := range map[format.Height]model{2: {"old": "2"}, 3: want, 6: want.with(model{"new": "1"})} {
-		must(0, checkHeight(s, height, want))
+		must.Get(0, checkHeight(s, height, want))
 	}
 	if _, _, err := s.Read(4); !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Errorf("a height that the import undid returns %v", err)
@@ -204,7 +205,7 @@ func TestImportReplacesALiveState(t *testing.T) {
 func TestFailedDiskStopsCommits(t *testing.T) {
 	fs := vfs.NewMem()
 	var full atomic.Bool
-	s := must(Open(optionsFor(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s := must.Get(Open(optionsFor(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full.Load() && op.Kind == errorfs.OpFileWrite {
 			return errorfs.ErrInjected
 		}
@@ -215,21 +216,21 @@ func TestFailedDiskStopsCommits(t *testing.T) {
 	s.saver.urgent.Ring()
 	<-s.Failed()
 	full.Store(false)
-	if _, err := s.Commit(t.Context(), must(s.Info()).Version, 2); !errors.Is(err, errorfs.ErrInjected) || must(s.Info()).Durable != 0 {
+	if _, err := s.Commit(t.Context(), must.Get(s.Info()).Version, 2); !errors.Is(err, errorfs.ErrInjected) || must.Get(s.Info()).Durable != 0 {
 		t.Errorf("a later commit returns %v", err)
 	}
 	if err := s.Close(); !errors.Is(err, errorfs.ErrInjected) {
 		t.Errorf("Close returns %v", err)
 	}
-	must(0, checkHeight(open(t, optionsFor(fs, nil)), 0, nil))
+	must.Get(0, checkHeight(open(t, optionsFor(fs, nil)), 0, nil))
 }
 
 func TestDamagedStateIsRefused(t *testing.T) {
 	options := optionsFor(vfs.NewMem(), model{"a": "1", "b": "2"})
-	must(0, must(Open(options)).Close())
-	db := must(pebble.Open("store/state", pebbleOptions(options)))
-	must(0, db.DeleteRange([]byte{entryPrefix, 0x80}, []byte{entryPrefix + 1}, pebble.Sync))
-	must(0, db.Close())
+	must.Get(0, must.Get(Open(options)).Close())
+	db := must.Get(pebble.Open("store/state", pebbleOptions(options)))
+	must.Get(0, db.DeleteRange([]byte{entryPrefix, 0x80}, []byte{entryPrefix + 1}, pebble.Sync))
+	must.Get(0, db.Close())
 	if _, err := Open(options); !errors.Is(err, errDamaged) {
 		t.Errorf("Open returns %v", err)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/proof"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -51,13 +52,6 @@ func (m model) write(to interface{ Set(key, value []byte) }) {
 	}
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // optionsFor never saves unless the test asks.
 func optionsFor(fs vfs.FS, genesis model) Options {
 	return Options{
@@ -67,7 +61,7 @@ func optionsFor(fs vfs.FS, genesis model) Options {
 }
 
 func open(t testing.TB, options Options) *Store {
-	s := must(Open(options))
+	s := must.Get(Open(options))
 	t.Cleanup(func() { s.Close() })
 	return s
 }
@@ -85,8 +79,8 @@ func execute(s *Store, parent protocol.Version, writes model) (protocol.Version,
 
 // commit writes the next height.
 func commit(t testing.TB, s *Store, writes model) {
-	info := must(s.Info())
-	must(s.Commit(t.Context(), must(execute(s, info.Version, writes)), info.Height+1))
+	info := must.Get(s.Info())
+	must.Get(s.Commit(t.Context(), must.Get(execute(s, info.Version, writes)), info.Height+1))
 }
 
 // checkHeight reads and proves every key of want, and one that is absent.
@@ -143,8 +137,8 @@ type machine struct {
 var someKeys = strings.Split("abcdefgh", "")
 
 func (m *machine) start(options Options) {
-	m.store, m.committed = must(Open(options)), &modelVersion{after: []model{m.heights[m.height]}}
-	m.named = map[protocol.Version]*modelVersion{must(m.store.Info()).Version: m.committed}
+	m.store, m.committed = must.Get(Open(options)), &modelVersion{after: []model{m.heights[m.height]}}
+	m.named = map[protocol.Version]*modelVersion{must.Get(m.store.Info()).Version: m.committed}
 }
 
 func (m *machine) stop(t *rapid.T) {
@@ -152,7 +146,7 @@ func (m *machine) stop(t *rapid.T) {
 		d.Discard()
 	}
 	m.drafts = nil
-	if must(0, m.store.Close()); m.store.forest.Bytes() != 0 {
+	if must.Get(0, m.store.Close()); m.store.forest.Bytes() != 0 {
 		t.Fatal("a tree was never released")
 	}
 }
@@ -171,7 +165,7 @@ func (m *machine) begin(t *rapid.T) {
 	if rewind > 0 {
 		parent = &modelVersion{parent.parent, parent.after[:len(parent.after)-rewind]}
 	}
-	m.drafts = append(m.drafts, modelDraft{must(m.store.Begin(id, rewind, 0)), &modelVersion{parent, []model{parent.state()}}})
+	m.drafts = append(m.drafts, modelDraft{must.Get(m.store.Begin(id, rewind, 0)), &modelVersion{parent, []model{parent.state()}}})
 }
 
 func (m *machine) item(t *rapid.T) {
@@ -226,7 +220,7 @@ func (m *machine) execute(t *rapid.T) {
 }
 
 func (m *machine) seal(t *rapid.T) {
-	if id := m.pick(t); must(m.store.Seal(id)) != m.named[id].state().root() {
+	if id := m.pick(t); must.Get(m.store.Seal(id)) != m.named[id].state().root() {
 		t.Fatalf("wrong root for %v", m.named[id].state())
 	}
 }
@@ -241,7 +235,7 @@ func (m *machine) release(t *rapid.T) {
 func (m *machine) commit(t *rapid.T) {
 	id := m.pick(t)
 	m.height += format.Height(rapid.IntRange(1, 2).Draw(t, "heights"))
-	must(m.store.Commit(m.Context(), id, m.height))
+	must.Get(m.store.Commit(m.Context(), id, m.height))
 	m.committed, m.heights[m.height] = m.named[id], m.named[id].state()
 	maps.DeleteFunc(m.named, func(_ protocol.Version, v *modelVersion) bool { return !v.descends(m.committed) })
 }
@@ -256,7 +250,7 @@ func (m *machine) read(t *rapid.T) {
 }
 
 func (m *machine) check(t *rapid.T) {
-	if info := must(m.store.Info()); info.Height != m.height || info.Root != m.committed.state().root() || m.named[info.Version] != m.committed {
+	if info := must.Get(m.store.Info()); info.Height != m.height || info.Root != m.committed.state().root() || m.named[info.Version] != m.committed {
 		t.Fatalf("at height %d Info returns %+v", m.height, info)
 	}
 	if got, want := slices.Sorted(maps.Keys(m.store.versions)), slices.Sorted(maps.Keys(m.named)); !slices.Equal(got, want) {
@@ -278,7 +272,7 @@ func TestStoreMatchesModel(test *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"begin": m.begin, "item": m.item, "finish": m.finish, "execute": m.execute, "seal": m.seal,
 			"release": m.release, "commit": m.commit, "read": m.read, "": m.check,
-			"save":    func(*rapid.T) { must(0, m.store.saver.save()) },
+			"save":    func(*rapid.T) { must.Get(0, m.store.saver.save()) },
 			"restart": func(t *rapid.T) { m.stop(t); m.start(options) },
 		})
 	})
@@ -292,17 +286,17 @@ func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 	const heights = 400
 	s := open(t, options)
 	commitUpTo := func(last format.Height) {
-		for h := must(s.Info()).Height + 1; h <= last; h++ {
+		for h := must.Get(s.Info()).Height + 1; h <= last; h++ {
 			commit(t, s, model{"a": fmt.Sprint(h), "b": fmt.Sprint(h)})
 		}
 	}
 	commitUpTo(100) // These will be revived while they are being pruned.
-	must(0, s.Close())
+	must.Get(0, s.Close())
 	s = open(t, options)
 	var workers sync.WaitGroup
 	for range 4 {
 		workers.Go(func() {
-			for info := must(s.Info()); info.Height < heights; info = must(s.Info()) {
+			for info := must.Get(s.Info()); info.Height < heights; info = must.Get(s.Info()) {
 				n := fmt.Sprint(info.Height)
 				want := model{"a": n, "b": n}
 				for _, h := range []format.Height{info.Height, info.Oldest} {
@@ -334,9 +328,9 @@ func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 
 func TestChainedPassesKeepReadsShallow(t *testing.T) {
 	s := open(t, optionsFor(vfs.NewMem(), nil))
-	id, want, rewind := must(s.Info()).Version, model{}, 0
+	id, want, rewind := must.Get(s.Info()).Version, model{}, 0
 	for pass := range 5000 {
-		d := must(s.Begin(id, rewind, 0))
+		d := must.Get(s.Begin(id, rewind, 0))
 		if len(d.below) > 16 {
 			t.Fatalf("pass %d reads through %d layers", pass, len(d.below))
 		}
@@ -349,17 +343,17 @@ func TestChainedPassesKeepReadsShallow(t *testing.T) {
 		id, _, _ = d.Finish()
 		rewind = 1
 	}
-	if must(s.Seal(id)) != want.with(model{"guess": "wrong"}).root() {
+	if must.Get(s.Seal(id)) != want.with(model{"guess": "wrong"}).root() {
 		t.Error("wrong root")
 	}
 }
 
 func TestCommitsMustRise(t *testing.T) {
 	s := open(t, optionsFor(vfs.NewMem(), nil))
-	id := must(execute(s, must(s.Info()).Version, model{"a": "1"}))
-	must(s.Commit(t.Context(), id, 5))
-	must(s.Commit(t.Context(), id, 5))
-	if _, err := s.Commit(t.Context(), must(execute(s, id, nil)), 5); err == nil {
+	id := must.Get(execute(s, must.Get(s.Info()).Version, model{"a": "1"}))
+	must.Get(s.Commit(t.Context(), id, 5))
+	must.Get(s.Commit(t.Context(), id, 5))
+	if _, err := s.Commit(t.Context(), must.Get(execute(s, id, nil)), 5); err == nil {
 		t.Error("a height is committed twice")
 	}
 	if _, err := s.Commit(t.Context(), id, 4); err == nil {
@@ -381,7 +375,7 @@ func bulk(keys int, fill string) model {
 
 func TestMemoryStaysFlatUnderALease(t *testing.T) {
 	s := open(t, optionsFor(vfs.NewMem(), bulk(3, "0")))
-	must(s.Export(0, 0))
+	must.Get(s.Export(0, 0))
 	var settled int
 	for height := range 100 {
 		if commit(t, s, bulk(3, fmt.Sprint(height%10))); height == 10 {
@@ -391,7 +385,7 @@ func TestMemoryStaysFlatUnderALease(t *testing.T) {
 	if now := s.forest.Bytes(); now > settled+settled/10 {
 		t.Errorf("memory grew from %d to %d bytes", settled, now)
 	}
-	must(0, checkHeight(s, 0, bulk(3, "0")))
+	must.Get(0, checkHeight(s, 0, bulk(3, "0")))
 }
 
 func TestLeasesAndSavesKeepTime(t *testing.T) {
@@ -399,19 +393,19 @@ func TestLeasesAndSavesKeepTime(t *testing.T) {
 		options := optionsFor(vfs.NewMem(), nil)
 		options.SaveEvery = time.Second
 		s := open(t, options)
-		must(s.Export(0, 0))
+		must.Get(s.Export(0, 0))
 		for range 10 {
 			commit(t, s, nil)
 		}
 		for range 3 {
 			time.Sleep(leaseTime - time.Second)
-			must(s.Export(0, 0))
+			must.Get(s.Export(0, 0))
 		}
 		time.Sleep(leaseTime + time.Second)
 		if _, err := s.Export(0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
 			t.Errorf("after its lease an export returns %v", err)
 		}
-		if durable := must(s.Info()).Durable; durable != 10 {
+		if durable := must.Get(s.Info()).Durable; durable != 10 {
 			t.Errorf("height %d is durable, want 10", durable)
 		}
 	})

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -77,16 +78,16 @@ func NewChain(t testing.TB, powers ...int64) *Chain {
 	}
 	c := &Chain{Genesis: g, t: t, state: order.New(g)}
 	fs := vfs.NewMem()
-	c.log = must(batchlog.Open("log", batchlog.Options{FS: fs}))
+	c.log = must.Get(batchlog.Open("log", batchlog.Options{FS: fs}))
 	t.Cleanup(func() { check(c.log.Close()) })
 	Go(t, c.log.Run)
-	c.History = must(history.Open(history.Config{
+	c.History = must.Get(history.Open(history.Config{
 		Genesis: g, Dir: "history", Log: c.log, FS: fs, Retention: history.Retention{Bytes: 1},
 	}))
 	t.Cleanup(func() { check(c.History.Close()) })
-	c.host = must(appkit.Open(notesApp, appkit.Options{Genesis: g}))
+	c.host = must.Get(appkit.Open(notesApp, appkit.Options{Genesis: g}))
 	t.Cleanup(func() { check(c.host.Close()) })
-	c.version = must(c.host.Info(t.Context())).Version
+	c.version = must.Get(c.host.Info(t.Context())).Version
 	c.Commit(Plan{})
 	return c
 }
@@ -121,7 +122,7 @@ func Await(t testing.TB, what string, holds func() bool) {
 
 // Sign returns a transaction of [Key].
 func (c *Chain) Sign(salt uint64, expiry format.Height, legs ...format.Leg) *format.Tx {
-	return must(format.Draft{Network: c.Genesis.Network, Salt: salt, Expiry: expiry, Legs: legs}.Sign(Key))
+	return must.Get(format.Draft{Network: c.Genesis.Network, Salt: salt, Expiry: expiry, Legs: legs}.Sign(Key))
 }
 
 // Write returns a leg that writes a note.
@@ -195,7 +196,7 @@ func (c *Chain) Commit(plan Plan) format.Height {
 			transcript = append(transcript, format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))})
 		}
 	}
-	settlement := must(ordering.Settle(segments, transcript))
+	settlement := must.Get(ordering.Settle(segments, transcript))
 	results := make([]format.Results, len(segments))
 	for part, work := range settlement.Work {
 		for _, segment := range work.Segments {
@@ -203,8 +204,8 @@ func (c *Chain) Commit(plan Plan) format.Height {
 		}
 		manifest.Apps = append(manifest.Apps, format.SubBlock{Segments: segments[part], Results: results[part].Root()})
 	}
-	manifest.Apps[0].Root = must(c.host.Seal(context.Background(), c.version))
-	must(c.host.Commit(context.Background(), c.version, height))
+	manifest.Apps[0].Root = must.Get(c.host.Seal(context.Background(), c.version))
+	must.Get(c.host.Commit(context.Background(), c.version, height))
 	manifest.Node, manifest.Transcript = settlement.Node, transcript.Digest()
 	manifest.Root = manifest.CombinedRoot()
 
@@ -251,7 +252,7 @@ func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
 		if results.List[i].ID = tx.ID; tx.Legs[0].App == Sink {
 			continue
 		}
-		response := must(c.host.Execute(context.Background(), protocol.ExecuteRequest{
+		response := must.Get(c.host.Execute(context.Background(), protocol.ExecuteRequest{
 			Parent: c.version, Height: segment.Ordered, Time: segment.Time,
 			Items: []protocol.Item{{Sender: tx.Sender(), Single: true, Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}}},
 		}))
@@ -274,9 +275,4 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -52,7 +53,7 @@ func (n *Node) Set(h Health) { n.health.Store(&h) }
 
 // Serve starts a validator's node, with TLS unless that is nil.
 func (c *Chain) Serve(validator int, config *tls.Config) *Node {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	n := &Node{URL: "http://" + listener.Addr().String(), chain: c}
 	if config != nil {
 		n.URL = "https://" + listener.Addr().String()

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/bundle"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -71,13 +72,13 @@ func (c *Chain) Tx(expiry format.Height, parts ...format.Part) *format.Tx {
 		for _, part := range parts {
 			draft.Legs = append(draft.Legs, format.Leg{App: fmt.Sprint("app", part), Call: make([]byte, 74)})
 		}
-		template = must(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+		template = must.Get(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
 		c.templates[shape] = template
 	}
 	// The salt and the expiry follow the tag and the sender.
 	b := bytes.Clone(template.Bytes)
 	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b[:1+len(format.Address{})], c.salt), uint64(expiry))
-	return must(format.ParseTx(b))
+	return must.Get(format.ParseTx(b))
 }
 
 // Traffic returns n transactions for the next height. One in sixteen is a bundle.
@@ -125,7 +126,7 @@ func (c *Chain) Next(txs []*format.Tx, slow ...format.Part) *Height {
 		h.Transcript = transcript.Encode()
 	}
 
-	settlement := must(ordering.Settle(segments, transcript))
+	settlement := must.Get(ordering.Settle(segments, transcript))
 	for i, work := range settlement.Work {
 		results := run(work)
 		h.Results = append(h.Results, results)
@@ -195,11 +196,4 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(fmt.Sprintf("historytest: %v", err))
-	}
-	return value
 }
