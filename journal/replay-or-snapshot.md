@@ -27,6 +27,8 @@ blocks, no delay, and 30,000 tx/s going on:
 | Killed for 100 s: 496 heights, 3 million transactions | replay | 15.5 s |
 | Disk wiped at about height 860 | snapshot | 8.5 s |
 
+[The speed of a replay](replay-speed.md) has later figures, on full megablocks with the applications.
+
 Of the snapshot, the node's state took 1.9 s, and the three large applications 5.1 to 5.4 s side by side.
 
 So a whole validator gained on the chain at about 200,000 transactions a second, restart included, while it also
