@@ -22,6 +22,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [receipt-index](receipt-index.md) | How is a receipt found by its ID, cheaply and never wrongly? |
 | [client-trust](client-trust.md) | What may a client believe of a reply that has no proof? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
+| [replay-speed](replay-speed.md) | How fast is a replay with all twelve applications, and where does the time go? |
 | **Applications** | |
 | [application-protocol](application-protocol.md) | What crosses the process boundary, and how often? |
 | [kit-api](kit-api.md) | How little can an application's author write? |

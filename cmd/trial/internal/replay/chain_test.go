@@ -26,6 +26,7 @@ import (
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -37,16 +38,16 @@ const (
 // makeChain writes a genesis, and beside it the history of a validator that has
 // proposed every megablock with real applications.
 func makeChain(b *testing.B, genesisFile string, last format.Height) {
-	dir, w := filepath.Dir(genesisFile), must(workload.Parse(must(os.ReadFile(workloadFile))))
+	dir, w := filepath.Dir(genesisFile), must.Get(workload.Parse(must.Get(os.ReadFile(workloadFile))))
 	check(os.MkdirAll(dir, 0o700))
 	accounts := make([]format.Address, w.Accounts)
 	for i := range accounts {
 		accounts[i] = format.Address(w.Derive("account", i))
 	}
 	g := historytest.Genesis(validators, 0, 60)
-	g.Applications, g.Accounts = apps.Genesis(len(accounts)), must(genesis.SaveAccounts(filepath.Join(dir, "accounts"), accounts))
+	g.Applications, g.Accounts = apps.Genesis(len(accounts)), must.Get(genesis.SaveAccounts(filepath.Join(dir, "accounts"), accounts))
 	check(g.Save(genesisFile))
-	g = must(genesis.Load(genesisFile))
+	g = must.Get(genesis.Load(genesisFile))
 
 	m := openMachine(b, g, dir, vfs.Default)
 	defer m.stop()
@@ -63,7 +64,7 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 	go newSenders(w, g.Network, accounts).send(cuts, last)
 	for height, now := format.Height(1), g.Time.UnixMilli(); height <= last; height, now = height+1, now+1000 {
 		s.batches = <-cuts
-		manifest := must(format.ParseManifest(must(executor.Propose(m.ctx, engine.Round{Height: height, Time: now}))))
+		manifest := must.Get(format.ParseManifest(must.Get(executor.Propose(m.ctx, engine.Round{Height: height, Time: now}))))
 		block := &execute.Megablock{
 			Certificate: certificatetest.Sign(g, manifest, now+1000), HeaderTime: now + 1000, Manifest: manifest, Batches: s.batches,
 		}
@@ -140,7 +141,7 @@ func newSenders(w *workload.Workload, network string, accounts []format.Address)
 	s := &senders{Stream: w.Streams["main"], network: network, accounts: accounts, random: w.Rand("replay")}
 	s.maker, s.from, s.to = traffic.New(accounts, s.random), w.Picker(s.Senders, "senders"), w.Picker(s.Targets, "targets")
 	sample := format.Draft{Network: network, Legs: s.legs(0)}
-	s.tag = must(sample.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))).Bytes[0]
+	s.tag = must.Get(sample.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))).Bytes[0]
 	return s
 }
 
@@ -169,7 +170,7 @@ func (s *senders) transaction(expiry format.Height) *format.Tx {
 		return codec.AppendBytes(codec.AppendBytes(b, leg.App), leg.Call)
 	})
 	b = codec.AppendBytes(b, s.noise(nil, int(s.Payload[0][0])))
-	return must(format.ParseTx(s.noise(b, ed25519.SignatureSize)))
+	return must.Get(format.ParseTx(s.noise(b, ed25519.SignatureSize)))
 }
 
 func (s *senders) noise(b []byte, bytes int) []byte {

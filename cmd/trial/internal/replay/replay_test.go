@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -64,11 +65,11 @@ func BenchmarkReplay(b *testing.B) {
 	if _, err := os.Stat(genesisFile); err != nil {
 		makeChain(b, genesisFile, format.Height(*heights))
 	}
-	g := must(genesis.Load(genesisFile))
+	g := must.Get(genesis.Load(genesisFile))
 	peers := openMachine(b, g, dir, &keptOpen{FS: vfs.Default})
 	defer peers.stop()
 	last, _ := peers.history.Last()
-	tip, far := must(peers.history.Record(last)).Manifest, last-min(last, nearTip)
+	tip, far := must.Get(peers.history.Record(last)).Manifest, last-min(last, nearTip)
 
 	var whileFar time.Duration
 	for b.Loop() {
@@ -142,8 +143,8 @@ type machine struct {
 }
 
 func openMachine(b *testing.B, g *genesis.Genesis, dir string, disk vfs.FS) *machine {
-	m := &machine{b: b, genesis: g, dir: dir, log: must(batchlog.Open(filepath.Join(dir, "batches"), batchlog.Options{FS: disk}))}
-	m.history = must(history.Open(history.Config{Genesis: g, Dir: filepath.Join(dir, "history"), Log: m.log}))
+	m := &machine{b: b, genesis: g, dir: dir, log: must.Get(batchlog.Open(filepath.Join(dir, "batches"), batchlog.Options{FS: disk}))}
+	m.history = must.Get(history.Open(history.Config{Genesis: g, Dir: filepath.Join(dir, "history"), Log: m.log}))
 	ctx, cancel := context.WithCancel(b.Context())
 	m.ctx, m.stop = ctx, sync.OnceFunc(func() {
 		cancel()
@@ -171,10 +172,10 @@ func (m *machine) run(part func(context.Context) error) {
 func (m *machine) startApplications(genesisFile string) {
 	home := config.Home(m.b.TempDir())
 	for _, app := range m.genesis.Applications {
-		endpoint, process, err := node.Command(home, config.Default(), genesisFile, app.Name, []string{must(os.Executable())})
+		endpoint, process, err := node.Command(home, config.Default(), genesisFile, app.Name, []string{must.Get(os.Executable())})
 		check(err)
 		m.run(process.Run)
-		client := must(protocol.Dial(endpoint))
+		client := must.Get(protocol.Dial(endpoint))
 		m.b.Cleanup(func() { _ = client.Close() })
 		m.applications = append(m.applications, client)
 	}
@@ -186,15 +187,15 @@ func (m *machine) startApplications(genesisFile string) {
 func (m *machine) executor(c execute.Config) *execute.Executor {
 	c.Genesis, c.Applications, c.History, c.EvidenceDir = m.genesis, m.applications, m.history, m.dir
 	c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return must(execute.New(c))
+	return must.Get(execute.New(c))
 }
 
 // await returns once every application has committed a height, with what each says.
 func (m *machine) await(height format.Height) (infos []protocol.Info) {
 	poll := time.Tick(10 * time.Millisecond)
 	for _, app := range m.applications {
-		info := must(app.Info(m.ctx))
-		for ; info.Height < height; info = must(app.Info(m.ctx)) {
+		info := must.Get(app.Info(m.ctx))
+		for ; info.Height < height; info = must.Get(app.Info(m.ctx)) {
 			<-poll
 		}
 		infos = append(infos, info)
@@ -206,9 +207,4 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
 }
