@@ -87,4 +87,8 @@ func TestRemoteSigners(t *testing.T) {
 	overTCP.process.stop()
 	start(overTCP)
 	pay()
+
+	kill(n.nodes...) // wherever their requests have got to
+	start(n.nodes...)
+	pay()
 }

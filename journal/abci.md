@@ -59,3 +59,7 @@ The signer's record stays in front of a remote key, since a remote signer knows 
 not bytes, and when asked again it answers with its first timestamp, so the record takes the time from the reply after checking the signature.
 And the first version hung up on any refusal. A test of restarts then showed that CometBFT's own signer never dials again after a hang-up, so a
 refusal now only pauses the requests.
+
+The first version also asked before it saved. A node that crashed between the signer's reply and its own sync forgot a vote that the signer
+remembered. If it then wanted another one there, such as nil after a timeout, it was refused for ever, and a round that needed it never ended.
+So the question is now saved first, and asked again after a restart. That costs a second sync for each vote.

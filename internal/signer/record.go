@@ -23,7 +23,8 @@ type Record struct {
 	Lost bool
 	// Abstain is the height up to which nothing is signed.
 	Abstain format.Height
-	// Signed holds the last statement of each step.
+	// Signed holds the last statement of each step. One without a signature was put
+	// to a [Remote], whose reply has not come.
 	Signed [stepCount]Statement
 	// Lock is the last precommit for a block.
 	Lock Statement
@@ -45,7 +46,7 @@ func (r *Record) decide(want Statement, released bool) (say Statement, repeat bo
 	switch before := r.Signed[want.Step]; {
 	case r.Lost || want.Height <= r.Abstain:
 		return Statement{}, false, ErrAbstaining
-	case before.Position == want.Position:
+	case before.Position == want.Position && (before.signed() || before.Position == r.Last()):
 		return before, true, nil
 	case !want.After(r.Last()):
 		return Statement{}, false, ErrPast

@@ -103,8 +103,16 @@ func (s *Signer) Sign(want Statement, released bool) (Statement, error) {
 		return Statement{}, s.broken
 	}
 	say, repeat, err := s.record.decide(want, released)
-	if err != nil || repeat {
+	if err != nil || repeat && say.signed() {
 		return say, err
+	}
+	// A remote keeps a record of its own. Should its reply be lost, it will sign
+	// nothing else at this position, so the question must outlive a crash.
+	if _, remote := s.key.(Remote); remote && !repeat {
+		clear(say.Signature[:])
+		if err := s.save(s.record.with(say)); err != nil {
+			return Statement{}, err
+		}
 	}
 	if say, err = s.useKey(say); err != nil {
 		return Statement{}, fmt.Errorf("signer: key: %w", err)

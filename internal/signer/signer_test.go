@@ -123,6 +123,63 @@ func TestFailedWriteReleasesNothing(t *testing.T) {
 	}
 }
 
+// A vault is a remote signer with the usual rule: it signs only after its last
+// position, or the same again.
+type vault struct {
+	ed25519.PrivateKey
+	last Statement
+	mute bool // it signs, and the reply is lost
+}
+
+func (*vault) Connected() bool { return true }
+
+func (v *vault) SignStatement(s Statement) (Statement, error) {
+	if s.After(v.last.Position) {
+		copy(s.Signature[:], ed25519.Sign(v.PrivateKey, signBytes(s)))
+		v.last = s
+	}
+	if v.mute || s.Position != v.last.Position || s.Block != v.last.Block {
+		return Statement{}, errors.New("no signature")
+	}
+	return v.last, nil
+}
+
+// The node crashes while a reply is on its way, and then wants another vote. If it
+// asked for that, it would be refused for ever, and the round might never end.
+func TestARemoteIsNeverAskedToEquivocate(t *testing.T) {
+	none, a := blocks[0], blocks[1]
+	path, remote := create(t), &vault{PrivateKey: key}
+	for i, c := range []struct {
+		want  Statement
+		mute  bool
+		block Block
+		err   error
+	}{
+		{want: statement(5, 0, Propose, a), mute: true},
+		{want: statement(5, 0, Prevote, a), mute: true},
+		{want: statement(5, 0, Propose, a), err: ErrPast},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 0, Precommit, a), mute: true},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 0, Precommit, none), block: a},
+		{want: statement(5, 1, Prevote, none), block: a},
+	} {
+		s, err := Open(path, remote, signBytes) // each after a restart
+		check(t, err)
+		remote.mute = c.mute
+		got, err := s.Sign(c.want, false)
+		if check(t, s.Close()); c.mute {
+			continue
+		}
+		if !errors.Is(err, c.err) || got.Block != c.block {
+			t.Fatalf("step %d: signed %v with error %v", i, got.Block, err)
+		}
+		if err == nil && !ed25519.Verify(key.Public().(ed25519.PublicKey), signBytes(got), got.Signature[:]) {
+			t.Fatalf("step %d: bad signature", i)
+		}
+	}
+}
+
 // The power fails during some writes. Any part of such a write may have reached the
 // disk, and its signature has not left.
 func TestNeverSignsTwice(t *testing.T) {

@@ -78,6 +78,8 @@ type Statement struct {
 	Signature  [ed25519.SignatureSize]byte
 }
 
+func (s Statement) signed() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
+
 // MaxStatementBytes bounds the encoding of a statement.
 const MaxStatementBytes = 176
 
