@@ -202,9 +202,10 @@ func TestLookupOutvotesALiar(t *testing.T) {
 		_ = id.UnmarshalText([]byte(r.Fates[0].Id))
 		r.Fates[0], r.LapseSignature = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}, n.signLapse(id[:])
 	}))
-	c := n.client()
+	// A lie that is thrown out, as for its signature, would never be outvoted.
+	c, o := n.client(), client.ReadOptions{Route: fromFirst, Setback: func(s client.Setback) { t.Fatalf("a setback: %v", s.Err) }}
 	for id, want := range map[format.ID]client.State{settled.ID: client.Final, pending.ID: client.Pending, unsent.ID: client.Unknown} {
-		got, err := c.Lookup(t.Context(), id, client.ReadOptions{Route: fromFirst})
+		got, err := c.Lookup(t.Context(), id, o)
 		if err != nil || got.State != want || !got.Certain || got.Height > 5 || got.Lapsed(id) != (want == client.Unknown) {
 			t.Errorf("got %+v, %v; want %v", got, err, want)
 		}

@@ -323,7 +323,9 @@ func TestAThirdCannotMakeTheClientPayTwice(t *testing.T) {
 	n.client().Start(t.Context(), client.Submission{
 		Bytes: tx.Bytes, Route: fromFirst,
 		Sign: func() (*format.Tx, error) { return nil, errors.New("asked to sign anew") },
-		Done: func(r *client.Receipt, _ error) { done <- r },
+		// A lie that is thrown out, as for its signature, would never be weighed.
+		Setback: func(s client.Setback) { t.Errorf("a setback: %v", s.Err) },
+		Done:    func(r *client.Receipt, _ error) { done <- r },
 	})
 	apitest.Await(t, "the lie is told", func() bool { return l.lies.Load() > 0 })
 	n.Commit(apitest.Plan{})
