@@ -2,6 +2,7 @@ package signature_test
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -106,6 +107,64 @@ func TestEdgesOfZIP215(t *testing.T) {
 	}
 	unreduced := rewrite(t, txs[0], points[0], append(points[0][:], order...))
 	agree(t, v, append(txs, unreduced, rewrite(t, txs[0], format.Address{2}, txs[0].Signature())))
+}
+
+// The cases of "Taming the many EdDSAs": a part of small order in the key, in R or in
+// both is ignored, alone and in groups of any size, and R is hashed as it is written.
+func TestMixedOrders(t *testing.T) {
+	secret := scalar.NewFromUint64(7)
+	encode := func(n *scalar.Scalar, torsion *curve.EdwardsPoint) format.Address {
+		var point curve.EdwardsPoint
+		point.Add(point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, n), torsion)
+		return format.Address(*new(curve.CompressedEdwardsY).SetEdwardsPoint(&point))
+	}
+	forge := func(sender, written, hashed format.Address, nonce *scalar.Scalar) *format.Tx {
+		tx := rewrite(t, sign(t, 0, 0), sender, make([]byte, ed25519.SignatureSize))
+		digest := sha512.Sum512(slices.Concat(hashed[:], sender[:], tx.Signed()))
+		s, _ := scalar.NewFromBytesModOrderWide(digest[:])
+		sig := append(written[:], make([]byte, scalar.ScalarSize)...)
+		_ = s.Add(s.Mul(s, secret), nonce).ToBytes(sig[32:])
+		return rewrite(t, tx, sender, sig)
+	}
+	identity, negativeZero := format.Address{1}, format.Address{1, 31: 0x80}
+	var right, wrong []*format.Tx
+	for _, torsion := range curve.EIGHT_TORSION {
+		sender := encode(secret, torsion)
+		for _, torsion := range curve.EIGHT_TORSION {
+			for n := range uint64(4) {
+				nonce := scalar.NewFromUint64(n)
+				r := encode(nonce, torsion)
+				right = append(right, forge(sender, r, r, nonce))
+			}
+		}
+		right = append(right, forge(sender, negativeZero, negativeZero, scalar.New()))
+		wrong = append(wrong, forge(sender, negativeZero, identity, scalar.New()), addOrder(t, right[len(right)-2], 1), addOrder(t, right[len(right)-2], 8))
+	}
+	v := signature.NewVerifier()
+	for _, size := range []int{1, 2, 33, len(right)} { // the library changes its method at 190 points
+		for group := range slices.Chunk(right, size) {
+			if agree(t, v, group); !v.All(group) {
+				t.Fatalf("refused a group of %d that ZIP-215 accepts", size)
+			}
+		}
+	}
+	for _, tx := range wrong {
+		if agree(t, v, append(right[:9:9], tx)); v.All([]*format.Tx{tx}) {
+			t.Errorf("accepted %x", tx.Bytes)
+		}
+	}
+}
+
+// addOrder adds a multiple of the group's order to s, which leaves the equation true.
+func addOrder(t *testing.T, tx *format.Tx, times int) *format.Tx {
+	sig, order := slices.Clone(tx.Signature()), make([]byte, scalar.ScalarSize)
+	_ = scalar.BASEPOINT_ORDER.ToBytes(order)
+	carry := 0
+	for i, b := range order {
+		carry += int(sig[32+i]) + times*int(b)
+		sig[32+i], carry = byte(carry), carry>>8
+	}
+	return rewrite(t, tx, tx.Sender(), sig)
 }
 
 // Two errors that cancel pass an unweighted sum, most easily under one key.
