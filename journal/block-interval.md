@@ -1,0 +1,52 @@
+# The default block interval, and how much lanes may hold
+
+## The problem
+
+With one-second blocks the p99 at 30,000 tx/s was 1,570 ms, and 1,000 ms of that was waiting for the next cut. Shorter
+blocks must help until consensus cannot keep the pace, and must cost something.
+
+## Options
+
+100 validators on four-core virtual machines, 80 ms apart, `workloads/steady.json`, 30 s each but for the first. All passed.
+
+| `block_interval` | Real period | p50 | p99 | CPU a transaction | One stdlib verification |
+|---|---|---|---|---|---|
+| 1 s (the first version, 60 s) | 1,000 ms | 1,000 ms | 1,570 ms | 36.9 µs | 47.9 µs |
+| **250 ms** | 248 ms | 472 ms | **655 ms** | 44.8 µs | 50 µs |
+| 200 ms | 214 ms | 452 ms | 650 ms | 45.6 µs | 51 µs |
+| 100 ms | 246 ms | 488 ms | 790 ms | 48.4 µs | |
+
+A height needs about 215 ms: 67 to build, 40 to send, and 105 for two rounds of votes. Below that the interval buys nothing.
+We guessed that 100 ms would be a little better than 200, with heights back to back. It was worse. A lane's batches then
+come twice as often, which doubles the messages, and no idle time is left to absorb a slow height; we did not separate the two.
+
+250 ms is the default. It leaves a little slack, and costs:
+
+- a fifth more CPU, from smaller groups of signatures, less sharing among a block's writes, and four times the votes;
+- more heights in memory, since reads now reach 30 s back and not just 64 heights;
+- a larger share of time lost to a failed round, which takes as long as ever.
+
+`dev` keeps one-second blocks, which a person can follow and a laptop can run 100 of.
+
+## The credit of the lanes
+
+The last cost showed a mistake. Lanes could hold what arrives at capacity in one interval plus 300 ms, the same figure
+limited a cut, and each failed round halved the cut. That is right for a flood, and wrong for faults.
+`workloads/byzantine.json` on 16 validators at 45,000 tx/s **failed**, with one-second blocks: in `withhold` the p99 was
+56 s against a limit of 16, and 4 million submissions were refused while cuts went half empty. Three things added up:
+
+1. Batches of withholding lanes could not be cut, and still used up the credit that all lanes share.
+2. What arrived during a failed round did not fit, and was refused.
+3. The round after it took only half a cut, although the fault was the proposer's and not the data's.
+
+Now a batch that three cuts have passed by counts only against its own lane. Lanes hold at least 1.4 s at capacity,
+whatever the interval. Cuts shrink only from the third round. More credit than that would make the wait under a flood
+longer than a client's 3 s, and its retries would fill the cuts.
+
+CREDIT_AFTER
+
+## Next
+
+The p99 is now 40 ms to the validator, up to 50 for a batch, 45 to spread and verify it, up to 250 for a cut, 67 to
+build, 145 to decide and 40 back. Building the next megablock while this one is voted on would bring the period down to
+about 150 ms, and the p99 by about 100. It needs ordering on top of an undecided state, and has not been built.

@@ -1,0 +1,74 @@
+# Keeping a slow application from the others
+
+## The problem
+
+Each of twelve applications spikes for 3 s once in a hundred seconds, so one second in nine begins a stall somewhere.
+If each validator spikes on its own, about 30% of them have some application stalled at any moment. Three choices
+decide what that costs, and each was built both ways.
+
+All runs are at 30,000 tx/s on 4 validators, each on a four-core virtual machine of its own, 80 ms apart, with
+one-second blocks and the workload unshortened. The sides of a comparison ran at the same time on different machines,
+once each, so small differences mean nothing. To repeat one, check out the commit named and run
+`go run ./cmd/trial run workloads/spikes.json --validators 4 --cores 4`.
+
+## Waiting for every application, or leaving a slow one out
+
+The loser is `b488324`: proposer and verifiers wait as long as it takes, as a plain multiplexer does.
+
+| `spikes.json`, in ms | Limit | Wait for all | Leave it out |
+|---|---|---|---|
+| `shared`: p99 of bystanders | 2,000 | 10,850 | **1,610** |
+| `shared`: p99 of the exposed | 8,000 | 10,200 | **5,650** |
+| `shared`: longest gap | 2,800 | 6,253 | **1,841** |
+| `local`: p99 of all | 3,000 | 39,400 | **1,750** |
+| `input`: share ever answered | 100% | 41% | **100%** |
+
+We expected waiting to be better for the exposed, who are spared the round of reports. It is worse even for them: a
+stall fails the round, the next proposer builds another cut, and the costly single runs again. It ran 74 times where
+isolation ran it 12 times, which is once on each validator. From `input` on the network never caught up, and the load
+generator drowned in retries, so that run's later figures show only that it collapsed.
+
+## Voting only on one's own results, or on a quorum's reports too
+
+The loser is `d105dab`: it leaves a slow application out, but a validator whose own copy is late votes nil.
+
+| `spikes.json`, in ms | Limit | Own results only | Reports too |
+|---|---|---|---|
+| `local`: p99 of all | 3,000 | 3,300 | **1,750** |
+| `local`: longest gap | 2,800 | 2,128 | **1,517** |
+| `local`: mean block interval | | 1,071 | **1,000** |
+| `shared`: p99 of bystanders | 2,000 | 3,660 | **1,610** |
+OWN31
+
+What reports give up: a late validator's vote says "more than two thirds told me this", not "I computed this". Rule 1
+still holds, since those two thirds claim to have computed it, and a wrong result needs a third of liars either way.
+
+## One call a leg, or passes
+
+The loser is `206ede6`: the proposer resolves one leg at a time. Verifiers keep their single call in both.
+
+| `hot.json` | One call a leg | Passes |
+|---|---|---|
+| `one_pool`, 1,800 bundles a second: share ever answered | 95.5% | **100%** |
+| `one_pool`: p99 of bundles | never | **1,430 ms** |
+| `many_bundles`, 6,000 a second: share ever answered | 81.4% | **100%** |
+| `many_bundles`: p99 of bundles | never | **1,540 ms** |
+
+Within its 400 ms the proposer got through about 400 bundles. Singles were not starved even then: the queue of bundles
+filled, and the rest went on. [bundles.md](bundles.md) has the benchmark.
+
+## The numbers in the policy
+
+- **A proposer waits 200 ms, plus 8 µs an item,** before it leaves an application out. That is about five times the usual
+  cost, and long enough for reports on its cut to come back from 80 ms away. Only the first proposer of a spike pays it.
+- **A verifier waits 600 ms.** It pays that only if a spike begins between the proposer's run and its own.
+- **A bundle that overran is tried last, 1, 2, 4, 8... heights later.** One that merely met a spike runs at the next
+  height. A costly one costs a few proposers 50 ms each, and expires.
+
+## What is still weak
+
+With a costly single (`input`), the exposed p99 was 7,850 ms against a limit of 8,000: two such singles happened to come
+within 3 s, and an application runs its segments one after another. Nothing here makes a slow application faster.
+
+There are no fees, so a client that sends many legs near the meter's limit can keep one application's bundles waiting.
+None of the twelve has a method that costly.
