@@ -23,15 +23,6 @@ type decidedBlock struct {
 	tasks    [][]*task // by application
 }
 
-func (b *decidedBlock) items() (n int) {
-	for _, tasks := range b.tasks {
-		for _, t := range tasks {
-			n += t.size()
-		}
-	}
-	return n
-}
-
 // decidedBlocks hands decided megablocks to the drivers: from memory, and from
 // history when one is far behind. Drivers that replay together share the reading.
 type decidedBlocks struct {
@@ -59,7 +50,7 @@ func (d *decidedBlocks) add(block *decidedBlock) {
 	d.held = append(d.held, block)
 	items := 0
 	for i, b := range slices.Backward(d.held) {
-		if items += b.items(); b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
+		if items += countItems(b.tasks...); b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
 			d.held = slices.Delete(d.held, 0, i+1)
 			break
 		}

@@ -95,11 +95,7 @@ func (p *proposal) runSegments(ctx context.Context) {
 	p.segments, p.branches = make([][]product, len(p.x.apps)), make([]branch, len(p.x.apps))
 	p.x.each(func(a *application) {
 		tasks := p.worthWaitingFor(a)
-		items := 0
-		for _, t := range tasks {
-			items += t.size()
-		}
-		wait, cancel := context.WithTimeout(ctx, patience(p.round, items))
+		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
 		defer cancel()
 		p.segments[a.part] = a.await(wait, p.bases[a.part], tasks)
 		if len(p.segments[a.part]) < len(p.ordering.Queues[a.part]) || a.SinglesOnly {

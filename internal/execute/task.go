@@ -62,6 +62,15 @@ func (t *task) size() int {
 	return len(t.segment.Txs)
 }
 
+func countItems(lists ...[]*task) (n int) {
+	for _, tasks := range lists {
+		for _, t := range tasks {
+			n += t.size()
+		}
+	}
+	return n
+}
+
 // id returns the transaction behind an item.
 func (t *task) id(item int) format.ID {
 	if t.segment == nil {

@@ -20,13 +20,15 @@ func verifyWait(round int) time.Duration {
 	return 600*time.Millisecond + time.Duration(round)*400*time.Millisecond
 }
 
+// verifyItem is what each item of a megablock adds to the wait for its results.
+// When a third is faulty every honest vote is needed, the slowest machine's too.
+const verifyItem = 5 * time.Microsecond
+
 // Verify reports whether this node may vote for a proposed manifest: its data
 // is valid and on disk, and each result is the one that this node computed or,
 // where its own copy is late, the one that a quorum has reported to it.
 func (x *Executor) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
 	defer x.metrics.time(stageVerify)()
-	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
-	defer cancel()
 	err := x.verify(ctx, round, manifest)
 	if err != nil && !errors.Is(err, errDecided) {
 		x.metrics.refused.Inc()
@@ -43,7 +45,10 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	if m.Height != round.Height || m.Time != round.Time {
 		return fmt.Errorf("it is for height %d at time %d", m.Height, m.Time)
 	}
-	h, err := x.awaitOpen(ctx, m.Height)
+	deadline := time.Now().Add(verifyWait(round.Number))
+	forData, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	h, err := x.awaitOpen(forData, m.Height)
 	if err != nil {
 		return err
 	}
@@ -51,7 +56,7 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	if err != nil {
 		return err
 	}
-	p, err := x.fetchPlan(ctx, h, m, round.Proposer)
+	p, err := x.fetchPlan(forData, h, m, round.Proposer)
 	if err != nil {
 		return err
 	}
@@ -59,6 +64,8 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 		return errors.New("the node's own sub-block comes out differently")
 	}
 
+	ctx, cancel = context.WithDeadline(ctx, deadline.Add(time.Duration(countItems(p.tasks...))*verifyItem))
+	defer cancel()
 	// The first objection ends the wait for the others.
 	group, ctx := errgroup.WithContext(ctx)
 	for part, a := range x.apps {
