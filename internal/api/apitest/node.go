@@ -65,7 +65,8 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
 	})
-	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, server.Handler()) })
+	handler := server.Handler()
+	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, handler) })
 	return n
 }
 
