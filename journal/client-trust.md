@@ -23,6 +23,10 @@ sub-block, says "pending" as of the height before. Both would otherwise be hones
 `Lookup` uses the same rule, with unary calls. A receipt takes one call, and "pending" or "unknown" takes 34 at 100 validators.
 That is dear, so wait for receipts on the stream, and do not poll.
 
+That word was unsigned at first, and "use TLS" was the answer to a forger on the path. The audit did not accept it: plain HTTP is the default, every other
+answer that moves money holds without TLS, and a payee on the path could be paid once for each try. Ignoring the word of `http://` endpoints would have
+turned option 3 into option 2 for most users. So a node signs its lapses with its node key, once a reply. A lapse stays true for ever, and needs no nonce.
+
 ## "Your request is wrong"
 
 A second opinion costs a round trip, and the client can check a transaction itself, in 31 µs by the early measurements. So it does, and a node that refused a good one
@@ -33,6 +37,9 @@ Hints such as `retry_after_ms` are shown to the caller and not obeyed, since a l
 
 Only a verified certificate raises the client's height. A liar can still offer an old one to a new client, whose first transaction then expires on
 arrival. That costs time and no money: the word that it lapsed makes the client ask for the height again.
+
+That left a hole, which the audit found: a reply without proof showed a height that the client did not keep, so the next read could be older. Keeping the
+node's word would let one liar put the client beyond every honest node. So the client fetches the certificate of such a height, if it is new to it.
 
 ## When a validator should refuse
 
