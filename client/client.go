@@ -60,6 +60,8 @@ type Config struct {
 	// Endpoints are the nodes to talk to. The default is every validator that
 	// has an API in the genesis, in that order.
 	Endpoints []Endpoint
+	// MinHeight is a height seen before, as by an earlier run. No read falls below it.
+	MinHeight format.Height
 	// TLS configures https endpoints.
 	TLS *tls.Config
 	// Retry applies wherever a [Route] has none.
@@ -114,6 +116,7 @@ type Client struct {
 	genesis     *genesis.Genesis
 	genesisHash format.Hash
 	verifier    *Verifier
+	minHeight   format.Height
 	retry       Retry
 	linger      time.Duration
 	roster      roster
@@ -145,6 +148,7 @@ func New(config Config) (*Client, error) {
 		genesisHash: config.Genesis.Hash(),
 		verifier:    NewVerifier(config.Genesis),
 		retry:       config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
+		minHeight:   config.MinHeight,
 		linger:      config.Linger,
 		roster:      roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
 		transport:   newTransport(config.TLS),

@@ -47,7 +47,7 @@ func (c *Client) newReading(o ReadOptions) reading {
 	if o.Height != 0 {
 		return reading{exact: o.Height, holding: c.verifier.hold(o.Height, 1)}
 	}
-	return reading{least: max(o.MinHeight, c.Height()), holding: c.verifier.hold(c.Height(), heldHeights)}
+	return reading{least: max(o.MinHeight, c.minHeight, c.Height()), holding: c.verifier.hold(c.Height(), heldHeights)}
 }
 
 func (r reading) proof() *apiv1.Proof { return &apiv1.Proof{HeldHeights: r.heights()} }
@@ -284,7 +284,7 @@ func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Tra
 		return nil, err
 	}
 	clear(tx.Signature())
-	r := reading{least: max(o.MinHeight, c.Height())}
+	r := reading{least: max(o.MinHeight, c.minHeight, c.Height())}
 	request := &apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: uint64(r.least)}
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Trace, error) {
 		response, err := l.service.DryRun(ctx, connect.NewRequest(request))

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/keyfile"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -198,4 +199,25 @@ func errorCode(err error) apiv1.ErrorCode {
 		}
 	}
 	return apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED
+}
+
+func TestACommandReadsNothingOlderThanTheLastOneSaw(t *testing.T) {
+	n := startNetwork(t, 1, 0)
+	validator, behind := n.nodes[0], n.nodes[1]
+	behind.awaitHeight(1)
+	behind.process.stop()
+	home := config.Home(t.TempDir())
+	check(t, n.genesis.Save(home.GenesisFile()))
+	check(t, keyfile.Save(home.AccountKeyFile("alice"), alice))
+	run(t, "tx", "--home", string(home), "--timeout", patience.String(), "--from", "alice", "ledger burn USD 1")
+
+	t.Log("the follower comes back, and cannot learn that it is behind")
+	signal(syscall.SIGSTOP, validator)
+	defer signal(syscall.SIGCONT, validator)
+	start(behind)
+	await(t, "the follower to offer its old state", func() bool {
+		_, err := ask(behind.raw.Query, &apiv1.QueryRequest{Application: "ledger", Question: &apiv1.QueryRequest_Key{Key: accountKey(payee)}})
+		return err == nil
+	})
+	runFailing(t, "what an earlier command saw", "query", "--home", string(home), "--node", behind.API, "--timeout", "4s", "ledger", "account", "@alice")
 }

@@ -29,6 +29,8 @@ type session struct {
 	genesis  *genesis.Genesis
 	accounts accounts
 	prober   prober
+	seen     seenDir
+	floor    format.Height // what was seen when the session began
 }
 
 // dialFlags say how to reach a network.
@@ -95,7 +97,11 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	if s.accounts, err = loadAccounts(home); err != nil {
 		return nil, err
 	}
-	options := client.Config{Genesis: s.genesis}
+	s.seen = seenDir(home.SeenDir(s.genesis.Hash().String()))
+	if s.floor, err = s.seen.height(); err != nil {
+		return nil, err
+	}
+	options := client.Config{Genesis: s.genesis, MinHeight: s.floor}
 	if options.TLS, err = flags.tls(); err != nil {
 		return nil, err
 	}
@@ -131,6 +137,10 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		defer diagnosis.Stop()
 
 		result, err := ask(ctx, s, args)
+		// This must not fail the command: whoever sees a payment fail pays again.
+		if err := s.seen.note(s.Height()); err != nil {
+			cmd.PrintErrln("warning: the next command may read an older height:", err)
+		}
 		switch _, sent := errors.AsType[*client.SubmitError](err); {
 		case result != nil:
 			return errors.Join(c.show(result), err)
@@ -139,11 +149,19 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		case errors.Is(ctx.Err(), context.Canceled):
 			return context.Cause(ctx)
 		case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrGaveUp):
-			return fmt.Errorf("%w\nSee 'megablock status' for whether the network is well, or allow a longer --timeout", err)
+			return fmt.Errorf("%w\nSee 'megablock status' for whether the network is well, or allow a longer --timeout%s", err, s.floorHint())
 		}
 		return err
 	}
 	return cmd
+}
+
+// floorHint explains a wait that may be for a height which no node has.
+func (s *session) floorHint() string {
+	if s.Height() >= s.floor {
+		return ""
+	}
+	return fmt.Sprintf("\nNo node has shown what an earlier command saw, height %d. If the network was started afresh, delete %s", s.floor, s.seen)
 }
 
 // diagnose returns an error if no node answers, or if all that do have another genesis.

@@ -50,6 +50,10 @@ func (h Home) AccountKeyFile(name string) string { return h.Path("keys/accounts/
 // LogFile returns the path of an application's output.
 func (h Home) LogFile(name string) string { return h.Path("logs/" + name + ".log") }
 
+// SeenDir is where commands keep the highest height that they have verified, of
+// the network with that genesis hash.
+func (h Home) SeenDir(genesis string) string { return h.Path("seen/" + genesis) }
+
 // RunDir returns the directory of files that matter only while the node runs.
 func (h Home) RunDir() string { return h.Path("run") }
 
