@@ -202,10 +202,8 @@ func serveSnapshottingApp(address, dir string) error {
 
 func TestANewNodeRestoresAnABCIApplicationFromItsSnapshot(t *testing.T) {
 	n := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"snapshots": true}`)}}, 1, 1, 1, 1)
-	short := *n.genesis
-	short.Window, n.genesis = 64, &short // History keeps at least a window.
+	n.setWindow(64) // History keeps at least a window.
 	for _, v := range n.nodes {
-		check(t, n.genesis.Save(v.home.GenesisFile()))
 		v.configure(func(c *config.Config) {
 			c.History.Retention = config.Retention{Age: time.Second}
 			c.Applications = map[string]config.Application{"kv": {Command: []string{megablock, "abci", self(t)}}}
@@ -225,7 +223,7 @@ func TestANewNodeRestoresAnABCIApplicationFromItsSnapshot(t *testing.T) {
 		height = set(value)
 	}
 	for _, v := range old { // A node can still replay to its peers the window before its oldest height.
-		await(t, v.name+" to prune", func() bool { return v.status().GetOldestHeight() > uint64(height+short.Window) })
+		await(t, v.name+" to prune", func() bool { return v.status().GetOldestHeight() > uint64(height+n.genesis.Window) })
 	}
 
 	start(late)

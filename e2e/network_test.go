@@ -94,6 +94,17 @@ func newNetworkOf(t *testing.T, applications []genesis.Application, powers ...in
 	return n
 }
 
+// setWindow changes the genesis of a network that has not started. It makes a
+// copy, because the first client may be reading the original.
+func (n *network) setWindow(window format.Height) {
+	changed := *n.genesis
+	changed.Window, n.genesis = window, &changed
+	for _, v := range n.nodes {
+		check(n.t, n.genesis.Save(v.home.GenesisFile()))
+	}
+	n.client = n.connect()
+}
+
 func rawClient(address string) apiv1connect.NodeServiceClient {
 	return apiv1connect.NewNodeServiceClient(&http.Client{Timeout: patience}, "http://"+address)
 }

@@ -14,13 +14,11 @@ import (
 func TestThePastSurvivesACrashOrIsCalledPruned(t *testing.T) {
 	n := newNetwork(t, 1, 1, 0)
 	pruning, other, archive := n.nodes[0], n.nodes[1], n.nodes[2]
-	n.genesis.Window = 40 // history keeps a window, whatever its retention
+	n.setWindow(40) // history keeps a window, whatever its retention
 	for _, v := range n.nodes {
-		check(t, n.genesis.Save(v.home.GenesisFile()))
 		v.configure(func(c *config.Config) { c.History.Archive = v != pruning })
 	}
 	pruning.configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
-	n.client = n.connect()
 	start(pruning, other)
 	awaitReady(pruning, other)
 	b := &books{network: n}
