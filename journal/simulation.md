@@ -74,7 +74,9 @@ Those counts are of one run, in which eight processes raced. In another the larg
   was true, and together they spun. Only a planted bug ever got there. A seed now has two real minutes.
 - The final audit asked for every receipt at once, and seeds 814 and 1,064 failed on nodes that had imported a snapshot
   a fifth of a second earlier. They answered *pending* while fetching what they had jumped over, which is right. Such a
-  node now has until the recovery's deadline, and both seeds then passed. All others are still audited at once.
+  node was first given until the recovery's deadline. That proved nothing: the height was pruned within 2 s, and 1,100 seeds
+  passed with the fetching turned off. Now only a receipt that was jumped over may wait, and among honest peers for a second.
+  Without the fetching 3 seeds of 4,000 fail, too few for a planted bug, and with it 5,000 pass.
 
 ## Left out
 

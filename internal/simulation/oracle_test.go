@@ -178,6 +178,8 @@ func (o *oracle) checkLookup(l *life, id format.ID) history.State {
 		}
 	case got.State == history.Unknown && ordered, got.State == history.Pending && !ordered, got.State == history.Pruned && !o.pruning:
 		o.fail("promise 1: %v says that %v is %v as of height %d, and serially it is %+v", l.node, id, got.State, got.AsOf, want)
+	case got.State == history.Pruned && want.settled != 0 && want.settled <= got.AsOf && want.settled >= l.store.Oldest():
+		o.fail("promise 1: %v keeps the heights from %d, and has pruned %v of height %d", l.node, l.store.Oldest(), id, want.settled)
 	}
 	return got.State
 }
@@ -196,24 +198,38 @@ func (o *oracle) checkRecovery(l *life) {
 }
 
 // audit sees that, once all is settled, every honest node has every receipt.
-// One that has imported a snapshot fetches those that it jumped over, and has
-// until the deadline to do so.
 func (o *oracle) audit(deadline time.Time) {
 	for _, n := range o.nodes {
 		if o.ctx.Err() != nil || n.adversary != nil {
 			continue
 		}
 		o.checkAlarms(n)
-		var until time.Time
-		if slices.ContainsFunc(n.processes, func(p *process) bool { return p.imported }) {
-			until = deadline
-		}
 		for _, tx := range o.clients.sent {
 			f := o.now().fates[tx.ID]
-			answered := func() bool { return o.checkLookup(n.life, tx.ID) != history.Pending }
-			if f.settled != 0 && f.settled <= o.clients.settledAt && !o.await(until, answered) {
+			if f.settled != 0 && f.settled <= o.clients.settledAt && !o.hasReceipt(n.life, tx.ID, deadline) {
 				o.fail("promise 1: %v has run height %d, and has no receipt for %v", n, f.settled, tx.ID)
 			}
 		}
 	}
+}
+
+// backfillTime is what a receipt may take to come from honest peers: twice the
+// pause between a node's searches. Much later, pruning would hide that it never came.
+const backfillTime = time.Second
+
+// hasReceipt reports whether a node has a settled transaction's receipt, or has
+// pruned it. It waits only for one that an import has jumped over.
+func (o *oracle) hasReceipt(l *life, id format.ID, deadline time.Time) bool {
+	answered := func() bool { return o.checkLookup(l, id) != history.Pending }
+	if answered() {
+		return true
+	}
+	if got, _ := l.store.Lookup(id); got.Height == 0 || got.Height > l.store.Skipped(got.Part) {
+		return false
+	}
+	o.count("receipts awaited after an import")
+	if !slices.ContainsFunc(o.nodes, func(n *node) bool { return n.adversary != nil }) {
+		deadline = time.Now().Add(backfillTime)
+	}
+	return o.await(deadline, answered)
 }
