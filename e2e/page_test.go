@@ -44,8 +44,12 @@ func findBrowser(t *testing.T) string {
 }
 
 func openTab(t *testing.T, browser, address string) tab {
+	litter, err := os.MkdirTemp("", "browser") // short enough for a socket
+	check(t, err)
+	t.Cleanup(func() { os.RemoveAll(litter) })
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(browser), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(patience))
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.StartTimeout(patience),
+		chromedp.Env("HOME="+litter, "TMPDIR="+litter))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // or it refuses to start
 	}
