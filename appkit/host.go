@@ -17,13 +17,6 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// Unless [Options] say otherwise, reads reach back by whichever of these is
-// further. The time is for a client that retries a read while short blocks go by.
-const (
-	keepHeights = 64
-	keepTime    = 30 * time.Second
-)
-
 // saveEvery trades the work of saving against that of replaying after a crash.
 const saveEvery = 5 * time.Second
 
@@ -94,7 +87,7 @@ func Open(app App, options Options) (*Host, error) {
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
-		Keep:      cmp.Or(options.Keep, defaultKeep(options.Genesis)),
+		Keep:      cmp.Or(options.Keep, int(options.Genesis.ReadHeights())),
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Log:       h.log,
@@ -103,10 +96,6 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, err
 	}
 	return h, nil
-}
-
-func defaultKeep(g *genesis.Genesis) int {
-	return max(keepHeights, int(keepTime/max(g.BlockInterval.Duration, genesis.MinBlockInterval)))
 }
 
 func (h *Host) writeGenesis(v view, options Options) (err error) {

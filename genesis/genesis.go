@@ -87,6 +87,18 @@ func DefaultWindow(blockInterval time.Duration) format.Height {
 	return format.Height(max(time.Minute/blockInterval, 20))
 }
 
+// Reads reach back by whichever of these is further. The time is for a client
+// that retries a read while short blocks go by.
+const (
+	leastReadHeights = 64
+	leastReadTime    = 30 * time.Second
+)
+
+// ReadHeights returns how many heights before the newest a node keeps readable.
+func (g *Genesis) ReadHeights() format.Height {
+	return format.Height(max(leastReadHeights, leastReadTime/max(g.BlockInterval.Duration, MinBlockInterval)))
+}
+
 // Load reads and checks a genesis file.
 func Load(path string) (*Genesis, error) {
 	data, err := os.ReadFile(path)

@@ -191,6 +191,13 @@ func (a *application) version(ctx context.Context, b base, tasks []*task) (s *se
 	return s, version
 }
 
+// stalled reports whether this node's copy has had some work for longer than that.
+func (a *application) stalled(longer time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.session != nil && a.session.head.overdue(time.Now().Add(-longer))
+}
+
 // genesisRoot returns the root of this node's copy, if that is at genesis.
 func (a *application) genesisRoot() (format.Hash, bool) {
 	a.mu.Lock()

@@ -20,8 +20,7 @@ const (
 	// restoreLag is how far behind a driver must be to ask about a snapshot.
 	restoreLag = 8
 	// A driver that is far behind the network hashes only at checkpoints. The
-	// heights between cannot be queried, so it leaves wholeHeights before the tip.
-	wholeHeights = 64
+	// heights between cannot be queried, so it stops short of those that reads reach.
 	// A checkpoint comes after so many heights or items at the latest. Until then
 	// the application holds all their writes.
 	checkpointHeights = 64
@@ -133,8 +132,9 @@ func (a *application) follow(s *session) error {
 			}
 		}
 		var err error
-		if newest := a.x.source.Newest(); newest > s.height+wholeHeights+1 && s.height >= careful && !a.SinglesOnly && !a.x.archive {
-			last := min(s.height+checkpointHeights, newest-wholeHeights-1)
+		newest, whole := a.x.source.Newest(), a.x.genesis.ReadHeights()
+		if newest > s.height+whole+1 && s.height >= careful && !a.SinglesOnly && !a.x.archive {
+			last := min(s.height+checkpointHeights, newest-whole-1)
 			if err = a.replay(s, last); errors.Is(err, errDiffers) {
 				careful, err = last, nil
 			}

@@ -109,6 +109,45 @@ func TestLateCopyNeedsAQuorumOfReports(t *testing.T) {
 	})
 }
 
+func TestLaterRoundLeavesOutWhatStalledTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].process("a").stall(3 * time.Second)
+		c.nodes[3].process("a").stall(3 * time.Second)
+		c.submit(touching("a"), touching("b"))
+		c.votes(0, c.propose(0))
+
+		// Only the call under way is stalled. The next cut runs at once on node 2.
+		c.nodes[2].process("a").stall(0)
+		c.submit(touching("a"))
+		round := c.round(2)
+		round.Number = 1
+		m := must.Get(format.ParseManifest(must.Get(c.nodes[2].Propose(t.Context(), round))))
+		if !m.Apps[partOf("a")].IsEmpty() || m.Apps[partOf("b")].IsEmpty() || c.votes(2, m) != 4 {
+			t.Errorf("the second round proposes %+v", m.Apps)
+		}
+	})
+}
+
+func TestHeightsThatReadsReachAreNeverSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(1)
+		g.BlockInterval.Duration = 250 * time.Millisecond
+		c := newCluster(t, g)
+		for range g.ReadHeights() {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		c.nodes[0].restart("a", vault)
+		time.Sleep(5 * time.Second)
+		for height := range c.Newest() {
+			if _, err := c.nodes[0].Query(t.Context(), partOf("a"), protocol.QueryRequest{Height: height + 1, Key: []byte{1}}); err != nil {
+				t.Fatalf("height %d of %d: %v", height+1, c.Newest(), err)
+			}
+		}
+	})
+}
+
 func TestCostlyLegWaitsAloneAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

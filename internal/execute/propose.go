@@ -94,6 +94,11 @@ func (p *proposal) runSegments(ctx context.Context) {
 	defer p.x.metrics.time(stageSegments)()
 	p.segments, p.branches = make([][]product, len(p.x.apps)), make([]branch, len(p.x.apps))
 	p.x.each(func(a *application) {
+		// An application that held up the last round may be quick with this cut here,
+		// and yet stall those validators that its spike has not reached.
+		if p.round > 0 && a.stalled(verifyWait(0)) {
+			return
+		}
 		tasks := p.worthWaitingFor(a)
 		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
 		defer cancel()
