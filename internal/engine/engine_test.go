@@ -207,7 +207,9 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 			if disk == "old copy" {
 				c.stop(3)
 				forget = c.copyDisk(3)
+				copied := c.nodes[3].Status().LastSigned
 				c.start(3)
+				c.await("a vote that the copy lacks", func() bool { return c.nodes[3].Status().LastSigned > copied })
 				c.awaitVoting(3)
 			}
 			c.nodes[0].chain.unready.Store(true)
