@@ -134,7 +134,7 @@ type unable struct{ protocol.Application }
 func (unable) Info(context.Context) (protocol.Info, error) { return protocol.Info{}, nil }
 
 func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
-	t.Parallel()
+	// Not in parallel: under the race detector, other tests slow it severalfold.
 	var (
 		random = rand.New(rand.NewPCG(1, 2))
 		armed  atomic.Bool

@@ -164,7 +164,7 @@ func TestResultsComeFromAPeerThatHasThem(t *testing.T) {
 }
 
 func TestALargeHeightComesInPages(t *testing.T) {
-	t.Parallel()
+	// Not in parallel: under the race detector, other tests slow it severalfold.
 	n := newNetwork(t, historytest.Genesis(validators, 1, window))
 	for i := range n.nodes {
 		n.open(i, vfs.NewMem(), Config{})
