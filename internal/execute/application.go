@@ -157,6 +157,13 @@ func (a *application) appendAgreed(products []product, b base, tasks []*task) []
 	return products
 }
 
+// agreed returns the products of the first tasks, as far as a quorum reports them.
+func (a *application) agreed(b base, tasks []*task) []product {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.appendAgreed(nil, b, tasks)
+}
+
 // ripe returns how many tasks of a backlog other validators can be expected to
 // confirm within patience: those that a quorum has reported, and the quick ones
 // behind them.

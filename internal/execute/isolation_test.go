@@ -129,6 +129,29 @@ func TestLaterRoundLeavesOutWhatStalledTheFirst(t *testing.T) {
 	})
 }
 
+func TestApplicationThatIsAlwaysSlowSettlesInLaterRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		var first []format.ID
+		for height := range 10 {
+			for _, n := range c.nodes {
+				n.process("a").stall(1800 * time.Millisecond)
+			}
+			if ids := c.submit(touching("a")); first == nil {
+				first = ids
+			}
+			round := c.round(height % 4)
+			round.Number = 1
+			m := must.Get(format.ParseManifest(must.Get(c.nodes[height%4].Propose(t.Context(), round))))
+			if votes := c.votes(height%4, m); votes != 4 {
+				t.Fatalf("height %d got %d votes", m.Height, votes)
+			}
+			c.commit(m)
+		}
+		c.expect(c.nodes[0], first, "applied")
+	})
+}
+
 func TestHeightsThatReadsReachAreNeverSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := vaultGenesis(1)

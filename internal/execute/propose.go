@@ -95,8 +95,10 @@ func (p *proposal) runSegments(ctx context.Context) {
 	p.segments, p.branches = make([][]product, len(p.x.apps)), make([]branch, len(p.x.apps))
 	p.x.each(func(a *application) {
 		// An application that held up the last round may be quick with this cut here,
-		// and yet stall those validators that its spike has not reached.
+		// and yet stall those validators that its spike has not reached. It settles
+		// only what a quorum has already run.
 		if p.round > 0 && a.stalled(verifyWait(0)) {
+			p.segments[a.part] = a.agreed(p.bases[a.part], segmentTasks(p.ordering.Runnable(a.part)))
 			return
 		}
 		tasks := p.worthWaitingFor(a)
