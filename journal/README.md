@@ -8,6 +8,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | **Execution** | |
 | [bundles](bundles.md) | How can legs in several processes apply together without a call for each? |
 | [executor](executor.md) | How does each segment run once, and a slow application hold up no other? |
+| [isolation](isolation.md) | Wait for a slow application or leave it out? Trust only oneself, or reports too? |
 | **Consensus** | |
 | [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |
 | [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
@@ -33,6 +34,9 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [processes](processes.md) | Who starts a validator's thirteen processes, and how do they end? |
 | [page](page.md) | What web page can a busy validator afford? |
 | [guides](guides.md) | What keeps the guides true, and what should raise an alert? |
+| **Speed** | |
+| [first-version](first-version.md) | Did the design scale to 100 validators, and what gave way first? |
+| [block-interval](block-interval.md) | How short should blocks be, and how much may the lanes hold? |
 | **Testing** | |
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |
 | [checker](checker.md) | How is every receipt and read checked while a run goes on? |

@@ -20,6 +20,8 @@ A height needs about 215 ms: 67 to build, 40 to send, and 105 for two rounds of 
 We guessed that 100 ms would be a little better than 200, with heights back to back. It was worse. A lane's batches then
 come twice as often, which doubles the messages, and no idle time is left to absorb a slow height; we did not separate the two.
 
+Over the full five minutes, later and on slower machines, 250 ms gave a p99 of 760 ms.
+
 250 ms is the default. It leaves a little slack, and costs:
 
 - a fifth more CPU, from smaller groups of signatures, less sharing among a block's writes, and four times the votes;
@@ -43,7 +45,20 @@ Now a batch that three cuts have passed by counts only against its own lane. Lan
 whatever the interval. Cuts shrink only from the third round. More credit than that would make the wait under a flood
 longer than a client's 3 s, and its retries would fill the cuts.
 
-CREDIT_AFTER
+Then honest proposals of 90,000 transactions failed for want of the slowest honest vote, since with a third faulty
+every other vote is needed. A verifier's wait now grows with the megablock. The same run after each step, in ms:
+
+| 16 validators, 45,000 tx/s | `withhold` p99 (limit 16,000) | `inject` p99 (limit 8,000) |
+|---|---|---|
+| At first, 1 s blocks | 56,500 | 43,800 |
+| With the new credit, 1 s blocks | 31,600 | 17,200 |
+| The same, 250 ms blocks | 25,600 | 12,400 |
+| And the longer wait | **17,600** | 5,750 |
+
+**It still misses at that rate**, which is about three quarters of what the network holds with nobody attacking. It passes
+at 36,000. What remains: a lane that withholds from just under a third is never put in doubt, so those validators must
+fetch and verify its batches inside each round, and some honest proposals fail for that. Fetching as soon as others
+report a batch would cure it, and has not been built.
 
 ## Next
 

@@ -28,7 +28,15 @@ validators out of reach of 40 others. The steps below had the same two missing, 
 
 ## On one machine
 
-ONE_MACHINE
+4 validators with 4 cores each of one 32-core machine, relays adding the 80 ms, `--shorten 45`, three runs. All passed.
+
+| p50 | p99 | Bundles' p99 | CPU a transaction | One stdlib verification | Peak memory |
+|---|---|---|---|---|---|
+| 1,020 ms | 1,580 ms | 1,530 ms | 60.3 µs | 78.1 µs | 3,100 MiB |
+| 985 ms | 1,530 ms | 1,500 ms | 55.8 µs | 80.3 µs | 3,116 MiB |
+| 1,030 ms | 1,590 ms | 1,560 ms | 59.0 µs | 79.6 µs | 3,098 MiB |
+
+On 4 separate machines, a few commits later, the highest rate that held was 60,000 too (p99 1,870 ms), and 75,000 gave 4,200 ms.
 
 ## The first bottleneck
 
@@ -41,6 +49,6 @@ costs its client 3 s.
 
 ## What surprised us
 
-A hundred validators cost almost nothing over four. The p99 rose from 1,450 ms to 1,570, of which 40 is the longer
+A hundred validators cost almost nothing over four. The p99 rose from 1,450 ms on four such machines to 1,570, of which 40 is the longer
 wait for a batch, and the CPU a transaction from 35 to 37 µs. The extra messages are paid for by larger groups of signatures
 and by each validator admitting a 25th as much.

@@ -9,7 +9,8 @@ decide what that costs, and each was built both ways.
 All runs are at 30,000 tx/s on 4 validators, each on a four-core virtual machine of its own, 80 ms apart, with
 one-second blocks and the workload unshortened. The sides of a comparison ran at the same time on different machines,
 once each, so small differences mean nothing. To repeat one, check out the commit named and run
-`go run ./cmd/trial run workloads/spikes.json --validators 4 --cores 4`.
+`go run ./cmd/trial run workloads/spikes.json --validators 4 --cores 4`. The losers were measured as those changes on
+top of the same later commit as the winner. The rows for 31 validators ran half an hour apart.
 
 ## Waiting for every application, or leaving a slow one out
 
@@ -38,7 +39,8 @@ The loser is `d105dab`: it leaves a slow application out, but a validator whose 
 | `local`: longest gap | 2,800 | 2,128 | **1,517** |
 | `local`: mean block interval | | 1,071 | **1,000** |
 | `shared`: p99 of bystanders | 2,000 | 3,660 | **1,610** |
-OWN31
+| `local` on 31 validators at 45,000 tx/s: p99 | 3,000 | 5,400 | **1,720** |
+| The same: mean block interval | | 1,176 | **1,000** |
 
 What reports give up: a late validator's vote says "more than two thirds told me this", not "I computed this". Rule 1
 still holds, since those two thirds claim to have computed it, and a wrong result needs a third of liars either way.
@@ -54,21 +56,39 @@ The loser is `206ede6`: the proposer resolves one leg at a time. Verifiers keep 
 | `many_bundles`, 6,000 a second: share ever answered | 81.4% | **100%** |
 | `many_bundles`: p99 of bundles | never | **1,540 ms** |
 
-Within its 400 ms the proposer got through about 400 bundles. Singles were not starved even then: the queue of bundles
-filled, and the rest went on. [bundles.md](bundles.md) has the benchmark.
+By those shares the proposer got through about 400 bundles in its 400 ms. Singles were not starved even then: the queue
+of bundles filled, and the rest went on. [bundles.md](bundles.md) has the benchmark.
 
 ## The numbers in the policy
 
 - **A proposer waits 200 ms, plus 8 µs an item,** before it leaves an application out. That is about five times the usual
   cost, and long enough for reports on its cut to come back from 80 ms away. Only the first proposer of a spike pays it.
-- **A verifier waits 600 ms.** It pays that only if a spike begins between the proposer's run and its own.
+- **A verifier waits 600 ms, plus 5 µs an item.** It pays that only if a spike begins between the proposer's run and its own.
 - **A bundle that overran is tried last, 1, 2, 4, 8... heights later.** One that merely met a spike runs at the next
   height. A costly one costs a few proposers 50 ms each, and expires.
 
+## What short blocks brought out
+
+All of the above passed with one-second blocks. With 250 ms blocks `spikes.json` **failed** twice over.
+
+On 31 validators, `shared` had a bystanders' p99 of 3,020 ms. The time between a proposer's run and the verifiers' is
+now a large share of the interval, so a spike often begins in it and fails the round. One spike failed two rounds: it
+reached 15 validators in the first and the other 16 in the second. A proposer of a later round now leaves out an
+application that is still stalled on the round before.
+
+On 4 validators, 20 reads were never answered after `hang`. Twenty seconds were now 80 heights, so the application
+caught up by replay, which hashes only at checkpoints, and the heights that those reads named existed nowhere. Replay now
+stops 30 s short of the tip, by the same figure that the kit keeps.
+
+Both runs then passed: on 31 validators the bystanders' p99 was 1,880 ms, which is still close to its limit. Review
+found that the first cure starved an application that is always slow, if first rounds always fail. So such an
+application still settles whatever a quorum has reported.
+
 ## What is still weak
 
-With a costly single (`input`), the exposed p99 was 7,850 ms against a limit of 8,000: two such singles happened to come
-within 3 s, and an application runs its segments one after another. Nothing here makes a slow application faster.
+With a costly single (`input`) and one-second blocks, the exposed p99 was 7,850 ms against a limit of 8,000. An
+application runs its segments one after another, so costly singles that come close together add up. Nothing here
+makes a slow application faster.
 
 There are no fees, so a client that sends many legs near the meter's limit can keep one application's bundles waiting.
 None of the twelve has a method that costly.

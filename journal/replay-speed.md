@@ -3,7 +3,7 @@
 ## The problem
 
 Two hours in ten minutes means 390,000 transactions a second: about 10 µs each on 4 cores, for the node and its twelve
-applications together. `BenchmarkCatchUp` showed 660,000, but runs no application. **The goal is not met yet.**
+applications together. `BenchmarkCatchUp` showed 660,000, but runs no application. **The goal is met on a quiet machine, with nothing to spare, and missed on a busy one.**
 
 `BenchmarkReplay`, in `cmd/trial/internal/replay`, runs them all as processes, through 320 megablocks of 30,000 from
 `absence.json`'s mix, with 1,000,000 accounts, and checks the final roots. Its peers share its cores. It has no
@@ -13,7 +13,12 @@ consensus, no API and no live traffic, so a whole validator is slower. The live 
 
 All are from 4 cores of a shared machine with a load of 15 to 77. One program gave 223,000 and 250,000 a minute
 apart, so versions ran in pairs, side by side. A signature took 74 µs to verify there, against 45 to 50 on the machines
-of the trials. The benchmark has not been run on those.
+of the trials. On one of those, with its 4 cores to itself, four runs of the version that stands gave **410,000, 405,000,
+280,000 and 292,000**. The last two came while a hundred other virtual machines nearby were under load, which may be why.
+
+A whole validator, with the live load of 30,000 tx/s going on, made up 42 million transactions in 174 s before these
+changes: 270,000 a second, the live ones included. At that pace two hours take 15 minutes. The default is a snapshot,
+after which it voted again in 3 s.
 
 | Version | tx/s | Side by side with |
 |---|---|---|
@@ -63,7 +68,7 @@ The peers' gain is the benchmark's own: it keeps their files open. The product o
 
 ## What is left
 
-No one part is large, and the cores are about 85% busy, so better scheduling would give 15% at most. The goal needs a
-third less work on this machine. Untried: hashing several nodes at once with SIMD (SHA-256 is 1.2 µs in all), huge
+No one part is large, and the cores are about 85% busy, so better scheduling would give 15% at most. On the shared machine the
+goal needs a third less work. Untried: hashing several nodes at once with SIMD (SHA-256 is 1.2 µs in all), huge
 pages for the Go heap, fewer rewrites by history's compactions (0.5 µs), and a window that is not a Go map (0.4 µs).
 Beyond that the ledger's one stream sets the pace, as 8 cores show.

@@ -21,7 +21,7 @@ lies between them, in shells made of goroutines, locks and timers. So the shells
 Only the last was built. `go test -overlay` replaces files for one build and changes none on disk, so the tests build
 themselves again with 15 one-line edits to the standard library and two small files. Each edit must match exactly once,
 so a new Go fails with the name of the edit rather than running unseeded. A process has one processor, no preemption,
-and no garbage collection within a seed. The same mechanism shrinks seven constants of the product (caches, the distance
+and no garbage collection within a seed. The same mechanism shrinks eight constants of the product (caches, the distance
 between checkpoints, the least history), so that 20 heights reach replay, pruning and snapshots. The product has no hook.
 
 ## What runs
