@@ -90,5 +90,8 @@ With a costly single (`input`) and one-second blocks, the exposed p99 was 7,850 
 application runs its segments one after another, so costly singles that come close together add up. Nothing here
 makes a slow application faster.
 
+If copies that hang and Byzantine validators together hold a third of the power, the latter can show their reports to
+proposers alone, and rounds fail until a copy finishes. That follows from reading the code, and was not staged.
+
 There are no fees, so a client that sends many legs near the meter's limit can keep one application's bundles waiting.
 None of the twelve has a method that costly.
