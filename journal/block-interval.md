@@ -53,7 +53,7 @@ every other vote is needed. A verifier's wait now grows with the megablock. The 
 | At first, 1 s blocks | 56,500 | 43,800 |
 | With the new credit, 1 s blocks | 31,600 | 17,200 |
 | The same, 250 ms blocks | 25,600 | 12,400 |
-| And the longer wait | **17,600** | 5,750 |
+| And the longer wait, two runs | **17,600 and 17,200** | 5,750 and 7,400 |
 
 **It still misses at that rate**, which is about three quarters of what the network holds with nobody attacking. It passes
 at 36,000. What remains: a lane that withholds from just under a third is never put in doubt, so those validators must

@@ -17,7 +17,8 @@ of the trials. On one of those, with its 4 cores to itself, four runs of the ver
 280,000 and 292,000**. The last two came while a hundred other virtual machines nearby were under load, which may be why.
 
 A whole validator, with the live load of 30,000 tx/s going on, made up 42 million transactions in 174 s before these
-changes: 270,000 a second, the live ones included. At that pace two hours take 15 minutes. The default is a snapshot,
+changes: 270,000 a second, the live ones included. At that pace two hours take 15 minutes. After them it took 156 s, which is 300,000 a second
+and 13 minutes. The default is a snapshot,
 after which it voted again in 3 s.
 
 | Version | tx/s | Side by side with |
