@@ -48,9 +48,9 @@ func (e *Error) Error() string {
 // A Setback is an attempt that brought no answer.
 type Setback struct {
 	Endpoint int
-	// Err is an [*Error] if the node refused. Otherwise it wraps [ErrSilent],
-	// [ErrLate], [ErrUnverifiable], [ErrLapsed] or a failure of the connection.
-	// It is nil if Receipt is set.
+	// Err is an [*Error] if the node refused, and was not caught lying. Otherwise
+	// it wraps [ErrSilent], [ErrLate], [ErrUnverifiable], [ErrLapsed] or a failure
+	// of the connection. It is nil if Receipt is set.
 	Err error
 	// Receipt is the refused or expired receipt after which the transaction is
 	// signed anew.

@@ -174,9 +174,9 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 	if sent.serial != f.serial {
 		return
 	}
-	switch t.weigh(f, refusal) {
+	switch blame, err := t.weigh(f, refusal); blame {
 	case blameEndpoint:
-		t.fail(f, refusal)
+		t.fail(f, err)
 	case blameRequest:
 		t.setBack(f, refusal)
 		t.finish(f, nil, refusal)
@@ -188,16 +188,17 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 	}
 }
 
-// weigh checks a refusal against what the client can find out for itself.
-func (t *turn) weigh(f *flight, refusal *Error) blame {
+// weigh checks a refusal against what the client can find out for itself. A false
+// one does not stay an [*Error], on whose word a caller might sign anew.
+func (t *turn) weigh(f *flight, refusal *Error) (blame, error) {
 	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR && f.id.Expiry() <= t.Height()+t.genesis.Window {
-		return blameEndpoint // it is behind
+		return blameEndpoint, refusal // it is behind
 	}
 	blame := blameFor(refusal)
 	if blame == blameRequest && t.admissible(f.Bytes) {
-		return blameEndpoint
+		return blameEndpoint, unverifiable("a sound transaction was refused as %s", refusal.Error())
 	}
-	return blame
+	return blame, refusal
 }
 
 // lapse records a session's word that the flight expired unordered, and signs

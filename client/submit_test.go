@@ -253,6 +253,17 @@ func TestInvalidBytesEndAtTheFirstRefusal(t *testing.T) {
 	}
 }
 
+// A caller may sign anew after a refusal that blames the transaction. The liar has the bytes.
+func TestAFalseRefusalIsNeverPassedOn(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.nodes[0].Set(apitest.Health{Lane: lane.ErrBadSignature})
+	r := begin(t, n.client(), client.Route{Entry: []int{0}, Retry: client.Retry{Tries: 1}}, single)
+	<-r.done
+	if _, refused := errors.AsType[*client.Error](r.err); refused || !errors.Is(r.err, client.ErrGaveUp) || !errors.Is(r.err, client.ErrUnverifiable) {
+		t.Errorf("got %v", r.err)
+	}
+}
+
 func TestCopiesAllGetTheReceipt(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
 	c, tx := n.client(), n.Sign(0, 5, sink)
