@@ -38,6 +38,10 @@ type member struct {
 	failedAt   atomic.Int64 // when an attempt last brought no answer
 }
 
+// soundSince leaves out the time for which the member was avoided, since it had no
+// chance to disappoint then.
+func (m *member) soundSince() int64 { return max(m.failedAt.Load(), m.avoidUntil.Load()) }
+
 func (r *roster) avoid(endpoint int, now time.Time) {
 	r.members[endpoint].avoidUntil.Store(int64(now.Sub(r.epoch) + avoidFor))
 }
@@ -72,7 +76,7 @@ func (r *roster) choose(entry []int, previous int, heard *testimony, now time.Ti
 func (r *roster) drawBest(now time.Time, skip func(int) bool) int {
 	best := r.draw(r.everyone, now, skip)
 	for i := 1; i < retryDraws && best != none; i++ {
-		if e := r.draw(r.everyone, now, skip); e != none && r.members[e].failedAt.Load() < r.members[best].failedAt.Load() {
+		if e := r.draw(r.everyone, now, skip); e != none && r.members[e].soundSince() < r.members[best].soundSince() {
 			best = e
 		}
 	}

@@ -30,3 +30,28 @@ func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 		t.Errorf("of %d each, they got %d first attempts and %d retries; want a third and an 81st", retries, first, again)
 	}
 }
+
+// While an endpoint is avoided it cannot disappoint, and the others, in a slow network, do.
+func TestAvoidanceEarnsNoTrust(t *testing.T) {
+	const endpoints, paused, retries = 99, 33, 10_000
+	r := roster{members: make([]member, endpoints), epoch: time.Unix(0, 0)}
+	silent := time.Unix(1, 0)
+	for endpoint := range endpoints {
+		r.everyone = append(r.everyone, endpoint)
+		if endpoint < paused {
+			r.disappoint(endpoint, silent)
+			r.avoid(endpoint, silent)
+		} else {
+			r.disappoint(endpoint, silent.Add(avoidFor/2))
+		}
+	}
+	again := 0
+	for range retries {
+		if r.choose(nil, 0, new(testimony), silent.Add(avoidFor)) < paused {
+			again++
+		}
+	}
+	if again > retries/40 {
+		t.Errorf("they got %d of %d retries, want an 81st", again, retries)
+	}
+}
