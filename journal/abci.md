@@ -63,3 +63,9 @@ refusal now only pauses the requests.
 The first version also asked before it saved. A node that crashed between the signer's reply and its own sync forgot a vote that the signer
 remembered. If it then wanted another one there, such as nil after a timeout, it was refused for ever, and a round that needed it never ended.
 So the question is now saved first, and asked again after a restart. That costs a second sync for each vote.
+
+## A journal that grew slower with every block
+
+The journal keeps 4,096 blocks, and forgot the older ones by a range deletion from 0. Pebble cuts such deletions into pieces at each other's ends, so
+from block 4,097 on each read cost the square of their number, and no test ran that far. `BenchmarkSegment/1` allocated 23 kB a block over 4,000 blocks,
+and 1,003 kB over 5,000. Deleting key by key, it allocates 23 kB over 12,000.

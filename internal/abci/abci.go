@@ -254,7 +254,7 @@ func (a *Adapter) install(b *block, height format.Height) error {
 	if err := a.journal.addBlock(b); err != nil {
 		return err
 	}
-	if err := a.journal.settle(only); err != nil {
+	if err := a.journal.settle(only, b.number); err != nil {
 		return err
 	}
 	a.begin(spans{only}, b.root(), b.number)
@@ -308,11 +308,12 @@ func (a *Adapter) Commit(_ context.Context, version protocol.Version, height for
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	previous := a.spans.last().block
 	spans, err := a.spans.with(b.number, height)
 	if err != nil {
 		return 0, err
 	}
-	if err := a.journal.settle(spans.last()); err != nil {
+	if err := a.journal.settle(spans.last(), previous); err != nil {
 		return 0, a.fatal(err)
 	}
 	a.spans, a.root = spans, b.root()

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cometbft/cometbft/abci/example/kvstore"
 	"github.com/cometbft/cometbft/abci/server"
 	"github.com/cometbft/cometbft/abci/types"
@@ -24,6 +26,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/conform"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -309,6 +312,59 @@ func FuzzChunk(f *testing.F) {
 		_, _ = codec.Parse(in.data, readContent)
 		if p, err := codec.Parse(in.data, readPlan); err == nil && (p.chunks() < 1 || p.chunks() > 1+maxSnapshotChunks+keptBlocks) {
 			t.Errorf("a plan of %d chunks", p.chunks())
+		}
+	})
+}
+
+// Pebble cuts overlapping range deletions into pieces at each other's ends, so n
+// of them make every read cost n squared.
+func TestForgettingOldBlocksStaysCheap(t *testing.T) {
+	j, err := openJournal(t.TempDir(), slog.New(slog.DiscardHandler))
+	check(t, err)
+	defer j.close()
+	const early = 100
+	var previous int64
+	settle := func(number int64) {
+		check(t, j.settle(span{number, format.Height(number), format.Height(number)}, previous))
+		previous = number
+	}
+	for number := range int64(early) {
+		check(t, j.addBlock(&block{number: number}))
+		settle(number)
+	}
+	for number := int64(keptBlocks); number < keptBlocks+early; number += 3 {
+		settle(number)
+		_, gone := j.block(number - keptBlocks - 1)
+		_, kept := j.block(number - keptBlocks)
+		if all, err := j.spans(); err != nil || !errors.Is(gone, errNoBlock) || kept != nil || all[0].block != number-keptBlocks {
+			t.Fatalf("at block %d: %v, %v, %v, %v", number, gone, kept, all[0], err)
+		}
+	}
+	stats, err := j.db.ScanStatistics(t.Context(), blockTable.key(0), spanTable.end(), pebble.ScanStatisticsOptions{})
+	check(t, err)
+	if n := stats.Accumulated.KindsCount[pebble.InternalKeyKindRangeDelete]; n > 0 {
+		t.Errorf("%d range deletions", n)
+	}
+}
+
+// FuzzReply gives the socket client an application's reply, in a sound frame.
+func FuzzReply(f *testing.F) {
+	for _, reply := range []*types.Response{
+		types.ToResponseFinalizeBlock(&types.ResponseFinalizeBlock{TxResults: []*types.ExecTxResult{{Code: 1}}}),
+		types.ToResponseException("no"), {},
+	} {
+		f.Add(must.Get(reply.Marshal()))
+	}
+	f.Fuzz(func(_ *testing.T, reply []byte) {
+		conn := struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(append(codec.AppendBytes(nil, reply), 0)), io.Discard}
+		var response types.ResponseFinalizeBlock
+		if exchange(conn, requestFields["FinalizeBlock"], new(types.RequestFinalizeBlock), &response) == nil {
+			for _, outcome := range response.TxResults {
+				resultOf(outcome)
+			}
 		}
 	})
 }

@@ -109,13 +109,13 @@ func (j *journal) spans() (all spans, err error) {
 	return all, err
 }
 
-// settle saves the newest span, and when that is new forgets what it makes too old.
-func (j *journal) settle(s span) error {
+// settle saves the newest span, and forgets what has grown too old since the block
+// previous was settled. It deletes key by key: Pebble cuts range deletions that
+// overlap into pieces, and n of them make every read cost n squared.
+func (j *journal) settle(s span, previous int64) error {
 	return j.write(func(batch *pebble.Batch) (err error) {
-		if oldest := s.block - keptBlocks; oldest > 0 && s.first == s.last {
-			err = errors.Join(
-				batch.DeleteRange(blockTable.key(0), blockTable.key(oldest), nil),
-				batch.DeleteRange(spanTable.key(0), spanTable.key(oldest), nil))
+		for old := max(previous-keptBlocks, 0); old < s.block-keptBlocks; old++ {
+			err = errors.Join(err, batch.Delete(blockTable.key(old), nil), batch.Delete(spanTable.key(old), nil))
 		}
 		return errors.Join(err, batch.Set(spanTable.key(s.block), codec.AppendUint(codec.AppendUint(nil, s.first), s.last), nil))
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"path"
 
@@ -64,7 +65,7 @@ func (s *socket) Invoke(ctx context.Context, method string, request, response an
 	return err
 }
 
-func exchange(conn net.Conn, field protowire.Number, request, response message) error {
+func exchange(conn io.ReadWriter, field protowire.Number, request, response message) error {
 	body, err := request.Marshal()
 	if err != nil {
 		return err
