@@ -80,10 +80,25 @@ func defaultHome() string {
 
 // release returns the version that the Go toolchain stamped on this program.
 func release() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		info = new(debug.BuildInfo)
 	}
-	return "(devel)"
+	return releaseOf(info)
+}
+
+// releaseOf sees that a version names its commit, which a tag alone does not.
+func releaseOf(info *debug.BuildInfo) string {
+	version := cmp.Or(info.Main.Version, "(devel)")
+	for _, setting := range info.Settings {
+		if commit := fmt.Sprintf("%.12s", setting.Value); setting.Key == "vcs.revision" && !strings.Contains(version, commit) {
+			return version + " " + commit
+		}
+	}
+	if version == "(devel)" {
+		return "(devel, built without -buildvcs)"
+	}
+	return version
 }
 
 type versionView struct {
