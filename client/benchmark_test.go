@@ -57,3 +57,63 @@ func BenchmarkStart(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWay times the two stretches that a client and the API add to a
+// transaction's latency, for one region's client of 100 validators. The way in ends
+// at the lane. The way out begins when a height's results are stored, and includes
+// the certificate's signatures. Each iteration is a height.
+func BenchmarkWay(b *testing.B) {
+	const validators, rate, interval = 100, 7500, 200 * time.Millisecond
+	n := newNetwork(b, slices.Repeat([]int64{1}, validators)...)
+	for _, node := range n.nodes {
+		node.Set(apitest.Health{Trust: true})
+	}
+	var (
+		sender   = n.client()
+		model    = n.Sign(0, 0, format.Leg{App: apitest.Sink, Call: make([]byte, 70)}).Bytes
+		mu       sync.Mutex
+		storedAt = map[format.Height]time.Time{}
+		out      []time.Duration
+		in       float64 // transaction-seconds spent on the way in
+		sent     int64
+	)
+	done := func(r *client.Receipt, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && r.Height > 2 { // the first height opens the connections
+			out = append(out, time.Since(storedAt[r.Height]))
+		}
+	}
+	for tick := time.Tick(time.Millisecond); b.Loop(); {
+		start, before := time.Now(), sent
+		for last := start; last.Sub(start) < interval; {
+			for ; sent-before < int64(last.Sub(start).Seconds()*rate); sent++ {
+				tx := slices.Clone(model)
+				binary.BigEndian.PutUint64(tx[33:], uint64(sent))
+				binary.BigEndian.PutUint64(tx[41:], uint64(sender.Height()+apitest.Window))
+				sender.Start(b.Context(), client.Submission{Bytes: tx, Done: done})
+			}
+			<-tick
+			under, now := sent, time.Now()
+			for _, node := range n.nodes {
+				under -= node.Submitted.Load()
+			}
+			if before > 0 {
+				in += float64(under) * now.Sub(last).Seconds()
+			}
+			last = now
+		}
+		var store func()
+		height := n.Commit(apitest.Plan{Withhold: &store})
+		mu.Lock()
+		storedAt[height] = time.Now()
+		mu.Unlock()
+		store()
+	}
+	sender.Close()
+	if slices.Sort(out); len(out) > 0 {
+		b.ReportMetric(1000*in/float64(len(out)), "in-mean-ms")
+		b.ReportMetric(1000*out[len(out)/2].Seconds(), "out-p50-ms")
+		b.ReportMetric(1000*out[len(out)*99/100].Seconds(), "out-p99-ms")
+	}
+}

@@ -29,11 +29,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/wait"
-	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -48,10 +48,11 @@ const (
 	// again. It also bounds dialling.
 	connectionTimeout = 5 * time.Second
 
-	// The default linger is lingerPerEndpoint for each endpoint, which holds the
-	// whole client to 10,000 messages a second, and at least minLinger.
-	lingerPerEndpoint = 100 * time.Microsecond
-	minLinger         = 2 * time.Millisecond
+	// A batch costs far more than a transaction in it. So batches to one endpoint are
+	// a linger apart, and further only if all endpoints together would get more than
+	// maxBatchRate a second.
+	defaultLinger = 2 * time.Millisecond
+	maxBatchRate  = 10_000
 )
 
 // A Config describes a client. Only Genesis is required.
@@ -66,8 +67,8 @@ type Config struct {
 	TLS *tls.Config
 	// Retry applies wherever a [Route] has none.
 	Retry Retry
-	// Linger is the least time between two batches to one endpoint. A submission
-	// after a quiet spell leaves at once.
+	// Linger is the least time between two batches to one endpoint, by default 2 ms.
+	// A submission after a quiet spell leaves at once.
 	Linger time.Duration
 }
 
@@ -119,6 +120,7 @@ type Client struct {
 	minHeight   format.Height
 	retry       Retry
 	linger      time.Duration
+	batches     *rate.Limiter
 	roster      roster
 	links       []*link
 	shards      [shardCount]shard
@@ -150,12 +152,13 @@ func New(config Config) (*Client, error) {
 		retry:       config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
 		minHeight:   config.MinHeight,
 		linger:      config.Linger,
+		batches:     rate.NewLimiter(maxBatchRate, len(endpoints)),
 		roster:      roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
 		transport:   newTransport(config.TLS),
 		stale:       wait.NewBell(),
 	}
 	if c.linger <= 0 {
-		c.linger = max(minLinger, time.Duration(len(endpoints))*lingerPerEndpoint)
+		c.linger = defaultLinger
 	}
 	for i, endpoint := range endpoints {
 		if err := c.enrol(i, endpoint); err != nil {
@@ -203,7 +206,7 @@ func (c *Client) enrol(index int, endpoint Endpoint) error {
 	service := func(limit int) apiv1connect.NodeServiceClient {
 		return apiv1connect.NewNodeServiceClient(&http.Client{Transport: c.transport}, endpoint.URL,
 			connect.WithReadMaxBytes(limit),
-			// Hashes and signatures do not compress.
+			// Hashes and signatures do not compress, and a liar's zeros would too well.
 			connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	c.roster.everyone = append(c.roster.everyone, index)
@@ -256,6 +259,9 @@ func (c *Client) Sync(ctx context.Context) (format.Height, error) {
 	return c.Height(), err
 }
 
+// nextLinger counts a batch, and returns how long its endpoint must wait for the next.
+func (c *Client) nextLinger() time.Duration { return max(c.linger, c.batches.Reserve().Delay()) }
+
 // keepFresh asks for the newest height whenever receipts and reads have brought
 // none for an eighth of the window, so that expiries lie well ahead.
 func (c *Client) keepFresh() {
@@ -281,13 +287,3 @@ func (c *Client) keepFresh() {
 
 // suspectStale makes keepFresh ask now.
 func (c *Client) suspectStale() { c.stale.Ring() }
-
-// Status returns one endpoint's account of itself, which nothing proves. It
-// makes a single attempt.
-func (c *Client) Status(ctx context.Context, endpoint int) (*apiv1.GetStatusResponse, error) {
-	response, err := c.links[endpoint].service.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
-	if err != nil {
-		return nil, callError(err)
-	}
-	return response.Msg, nil
-}

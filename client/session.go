@@ -95,7 +95,7 @@ func (c *Client) runSession(s *session) {
 	ctx, cancel := context.WithCancel(c.life)
 	stream := s.link.service.SubmitStream(ctx)
 	var writer sync.WaitGroup
-	writer.Go(func() { s.write(ctx, stream, c.linger) })
+	writer.Go(func() { s.write(ctx, stream, c.nextLinger) })
 	err := c.read(s, stream)
 	cancel()
 	writer.Wait()
@@ -112,17 +112,17 @@ func (c *Client) runSession(s *session) {
 }
 
 // write sends what is queued, at most once a linger unless batches are full.
-func (s *session) write(ctx context.Context, stream *submitStream, linger time.Duration) {
+func (s *session) write(ctx context.Context, stream *submitStream, linger func() time.Duration) {
 	// Closing also starts a stream that never sent, for which the reader waits.
 	defer func() { _ = stream.CloseRequest() }()
-	pause := time.NewTimer(linger)
+	pause := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.wake:
 		}
-		pause.Reset(linger)
+		pause.Reset(linger())
 		for more := true; more; {
 			var batch [][]byte
 			if batch, more = s.nextBatch(); len(batch) == 0 {

@@ -37,9 +37,19 @@ one validator takes most of the traffic. There, checking paths costs the client 
 | 2 ms | 18.3 s |
 | 10 ms | 11.9 s |
 
-A short linger buys nothing here: a validator's transactions are 3.3 ms apart, so each still travels alone. The default therefore
-grows with the endpoints, by 0.1 ms each, which holds a client to 10,000 messages a second. The first transaction after a quiet spell leaves at once.
-For the same reason the server holds admissions back for 25 ms, and never refusals or receipts.
+A short linger buys nothing here: a validator's transactions are 3.3 ms apart, so each still travels alone. So the linger first
+grew with the endpoints, by 0.1 ms each, which holds a client to 10,000 messages a second. The first transaction after a quiet spell leaves at once.
+
+That bound was paid for also by a client that was nowhere near it. Now the linger is 2 ms, and one token bucket for the whole client stretches it only
+above 10,000 messages a second. The server pays for the extra messages by holding admissions back for 100 ms where it held them for 25: a client needs them only
+when an attempt times out. It never holds back refusals or receipts. `BenchmarkWay`, 100 servers and 7,500 a second, three alternating runs at a load average of 45:
+
+| | To the lane, mean | From stored results to a verified receipt, p50 | CPU of the whole process |
+|---|---|---|---|
+| 0.1 ms an endpoint | 3.00, 2.90, 3.02 ms | 5.6, 5.3, 6.4 ms | 24.3, 25.4, 25.8 s |
+| **One bucket** | 0.33, 0.36, 0.35 ms | 5.5, 6.5, 5.5 ms | 25.0, 24.6, 25.6 s |
+
+The way out has no timer to remove, and its certificate is verified once for all streams. Its p99 was 29 to 60 ms in both, on a machine too busy to say why.
 
 ## What it costs
 

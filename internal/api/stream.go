@@ -32,9 +32,9 @@ const (
 	// maxUntoldRefusals ends a stream that sends much faster than it reads.
 	maxUntoldRefusals = 1 << 18
 
-	// admissionDelay lets admissions share a message. Refusals and receipts
-	// never wait.
-	admissionDelay = 25 * time.Millisecond
+	// admissionDelay lets admissions share a message. A client needs them only when
+	// an attempt times out, seconds later. Refusals and receipts never wait.
+	admissionDelay = 100 * time.Millisecond
 	// replyBytes is the size at which a reply leaves, so that the client verifies
 	// the first receipts while the node encodes the next.
 	replyBytes = 128 << 10
