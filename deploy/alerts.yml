@@ -1,5 +1,5 @@
 # docs/operations.md says what to do about each alert. The thresholds suit a
-# block interval of about a second.
+# block interval of up to a second.
 groups:
   - name: megablock
     rules:
@@ -47,7 +47,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: The node takes no submissions.
+          summary: The node takes no submissions, or cannot expect them to settle.
 
       - alert: MegablockApplicationDown
         expr: megablock_execute_running == 0 or increase(megablock_supervise_restarts_total[10m]) > 3

@@ -30,7 +30,8 @@ turned option 3 into option 2 for most users. So a node signs its lapses with it
 ## "Your request is wrong"
 
 A second opinion costs a round trip, and the client can check a transaction itself, in 31 µs by the early measurements. So it does, and a node that refused a good one
-is treated as a liar. It cannot check "query rejected" or "pruned", so it asks on until a third agrees or its tries run out.
+is treated as a liar. At first that refusal could still come out, as the last setback of a submission that gave up, and a caller who read "bad signature" there
+would sign anew while the liar held the bytes. It is now reported as a reply that does not verify. It cannot check "query rejected" or "pruned", so it asks on until a third agrees or its tries run out.
 Hints such as `retry_after_ms` are shown to the caller and not obeyed, since a liar chooses them.
 
 ## Heights
@@ -46,3 +47,6 @@ node's word would let one liar put the client beyond every honest node. So the c
 A validator cut off by a partition does not know that it is behind. If it admitted transactions, each would lose 3 s, and its admissions would keep it from being avoided.
 If it refused whenever it lacked a quorum, a network without one would have all its validators avoided, and clients would come back up to 10 s after it did.
 So it refuses only when those whom it cannot reach are a quorum themselves. This was reasoned, not measured.
+
+Readiness answers another question, whether to send work here, and at first it said yes without a quorum. It now says no once a node reaches no quorum *and* a megablock is
+overdue. Links alone would not do: a follower keeps up through one validator.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -9,15 +10,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/must"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -156,6 +161,58 @@ func TestGarbageDisturbsNothing(t *testing.T) {
 	}
 }
 
+// Connect inflates a message to its end, to say how much too large it is. Half a
+// megabyte would cost the node half a gigabyte's work.
+func TestNothingIsInflated(t *testing.T) {
+	chain, node := start(t)
+	zipping := apiv1connect.NewNodeServiceClient(chain.HTTPClient(), node.URL, connect.WithSendGzip())
+	_, err := zipping.Submit(t.Context(), connect.NewRequest(&apiv1.SubmitRequest{Transaction: make([]byte, 8<<20)}))
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		t.Errorf("got %v", err)
+	}
+}
+
+// FuzzRequests sends bytes to each unary call. The node may refuse them, but
+// neither panic nor find fault with itself.
+func FuzzRequests(f *testing.F) {
+	chain, node := start(f)
+	tx, proof := chain.Sign(0, 5, apitest.Write("a", "b")), &apiv1.Proof{HeldHeights: []uint64{1}}
+	chain.Offer(tx)
+	chain.Commit(apitest.Plan{})
+	calls := []struct {
+		procedure string
+		seed      proto.Message
+	}{
+		{apiv1connect.NodeServiceSubmitProcedure, &apiv1.SubmitRequest{Transaction: tx.Bytes, Proof: proof}},
+		{apiv1connect.NodeServiceDryRunProcedure, &apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: 1}},
+		{apiv1connect.NodeServiceGetReceiptsProcedure, &apiv1.GetReceiptsRequest{Ids: []string{tx.ID.String()}, Proof: proof}},
+		{apiv1connect.NodeServiceGetRootsProcedure, &apiv1.GetRootsRequest{Height: 2, Proof: proof}},
+		{apiv1connect.NodeServiceGetMegablockProcedure, &apiv1.GetMegablockRequest{Height: 2, WithTransactions: true}},
+		{apiv1connect.NodeServiceQueryProcedure, &apiv1.QueryRequest{
+			Application: apitest.Notes, Question: &apiv1.QueryRequest_KeyText{KeyText: "note a"}, Height: 2, Proof: proof,
+		}},
+	}
+	for i, call := range calls {
+		f.Add(uint8(i), must.Get(proto.Marshal(call.seed)))
+	}
+	f.Fuzz(func(t *testing.T, call uint8, body []byte) {
+		// A call may wait for a height or a receipt, and none will come.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+		defer cancel()
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, calls[int(call)%len(calls)].procedure, bytes.NewReader(body))
+		request.Header.Set("Content-Type", "application/proto")
+		reply := httptest.NewRecorder()
+		defer func() {
+			if p := recover(); p != nil && p != any(http.ErrAbortHandler) {
+				panic(p)
+			}
+		}()
+		if node.Handler.ServeHTTP(reply, request); reply.Code == http.StatusInternalServerError && ctx.Err() == nil {
+			t.Errorf("got %s", reply.Body)
+		}
+	})
+}
+
 func TestLivenessIsNotReadiness(t *testing.T) {
 	_, node := start(t)
 	for _, c := range []struct {
@@ -166,6 +223,8 @@ func TestLivenessIsNotReadiness(t *testing.T) {
 		{apitest.Health{}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
 		{apitest.Health{Unready: execute.ErrCatchingUp}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
 		{apitest.Health{Unready: execute.ErrCatchingUp, Lag: 500}, apiv1.Phase_PHASE_REPLAYING, http.StatusServiceUnavailable},
+		{apitest.Health{Unreached: 1}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
+		{apitest.Health{Unreached: 2}, apiv1.Phase_PHASE_STALLED, http.StatusServiceUnavailable},
 		{apitest.Health{CutOff: true}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
 		{apitest.Health{Unready: execute.ErrDissenting}, apiv1.Phase_PHASE_DISSENTING, http.StatusServiceUnavailable},
 	} {

@@ -57,7 +57,7 @@ func (s *Server) exportStatus() {
 			return 0
 		})
 	}
-	flag("megablock_api_ready", "Whether the node takes submissions.", func() bool { return s.status().GetReady() })
+	flag("megablock_api_ready", "Whether the node takes submissions, and can expect them to settle.", func() bool { return s.status().GetReady() })
 	if s.config.Validator != "" {
 		flag("megablock_api_voting", "Whether the validator votes.", func() bool { return s.status().GetVoting() })
 	}

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -148,7 +147,9 @@ func (s *Server) Handler() http.Handler {
 	path, service := apiv1connect.NewNodeServiceHandler(s,
 		connect.WithInterceptors(coder{s}),
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCompressMinBytes(math.MaxInt), // hashes and signatures do not compress
+		// Hashes and signatures do not compress, and Connect would inflate a hostile
+		// message to its end, whatever the bound.
+		connect.WithCompression("gzip", nil, nil),
 	)
 	mux := http.NewServeMux()
 	mux.Handle(path, s.metered(service))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -39,13 +40,13 @@ func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 
 func (s *Server) status() *apiv1.GetStatusResponse {
 	executor, engine, progress := s.executor.Status(), s.config.Engine.Status(), s.config.Catchup.Status()
-	peers, cutOff := s.links()
+	links := s.links()
 	status := &apiv1.GetStatusResponse{
 		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash.String(),
 		Validator: s.config.Validator, Release: s.config.Release,
 		Phase: phases[progress.Phase], Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
 		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),
-		OldestHeight: uint64(s.history.Oldest()), Peers: peers,
+		OldestHeight: uint64(s.history.Oldest()), Peers: links.peers,
 	}
 	dissenting := ""
 	for _, app := range executor.Applications {
@@ -68,12 +69,14 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 	switch {
 	case dissenting != "":
 		status.Phase, status.Detail = apiv1.Phase_PHASE_DISSENTING, dissenting+" computed a result that differs from the committed one"
-	case cutOff:
+	case links.cutOff:
 		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, errCutOff.message
 	case status.Phase == apiv1.Phase_PHASE_LIVE && !executor.Ready:
 		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, "waiting for the applications"
+	case status.Phase == apiv1.Phase_PHASE_LIVE && !links.quorum && s.quiet():
+		status.Phase, status.Detail = apiv1.Phase_PHASE_STALLED, "nothing commits, and this node reaches no more than two thirds of the power"
 	}
-	status.Ready = executor.Ready && status.Phase != apiv1.Phase_PHASE_STARTING
+	status.Ready = executor.Ready && status.Phase != apiv1.Phase_PHASE_STARTING && status.Phase != apiv1.Phase_PHASE_STALLED
 	status.Detail = strings.ToValidUTF8(status.Detail, "?")
 	return status
 }
@@ -85,20 +88,39 @@ var phases = [...]apiv1.Phase{
 	catchup.Live:      apiv1.Phase_PHASE_LIVE,
 }
 
-// links returns how many other validators the node is connected to, and whether
-// it is a validator that is cut off: one without which, and unknown to which, the
-// rest could be committing. Where nobody can commit, none is cut off, and
-// transactions wait in the lanes for the quorum to return.
-func (s *Server) links() (peers uint32, cutOff bool) {
-	network, unreached := s.config.Network, int64(0)
+// links says what a node's connections amount to.
+type links struct {
+	peers uint32 // other validators
+	// quorum means that they and the node itself could commit.
+	quorum bool
+	// cutOff means that the node is a validator without which, and unknown to which,
+	// the rest could be committing. Where nobody can commit, none is cut off, and
+	// transactions wait in the lanes for the quorum to return.
+	cutOff bool
+}
+
+func (s *Server) links() (l links) {
+	var reached, unreached int64
 	for i := range s.genesis.Validators {
-		if peer := mesh.Peer(i); !network.Up(peer) {
-			unreached += s.genesis.Validators[i].Power
-		} else if peer != network.Self() {
-			peers++
+		peer, power := mesh.Peer(i), s.genesis.Validators[i].Power
+		if !s.config.Network.Up(peer) {
+			unreached += power
+			continue
+		}
+		if reached += power; peer != s.config.Network.Self() {
+			l.peers++
 		}
 	}
-	return peers, s.config.Validator != "" && unreached >= s.genesis.Quorum()
+	quorum := s.genesis.Quorum()
+	l.quorum, l.cutOff = reached >= quorum, s.config.Validator != "" && unreached >= quorum
+	return l
+}
+
+// quiet reports whether the next megablock is overdue. Links alone do not tell: a
+// follower needs only one, and a validator gets certificates from any peer.
+func (s *Server) quiet() bool {
+	_, headerTime := s.history.Last()
+	return time.Since(time.UnixMilli(headerTime)) > maxLagTime+maxLag*s.genesis.BlockInterval.Duration
 }
 
 func disagreement(kind apiv1.Disagreement_Kind, app execute.ApplicationStatus) *apiv1.Disagreement {

@@ -99,7 +99,7 @@ func (s *Server) admit(ctx context.Context, w *watcher, encoded [][]byte) []admi
 // may have announced a height that the executor's replay window lacks yet, and
 // a duplicate from that height must not pass for new.
 func (s *Server) check(ctx context.Context, txs []*format.Tx) []error {
-	if _, cutOff := s.links(); cutOff {
+	if s.links().cutOff {
 		return slices.Repeat([]error{errCutOff}, len(txs))
 	}
 	if announced := s.height(); s.executor.Height() < announced {

@@ -69,7 +69,7 @@ type Admin struct {
 
 // History configures how much of the past the node keeps.
 type History struct {
-	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts, blocks and old state."`
+	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts and certificates, and not the applications' state."`
 	Archive   bool      `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay."`
 }

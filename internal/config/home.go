@@ -18,10 +18,11 @@ import (
 //	keys/consensus.key  signs its votes; a follower has none
 //	keys/accounts/      keys that sign transactions, by name
 //	data/               all that can be fetched again; config.toml may move it
+//	seen/               the highest height that a command has verified
 //	logs/NAME.log       each application's output
 //	run/                pid files and sockets
 //
-// The last three need no backup. A client's home needs only a genesis and accounts.
+// The last four need no backup. A client's home needs only a genesis and accounts.
 type Home string
 
 // Path resolves a path from the configuration.

@@ -26,6 +26,7 @@ type Node struct {
 	URL string
 	// Service is a plain client of it.
 	Service apiv1connect.NodeServiceClient
+	Handler http.Handler
 	Stop    func()
 	// Submitted counts the transactions that have reached its lane.
 	Submitted atomic.Int64
@@ -42,6 +43,7 @@ type Health struct {
 	Lag         format.Height // how far the network is ahead
 	Kept        format.Height // the oldest height that the applications can read
 	CutOff      bool          // whether its links to all others are down
+	Unreached   int           // or else to how many, after the first
 	// Hang, unless nil, holds up the lane until it is closed.
 	Hang chan struct{}
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
@@ -65,8 +67,8 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
 	})
-	handler := server.Handler()
-	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, handler) })
+	n.Handler = server.Handler()
+	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, n.Handler) })
 	return n
 }
 
@@ -198,5 +200,8 @@ type consensus struct{ *Node }
 func (c consensus) Status() engine.Status {
 	return engine.Status{Voting: c.health.Load().Unready == nil}
 }
-func (consensus) Self() mesh.Peer          { return 0 }
-func (c consensus) Up(peer mesh.Peer) bool { return peer == 0 || !c.health.Load().CutOff }
+func (consensus) Self() mesh.Peer { return 0 }
+func (c consensus) Up(peer mesh.Peer) bool {
+	health := c.health.Load()
+	return peer == 0 || !health.CutOff && int(peer) > health.Unreached
+}

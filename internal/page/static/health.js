@@ -8,6 +8,7 @@ const phases = {
   PHASE_REPLAYING: ['Catching up', 'warn'],
   PHASE_LIVE: ['Live', 'good'],
   PHASE_DISSENTING: ['Dissenting', 'bad'],
+  PHASE_STALLED: ['Stalled', 'bad'],
 };
 
 // The chain counts as stalled after this many block intervals, and this long.
@@ -47,12 +48,13 @@ export class Health {
       newsError && notice('warn', 'No news of megablocks', html('span', sentence(newsError.message))),
       behind && this.#progress(status),
       status.phase === 'PHASE_STARTING' && notice('warn', 'Starting', html('span', sentence(status.detail))),
+      status.phase === 'PHASE_STALLED' && notice('bad', 'No quorum', html('span', sentence(status.detail))),
       live && stalled && notice('bad', `No megablock for ${duration(quietMs)}`,
         html('span', `This node is connected to ${plural(status.peers ?? 0, 'other validator')}.`)),
       live && !!status.validator && !status.voting && notice('warn', 'Not voting', html('span', sentence(status.detail))),
       status.equivocations?.map(e => notice('warn', `${e.validator} signed twice`,
         html('span', `Two ${e.kind}s at height ${number(e.height ?? 0)}, round ${e.round ?? 0}.`))));
-    return !stalled && !behind;
+    return !stalled && !behind && status.phase !== 'PHASE_STALLED';
   }
 
   showSilence(error) {

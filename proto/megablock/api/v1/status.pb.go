@@ -35,6 +35,8 @@ const (
 	Phase_PHASE_LIVE      Phase = 4
 	// Its result differs from a committed one, and it needs repair.
 	Phase_PHASE_DISSENTING Phase = 5
+	// It reaches no quorum, and nothing commits. What it admits waits for one.
+	Phase_PHASE_STALLED Phase = 6
 )
 
 // Enum value maps for Phase.
@@ -46,6 +48,7 @@ var (
 		3: "PHASE_REPLAYING",
 		4: "PHASE_LIVE",
 		5: "PHASE_DISSENTING",
+		6: "PHASE_STALLED",
 	}
 	Phase_value = map[string]int32{
 		"PHASE_UNSPECIFIED": 0,
@@ -54,6 +57,7 @@ var (
 		"PHASE_REPLAYING":   3,
 		"PHASE_LIVE":        4,
 		"PHASE_DISSENTING":  5,
+		"PHASE_STALLED":     6,
 	}
 )
 
@@ -182,7 +186,7 @@ type GetStatusResponse struct {
 	Validator string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
 	Release   string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
 	Phase     Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=megablock.api.v1.Phase" json:"phase,omitempty"`
-	// Whether it takes submissions. /readyz says the same.
+	// Whether it takes submissions, and can expect them to settle. /readyz says the same.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Whether it signs votes.
 	Voting bool `protobuf:"varint,8,opt,name=voting,proto3" json:"voting,omitempty"`
@@ -627,7 +631,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x12\n" +
-	"\x04kind\x18\x04 \x01(\tR\x04kind*\x82\x01\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind*\x95\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x13\n" +
@@ -635,7 +639,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x0fPHASE_REPLAYING\x10\x03\x12\x0e\n" +
 	"\n" +
 	"PHASE_LIVE\x10\x04\x12\x14\n" +
-	"\x10PHASE_DISSENTING\x10\x05B:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
+	"\x10PHASE_DISSENTING\x10\x05\x12\x11\n" +
+	"\rPHASE_STALLED\x10\x06B:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
 
 var (
 	file_megablock_api_v1_status_proto_rawDescOnce sync.Once
