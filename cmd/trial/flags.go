@@ -19,9 +19,9 @@ type options struct {
 	binary, scratch, keep, profile string
 
 	// On many machines:
-	hosts  []string
-	start  time.Time
-	linger time.Duration
+	hosts, applicationHosts []string
+	start                   time.Time
+	linger                  time.Duration
 }
 
 // runFlags are those that change the run, and so must be the same on every machine.
@@ -64,15 +64,8 @@ func (o *options) machineFlags(cmd *cobra.Command) {
 // networkFlags are those by which the parts of a run on many machines agree.
 func (o *options) networkFlags(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.Func("hosts", "each validator's HOST[:PORT] in order, as a comma-separated `list`, or @FILE with one a line", func(list string) error {
-		if path, ok := strings.CutPrefix(list, "@"); ok {
-			text, err := os.ReadFile(path)
-			o.hosts = strings.Fields(string(text))
-			return err
-		}
-		o.hosts = strings.Split(list, ",")
-		return nil
-	})
+	f.Func("hosts", "each validator's HOST[:PORT] in order, as a comma-separated `list`, or @FILE with one a line", hostList(&o.hosts))
+	f.Func("application-hosts", "such a `list` of where each validator's applications run, if not beside it", hostList(&o.applicationHosts))
 	f.Func("start", "when the first phase begins: a `time` in Unix seconds or RFC 3339", func(text string) (err error) {
 		if unix, err := strconv.ParseInt(text, 10, 64); err == nil {
 			o.start = time.Unix(unix, 0)
@@ -87,4 +80,16 @@ func (o *options) networkFlags(cmd *cobra.Command) {
 	f.DurationVar(&o.linger, "linger", 15*time.Second, "how long after the drain validators stay up, and the final audit may take")
 	_ = cmd.MarkFlagRequired("hosts")
 	_ = cmd.MarkFlagRequired("start")
+}
+
+func hostList(hosts *[]string) func(string) error {
+	return func(list string) error {
+		if path, ok := strings.CutPrefix(list, "@"); ok {
+			text, err := os.ReadFile(path)
+			*hosts = strings.Fields(string(text))
+			return err
+		}
+		*hosts = strings.Split(list, ",")
+		return nil
+	}
 }

@@ -31,7 +31,7 @@ func main() {
 	}
 	cobra.EnableCommandSorting = false
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), validatorCommand(), clientCommand(), mergeCommand(), hookedAppCommand(), byzantineNodeCommand())
+	root.AddCommand(runCommand(), validatorCommand(), applicationsCommand(), clientCommand(), mergeCommand(), hookedAppCommand(), byzantineNodeCommand())
 	err := root.ExecuteContext(untilSignal())
 	if verdict, ok := errors.AsType[verdictError](err); ok {
 		os.Exit(report.Verdict(verdict).ExitCode())
@@ -98,6 +98,15 @@ func validatorCommand() *cobra.Command {
 	cmd := partCommand(p, "validator FILE", "Run this machine's validators, as part of a run on many machines")
 	cmd.Flags().IntSliceVar(&p.validators, "index", nil, "which validators to run, by their `places` in --hosts")
 	_ = cmd.MarkFlagRequired("index")
+	return cmd
+}
+
+func applicationsCommand() *cobra.Command {
+	p := new(part)
+	cmd := partCommand(p, "applications FILE", "Run the applications of validators that are on other machines")
+	cmd.Flags().IntSliceVar(&p.applicationsOf, "index", nil, "whose applications to run, by their `places` in --application-hosts")
+	_ = cmd.MarkFlagRequired("index")
+	_ = cmd.MarkFlagRequired("application-hosts")
 	return cmd
 }
 

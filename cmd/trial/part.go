@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,29 +35,34 @@ const (
 	gcPercent = 200
 )
 
-// A part is what one machine does in a run: some validators, a share of the
-// load, or on one machine all of both.
+// A part is what one machine does in a run: some validators, the applications of
+// some, a share of the load, or on one machine all of it.
 type part struct {
 	options
-	validators    []int
-	clients       bool
-	share, shares int
+	validators     []int
+	applicationsOf []int
+	clients        bool
+	share, shares  int
 	// tamper, unless nil, stands between the clients and their witness. It is how
 	// tests plant the bugs of a client.
 	tamper func(record.Witness, check.Config) record.Witness
 
-	workload *workload.Workload
-	log      *slog.Logger
-	dir      string // removed at the end
-	accounts *load.Accounts
-	plan     *rig.Plan
-	keepers  []*rig.Keeper
-	timeline *schedule.Timeline
-	record   record.Record
+	workload     *workload.Workload
+	log          *slog.Logger
+	dir          string // removed at the end
+	accounts     *load.Accounts
+	plan         *rig.Plan
+	keepers      []*rig.Keeper
+	applications []*rig.Applications
+	timeline     *schedule.Timeline
+	record       record.Record
 }
 
 // local reports whether the whole run is on this machine.
 func (p *part) local() bool { return p.hosts == nil }
+
+// hosted returns the validators whose processes run here.
+func (p *part) hosted() []int { return slices.Concat(p.validators, p.applicationsOf) }
 
 // run does the part and cleans up. Whatever goes wrong is in the record.
 func (p *part) run(ctx context.Context, progress io.Writer) *record.Record {
@@ -100,7 +106,7 @@ func (p *part) perform(ctx context.Context, progress io.Writer) (err error) {
 	if err := p.layOut(); err != nil {
 		return err
 	}
-	if err := p.startValidators(ctx); err != nil {
+	if err := p.startProcesses(ctx); err != nil {
 		return err
 	}
 
@@ -176,6 +182,9 @@ func (p *part) watch(ctx context.Context, beside *errgroup.Group) {
 		beside.Go(func() error { return keeper.Run(ctx, p.timeline) })
 	}
 	do := func(task func()) { beside.Go(func() error { task(); return nil }) }
+	for _, applications := range p.applications {
+		do(func() { applications.Run(ctx, p.timeline) })
+	}
 	if len(p.keepers) > 0 {
 		do(func() { p.record.VerifyMicros = machine.SampleVerify(ctx) })
 	}
@@ -194,11 +203,16 @@ func (p *part) watch(ctx context.Context, beside *errgroup.Group) {
 // cleanUp ends every process, and removes all that is not to be kept.
 func (p *part) cleanUp() error {
 	var errs []error
-	for i, keeper := range p.keepers {
+	for _, keeper := range p.keepers {
 		rec, err := keeper.Close()
 		p.record.Validators, errs = append(p.record.Validators, rec), append(errs, err)
-		if p.keep != "" {
-			home := p.home(p.validators[i])
+	}
+	for _, applications := range p.applications {
+		p.record.Applications = append(p.record.Applications, applications.Close())
+	}
+	if p.keep != "" {
+		for _, index := range p.hosted()[:len(p.keepers)+len(p.applications)] {
+			home := p.home(index)
 			kept := filepath.Join(p.keep, filepath.Base(string(home)))
 			errs = append(errs, os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(home.Path("logs"))))
 		}

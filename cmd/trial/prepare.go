@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/cmd/trial/internal/clock"
 	"tidewater.example/megablock/cmd/trial/internal/load"
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/rig"
@@ -43,14 +44,23 @@ func (p *part) read(path string) (err error) {
 	switch {
 	case !p.local() && len(p.hosts) != count:
 		return fmt.Errorf("--hosts names %d validators, and --validators %d", len(p.hosts), count)
-	case slices.ContainsFunc(p.validators, func(i int) bool { return i < 0 || i >= count }):
+	case p.applicationHosts != nil && len(p.applicationHosts) != count:
+		return fmt.Errorf("--application-hosts must name a host for each of %d validators", count)
+	case p.applicationHosts != nil && slices.ContainsFunc(p.workload.Phases, troublesApplications):
+		return errors.New("with --application-hosts, no spike or fault can be aimed at an application")
+	case slices.ContainsFunc(p.hosted(), func(i int) bool { return i < 0 || i >= count }):
 		return fmt.Errorf("--index must lie in 0..%d", count-1)
 	case p.clients && (p.share < 0 || p.share >= p.shares):
 		return errors.New("--share must be at least 0, and less than --shares")
 	}
+	p.overrides.RemoteApplications = p.applicationHosts != nil
 	p.record.Run.Start = p.start
 	p.record.Run.Overrides, err = json.Marshal(p.overrides)
 	return err
+}
+
+func troublesApplications(phase workload.Phase) bool {
+	return len(phase.Spikes) > 0 || slices.ContainsFunc(phase.Faults, func(f workload.Fault) bool { return f.App != nil })
 }
 
 // layOut derives the accounts and the network, which come out the same on every machine.
@@ -74,6 +84,9 @@ func (p *part) layOut() (err error) {
 		p.plan.Sites, err = rig.HostSites(p.hosts)
 	}
 	if err != nil {
+		return err
+	}
+	if p.plan.ApplicationSites, err = rig.ApplicationSites(p.applicationHosts); err != nil {
 		return err
 	}
 	keys := w.Derive("validators")
@@ -120,35 +133,20 @@ func (p *part) configure() error {
 	return nil
 }
 
-// startValidators starts this machine's validators, and leaves this process the
-// cores that they do not get.
-func (p *part) startValidators(ctx context.Context) (err error) {
-	if len(p.validators) == 0 {
+// startProcesses starts this machine's validators, or their applications.
+func (p *part) startProcesses(ctx context.Context) error {
+	if len(p.hosted()) == 0 {
 		return nil
 	}
 	if err := p.checkDescriptors(); err != nil {
 		return err
 	}
-	if p.plan.StandIn, err = os.Executable(); err != nil {
+	if err := p.findBinaries(ctx); err != nil {
 		return err
 	}
-	if p.plan.Product, err = p.product(ctx); err != nil {
+	cores, err := p.divideCores()
+	if err != nil {
 		return err
-	}
-	cores := make([][]int, len(p.validators))
-	if p.overrides.Cores > 0 {
-		var rest []int
-		if cores, rest, err = machine.Divide(len(p.validators), p.overrides.Cores); err != nil {
-			return err
-		}
-		if len(rest) == 0 && p.clients {
-			return errors.New("--cores leaves no core for the generator")
-		}
-		if len(rest) > 0 {
-			if err := machine.Confine(rest); err != nil {
-				return err
-			}
-		}
 	}
 	for i, index := range p.validators {
 		keeper, err := rig.Start(p.plan, index, p.home(index), cores[i])
@@ -157,7 +155,33 @@ func (p *part) startValidators(ctx context.Context) (err error) {
 		}
 		p.keepers = append(p.keepers, keeper)
 	}
+	for i, index := range p.applicationsOf {
+		applications, err := rig.StartApplications(p.plan, index, p.home(index), cores[i])
+		if err != nil {
+			return err
+		}
+		p.applications = append(p.applications, applications)
+	}
 	return nil
+}
+
+// divideCores returns the cores of each hosted validator, and leaves this
+// process those that they do not get.
+func (p *part) divideCores() ([][]int, error) {
+	count := len(p.hosted())
+	if p.overrides.Cores == 0 {
+		return make([][]int, count), nil
+	}
+	theirs, rest, err := machine.Divide(count, p.overrides.Cores)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(rest) > 0:
+		return theirs, machine.Confine(rest)
+	case p.clients:
+		return nil, errors.New("--cores leaves no core for the generator")
+	}
+	return theirs, nil
 }
 
 func (p *part) home(validator int) config.Home {
@@ -176,15 +200,32 @@ func (p *part) checkDescriptors() error {
 	return nil
 }
 
-// product returns the path of the megablock binary.
-func (p *part) product(ctx context.Context) (string, error) {
-	if p.binary != "" {
-		return filepath.Abs(p.binary)
+// findBinaries builds those that were not given.
+func (p *part) findBinaries(ctx context.Context) (err error) {
+	if p.plan.StandIn, err = os.Executable(); err != nil {
+		return err
 	}
-	path := filepath.Join(p.dir, "megablock")
-	build := exec.CommandContext(ctx, "go", "build", "-o", path, productPackage)
+	if p.binary != "" {
+		p.plan.Product, err = filepath.Abs(p.binary)
+	} else {
+		p.plan.Product, err = p.build(ctx, "megablock")
+	}
+	if err != nil || !p.plan.Skews(p.validators...) {
+		return err
+	}
+	overlay, err := clock.Overlay(ctx, p.dir)
+	if err == nil {
+		p.plan.Skewed, err = p.build(ctx, "megablock-skewed", overlay)
+	}
+	return err
+}
+
+// build builds the product under a name, and returns its path.
+func (p *part) build(ctx context.Context, name string, flags ...string) (string, error) {
+	path := filepath.Join(p.dir, name)
+	build := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-o", path}, flags, []string{productPackage})...)
 	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build megablock (run from within its module, or give --binary): %w\n%s", err, bytes.TrimSpace(output))
+		return "", fmt.Errorf("build %s (which works only within its module): %w\n%s", name, err, bytes.TrimSpace(output))
 	}
 	return path, nil
 }

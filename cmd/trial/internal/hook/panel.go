@@ -7,13 +7,11 @@ package hook
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
+	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/config"
@@ -62,20 +60,8 @@ type Cost struct {
 // OpenPanel maps the panel in a validator's home for as long as the process
 // lives, and creates it if need be.
 func OpenPanel(home config.Home) (*Panel, error) {
-	const size = unsafe.Sizeof(Panel{})
-	file, err := os.OpenFile(home.Path("trial.panel"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if err := file.Truncate(int64(size)); err != nil {
-		return nil, err
-	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
-	}
-	return (*Panel)(unsafe.Pointer(&memory[0])), nil
+	memory, err := machine.Share(home.Path("trial.panel"), unsafe.Sizeof(Panel{}))
+	return (*Panel)(memory), err
 }
 
 func (p *Panel) mode(mode workload.Mode) *modePanel {

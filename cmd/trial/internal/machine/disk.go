@@ -2,12 +2,16 @@ package machine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -15,21 +19,27 @@ const (
 	diskBytes = 64 << 30
 	// unmountWait is how long killed processes may take to let go of their files.
 	unmountWait = 30 * time.Second
+	// respite is how long a slow disk works between two stalls.
+	respite = 5 * time.Millisecond
 )
 
 // A Disk is an ext4 file system of its own, on a loop device, that can lose
-// power. Killing a process loses nothing, since the kernel still writes out what
+// power or be slow. Killing a process loses nothing, since the kernel still writes out what
 // it was given; only this shows whether a program syncs.
 type Disk struct {
 	image, dir string
 	mounted    bool
+
+	delay  time.Duration
+	mend   func() error // non-nil while there is a delay
+	stalls atomic.Uint64
 }
 
 // NewDisk makes an empty file system in the file image, and mounts it at dir.
 // It needs root.
 func NewDisk(image, dir string) (*Disk, error) {
 	if os.Geteuid() != 0 {
-		return nil, errors.New("a power loss can be staged only by root")
+		return nil, errors.New("only root can stage the faults of a disk")
 	}
 	err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(image, nil, 0o600), os.Truncate(image, diskBytes))
 	if err != nil {
@@ -48,6 +58,50 @@ func (d *Disk) mount() error {
 	d.mounted = err == nil
 	return err
 }
+
+// SetDelay makes the disk take no writes for so long at a time, with a moment
+// between for those that have waited. Zero ends that. A process that waits for
+// the disk cannot die.
+func (d *Disk) SetDelay(delay time.Duration) (err error) {
+	if delay == d.delay {
+		return nil
+	}
+	if d.mend != nil {
+		err = d.mend()
+	}
+	if d.delay, d.mend = delay, nil; delay > 0 {
+		ctx, cancel := context.WithCancel(context.Background())
+		ended := make(chan error, 1)
+		go func() { ended <- d.stall(ctx, delay) }()
+		d.mend = func() error {
+			cancel()
+			return <-ended
+		}
+	}
+	return err
+}
+
+func (d *Disk) stall(ctx context.Context, delay time.Duration) error {
+	dir, err := os.Open(d.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	for wait.Sleep(ctx, respite) {
+		if err := freeze(dir, true); err != nil {
+			return fmt.Errorf("freeze %s: %w", d.dir, err)
+		}
+		d.stalls.Add(1)
+		wait.Sleep(ctx, delay)
+		if err := freeze(dir, false); err != nil {
+			return fmt.Errorf("thaw %s: %w", d.dir, err)
+		}
+	}
+	return nil
+}
+
+// Stalls returns how often a delay has stopped the disk.
+func (d *Disk) Stalls() uint64 { return d.stalls.Load() }
 
 // LosePower drops every write that has not been synced, and fails all later ones.
 func (d *Disk) LosePower() error {
@@ -70,6 +124,9 @@ func (d *Disk) Restore() error {
 
 // Close unmounts the disk, which frees its loop device.
 func (d *Disk) Close() error {
+	if err := d.SetDelay(0); err != nil {
+		return err
+	}
 	for began := time.Now(); d.mounted; time.Sleep(10 * time.Millisecond) {
 		err := syscall.Unmount(d.dir, 0)
 		if err == nil {

@@ -1,6 +1,6 @@
 // Package machine is what a trial needs of the operating system: cores, the
-// accounts of processes, and a disk that can lose power. All of it is Linux's;
-// elsewhere it fails with [errors.ErrUnsupported].
+// accounts of processes and of their connections, and a disk that can be slow or
+// lose power. Most of it is Linux's, and elsewhere fails with [errors.ErrUnsupported].
 package machine
 
 import (
@@ -11,7 +11,9 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"tidewater.example/megablock/internal/wait"
 )
@@ -84,4 +86,22 @@ func SampleVerify(ctx context.Context) []float64 {
 			return samples
 		}
 	}
+}
+
+// Share maps a file into memory for as long as the process lives, and creates it
+// if need be. All processes that map it see the same memory.
+func Share(path string, size uintptr) (unsafe.Pointer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := file.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	memory, err := syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	return unsafe.Pointer(&memory[0]), nil
 }

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -88,4 +89,46 @@ func threadCPU() time.Duration {
 func shutDown(dir *os.File) error {
 	const ext4Shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
 	return unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, noLogFlush)
+}
+
+// freeze makes every write to a file system wait, or lets them go on.
+func freeze(dir *os.File, frozen bool) error {
+	const fiFreeze, fiThaw = 0xc0045877, 0xc0045878
+	if frozen {
+		return unix.IoctlSetInt(int(dir.Fd()), fiFreeze, 0)
+	}
+	return unix.IoctlSetInt(int(dir.Fd()), fiThaw, 0)
+}
+
+// connections returns the counts of each TCP socket that a process has open.
+func connections(pid int) (map[uint64]Traffic, error) {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(process)
+	dir := "/proc/" + strconv.Itoa(pid) + "/fd/"
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	counts := map[uint64]Traffic{}
+	for _, entry := range entries {
+		if target, _ := os.Readlink(dir + entry.Name()); !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		theirs, _ := strconv.Atoi(entry.Name())
+		socket, err := unix.PidfdGetfd(process, theirs, 0)
+		if errors.Is(err, unix.EBADF) {
+			continue // it has just been closed
+		} else if err != nil {
+			return nil, err
+		}
+		cookie, _ := unix.GetsockoptUint64(socket, unix.SOL_SOCKET, unix.SO_COOKIE) // any socket has one
+		if info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counts[cookie] = Traffic{info.Bytes_sent, info.Bytes_received, uint64(info.Segs_out)}
+		}
+		_ = unix.Close(socket)
+	}
+	return counts, nil
 }

@@ -3,11 +3,16 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/must"
 )
 
 func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
@@ -54,5 +59,52 @@ func TestAChildKeepsToItsCores(t *testing.T) {
 	}
 	if self, alive := Inspect(os.Getpid()); !alive || self.Parent != os.Getppid() || self.Resident == 0 {
 		t.Errorf("this process is %+v, alive: %v", self, alive)
+	}
+}
+
+func TestASlowDiskHoldsWritesUntilItIsMended(t *testing.T) {
+	dir := t.TempDir()
+	disk, err := NewDisk(filepath.Join(dir, "image"), filepath.Join(dir, "data"))
+	if err != nil {
+		t.Skipf("this machine cannot stage a slow disk: %v", err)
+	}
+	defer disk.Close()
+	check(t, disk.SetDelay(time.Hour))
+	for disk.Stalls() == 0 {
+		time.Sleep(respite)
+	}
+	written := make(chan error, 1)
+	go func() { written <- os.WriteFile(filepath.Join(dir, "data", "log"), []byte("late"), 0o600) }()
+	select {
+	case err := <-written:
+		t.Fatalf("a write ended during a stall: %v", err)
+	case <-time.After(100 * time.Millisecond):
+	}
+	check(t, disk.SetDelay(0))
+	check(t, <-written)
+}
+
+func TestAMeterCountsWhatPassedSinceItsLastReading(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
+	defer near.Close()
+	defer far.Close()
+	var meter Meter
+	for _, size := range []uint64{1000, 300} {
+		must.Get(near.Write(make([]byte, size)))
+		must.Get(io.ReadFull(far, make([]byte, size)))
+		var got Traffic
+		check(t, meter.Read(os.Getpid(), &got))
+		if got.Sent < size || got.Sent%size != 0 || got.Received != size || got.PacketsSent == 0 { // TCP may have sent it again
+			t.Errorf("%d bytes were metered as %+v", size, got)
+		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

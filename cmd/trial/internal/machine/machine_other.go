@@ -24,3 +24,7 @@ func Start(*exec.Cmd, []int) (<-chan error, error) { return nil, errNotLinux }
 func threadCPU() time.Duration { return 0 }
 
 func shutDown(*os.File) error { return errNotLinux }
+
+func freeze(*os.File, bool) error { return errNotLinux }
+
+func connections(int) (map[uint64]Traffic, error) { return nil, errNotLinux }

@@ -21,9 +21,10 @@ import (
 
 // A Record is what one machine saw of a run.
 type Record struct {
-	Run        Run
-	Clients    []Client
-	Validators []Validator
+	Run          Run
+	Clients      []Client
+	Validators   []Validator
+	Applications []Applications
 	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification
 	// wherever validators ran.
 	VerifyMicros []float64
@@ -104,7 +105,23 @@ type Validator struct {
 	Strikes []Strike
 	Spikes  []Spike
 	Stages  []Stage
+	Traffic []Traffic
 	Findings
+}
+
+// Applications is the record of those of a validator, where they run apart from it.
+type Applications struct {
+	Index   int
+	Samples []Sample // with only their costs
+	Findings
+}
+
+// Traffic is what a node's TCP connections carried in one phase.
+type Traffic struct {
+	Phase          int
+	Length         time.Duration
+	Sent, Received uint64 // bytes
+	PacketsSent    uint64
 }
 
 // SamplePeriod is the time between samples. All validators are sampled at the
@@ -176,6 +193,7 @@ func Load(paths ...string) (*Record, error) {
 		merged.Run = r.Run
 		merged.Clients = append(merged.Clients, r.Clients...)
 		merged.Validators = append(merged.Validators, r.Validators...)
+		merged.Applications = append(merged.Applications, r.Applications...)
 		merged.VerifyMicros = append(merged.VerifyMicros, r.VerifyMicros...)
 		merged.Add(r.Findings)
 	}

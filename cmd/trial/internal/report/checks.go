@@ -173,6 +173,10 @@ func longestGap(list []record.Arrivals, window span) (longest time.Duration) {
 	return max(longest, window.to-last)
 }
 
+func (r *run) keepsUp(s record.Sample) bool {
+	return s.Serving && s.Voting && s.Height+rejoinLag >= r.newest[s.Tick]
+}
+
 // rejoined returns how many seconds into a phase began the stretch, lasting to
 // its end, in which every validator without a fault kept up and voted.
 func (r *run) rejoined(p int) float64 {
@@ -186,8 +190,7 @@ func (r *run) rejoined(p int) float64 {
 				continue
 			}
 			wasFit := fit
-			fit = s.Serving && s.Voting && s.Height+rejoinLag >= r.newest[s.Tick] ||
-				under(v, s.At(), func(record.Strike) bool { return true })
+			fit = r.keepsUp(s) || under(v, s.At(), func(record.Strike) bool { return true })
 			if fit && !wasFit {
 				settled = max(settled, s.At())
 			}

@@ -2,6 +2,7 @@ package report
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,7 @@ func (r *run) phase(p int) Phase {
 		perTx := func(millis Number) Number { return ratio(1000*float64(millis), count(receipts, window)) }
 		f.CPU, f.NodeCPU, f.MaxCPU = perTx(median(whole)), perTx(median(node)), perTx(Number(slices.Max(whole)))
 	}
+	f.BytesSent, f.BytesReceived, f.PacketsSent = r.traffic(p)
 	timing := func(name string, t record.Tally) {
 		if t.Sent > 0 {
 			f.Latencies = append(f.Latencies, Timing{Name: name, Count: t.Sent, P50: Number(t.Quantile(0.5)), P99: Number(t.Quantile(0.99))})
@@ -77,6 +79,20 @@ func (r *run) cpu(window span) (whole, node []float64) {
 	return whole, node
 }
 
+func (r *run) traffic(p int) (sent, received, packets Spread) {
+	var columns [3][]float64
+	for _, v := range r.rec.Validators {
+		for _, t := range v.Traffic {
+			for i, total := range [...]uint64{t.Sent, t.Received, t.PacketsSent} {
+				if t.Phase == p {
+					columns[i] = append(columns[i], math.Round(float64(ratio(float64(total), t.Length.Seconds()))))
+				}
+			}
+		}
+	}
+	return spreadOf(columns[0]), spreadOf(columns[1]), spreadOf(columns[2])
+}
+
 func (r *run) stages(p int) (timings []Timing) {
 	type column struct{ count, mean, p50, p99 []float64 }
 	columns := map[string]column{}
@@ -110,6 +126,7 @@ func (r *run) faults() (faults []Fault) {
 					if s.Phase == p && s.Index == i {
 						f.Deeds[s.Deed] += s.Count
 						total += s.Count
+						f.Rejoined = max(f.Rejoined, r.timeToRejoin(v, s))
 					}
 				}
 			}
@@ -120,6 +137,17 @@ func (r *run) faults() (faults []Fault) {
 		}
 	}
 	return faults
+}
+
+func (r *run) timeToRejoin(v record.Validator, strike record.Strike) Number {
+	if !strike.Victim {
+		return 0
+	}
+	after := samplesIn(v, span{strike.Ended, never - 1})
+	if i := slices.IndexFunc(after, r.keepsUp); i >= 0 {
+		return seconds(after[i].At() - strike.Ended)
+	}
+	return Number(math.Inf(1))
 }
 
 // spikes lists what each entry of spikes did, and notes those that did nothing.

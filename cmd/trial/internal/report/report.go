@@ -83,6 +83,8 @@ type Overrides struct {
 	Retention     string `json:"retention,omitempty"`
 	NoSnapshots   bool   `json:"no_snapshots,omitempty"`
 	RealDelay     bool   `json:"real_delay,omitempty"`
+	// RemoteApplications says that applications ran apart from their validators.
+	RemoteApplications bool `json:"remote_applications,omitempty"`
 }
 
 // A Finding is a violation of a standing rule, or a reason for "not run".
@@ -126,10 +128,29 @@ type Phase struct {
 	MaxCPU         Number `json:"max_cpu_us_per_tx"`
 	Memory         Number `json:"peak_memory_mib"`
 
+	// What a node's TCP connections carried a second, to and from peers, clients and
+	// remote applications: with TLS, and without the headers of TCP and IP.
+	BytesSent     Spread `json:"sent_bytes_per_s"`
+	BytesReceived Spread `json:"received_bytes_per_s"`
+	PacketsSent   Spread `json:"sent_packets_per_s"`
+
 	Latencies []Timing          `json:"latencies"` // by application, and of bundles and reads
 	Stages    []Timing          `json:"stages"`    // the median validator's own histograms
 	Setbacks  map[string]uint64 `json:"setbacks"`
 }
+
+// A Spread is a figure of the median validator, and the largest of any.
+type Spread struct {
+	Median Number `json:"median"`
+	Max    Number `json:"max"`
+}
+
+func spreadOf(values []float64) Spread {
+	return Spread{median(values), Number(slices.Max(append(values, 0)))}
+}
+
+// Megabytes describes a spread of bytes.
+func (s Spread) Megabytes() string { return fmt.Sprintf("%v (%v)", s.Median/1e6, s.Max/1e6) }
 
 // A Timing says how long one kind of thing took.
 type Timing struct {
@@ -148,6 +169,7 @@ type Fault struct {
 	Began      Number            `json:"began_s"`
 	Ended      Number            `json:"ended_s"`
 	Heights    uint64            `json:"heights_missed"` // committed while it lasted
+	Rejoined   Number            `json:"rejoined_s"`     // from its end until each victim had been seen to keep up and vote
 	Deeds      map[string]uint64 `json:"deeds"`
 }
 
@@ -185,7 +207,7 @@ func Judge(rec *record.Record) (*Report, error) {
 	}
 	r.Workload, r.Validators, r.Rate, r.VerifyMicros = w.Name, w.Validators, w.Rate, median(rec.VerifyMicros)
 
-	run := newRun(w, rec)
+	run := newRun(w, rec, r.Overrides.RemoteApplications)
 	if run.whole() {
 		for p := range w.Phases {
 			r.Phases = append(r.Phases, run.phase(p))

@@ -211,3 +211,37 @@ func TestTheJSONHasTheSchemasFields(t *testing.T) {
 		}
 	}
 }
+
+func TestCostsOfRemoteApplicationsCountTowardTheirValidator(t *testing.T) {
+	remote := func(validators int) func(*record.Record) {
+		return func(rec *record.Record) {
+			rec.Run.Overrides = []byte(`{"remote_applications":true}`)
+			for index := range validators {
+				a := record.Applications{Index: index}
+				for tick := 0; tick <= 80; tick += 2 {
+					a.Samples = append(a.Samples, record.Sample{Tick: tick, AppsMillis: 2, MemoryMiB: 100})
+				}
+				rec.Applications = append(rec.Applications, a)
+			}
+		}
+	}
+	if r := (scenario{change: remote(4)}).judge(t); r.Verdict != Passed || r.Phases[1].CPU != 450 || r.Phases[1].NodeCPU != 200 || r.Phases[1].Memory != 612 {
+		t.Errorf("%s with %+v", r.Verdict, r.Phases[1])
+	}
+	if r := (scenario{change: remote(3)}).judge(t); r.Verdict != NotRun {
+		t.Errorf("%s without the record of one validator's applications", r.Verdict)
+	}
+}
+
+func TestBandwidthAndTheTimeToRejoin(t *testing.T) {
+	r := scenario{phase: `,"faults":[{"action":"kill","for_s":2}]`, change: func(rec *record.Record) {
+		struck(10*second, 12*second, 1)(rec)
+		lagging(20, 31)(rec)
+		for i, sent := range []uint64{200, 400, 600, 2000} {
+			rec.Validators[i].Traffic = []record.Traffic{{Phase: 0, Length: second, Sent: 1e6}, {Phase: 1, Length: 20 * second, Sent: sent}}
+		}
+	}}.judge(t)
+	if sent, rejoined := r.Phases[1].BytesSent, r.Faults[0].Rejoined; sent != (Spread{25, 100}) || rejoined != 3.5 {
+		t.Errorf("sent %+v bytes a second, and rejoined after %v s", sent, rejoined)
+	}
+}

@@ -42,7 +42,8 @@ type run struct {
 	exposure     [workload.AppCount][]span // disjoint and in order
 }
 
-func newRun(w *workload.Workload, rec *record.Record) *run {
+func newRun(w *workload.Workload, rec *record.Record, remoteApplications bool) *run {
+	rec = withApplications(rec)
 	r := &run{Workload: w, rec: rec, streams: w.StreamNames(), advisoryFrom: never, struck: map[schedule.Entry]span{}}
 	r.findings.Add(rec.Findings)
 	for _, c := range rec.Clients {
@@ -57,7 +58,7 @@ func newRun(w *workload.Workload, rec *record.Record) *run {
 		r.findings.Add(v.Findings)
 		r.stalls = append(r.stalls, v.Spikes...)
 	}
-	r.callRoll()
+	r.callRoll(remoteApplications)
 	r.findStrikes()
 	r.findNewest()
 	if r.whole() {
@@ -65,6 +66,31 @@ func newRun(w *workload.Workload, rec *record.Record) *run {
 		r.findExposure()
 	}
 	return r
+}
+
+// withApplications returns the records with the costs and findings of remote
+// applications added to their validators'.
+func withApplications(original *record.Record) *record.Record {
+	rec := *original
+	rec.Validators, rec.Findings = slices.Clone(rec.Validators), record.Findings{}
+	rec.Add(original.Findings)
+	for _, a := range rec.Applications {
+		rec.Add(a.Findings)
+		i := slices.IndexFunc(rec.Validators, func(v record.Validator) bool { return v.Index == a.Index })
+		if i < 0 {
+			continue
+		}
+		// Either machine may have missed a tick.
+		samples, theirs, memory := slices.Clone(rec.Validators[i].Samples), a.Samples, uint32(0)
+		for s := range samples {
+			for ; len(theirs) > 0 && theirs[0].Tick <= samples[s].Tick; theirs = theirs[1:] {
+				samples[s].AppsMillis, memory = samples[s].AppsMillis+theirs[0].AppsMillis, theirs[0].MemoryMiB
+			}
+			samples[s].MemoryMiB += memory
+		}
+		rec.Validators[i].Samples = samples
+	}
+	return &rec
 }
 
 func (r *run) lapse(at time.Duration, format string, args ...any) {
@@ -75,7 +101,7 @@ func (r *run) lapse(at time.Duration, format string, args ...any) {
 func (r *run) whole() bool { return len(r.planned) == len(r.Phases)+1 }
 
 // callRoll insists on exactly one record from each part.
-func (r *run) callRoll() {
+func (r *run) callRoll(remoteApplications bool) {
 	shares, validators := make([]int, 1), make([]int, r.Validators)
 	for _, c := range r.rec.Clients {
 		if c.Shares != r.rec.Clients[0].Shares {
@@ -87,10 +113,17 @@ func (r *run) callRoll() {
 	for _, v := range r.rec.Validators {
 		validators[v.Index]++
 	}
+	var applications []int
+	if remoteApplications {
+		applications = make([]int, r.Validators)
+		for _, a := range r.rec.Applications {
+			applications[a.Index]++
+		}
+	}
 	for _, part := range []struct {
 		name   string
 		counts []int
-	}{{"client shares", shares}, {"validators", validators}} {
+	}{{"client shares", shares}, {"validators", validators}, {"the applications of validators", applications}} {
 		var wrong []int
 		for i, count := range part.counts {
 			if count != 1 {

@@ -68,13 +68,14 @@ func (r *Report) WriteText(w io.Writer) error {
 			row(heads...)
 		}
 	}
-	table(len(r.Phases), "phase", "final/s", "p50 ms", "p99 ms", "bundle p99", "read p99", "block ms", "CPU µs/tx", "of it node", "peak MiB", "unanswered")
+	table(len(r.Phases), "phase", "final/s", "p50 ms", "p99 ms", "bundle p99", "read p99", "block ms", "CPU µs/tx", "of it node", "peak MiB", "MB/s out (most)", "in (most)", "unanswered")
 	for _, p := range r.Phases {
-		row(p.Name, p.FinalPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory, p.Sent-p.Answered)
+		row(p.Name, p.FinalPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory,
+			p.BytesSent.Megabytes(), p.BytesReceived.Megabytes(), p.Sent-p.Answered)
 	}
-	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did")
+	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {
-		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights))
+		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights), f.Rejoined)
 	}
 	for _, s := range r.Spikes {
 		row(s.Phase, fmt.Sprintf("%s spikes in %s", s.Kind, s.Apps), fmt.Sprint(s.Stalls, " stalls"))

@@ -27,6 +27,8 @@ var deedNames = map[string]string{
 	string(workload.Partition):  "writes held back",
 	string(workload.Degrade):    "writes degraded",
 	string(workload.Diverge):    "wrong results",
+	string(workload.SlowDisk):   "stalls of a disk",
+	string(workload.WrongClock): "wrong readings of a clock",
 	string(workload.Equivocate): "conflicting messages sent",
 	string(workload.Withhold):   "messages withheld",
 	string(workload.Inject):     "injections",
@@ -96,6 +98,11 @@ func (k *Keeper) strike(f *fault) (before uint64, err error) {
 	before = k.count(f)
 	k.active = append(k.active, f)
 	k.family.survey()
+	if f.Action == workload.Kill || f.Action == workload.PowerLoss || f.Action == workload.Wipe {
+		if err := k.setDiskDelay(nil); err != nil { // until it is settled
+			return 0, err
+		}
+	}
 	switch f.Action {
 	case workload.PowerLoss:
 		// Frozen first, so that no process lives to see its disk fail.
@@ -142,6 +149,13 @@ func (k *Keeper) settle() error {
 	for app := range workload.AllApps.All() {
 		k.panel.SetDiverge(app, diverging.Has(app))
 	}
+	if k.clock != nil {
+		var offset time.Duration
+		for _, f := range k.active.on(k.index, workload.WrongClock) {
+			offset += f.Skew.Duration()
+		}
+		k.clock.Set(offset)
+	}
 	if !k.family.running() && !k.active.on(k.index, workload.Kill, workload.PowerLoss, workload.Wipe).whole() {
 		k.starts++
 		if err := k.family.start(); err != nil {
@@ -149,7 +163,18 @@ func (k *Keeper) settle() error {
 		}
 	}
 	k.holdDown()
-	return nil
+	return k.setDiskDelay(k.active)
+}
+
+func (k *Keeper) setDiskDelay(active faults) error {
+	if k.disk == nil {
+		return nil
+	}
+	var delay time.Duration
+	for _, f := range active.on(k.index, workload.SlowDisk) {
+		delay += f.Delay.Duration()
+	}
+	return k.disk.SetDelay(delay)
 }
 
 // holdDown kills, stops and continues the known processes as the faults say.
@@ -187,6 +212,10 @@ func (k *Keeper) count(f *fault) uint64 {
 		return k.panel.Wrong(*f.App)
 	case workload.Byzantine:
 		return k.panel.Deeds(f.Mode)
+	case workload.SlowDisk:
+		return k.disk.Stalls()
+	case workload.WrongClock:
+		return k.clock.WrongReadings()
 	}
 	return k.deeds[f]
 }

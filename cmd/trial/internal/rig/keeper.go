@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/megablock/cmd/trial/internal/clock"
 	"tidewater.example/megablock/cmd/trial/internal/hook"
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -47,7 +48,8 @@ type Keeper struct {
 	cues       map[cue]func() // each starts one spike
 	links      *links
 	stopRelays func() error
-	disk       *machine.Disk // nil unless it ever loses power
+	disk       *machine.Disk // nil unless a fault ever needs it
+	clock      *clock.Clock  // likewise
 
 	mu     sync.Mutex
 	family family
@@ -73,7 +75,7 @@ func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error
 		http:   &http.Client{Transport: &http.Transport{}},
 		cues:   map[cue]func(){},
 		deeds:  map[*fault]uint64{},
-		family: family{home: home, cores: cores, command: []string{plan.Product, "start"}},
+		family: family{home: home, cores: cores, env: []string{HomeVariable + "=" + string(home)}},
 		record: record.Validator{Index: index},
 	}
 	if err := k.setUp(); err != nil {
@@ -86,7 +88,7 @@ func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error
 func (k *Keeper) setUp() (err error) {
 	c := &k.plan.Network.Nodes[k.index].Config
 	k.data = k.home.Path(c.Data)
-	if len(k.faults.on(k.index, workload.PowerLoss)) > 0 {
+	if len(k.faults.on(k.index, workload.PowerLoss, workload.SlowDisk)) > 0 {
 		if k.disk, err = machine.NewDisk(k.home.Path("disk.img"), k.data); err != nil {
 			return err
 		}
@@ -120,11 +122,23 @@ func (k *Keeper) setUp() (err error) {
 	if err := k.wirePanel(); err != nil {
 		return err
 	}
+	if k.plan.Skews(k.index) {
+		var variable string
+		if k.clock, variable, err = clock.Open(k.home.Path("trial.clock")); err != nil {
+			return err
+		}
+		k.family.env = append(k.family.env, variable)
+	}
 	return k.settle()
 }
 
 // chooseBinaries leaves the product in every place that needs no hook.
 func (k *Keeper) chooseBinaries(c *config.Config) {
+	product := k.plan.Product
+	if k.plan.Skews(k.index) {
+		product = k.plan.Skewed
+	}
+	k.family.command = []string{product, "start"}
 	if len(k.faults.on(k.index, workload.Byzantine)) > 0 {
 		k.family.command = []string{k.plan.StandIn, NodeCommand}
 	}
@@ -137,11 +151,14 @@ func (k *Keeper) chooseBinaries(c *config.Config) {
 	c.Applications = map[string]config.Application{}
 	for app := range workload.AllApps.All() {
 		name := k.plan.Network.Genesis.Applications[app].Name
-		command := []string{k.plan.Product, "app", name}
-		if hooked.Has(app) {
-			command = []string{k.plan.StandIn, AppCommand, name}
+		switch {
+		case k.plan.ApplicationSites != nil:
+			c.Applications[name] = k.plan.remoteApplication(k.index, app)
+		case hooked.Has(app):
+			c.Applications[name] = config.Application{Command: []string{k.plan.StandIn, AppCommand, name}}
+		default:
+			c.Applications[name] = config.Application{Command: []string{product, "app", name}}
 		}
-		c.Applications[name] = config.Application{Command: command}
 		k.family.appNames = append(k.family.appNames, name)
 	}
 }
@@ -217,6 +234,7 @@ func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
 	group.Go(func() error { return k.sample(running, timeline) })
 	group.Go(func() error { return k.collectRoots(running) })
 	group.Go(func() error { return k.collectStages(running, timeline) })
+	group.Go(func() error { return k.collectTraffic(running, timeline) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("validator %d: %w", k.index, err)
 	}
@@ -248,10 +266,10 @@ func (k *Keeper) collectSpikes(timeline *schedule.Timeline) error {
 
 // Close kills the validator, frees all but its home, and returns its record.
 func (k *Keeper) Close() (record.Validator, error) {
+	errs := []error{k.setDiskDelay(nil)}
 	k.family.survey()
 	kill(k.family.all()...)
 	k.http.CloseIdleConnections()
-	var errs []error
 	if k.stopRelays != nil {
 		errs = append(errs, k.stopRelays())
 	}

@@ -3,6 +3,7 @@ package rig
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 )
@@ -55,6 +57,41 @@ func (k *Keeper) collectStages(ctx context.Context, timeline *schedule.Timeline)
 			}
 		}
 		before = now
+	}
+	return nil
+}
+
+// collectTraffic records what the node's connections carry in each phase. It
+// looks often enough to miss little on those that close.
+func (k *Keeper) collectTraffic(ctx context.Context, timeline *schedule.Timeline) error {
+	const period = 2 * time.Second
+	var meter machine.Meter
+	var traffic machine.Traffic
+	var since time.Duration
+	for phase, at := -1, -scrapeEarly; phase < len(k.plan.Workload.Phases); {
+		if err := timeline.Sleep(ctx, at); err != nil {
+			return err
+		}
+		k.mu.Lock()
+		pid := k.family.node.pid
+		k.mu.Unlock()
+		if err := meter.Read(pid, &traffic); errors.Is(err, os.ErrPermission) {
+			k.log.Warn("the node's traffic cannot be measured", "error", err)
+			return nil
+		} // any other error means that the node is down
+		now := timeline.Now()
+		if phase < 0 || timeline.Ended(phase, at+scrapeEarly) {
+			if phase >= 0 {
+				k.record.Traffic = append(k.record.Traffic, record.Traffic{
+					Phase: phase, Length: now - since, Sent: traffic.Sent, Received: traffic.Received, PacketsSent: traffic.PacketsSent,
+				})
+			}
+			phase, since, traffic = phase+1, now, machine.Traffic{}
+		}
+		at = now + period
+		if edges := timeline.Edges(); phase+1 < len(edges) {
+			at = min(at, edges[phase+1]-scrapeEarly)
+		}
 	}
 	return nil
 }

@@ -21,12 +21,21 @@ type Plan struct {
 	Network  *testnet.Network
 	Accounts []format.Address
 	Sites    []Site
+	// ApplicationSites, unless nil, says where each validator's applications run apart from it.
+	ApplicationSites []Place
 	// RealDelay says that the machines' own network separates the regions.
 	RealDelay bool
 	// Product is the megablock binary. StandIn is the trial binary, which runs
-	// only the validators and applications that need a hook.
-	Product, StandIn string
-	Log              *slog.Logger
+	// only the validators and applications that need a hook. Skewed is the
+	// product as built for a wrong clock, if [Plan.Skews] asks for it.
+	Product, StandIn, Skewed string
+	Log                      *slog.Logger
+}
+
+// Skews reports whether one of the validators ever has a wrong clock.
+func (p *Plan) Skews(validators ...int) bool {
+	all := faultsOf(p.Workload)
+	return slices.ContainsFunc(validators, func(v int) bool { return len(all.on(v, workload.WrongClock)) > 0 })
 }
 
 // A fault is one of the workload's, with its place and its victims.

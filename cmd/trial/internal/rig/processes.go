@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -26,6 +27,43 @@ type process struct {
 	pid    int // 0 if there is none
 	cpu    time.Duration
 	paused bool
+}
+
+// start runs a command with more variables, on the given cores or on any. The
+// channel yields its end.
+func (p *process) start(logFile string, cores []int, env []string, command ...string) (<-chan error, error) {
+	if err := os.MkdirAll(filepath.Dir(logFile), 0o755); err != nil {
+		return nil, err
+	}
+	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
+	ended, err := machine.Start(cmd, cores)
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", command[0], err)
+	}
+	*p = process{pid: cmd.Process.Pid}
+	return ended, nil
+}
+
+// A usage is the CPU time that some processes have taken lately, and the bytes that they hold.
+type usage struct {
+	cpu      time.Duration
+	resident int64
+}
+
+// account adds to a usage, and reports whether the process is alive.
+func (p *process) account(u *usage) bool {
+	now, alive := machine.Inspect(p.pid)
+	if alive {
+		u.cpu, u.resident = u.cpu+now.CPU-p.cpu, u.resident+now.Resident
+		p.cpu = now.CPU
+	}
+	return alive
 }
 
 func (p *process) signal(s syscall.Signal) {
@@ -69,40 +107,25 @@ func kill(processes ...*process) (killed uint64) {
 // A family is a node and the applications that it supervises. It is not safe
 // for concurrent use.
 type family struct {
-	home     config.Home
-	command  []string
-	cores    []int
-	appNames []string
+	home         config.Home
+	command, env []string
+	cores        []int
+	appNames     []string
 
 	node  process
 	ended <-chan error // the node's
 	apps  [workload.AppCount]process
 
 	// Since the last sample:
-	nodeCPU, appsCPU time.Duration
-	resident         int64
-	deaths           []string // that the rig did not cause
+	nodeUsed, appsUsed usage
+	deaths             []string // that the rig did not cause
 }
 
 func (f *family) running() bool { return f.node.pid != 0 }
 
-func (f *family) start() error {
-	if err := os.MkdirAll(f.home.Path("logs"), 0o755); err != nil {
-		return err
-	}
-	log, err := os.OpenFile(f.home.LogFile(nodeLog), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := exec.Command(f.command[0], f.command[1:]...)
-	cmd.Env = append(os.Environ(), HomeVariable+"="+string(f.home))
-	cmd.Stdout, cmd.Stderr = log, log
-	if f.ended, err = machine.Start(cmd, f.cores); err != nil {
-		return fmt.Errorf("start a validator: %w", err)
-	}
-	f.node = process{pid: cmd.Process.Pid}
-	return nil
+func (f *family) start() (err error) {
+	f.ended, err = f.node.start(f.home.LogFile(nodeLog), f.cores, f.env, f.command...)
+	return err
 }
 
 func (f *family) all() []*process {
@@ -115,11 +138,11 @@ func (f *family) all() []*process {
 
 // survey reads the processes' accounts, and notes which have come and gone.
 func (f *family) survey() {
-	f.resident = 0
+	f.nodeUsed.resident, f.appsUsed.resident = 0, 0
 	if !f.running() {
 		return
 	}
-	if !f.account(&f.node, &f.nodeCPU) {
+	if !f.node.account(&f.nodeUsed) {
 		f.deaths = append(f.deaths, fmt.Sprintf("the node ended (%v): %s", <-f.ended, lastWords(f.home.LogFile(nodeLog))))
 		f.node = process{}
 		kill(f.all()...)
@@ -127,7 +150,7 @@ func (f *family) survey() {
 	}
 	for app := range workload.AllApps.All() {
 		p, name := &f.apps[app], f.appNames[app]
-		if p.pid != 0 && !f.account(p, &f.appsCPU) {
+		if p.pid != 0 && !p.account(&f.appsUsed) {
 			*p = process{}
 			if _, alive := machine.Inspect(f.node.pid); alive { // or else it only followed its node
 				f.deaths = append(f.deaths, fmt.Sprintf("%s ended: %s", name, lastWords(f.home.LogFile(name))))
@@ -148,16 +171,6 @@ func (f *family) find(app workload.App) {
 			f.apps[app].pid = pid
 		}
 	}
-}
-
-func (f *family) account(p *process, cpu *time.Duration) bool {
-	now, alive := machine.Inspect(p.pid)
-	if alive {
-		*cpu += now.CPU - p.cpu
-		p.cpu = now.CPU
-		f.resident += now.Resident
-	}
-	return alive
 }
 
 // lastWords returns the part of a log that best explains a death: the head of

@@ -6,12 +6,13 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/internal/testnet"
 )
 
 const (
-	// BasePort is the first port of the first validator on a host.
-	BasePort = 7400
+	// The first ports of the first validator on a host, and of the first applications.
+	basePort, applicationBasePort = 7400, 9400
 	// portsPerSite is how many ports a validator may use, counting from its first.
 	portsPerSite = 5
 )
@@ -39,14 +40,20 @@ func LocalSites(count int) ([]Site, error) {
 	return sites, nil
 }
 
-// HostSites returns a site for each HOST or HOST:PORT. Validators that share a
-// host, and name no port, take consecutive ports from [BasePort].
-func HostSites(hosts []string) ([]Site, error) {
-	var sites []Site
+// A Place is a host, and the first of some consecutive ports there.
+type Place struct {
+	Host string
+	Port int
+}
+
+// places returns a place for each HOST or HOST:PORT. Those that share a host, and
+// name no port, follow each other from base.
+func places(hosts []string, base, ports int) ([]Place, error) {
+	var list []Place
 	sharing := map[string]int{}
 	for _, entry := range hosts {
 		host, portText, explicit := strings.Cut(entry, ":")
-		first := BasePort + portsPerSite*sharing[host]
+		first := base + ports*sharing[host]
 		sharing[host]++
 		if explicit {
 			port, err := strconv.ParseUint(portText, 10, 16)
@@ -55,9 +62,26 @@ func HostSites(hosts []string) ([]Site, error) {
 			}
 			first = int(port)
 		}
-		at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
-		const loopback = "127.0.0.1"
-		sites = append(sites, Site{at(host, 0), at(host, 1), at(loopback, 2), at(loopback, 3), at(loopback, 4)})
+		list = append(list, Place{host, first})
 	}
-	return sites, nil
+	return list, nil
+}
+
+func (p Place) address(offset int) string {
+	return net.JoinHostPort(p.Host, strconv.Itoa(p.Port+offset))
+}
+
+// HostSites returns a validator's site for each HOST or HOST:PORT.
+func HostSites(hosts []string) (sites []Site, err error) {
+	list, err := places(hosts, basePort, portsPerSite)
+	for _, outer := range list {
+		inner := Place{"127.0.0.1", outer.Port}
+		sites = append(sites, Site{outer.address(0), outer.address(1), inner.address(2), inner.address(3), inner.address(4)})
+	}
+	return sites, err
+}
+
+// ApplicationSites returns a place for a validator's applications for each HOST or HOST:PORT.
+func ApplicationSites(hosts []string) ([]Place, error) {
+	return places(hosts, applicationBasePort, workload.AppCount)
 }

@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -53,11 +54,8 @@ func appsConnected(status *apiv1.GetStatusResponse) bool {
 func (k *Keeper) sample(ctx context.Context, timeline *schedule.Timeline) error {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for tick := 0; ; tick = max(tick+1, int(timeline.Now()/record.SamplePeriod)) {
+	for tick := range ticks(ctx, timeline) {
 		sample := record.Sample{Tick: tick}
-		if err := timeline.Sleep(ctx, sample.At()); err != nil {
-			return err
-		}
 		k.mu.Lock()
 		position := len(k.record.Samples)
 		asking.Go(func() {
@@ -75,6 +73,16 @@ func (k *Keeper) sample(ctx context.Context, timeline *schedule.Timeline) error 
 			return err
 		}
 	}
+	return ctx.Err()
+}
+
+// ticks yields each tick at its time until ctx ends, and skips those that it has missed.
+func ticks(ctx context.Context, timeline *schedule.Timeline) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for tick := 0; timeline.Sleep(ctx, time.Duration(tick)*record.SamplePeriod) == nil && yield(tick); {
+			tick = max(tick+1, int(timeline.Now()/record.SamplePeriod))
+		}
+	}
 }
 
 // takeStock records a sample's costs and any deaths, and restarts a dead node
@@ -83,9 +91,9 @@ func (k *Keeper) takeStock(sample record.Sample) error {
 	f := &k.family
 	f.survey()
 	if sample.Tick > 0 {
-		sample.NodeMillis, sample.AppsMillis = uint32(f.nodeCPU.Milliseconds()), uint32(f.appsCPU.Milliseconds())
+		sample.NodeMillis, sample.AppsMillis = uint32(f.nodeUsed.cpu.Milliseconds()), uint32(f.appsUsed.cpu.Milliseconds())
 	}
-	sample.MemoryMiB = uint32(f.resident >> 20)
+	sample.MemoryMiB = uint32((f.nodeUsed.resident + f.appsUsed.resident) >> 20)
 	k.record.Samples = append(k.record.Samples, sample)
 	for _, death := range f.deaths {
 		if len(k.record.Violations) < maxDeaths {
@@ -94,7 +102,7 @@ func (k *Keeper) takeStock(sample record.Sample) error {
 			k.record.Violations = append(k.record.Violations, record.Violation{Rule: record.RuleSurvival, At: sample.At(), Detail: detail})
 		}
 	}
-	f.nodeCPU, f.appsCPU, f.deaths = 0, 0, nil
+	f.nodeUsed, f.appsUsed, f.deaths = usage{}, usage{}, nil
 	if f.running() || len(k.record.Violations) >= maxDeaths {
 		return nil
 	}

@@ -170,14 +170,18 @@ func (p *problems) phase(where string, phase Phase, w *Workload) {
 }
 
 func (p *problems) fault(where string, f Fault) {
-	known := []Action{Kill, Pause, PowerLoss, Wipe, Partition, Degrade, Diverge, Byzantine}
+	known := []Action{Kill, Pause, PowerLoss, Wipe, Partition, Degrade, Diverge, Byzantine, SlowDisk, WrongClock}
 	p.unless(slices.Contains(known, f.Action), where, "unknown action")
 	p.set(where+": who", f.Who)
 	p.unless(f.Offset() >= 0 && (f.For == nil || *f.For >= 0), where, "at_s and for_s must not be negative")
 	p.unless(f.App == nil || f.Action == Kill || f.Action == Pause || f.Action == Diverge, where, "takes no app")
 	p.unless(f.App != nil || f.Action != Diverge, where, "needs an app")
 	p.unless(!f.OneWay || f.Action == Partition, where, "takes no one_way")
-	p.unless(f.Delay == 0 && f.Loss == 0 && f.Mbit == 0 || f.Action == Degrade, where, "takes no delay_ms, loss or mbit")
+	p.unless(f.Delay == 0 || f.Action == Degrade || f.Action == SlowDisk, where, "takes no delay_ms")
+	p.unless(f.Delay > 0 || f.Action != SlowDisk, where, "needs a delay_ms")
+	p.unless(f.Loss == 0 && f.Mbit == 0 || f.Action == Degrade, where, "takes no loss or mbit")
+	p.unless(f.Skew == 0 || f.Action == WrongClock, where, "takes no skew_s")
+	p.unless(math.Abs(float64(f.Skew)) >= 1 || f.Action != WrongClock, where, "needs a skew_s of a second or more")
 	p.unless(f.Delay >= 0 && f.Mbit >= 0, where, "delay_ms and mbit must not be negative")
 	p.share(where, "loss", f.Loss)
 	if f.Action == Byzantine {

@@ -173,6 +173,7 @@ type Fault struct {
 	Loss   float64 `json:"loss"`
 	Mbit   float64 `json:"mbit"`
 	Mode   Mode    `json:"mode"`
+	Skew   Seconds `json:"skew_s"`
 }
 
 // SpansPhase reports whether the fault gives its phase its edges.
@@ -204,14 +205,16 @@ type Action string
 
 // The actions.
 const (
-	Kill      Action = "kill"
-	Pause     Action = "pause"
-	PowerLoss Action = "power_loss"
-	Wipe      Action = "wipe"
-	Partition Action = "partition"
-	Degrade   Action = "degrade"
-	Diverge   Action = "diverge"
-	Byzantine Action = "byzantine"
+	Kill       Action = "kill"
+	Pause      Action = "pause"
+	PowerLoss  Action = "power_loss"
+	Wipe       Action = "wipe"
+	Partition  Action = "partition"
+	Degrade    Action = "degrade"
+	Diverge    Action = "diverge"
+	Byzantine  Action = "byzantine"
+	SlowDisk   Action = "slow_disk"
+	WrongClock Action = "wrong_clock"
 )
 
 // A Mode is a way of being Byzantine.
