@@ -42,7 +42,7 @@ func (r *roster) checkBlock(p *wire.Proposal) error {
 	commit := block.LastCommit
 	if block.Height > 1 {
 		// The hash covers the signatures, and only they pin the round.
-		return r.Validators.VerifyCommitLight(r.ChainID, block.LastBlockID, block.Height-1, commit)
+		return r.checking.VerifyCommitLight(r.ChainID, block.LastBlockID, block.Height-1, commit)
 	}
 	if commit.Height != 0 || commit.Round != 0 || !commit.BlockID.IsZero() {
 		return errors.New("the first block follows no commit")

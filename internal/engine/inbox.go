@@ -177,8 +177,12 @@ func (in *inbox) take() []delivery {
 	return queue
 }
 
-// addVote takes a vote from its author. The state machine checks the signature.
+// addVote takes a vote from its author. It checks the signature on the caller's
+// goroutine, so that the state machine will not have to: see [key].
 func (in *inbox) addVote(validator int, s signer.Statement) {
+	if s.Step == signer.Prevote && s.Height < in.view().Height || !in.roster.signed(validator, s) {
+		return
+	}
 	d := delivery{from: peerID(validator), vote: in.roster.cometVote(validator, s)}
 	in.mu.Lock()
 	defer in.mu.Unlock()

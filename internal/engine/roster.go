@@ -18,10 +18,13 @@ type roster struct {
 	genesis *genesis.Genesis
 	quorum  int64
 	ends    []int64 // the power of each validator and all before it
+	// checking is Validators with keys that remember: see [key].
+	checking *types.ValidatorSet
 }
 
 func newRoster(g *genesis.Genesis) *roster {
 	r := &roster{Network: comet.NewNetwork(g), genesis: g, quorum: g.Quorum()}
+	r.checking = remembering(r.Validators)
 	var total int64
 	for _, v := range g.Validators {
 		total += v.Power
@@ -60,7 +63,7 @@ func (r *roster) signBytes(s signer.Statement) []byte { return wire.SignBytes(r.
 
 // signed reports whether a statement bears a validator's signature.
 func (r *roster) signed(validator int, s signer.Statement) bool {
-	return r.Validators.Validators[r.Seat[validator]].PubKey.VerifySignature(r.signBytes(s), s.Signature[:])
+	return r.checking.Validators[r.Seat[validator]].PubKey.VerifySignature(r.signBytes(s), s.Signature[:])
 }
 
 // cometVote translates a validator's vote for CometBFT.

@@ -42,6 +42,7 @@ type session struct {
 	// These belong to the state machine's goroutine. So do the exported fields of
 	// machine, which its callbacks may therefore use.
 	state    sm.State
+	opened   int64                // the last height that the state machine has entered
 	draft    []byte               // the manifest that Propose has just returned
 	accepted map[format.Hash]bool // at this height
 }
@@ -142,6 +143,10 @@ func (s *session) start() (err error) {
 // schedule is called for every timeout that the state machine sets. It sets one on
 // entering each height and each round, before it looks at who proposes there.
 func (s *session) schedule(next timeout) {
+	if next.Step == cstypes.RoundStepNewHeight && next.Height > s.opened {
+		s.opened = next.Height
+		s.machine.Votes.Reset(next.Height, s.roster.checking) // it is still empty
+	}
 	if next.Step == cstypes.RoundStepNewHeight || next.Step == cstypes.RoundStepPropose {
 		now, validators := s.view(), s.machine.Validators
 		validators.Proposer = validators.Validators[s.roster.Seat[s.roster.proposer(now.Turn)]]

@@ -90,7 +90,10 @@ type stateStore struct {
 	*session
 }
 
+// Save sees each state before the state machine takes it up. LastValidators is the
+// state's own copy, and serves only to check the commit in the next block.
 func (s stateStore) Save(state sm.State) error {
+	*state.LastValidators = *s.roster.checking
 	s.state = state
 	return nil
 }

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/types"
+)
+
+// remembered is how many good signatures a key keeps: those of the last few rounds.
+const remembered = 8
+
+// A key is a validator's public key, which checks a recent signature only once.
+//
+// CometBFT checks each vote while consensus stands still, and each precommit again in
+// the next block. Given these keys it finds the work done, by the inbox and on all
+// cores. It gets the answers of the plain keys, whatever has been remembered.
+type key struct {
+	crypto.PubKey
+
+	mu   sync.Mutex
+	good []Signed // the newest last
+}
+
+// Type hides the algorithm, or CometBFT would go around VerifySignature for a commit.
+func (*key) Type() string { return "remembering" }
+
+func (k *key) VerifySignature(message, signature []byte) bool {
+	if k.remembers(message, signature) {
+		return true
+	}
+	if !k.PubKey.VerifySignature(message, signature) {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.good = append(k.good[max(len(k.good)+1-remembered, 0):], Signed{slices.Clone(message), slices.Clone(signature)})
+	return true
+}
+
+func (k *key) remembers(message, signature []byte) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.ContainsFunc(k.good, func(s Signed) bool {
+		return slices.Equal(s.Signature, signature) && slices.Equal(s.Message, message)
+	})
+}
+
+// remembering returns a copy of a set in which every public key is a [key]. It can
+// check votes and commits, and cannot be hashed or encoded.
+func remembering(plain *types.ValidatorSet) *types.ValidatorSet {
+	set := plain.Copy()
+	for _, validator := range set.Validators {
+		validator.PubKey = &key{PubKey: validator.PubKey}
+	}
+	set.Proposer = set.Validators[0] // whose key's type stands for all
+	return set
+}
