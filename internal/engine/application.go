@@ -77,9 +77,18 @@ func (a application) PrepareProposal(context.Context, *abci.RequestPreparePropos
 
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if len(request.Txs) == 1 && a.accepts(request.Txs[0]) {
+		a.prevoteNow()
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+// prevoteNow intends the prevote that the state machine will ask for once it has synced
+// its log, so that the two syncs overlap. Only a precommit needs the log: it locks.
+func (s *session) prevoteNow() {
+	now, id := s.view(), types.BlockID{Hash: s.machine.ProposalBlock.Hash(), PartSetHeader: s.machine.ProposalBlockParts.Header()}
+	s.prevoted = signer.Position{Height: now.Height, Round: now.Round, Step: signer.Prevote}
+	s.voter.intend(&intent{Statement: signer.Statement{Position: s.prevoted, Block: wire.FromBlockID(id), Time: time.Now().UnixNano()}, view: now})
 }
 
 func (s *session) accepts(manifest []byte) bool {
@@ -90,8 +99,13 @@ func (s *session) accepts(manifest []byte) bool {
 	return s.accepted[digest]
 }
 
-// FinalizeBlock comes after [blockStore.SaveBlock], which has done all that matters.
+// FinalizeBlock comes after [blockStore.SaveBlock], which has done all that matters. The
+// certificate has been syncing beside the log, and the next height must not begin without it.
 func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if err := a.store.settle(); err != nil {
+		a.fail(fmt.Errorf("sync the certificate of height %d: %w", a.store.height(), err))
+		return nil, err
+	}
 	clear(a.accepted)
 	return &abci.ResponseFinalizeBlock{TxResults: blockResults(), AppHash: a.store.tip().Manifest.Root[:]}, nil
 }
@@ -114,7 +128,9 @@ func (p privValidator) GetPubKey() (crypto.PubKey, error) {
 
 func (p privValidator) SignVote(_ string, vote *cmtproto.Vote) error {
 	i := &intent{Statement: wire.FromVote(vote), view: p.view()}
-	p.voter.intend(i)
+	if i.Position != p.prevoted {
+		p.voter.intend(i)
+	}
 	p.inbox.expect(time.Now())
 	// The state machine counts prevotes only when a new one comes. After a restart it
 	// may hold them all already, its own included.

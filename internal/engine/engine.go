@@ -174,6 +174,14 @@ func (e *Engine) collect(ctx context.Context) error {
 // adopt makes a certificate the tip, durably, unless the tip is already as high.
 // It is the one write of a jump, which a crash therefore cannot leave half done.
 func (e *Engine) adopt(c *certificate.Certificate) error {
+	if err := e.announce(c); err != nil {
+		return err
+	}
+	return e.store.settle()
+}
+
+// announce is adopt without the wait for the disk.
+func (e *Engine) announce(c *certificate.Certificate) error {
 	from := e.store.height()
 	if c.Height <= from {
 		return nil
@@ -190,9 +198,9 @@ func (e *Engine) adopt(c *certificate.Certificate) error {
 	return nil
 }
 
-// Await returns the certificate of a height as soon as it is decided and on this
-// node's disk. If the engine is past that height without it, the error is
-// [ErrNotHeld]. The certificate's Signers may be nil.
+// Await returns the certificate of a height as soon as it is decided. If the engine
+// is past that height without it, the error is [ErrNotHeld]. The certificate's Signers
+// may be nil. A power loss may take the newest one back: see [Engine.Learn].
 func (e *Engine) Await(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
 	if err := e.store.await(ctx, height); err != nil {
 		return nil, err
@@ -213,7 +221,7 @@ func (e *Engine) Certificate(height format.Height) (*certificate.Certificate, er
 func (e *Engine) Release(height format.Height) { e.store.release(height) }
 
 // Learn tells the engine of a certificate that the caller has VERIFIED. It does
-// not block.
+// not block. A caller that keeps certificates should pass on its newest at each start.
 func (e *Engine) Learn(c *certificate.Certificate) {
 	if e.voter != nil {
 		e.voter.witnessCertificate(c)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
@@ -128,6 +129,27 @@ func TestLockSurvivesTotalCrash(t *testing.T) {
 	}
 }
 
+// A certificate is announced before it is synced, so a power loss may take it from everyone.
+func TestALostCertificateIsDecidedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1)
+	c.genesis.BlockInterval.Duration = time.Hour // nobody votes at the second height
+	decided := map[format.Hash]bool{}
+	for range 2 {
+		c.start(c.all()...)
+		for _, n := range c.nodes {
+			decided[must.Get(n.Await(t.Context(), 1)).Manifest.Root] = true
+		}
+		c.stop(c.all()...)
+		for _, n := range c.nodes {
+			check(t, os.RemoveAll(filepath.Join(n.dir, "engine", "certificates")))
+		}
+	}
+	if len(decided) != 1 {
+		t.Errorf("%d manifests were decided", len(decided))
+	}
+}
+
 // noPrecommits loses all precommits for a block, until it is told to stop.
 type noPrecommits struct {
 	mesh.Network
@@ -239,6 +261,56 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 			c.advance(2, 1, 2, 3)
 		})
 	}
+}
+
+// The old copy holds the prevote of a height that is still open, and lacks the precommit
+// that followed it, which only a peer's memory of a push can show.
+func TestACopyThatLacksOneStepAbstains(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1)
+	var prevotesPass atomic.Bool
+	for i := range 2 {
+		c.nodes[i].wrap = func(n mesh.Network) mesh.Network { return noPrecommits{n, new(atomic.Bool)} }
+	}
+	c.nodes[2].wrap = func(n mesh.Network) mesh.Network { return deaf{n, &prevotesPass} }
+	c.start(c.all()...)
+	signedAt := func(step signer.Step) func() bool {
+		return func() bool { s := c.nodes[0].inbox.lastFrom(2); return s.Height == 1 && s.Step == step }
+	}
+	c.await("its prevote", signedAt(signer.Prevote))
+	c.stop(2)
+	forget := c.copyDisk(2)
+	prevotesPass.Store(true)
+	c.start(2)
+	c.await("its precommit", signedAt(signer.Precommit))
+	c.stop(2)
+	forget()
+
+	c.start(2)
+	c.await("it to abstain", func() bool { return strings.Contains(c.nodes[2].Status().Reason, "abstains") })
+	if record := c.nodes[2].voter.signer.Record(); record.Abstain < 1 || record.Last().Step != signer.Prevote {
+		t.Errorf("its record: %+v", record)
+	}
+}
+
+// deaf hears none of the others' votes, until it is told to.
+type deaf struct {
+	mesh.Network
+	over *atomic.Bool
+}
+
+func (d deaf) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
+	d.Network.Handle(topic, func(from mesh.Peer, message []byte) {
+		if topic != wire.VoteTopic || d.over.Load() {
+			handler(from, message)
+		}
+	})
+}
+
+func (d deaf) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	ask, _ := wire.ParseAsk(request)
+	ask.Prevotes.Quorum, ask.Precommits.Quorum = ask.Prevotes.Quorum || !d.over.Load(), true
+	return d.Network.Call(ctx, to, topic, ask.Append(nil))
 }
 
 // The chain may need the validator at the first height after its abstention. Nothing more

@@ -26,14 +26,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		})
 	}
 	return &metrics{
-		height:        gauge("height", "The highest decided height on this node's disk."),
+		height:        gauge("height", "The highest height that this node has decided."),
 		lastSigned:    gauge("last_signed_height", "The last height at which this validator signed."),
 		jumps:         counter("jumps_total", "Jumps over missed heights."),
 		ingested:      counter("ingested_total", "Heights decided by a peer's certificate instead of by votes."),
 		asks:          counter("asks_total", "Times that a peer was asked for what this node may have missed."),
 		equivocations: counter("equivocations_total", "Pairs of conflicting signatures seen."),
 		rounds:        histogram("rounds", "Rounds that a height took.", 1, 6),
-		decide:        histogram("decide_seconds", "Time from the arrival of a proposal to its durable certificate.", 0.005, 11),
+		decide:        histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
 		sign:          histogram("sign_seconds", "Time to sign a statement and sync the signer's record.", 0.0005, 11),
 	}
 }

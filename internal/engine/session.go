@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/signer"
 )
 
 // A session is one run of CometBFT's state machine, which can only go from one height
@@ -45,6 +46,7 @@ type session struct {
 	opened   int64                // the last height that the state machine has entered
 	draft    []byte               // the manifest that Propose has just returned
 	accepted map[format.Hash]bool // at this height
+	prevoted signer.Position      // by prevoteNow
 }
 
 // runSession returns the certificate to jump to, or nil once ctx has ended.

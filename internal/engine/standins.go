@@ -59,13 +59,20 @@ func (s *session) save(block *types.Block, commit *types.Commit) error {
 	if err != nil {
 		return fmt.Errorf("what a quorum has decided at height %d: %w", block.Height, err)
 	}
-	if err := s.adopt(c); err != nil {
+	if err := s.announce(c); err != nil {
 		return err
 	}
 	if arrival := s.inbox.proposedAt(c.Height); !arrival.IsZero() {
 		s.metrics.decide.Observe(time.Since(arrival).Seconds())
 	}
 	s.compareCommit(block.LastCommit)
+	// Until the certificate is on the disk, the log stands in for it.
+	if renamed, err := s.wal.renamed(); err != nil || len(renamed) == 0 {
+		return err
+	}
+	if err := s.store.settle(); err != nil {
+		return err
+	}
 	return s.wal.dropRenamed()
 }
 

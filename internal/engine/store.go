@@ -40,8 +40,10 @@ type store struct {
 
 	// These belong to the one goroutine at a time that appends.
 	files   []storeFile
-	handle  *os.File // of the last file, if this run began it
-	records int      // in that file
+	handle  *os.File      // of the last file, if this run began it
+	records int           // in that file
+	syncing chan error    // nil unless the last append is yet to be settled
+	floor   format.Height // files that end below it go when that append is settled
 
 	mu       sync.Mutex
 	held     map[format.Height]*certificate.Certificate
@@ -109,8 +111,13 @@ func readRecord(data []byte) (c *certificate.Certificate, rest []byte) {
 	return c, body[size:]
 }
 
-// append makes a certificate above the tip durable, and only then visible.
+// append makes a certificate above the tip visible, and starts to make it durable.
+// Readers need not wait for that: a quorum has synced its precommits, so after any
+// crash the same manifest is decided again.
 func (s *store) append(c *certificate.Certificate) error {
+	if err := s.settle(); err != nil {
+		return err
+	}
 	if s.handle == nil || s.records == fileRecords {
 		if err := s.beginFile(c.Height); err != nil {
 			return err
@@ -121,13 +128,24 @@ func (s *store) append(c *certificate.Certificate) error {
 	if _, err := s.handle.Write(record); err != nil {
 		return err
 	}
-	if err := s.handle.Sync(); err != nil {
+	s.records++
+	s.files[len(s.files)-1].last, s.floor = c.Height, s.publish(c)
+	handle, syncing := s.handle, make(chan error, 1)
+	s.syncing = syncing
+	go func() { syncing <- handle.Sync() }()
+	return nil
+}
+
+// settle returns once the tip is durable, and deletes the files that are no longer needed.
+func (s *store) settle() error {
+	if s.syncing == nil {
+		return nil
+	}
+	err := <-s.syncing
+	if s.syncing = nil; err != nil {
 		return err
 	}
-	s.records++
-	s.files[len(s.files)-1].last = c.Height
-
-	for floor := s.publish(c); s.files[0].last < floor; s.files = s.files[1:] {
+	for ; s.files[0].last < s.floor; s.files = s.files[1:] {
 		if err := os.Remove(s.files[0].path); err != nil {
 			return err
 		}
@@ -167,7 +185,7 @@ func (s *store) close() error {
 	}
 	handle := s.handle
 	s.handle = nil
-	return handle.Close()
+	return errors.Join(s.settle(), handle.Close())
 }
 
 func (s *store) release(height format.Height) {

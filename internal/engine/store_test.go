@@ -60,6 +60,7 @@ func TestStoreKeepsWhatIsNotReleased(t *testing.T) {
 	expect := func(tip, oldest, gone format.Height) {
 		t.Helper()
 		check(t, s.append(certificateAt(tip)))
+		check(t, s.settle())
 		if s.get(oldest) == nil || s.get(gone) != nil {
 			t.Errorf("at %d: holds %d is %v, holds %d is %v", tip, oldest, s.get(oldest) != nil, gone, s.get(gone) != nil)
 		}

@@ -214,6 +214,9 @@ func (n *node) assemble() error {
 	if err != nil {
 		return n.withRemedy("consensus", err)
 	}
+	if c, err := n.history.Certificate(last); err == nil {
+		consensus.Learn(c)
+	}
 
 	var live execute.Lanes // a follower's lanes only pass submissions on
 	if n.isValidator() {

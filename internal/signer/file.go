@@ -78,7 +78,7 @@ func (f *file) save(record Record) error {
 	if _, err := f.handle.WriteAt(page, int64(serial%2)*pageBytes); err != nil {
 		return err
 	}
-	if err := f.handle.Sync(); err != nil {
+	if err := durable.SyncData(f.handle); err != nil {
 		return err
 	}
 	f.serial = serial
