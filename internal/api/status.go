@@ -82,7 +82,6 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 }
 
 var phases = [...]apiv1.Phase{
-	catchup.Starting:  apiv1.Phase_PHASE_STARTING,
 	catchup.Restoring: apiv1.Phase_PHASE_RESTORING,
 	catchup.Replaying: apiv1.Phase_PHASE_REPLAYING,
 	catchup.Live:      apiv1.Phase_PHASE_LIVE,

@@ -63,13 +63,8 @@ func (s *Source) megablock(ctx context.Context, height format.Height) (*execute.
 
 // certificate returns the certificate of a decided height.
 func (s *Source) certificate(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
-	if tip, _ := s.shown(); tip != nil && tip.Height == height {
-		return tip, nil
-	}
-	if s.config.Engine != nil {
-		if c, err := s.config.Engine.Certificate(height); err == nil {
-			return c, nil
-		}
+	if c, err := s.config.Engine.Certificate(height); err == nil {
+		return c, nil
 	}
 	if c, err := s.config.History.Certificate(height); err == nil {
 		return c, nil

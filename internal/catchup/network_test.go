@@ -92,9 +92,9 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	}))
 	last, _ := o.history.Last()
 	o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})
-	config.Genesis, config.Network, config.History, config.Log, config.Lanes = n.genesis, o.face, o.history, o.log, o.lanes
+	config.Genesis, config.Network, config.History, config.Log, config.Engine = n.genesis, o.face, o.history, o.log, o.engine
 	if i != follower {
-		config.Engine = o.engine
+		config.Lanes = o.lanes
 	}
 	o.Source = New(config)
 

@@ -25,9 +25,7 @@ import (
 const DefaultServeRate = 96 << 20
 
 const (
-	// tipWait bounds a long poll, and freshWait the wait for anything else that
-	// is about to arrive.
-	tipWait   = 2 * time.Second
+	// freshWait bounds the wait for something that is about to arrive.
 	freshWait = 250 * time.Millisecond
 	// freshHeights are served apart from the rest, so that followers and
 	// validators with a late application never queue behind a replay.
@@ -60,10 +58,7 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, message []byte) ([]
 	}
 	last, _ := s.history.Last()
 	throttle, patience := s.past, time.Duration(0)
-	switch {
-	case q.kind == kindTip:
-		throttle, patience = s.fresh, tipWait
-	case q.kind != kindChunk && q.height+freshHeights > last:
+	if q.kind != kindChunk && q.height+freshHeights > last {
 		throttle, patience = s.fresh, freshWait
 	}
 	s.await(ctx, q, patience)
@@ -114,10 +109,7 @@ func (s *server) await(ctx context.Context, q request, limit time.Duration) {
 func (s *server) read(ctx context.Context, q request) (_ page, cost int, err error) {
 	var whole []byte
 	switch q.kind {
-	case kindTip, kindCertificate:
-		if last, _ := s.history.Last(); q.kind == kindTip {
-			q.height = max(q.height, last)
-		}
+	case kindCertificate:
 		c, err := s.history.Certificate(q.height)
 		if err != nil {
 			return page{}, 0, err

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -52,8 +51,6 @@ type Engine interface {
 	Certificate(height format.Height) (*certificate.Certificate, error)
 	// Release lets it forget the certificates below a height.
 	Release(height format.Height)
-	// Learn tells it of a verified certificate.
-	Learn(*certificate.Certificate)
 	// Newest returns the highest height that it knows to be decided.
 	Newest() format.Height
 }
@@ -64,9 +61,8 @@ type Config struct {
 	Network mesh.Network
 	History *history.Store
 	Log     *batchlog.Log // the one that History and Lanes use
-	// Engine may be nil. The source then polls validators for the tip itself.
-	Engine Engine
-	Lanes  execute.Lanes // nil on a follower
+	Engine  Engine
+	Lanes   execute.Lanes // nil on a follower
 	// Applications, in genesis order, export their snapshots to peers.
 	Applications []protocol.Application
 	// Snapshots lets this node skip heights. It serves snapshots either way.
@@ -93,9 +89,7 @@ type Source struct {
 	nextSurvey time.Time // when Next may again ask whether a snapshot is faster
 
 	mu         sync.Mutex
-	tip        *certificate.Certificate // the highest that a peer has shown, if any
-	tipMoved   wait.Change              // fired when it changes
-	nextImport []time.Time              // by application: when it may again try a snapshot by choice
+	nextImport []time.Time // by application: when it may again try a snapshot by choice
 }
 
 var _ execute.Source = (*Source)(nil)
@@ -119,41 +113,22 @@ func New(config Config) *Source {
 	return s
 }
 
-// Run fills gaps in history's results, and follows the tip if there is no engine
-// to do so. It returns nil when ctx ends, and an error if history fails. Either
-// way, all that was being fetched ahead has ended.
+// Run fills gaps in history's results. It returns nil when ctx ends, and an error if
+// history fails. Either way, all that was being fetched ahead has ended.
 func (s *Source) Run(ctx context.Context) error {
 	defer s.replay.close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.backfill(ctx) })
-	if s.config.Engine == nil {
-		for range tipWatchers {
-			group.Go(func() error {
-				s.watch(ctx)
-				return nil
-			})
-		}
-	}
-	return group.Wait()
+	return s.backfill(ctx)
 }
 
 // Newest implements [execute.Source].
 func (s *Source) Newest() format.Height {
-	newest, _ := s.config.History.Last()
-	if tip, _ := s.shown(); tip != nil {
-		newest = max(newest, tip.Height)
-	}
-	if s.config.Engine != nil {
-		newest = max(newest, s.config.Engine.Newest())
-	}
-	return newest
+	last, _ := s.config.History.Last()
+	return max(last, s.config.Engine.Newest())
 }
 
 // Next implements [execute.Source].
 func (s *Source) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
-	if s.config.Engine != nil {
-		s.config.Engine.Release(s.config.History.Durable())
-	}
+	s.config.Engine.Release(s.config.History.Durable())
 	defer s.progress.setObstacle(format.NodePart, "")
 	for pruned := false; ; {
 		if s.wantSnapshot(ctx, height, pruned) {
@@ -200,10 +175,9 @@ func (s *Source) await(ctx context.Context, height format.Height) (*execute.Mega
 	var (
 		live, replayed *task
 		decided        time.Time // when the height was first known to be
-		noLive         = s.config.Engine == nil || s.config.Lanes == nil
+		noLive         bool      // it has been tried
 	)
 	for {
-		_, tipMoved := s.shown()
 		newest := s.Newest()
 		if newest >= height && decided.IsZero() {
 			decided = time.Now()
@@ -235,7 +209,6 @@ func (s *Source) await(ctx context.Context, height format.Height) (*execute.Mega
 				s.metrics.heights.WithLabelValues("replay").Inc()
 			}
 			return replayed.block, replayed.err
-		case <-tipMoved:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -243,11 +216,16 @@ func (s *Source) await(ctx context.Context, height format.Height) (*execute.Mega
 	}
 }
 
+// errNoLanes is how a follower's live way ends, the moment that a height is decided.
+var errNoLanes = errors.New("a follower holds no batches")
+
 // live returns a megablock that this node saw being decided.
 func (s *Source) live(ctx context.Context, height format.Height) (*execute.Megablock, error) {
 	c, err := s.config.Engine.Await(ctx, height)
 	if err != nil {
 		return nil, err
+	} else if s.config.Lanes == nil {
+		return nil, errNoLanes
 	}
 	block, holder := newMegablock(c), s.peers.signer(c)
 	if block.Batches, err = s.config.Lanes.Batches(ctx, c.Manifest.Cut, holder); err != nil {

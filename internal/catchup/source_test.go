@@ -118,6 +118,7 @@ func TestAFollowerKeepsUpPastABadPeer(t *testing.T) {
 		o := n.nodes[follower]
 		for _, heights := range []int{1, 1, 40, 1} {
 			n.grow(heights, 20)
+			n.announce(o)
 			n.follow(o)
 		}
 		meshtest.Await(t, "the follower to be live", func() bool { return o.Status().Phase == Live })

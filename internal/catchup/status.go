@@ -15,13 +15,10 @@ type Phase uint8
 
 // The phases, in the order in which a node far behind goes through them.
 const (
-	Starting  Phase = iota // a source without an engine has not heard lately where the network is
-	Restoring              // the node's state or an application is being restored from a snapshot
+	Restoring Phase = iota // the node's state or an application is being restored from a snapshot
 	Replaying
 	Live
 )
-
-func (p Phase) String() string { return [...]string{"starting", "restoring", "replaying", "live"}[p] }
 
 // Status says how far the node's own state is behind. An application that replays
 // may be further behind still: the executor knows.
@@ -39,20 +36,15 @@ func (s Status) Lag() format.Height { return s.Newest - s.Height }
 // Status returns the source's status.
 func (s *Source) Status() Status {
 	height, _ := s.config.History.Last()
-	return s.progress.status(time.Now(), height, s.Newest(), s.config.Engine != nil)
+	return s.progress.status(time.Now(), height, s.Newest())
 }
 
-const (
-	// sampleEvery is over how long the pace of a replay is measured.
-	sampleEvery = time.Second
-	// silence is how long a source without an engine counts as live, unanswered.
-	silence = 5 * tipWait
-)
+// sampleEvery is over how long the pace of a replay is measured.
+const sampleEvery = time.Second
 
 // progress turns events into a [Status].
 type progress struct {
 	mu        sync.Mutex
-	heard     time.Time
 	restores  map[format.Part]*restore
 	obstacles map[format.Part]string
 
@@ -65,13 +57,6 @@ type restore struct {
 	name       string
 	began      time.Time
 	done, left int // pieces
-}
-
-// hear notes that a validator has said where it is.
-func (p *progress) hear(now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.heard = now
 }
 
 // advance notes a height that leaves the node lag heights behind.
@@ -133,7 +118,7 @@ func (p *progress) setObstacle(part format.Part, obstacle string) bool {
 	return news
 }
 
-func (p *progress) status(now time.Time, height, newest format.Height, hasEngine bool) Status {
+func (p *progress) status(now time.Time, height, newest format.Height) Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := Status{Phase: Live, Height: height, Newest: newest}
@@ -152,8 +137,6 @@ func (p *progress) status(now time.Time, height, newest format.Height, hasEngine
 		if s.Phase = Replaying; p.gain > 0 {
 			s.TimeLeft = time.Duration(min(float64(s.Lag())/p.gain, 1e9) * float64(time.Second))
 		}
-	case !hasEngine && now.Sub(p.heard) > silence:
-		s.Phase, details = Starting, append(details, "no validator answers")
 	}
 	s.Detail = strings.Join(details, "; ")
 	return s

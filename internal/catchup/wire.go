@@ -25,8 +25,7 @@ var (
 type kind uint8
 
 const (
-	kindTip         kind = iota // the newest certificate, once it is of this height or above
-	kindVolume                  // the bytes of history from this height on, as an integer
+	kindVolume      kind = iota // the bytes of history from this height on, as an integer
 	kindCertificate             // its encoding
 	kindBatches                 // some of the cut's, each after its length; the cursor counts batches
 	kindTranscript              // a piece of the encoding; the cursor counts bytes
@@ -37,7 +36,7 @@ const (
 )
 
 func (k kind) String() string {
-	return [kinds]string{"tip", "volume", "certificate", "batches", "transcript", "record", "results", "chunk"}[k]
+	return [kinds]string{"volume", "certificate", "batches", "transcript", "record", "results", "chunk"}[k]
 }
 
 func (k kind) topic() mesh.Topic {

@@ -185,7 +185,7 @@ func (c *consensus) decide(manifest []byte, voters []int) {
 // gossip keeps every engine at the newest height that it can hear of.
 func (c *consensus) gossip() {
 	for sleep(c.ctx, 150*ms) {
-		for _, n := range c.validators() {
+		for _, n := range c.nodes {
 			if from := pick(c.dice, c.validators()...); c.network.reaches(from, n) && from.engine.newest > n.engine.newest {
 				n.engine.Learn(c.certificates[from.engine.newest-1])
 			}
@@ -193,7 +193,7 @@ func (c *consensus) gossip() {
 	}
 }
 
-// An engineStub is the [catchup.Engine] of one validator. Like the real one it
+// An engineStub is the [catchup.Engine] of one node. Like the real one it
 // jumps over the heights that it has missed, and keeps the rest until released.
 type engineStub struct {
 	node   *node

@@ -64,8 +64,9 @@ type life struct {
 
 func newNode(w *world, peer mesh.Peer) *node {
 	n := &node{world: w, peer: peer, logDisk: vfs.NewCrashableMem(), historyDisk: vfs.NewCrashableMem(), syncTime: usualSyncTime}
+	n.engine = newEngineStub(n)
 	if int(peer) < len(w.genesis.Validators) {
-		n.power, n.engine = w.genesis.Validators[peer].Power, newEngineStub(n)
+		n.power = w.genesis.Validators[peer].Power
 	}
 	for part := range w.genesis.Applications {
 		n.processes = append(n.processes, newProcess(n, format.Part(part)))
@@ -121,9 +122,7 @@ func (n *node) wipe() {
 	n.halt()
 	n.wipes++
 	n.logDisk, n.historyDisk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
-	if n.engine != nil {
-		n.engine = newEngineStub(n)
-	}
+	n.engine = newEngineStub(n)
 	for _, p := range n.processes {
 		p.wipe()
 	}
@@ -186,14 +185,15 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 	last, _ := l.store.Last()
 	l.lanes = lane.New(lane.Config{Genesis: l.genesis, Network: l.endpoint, Log: log, Height: last, Capacity: laneCapacity, Logger: logger})
 	catching := catchup.Config{
-		Genesis: l.genesis, Network: l.endpoint, History: l.store, Log: log, Applications: apps, Snapshots: l.pruning, Logger: logger,
+		Genesis: l.genesis, Network: l.endpoint, History: l.store, Log: log, Engine: l.engine,
+		Applications: apps, Snapshots: l.pruning, Logger: logger,
 	}
 	executing := execute.Config{
 		Genesis: l.genesis, Applications: apps, History: l.store, Logger: logger,
 		EvidenceDir: l.evidenceDir(),
 	}
-	if l.engine != nil {
-		catching.Engine, catching.Lanes = l.engine, l.lanes
+	if l.power > 0 {
+		catching.Lanes = l.lanes
 		executing.Network, executing.Lanes, executing.Proposes = l.endpoint, l.lanes, l.consensus.proposes
 	}
 	if l.adversary != nil {

@@ -19,7 +19,9 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -80,7 +82,7 @@ func BenchmarkReplay(b *testing.B) {
 		}
 		catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(validators - 1), History: m.history, Log: m.log})
 		m.startApplications(genesisFile)
-		source := catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(validators), History: m.history, Log: m.log})
+		source := catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(validators), History: m.history, Log: m.log, Engine: jumped(last)})
 		executor := m.executor(execute.Config{Source: source})
 		cluster.Start()
 		b.StartTimer()
@@ -103,6 +105,20 @@ func BenchmarkReplay(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*float64(last*blockTxs)/b.Elapsed().Seconds(), "tx/s")
 	b.ReportMetric(float64(b.N)*float64(far*blockTxs)/whileFar.Seconds(), "far-tx/s")
+}
+
+// jumped is an engine that has jumped to a height, and holds no certificate.
+type jumped format.Height
+
+func (j jumped) Newest() format.Height { return format.Height(j) }
+func (jumped) Release(format.Height)   {}
+
+func (jumped) Certificate(format.Height) (*certificate.Certificate, error) {
+	return nil, engine.ErrNotHeld
+}
+
+func (jumped) Await(context.Context, format.Height) (*certificate.Certificate, error) {
+	return nil, engine.ErrNotHeld
 }
 
 // keptOpen opens each file once. That halves what the peers take from the cores
