@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.application }} does not keep up."
 
+      - alert: MegablockHistoryGrowing
+        expr: megablock_history_overdue_heights > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: An application is so far behind that history cannot be pruned, and the disk is filling.
+
       - alert: MegablockOverloaded
         expr: sum without (code) (rate(megablock_api_refusals_total{code=~"overloaded|backlog"}[1m])) > 0
         for: 5m

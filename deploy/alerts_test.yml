@@ -49,11 +49,13 @@ tests:
       - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="0.128"}', values: 0+10x60 }
       - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="+Inf"}', values: 0+20x60 }
       - { series: 'megablock_batchlog_damaged_total{instance="i"}', values: 0x10 1x50 }
+      - { series: 'megablock_history_overdue_heights{instance="j"}', values: 0x10 40+40x50 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - { value: 1, labels: '{alertname="MegablockDispute", instance="a"}' }
+          - { value: 1, labels: '{alertname="MegablockHistoryGrowing", instance="j"}' }
           - { value: 1, labels: '{alertname="MegablockDissent", instance="b"}' }
           - { value: 1, labels: '{alertname="MegablockEquivocation", instance="c"}' }
           - { value: 1, labels: '{alertname="MegablockDown", instance="dead"}' }

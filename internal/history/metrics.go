@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	syncSeconds prometheus.Histogram
+	overdue     prometheus.Gauge
 	lookups     [Final + 1]prometheus.Counter
 }
 
@@ -24,6 +25,10 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 		Help:    "How long a caller waited for history to be durable.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})}
+	m.overdue = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "megablock_history_overdue_heights",
+		Help: "Heights beyond the retention that cannot be pruned, because an application is behind.",
+	})
 	lookups := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "megablock_history_lookups_total",
 		Help: "Lookups of a transaction's ID, by their answer.",

@@ -43,6 +43,10 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) Size() int64 { return int64(s.db.pebble.Metrics().DiskSpaceUsage()) + s.log.Size() }
 
 // Prune deletes the oldest heights, if history has outgrown its retention.
+//
+// It spares what an application has yet to run or to make durable, however long that
+// takes: if the application is down on every validator, nothing else can bring it back.
+// History then grows, and says so.
 func (s *Store) Prune() error {
 	s.moving.Lock()
 	defer s.moving.Unlock()
@@ -50,14 +54,36 @@ func (s *Store) Prune() error {
 	held, retained := s.extent, s.retained
 	s.mu.RUnlock()
 	keep := max(minHeights, s.genesis.Window)
-	limit := min(retained, max(held.last, keep)-keep)
+	limit := max(held.last, keep) - keep
 	if s.retention == (Retention{}) || limit <= held.base {
 		return nil
 	}
-	base, err := s.nextBase(held, limit)
-	if err != nil || base == held.base {
+	wanted, err := s.nextBase(held, limit)
+	if err != nil {
 		return err
 	}
+	if base := min(wanted, retained); base > held.base {
+		err = s.moveBase(held, base)
+	}
+	var overdue format.Height
+	if needed := s.held().floor + keep; wanted > max(held.base, needed) {
+		overdue = wanted - needed
+	}
+	s.noteOverdue(overdue)
+	return err
+}
+
+// noteOverdue reports how many heights outlive the retention for an application's sake.
+func (s *Store) noteOverdue(heights format.Height) {
+	if heights > 0 && s.overdue == 0 {
+		s.logger.Warn("history has outgrown its retention, and will fill the disk unless every application catches up: see 'megablock status'",
+			"needed from", s.held().floor)
+	}
+	s.overdue = heights
+	s.metrics.overdue.Set(float64(heights))
+}
+
+func (s *Store) moveBase(held extent, base format.Height) error {
 	at, err := s.summary(base)
 	if err != nil {
 		return err

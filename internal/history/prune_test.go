@@ -25,6 +25,9 @@ func TestPruningByAge(t *testing.T) {
 		if f.check(f.Prune()); f.Oldest() != step.oldest {
 			t.Fatalf("with applications durable at %d the oldest height is %d, want %d", step.durable, f.Oldest(), step.oldest)
 		}
+		if want := step.durable < 300; (f.overdue > 0) != want {
+			t.Errorf("with applications durable at %d, %d heights are overdue", step.durable, f.overdue)
+		}
 		must.Get(f.Megablock(step.oldest, true))
 	}
 	_, err := f.Megablock(199, false)
@@ -48,6 +51,9 @@ func TestPruningSparesWorkThatWaits(t *testing.T) {
 	}
 	if want := chain.Height() - minHeights + 1; f.Oldest() != want {
 		t.Fatalf("the oldest height is %d, want %d", f.Oldest(), want)
+	}
+	if f.overdue == 0 {
+		t.Error("nothing says that the disk is filling")
 	}
 	f.close()
 
@@ -73,7 +79,7 @@ func TestDiskStaysWithinItsRetention(t *testing.T) {
 		f.check(f.db.pebble.Flush())
 		f.check(f.Prune())
 		f.db.pebble.TestOnlyWaitForCleaning()
-		if size := f.Size(); size > retention*5/4 {
+		if size := f.Size(); size > retention*5/4 || f.overdue > 0 {
 			t.Fatalf("%d MiB at height %d, from height %d", size>>20, chain.Height(), f.Oldest())
 		}
 	}

@@ -82,6 +82,8 @@ type Store struct {
 	batches      *cache[format.Height, []*format.Batch]
 	results      *cache[subBlockKey, format.Results]
 
+	overdue format.Height // at the last pruning; guarded by moving
+
 	// Locks are taken in this order.
 	moving sync.Mutex   // held while the oldest height moves
 	adding []sync.Mutex // by application; held while its results are added
