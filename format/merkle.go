@@ -1,26 +1,35 @@
 package format
 
+import "tidewater.example/megablock/internal/multisum"
+
 // A tree is a binary Merkle tree, as its levels from the leaves up. Neighbours
 // are paired from the left, and a node without a partner moves up unchanged.
 type tree [][]Hash
 
 func newTree(leaves []Hash) tree {
+	var queue multisum.Queue
 	t := tree{leaves}
 	for level := leaves; len(level) > 1; t = append(t, level) {
 		below := level
 		level = make([]Hash, (len(below)+1)/2)
 		level[len(level)-1] = below[len(below)-1]
 		for i := range len(below) / 2 {
-			level[i] = inner(below[2*i], below[2*i+1])
+			putInner(queue.Reserve((*[len(Hash{})]byte)(&level[i]), innerBytes), below[2*i], below[2*i+1])
 		}
+		queue.Flush()
 	}
 	return t
 }
 
+const innerBytes = 1 + 2*len(Hash{})
+
+func putInner(b []byte, left, right Hash) {
+	b[0], *(*Hash)(b[1:]), *(*Hash)(b[1+len(left):]) = tagInner, left, right
+}
+
 func inner(left, right Hash) Hash {
-	b := [1 + 2*len(Hash{})]byte{tagInner}
-	copy(b[1:], left[:])
-	copy(b[1+len(left):], right[:])
+	var b [innerBytes]byte
+	putInner(b[:], left, right)
 	return Sum(b[:])
 }
 

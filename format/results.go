@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/multisum"
 )
 
 // maxPath bounds a receipt's proof: two trees of at most 2^32 leaves.
@@ -24,9 +25,9 @@ func readResult(r *codec.Reader) Result {
 	return Result{ID: ID(readHash(r)), Outcome: readOutcome(r)}
 }
 
-// leaf hashes a result with its position, using scratch as a buffer.
-func (r Result) leaf(scratch []byte, at Position) Hash {
-	return Sum(r.append(at.append(append(scratch[:0], tagLeaf))))
+// leaf returns what is hashed for a result at a position, in scratch if it fits.
+func (r Result) leaf(scratch []byte, at Position) []byte {
+	return r.append(at.append(append(scratch[:0], tagLeaf)))
 }
 
 // SegmentResults are the results of one segment, in the order of execution.
@@ -44,10 +45,12 @@ func (s *SegmentResults) Root() Hash { return s.merkle().root() }
 
 func (s *SegmentResults) merkle() tree {
 	s.once.Do(func() {
+		var queue multisum.Queue
 		leaves, scratch := make([]Hash, len(s.List)), make([]byte, 0, 256)
 		for i, result := range s.List {
-			leaves[i] = result.leaf(scratch, Position{s.Ordered, i})
+			queue.Add((*[len(Hash{})]byte)(&leaves[i]), result.leaf(scratch, Position{s.Ordered, i}))
 		}
+		queue.Flush()
 		s.tree = newTree(leaves)
 	})
 	return s.tree
@@ -125,7 +128,7 @@ func (r Receipt) Verify(m *Manifest) error {
 		return fmt.Errorf("receipt for part %d of height %d does not match the manifest of height %d", r.Part, r.Height, m.Height)
 	}
 	var scratch [256]byte
-	hash := Result{r.ID, r.Outcome}.leaf(scratch[:], Position{r.Ordered, r.Index})
+	hash := Sum(Result{r.ID, r.Outcome}.leaf(scratch[:], Position{r.Ordered, r.Index}))
 	for _, sibling := range r.Path {
 		if sibling.Left {
 			hash = inner(sibling.Hash, hash)
