@@ -94,11 +94,15 @@ type execution struct {
 	trace   bool
 	results []protocol.Result
 
-	result protocol.Result // of the current item
+	forecast forecast
+	result   protocol.Result // of the current item
 }
 
 func (e *execution) run(items []protocol.Item) {
 	for i := range items {
+		if i%forecastItems == 1 { // The first item has taught it something.
+			e.draft.Expect(e.forecast.keys(items[i:min(i+forecastItems, len(items))]))
+		}
 		e.runItem(&items[i])
 		e.results[i] = e.result
 		if !e.draft.EndItem(e.result.Code == "" && !items[i].Undo) {
@@ -129,8 +133,12 @@ func (e *execution) runItem(item *protocol.Item) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (e *execution) Get(key []byte) []byte { return e.draft.Get(key) }
-func (e *execution) Delete(key []byte)     { e.Set(key, nil) }
+func (e *execution) Get(key []byte) []byte {
+	e.forecast.learn(key)
+	return e.draft.Get(key)
+}
+
+func (e *execution) Delete(key []byte) { e.Set(key, nil) }
 
 func (e *execution) Set(key, value []byte) {
 	e.draft.Set(key, value)

@@ -120,11 +120,11 @@ func decodeFields(fields []field, record unsafe.Pointer, b []byte) bool {
 		at := unsafe.Add(record, f.offset)
 		// Most fields are numbers, which need not pass through a value.
 		if f.shape == shapeUint && len(b) > 0 && format.Kind(b[0]) == format.KindUint {
-			r := codec.NewReader(b[1:])
-			if *(*uint64)(at) = r.Uint(); r.Err() != nil {
+			n, size := codec.CutUint(b[1:])
+			if size == 0 {
 				return false
 			}
-			b = b[len(b)-r.Len():]
+			*(*uint64)(at), b = n, b[1+size:]
 			continue
 		}
 		value, rest, err := format.CutValue(b)

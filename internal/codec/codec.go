@@ -18,6 +18,16 @@ func AppendUint[N ~uint8 | ~uint32 | ~uint64 | ~int](b []byte, n N) []byte {
 	return binary.AppendUvarint(b, uint64(n))
 }
 
+// CutUint returns the integer that [AppendUint] wrote at the start of b, and its
+// size in bytes, which is zero if there is none.
+func CutUint(b []byte) (n uint64, size int) {
+	n, size = binary.Uvarint(b)
+	if size <= 0 || size > 1 && b[size-1] == 0 {
+		return 0, 0
+	}
+	return n, size
+}
+
 // AppendBytes appends s after its length.
 func AppendBytes[S ~string | ~[]byte](b []byte, s S) []byte {
 	return append(AppendUint(b, len(s)), s...)
@@ -87,8 +97,8 @@ func (r *Reader) Tag(want byte, what string) {
 
 // Uint reads what [AppendUint] wrote.
 func (r *Reader) Uint() uint64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 || size > 1 && r.rest[size-1] == 0 {
+	n, size := CutUint(r.rest)
+	if size == 0 {
 		r.Fail("bad integer")
 		return 0
 	}

@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func lines(_, _ uintptr) {}
+
+func ends(unsafe.Pointer, int, uintptr) {}

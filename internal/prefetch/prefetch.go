@@ -19,3 +19,10 @@ func At[T any](p *T, size int) {
 
 // Bytes prefetches b.
 func Bytes(b []byte) { At(unsafe.SliceData(b), len(b)) }
+
+// Each prefetches the first and the last line of size bytes at each pointer.
+// Finding a page is slow too, and the processor overlaps those searches only
+// among instructions that lie close together. So this beats as many calls of [At].
+func Each[T any](pointers []*T, size int) {
+	ends(unsafe.Pointer(unsafe.SliceData(pointers)), len(pointers), uintptr(size-1))
+}

@@ -51,6 +51,9 @@ func (d *Draft) Get(key []byte) []byte {
 	return d.forest.Get(key)
 }
 
+// Expect says that keys may soon be read, which is quicker for many together.
+func (d *Draft) Expect(keys [][]byte) { d.forest.Expect(keys) }
+
 // Set copies a key and its value. An empty value deletes the key. Set panics if
 // either is beyond the trie's limits.
 func (d *Draft) Set(key, value []byte) {

@@ -226,9 +226,10 @@ func (s stack) changes() []trie.Change {
 	for _, l := range s {
 		for i := range l.log {
 			if w := &l.log[i]; !w.overridden {
-				changes = append(changes, trie.Change{Path: trie.PathOf(l.key(w)), Key: l.key(w), Value: l.value(w)})
+				changes = append(changes, trie.Change{Key: l.key(w), Value: l.value(w)})
 			}
 		}
 	}
+	trie.SetPaths(changes)
 	return trie.Sorted(changes)
 }

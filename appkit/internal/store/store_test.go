@@ -326,6 +326,39 @@ func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 	workers.Wait()
 }
 
+func TestSealsAndCommitsOfOneChainMayOverlap(t *testing.T) {
+	s := open(t, optionsFor(vfs.NewMem(), nil))
+	id, want := must.Get(s.Info()).Version, model{}
+	for height := format.Height(0); height < 120; height += 3 {
+		var calls sync.WaitGroup
+		var chain []protocol.Version
+		for step := range 3 {
+			writes := model{}
+			for key := range 200 >> step {
+				writes[fmt.Sprint(key)] = fmt.Sprint(height, step)
+			}
+			id, want = must.Get(execute(s, id, writes)), want.with(writes)
+			chain = append(chain, id)
+			for range 2 {
+				id, want := id, want
+				calls.Go(func() {
+					// A later commit may have dropped its name.
+					if root, err := s.Seal(id); !errors.Is(err, protocol.ErrUnknownVersion) && root != want.root() {
+						t.Errorf("step %d after height %d has the wrong root: %v", step, height, err)
+					}
+				})
+			}
+		}
+		for step, id := range chain {
+			must.Get(s.Commit(t.Context(), id, height+format.Height(step+1)))
+		}
+		calls.Wait()
+		if err := checkHeight(s, height+3, want); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestChainedPassesKeepReadsShallow(t *testing.T) {
 	s := open(t, optionsFor(vfs.NewMem(), nil))
 	id, want, rewind := must.Get(s.Info()).Version, model{}, 0

@@ -24,6 +24,8 @@ type version struct {
 	// this one. It is a cache, and nil if that effect is unknown or none.
 	below stack
 	tree  *trie.Tree // once sealed
+	// sealing is set while a call makes its tree, and closed afterwards.
+	sealing chan struct{}
 
 	// holds counts its name, its children and drafts, and the calls that use it.
 	holds int
@@ -196,21 +198,31 @@ func (s *Store) Seal(id protocol.Version) (trie.Hash, error) {
 // seal gives v, which the caller holds, a tree. It unlocks the mutex meanwhile.
 // Unless a commit intervenes, the tree extends the committed one.
 func (s *Store) seal(v *version) error {
-	ancestor, _ := v.ancestry(func(a *version) bool { return a.tree != nil && a.tree.ExtendsHead() })
-	if ancestor == nil {
+	sealed := func(a *version) bool { return a.sealing != nil || a.tree != nil && a.tree.ExtendsHead() }
+	ancestor, _ := v.ancestry(sealed)
+	// What another call is hashing already is not hashed twice.
+	for ; ancestor != nil && ancestor.sealing != nil; ancestor, _ = v.ancestry(sealed) {
+		done := ancestor.sealing
+		s.mu.Unlock()
+		<-done
+		s.mu.Lock()
+	}
+	switch ancestor {
+	case nil:
 		return protocol.ErrUnknownVersion
+	case v:
+		return nil
 	}
 	base, layers := ancestor.tree.Hold(), s.since(ancestor, v)
+	v.sealing = make(chan struct{})
 	s.mu.Unlock()
 	tree := base.Apply(layers.changes())
 	base.Release()
 	s.mu.Lock()
-	// Another call may have sealed v too, and committed it.
-	if v.tree == nil || !v.tree.ExtendsHead() {
-		tree, v.tree = v.tree, tree
+	if v.tree != nil {
+		v.tree.Release()
 	}
-	if tree != nil {
-		tree.Release()
-	}
+	close(v.sealing)
+	v.tree, v.sealing = tree, nil
 	return nil
 }

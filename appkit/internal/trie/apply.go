@@ -17,8 +17,11 @@ const (
 	// other applications, which seal at the same moment.
 	maxWorkers = 4
 	// warmChanges is how many paths are fetched together. Their nodes and
-	// siblings fit in the second-level cache.
-	warmChanges = 64
+	// siblings nearly fit in the first-level cache.
+	warmChanges = 32
+	// maxUnhashed is how many new inner nodes may await their hashes. They and
+	// their children should still be in the second-level cache by then.
+	maxUnhashed = 512
 )
 
 // Apply returns the tree that results from changes, which the caller must
@@ -55,11 +58,12 @@ type writer struct {
 	workers    int // how many goroutines its part may use
 	diff       diff
 	undo       []byte // its own piece of the diff's
+	hasher     *hasher
 }
 
 // newWriter returns a writer with room for its share of the changes.
 func newWriter(f *Forest, generation uint32, changes, workers int) *writer {
-	const typicalLevels, typicalEntryBytes = 7, 72 // that a change copies, and of its undo
+	const typicalLevels, typicalEntryBytes = 10, 72 // that a change copies, and of its undo
 	share := changes/min(workers, changes/minWorkerChanges+1)*9/8 + 1
 	list := func() nodeList {
 		return nodeList{inner: make([]ref, 0, changes*typicalLevels), leaves: make([]ref, 0, changes)}
@@ -67,11 +71,13 @@ func newWriter(f *Forest, generation uint32, changes, workers int) *writer {
 	return &writer{
 		forest: f, arena: &f.arena, allocator: allocator{arena: &f.arena}, generation: generation, workers: workers,
 		diff: diff{made: list(), dropped: list(), edits: make([]edit, 0, changes)},
-		undo: make([]byte, 0, share*typicalEntryBytes),
+		undo: make([]byte, 0, share*typicalEntryBytes), hasher: hashers.Get().(*hasher),
 	}
 }
 
 func (w *writer) close() {
+	w.hasher.flush(w.arena)
+	hashers.Put(w.hasher)
 	w.allocator.close()
 	w.diff.undo = append(w.diff.undo, w.undo)
 }
@@ -88,7 +94,7 @@ func (w *writer) apply(r ref, depth int, changes []Change, warm bool) ref {
 			return w.replaceLeaf(0, first)
 		}
 		bit := first.Path.fork(&last.Path)
-		return w.join(bit, w.descend([2]ref{}, bit, changes, true))
+		return w.join(bit, w.descend(pair{}, bit, changes, true))
 	}
 	if !warm && len(changes) <= warmChanges {
 		w.warm(r, changes)
@@ -100,41 +106,54 @@ func (w *writer) apply(r ref, depth int, changes []Change, warm bool) ref {
 		// The trie skips bits here, and a change may turn off among them.
 		path := w.pathNear(n, first)
 		if bit := min(path.fork(&first.Path), path.fork(&last.Path)); bit < n.bit() {
-			var children [2]ref
-			children[path.side(bit)] = r
+			children := pair{left: r}
+			if path.side(bit) == 1 {
+				children = pair{right: r}
+			}
 			return w.join(bit, w.descend(children, bit, changes, warm))
 		}
 	}
 	if n.isLeaf() {
 		return w.replaceLeaf(r, first)
 	}
-	children := w.descend(n.child, n.bit(), changes, warm)
-	if children == n.child {
+	before := pair{n.child[0], n.child[1]}
+	children := w.descend(before, n.bit(), changes, warm)
+	if children == before {
 		return r
 	}
 	w.diff.dropped.inner = append(w.diff.dropped.inner, r)
 	return w.join(n.bit(), children)
 }
 
+// A pair is two children. Unlike an array, it passes between calls in registers.
+type pair struct{ left, right ref }
+
 // descend applies the changes to the two subtrees that fork at bit.
-func (w *writer) descend(children [2]ref, bit int, changes []Change, warm bool) [2]ref {
+func (w *writer) descend(children pair, bit int, changes []Change, warm bool) pair {
+	if len(changes) == 1 { // as on most of the way to each leaf
+		if changes[0].Path.side(bit) == 0 {
+			return pair{w.apply(children.left, bit+1, changes, warm), children.right}
+		}
+		return pair{children.left, w.apply(children.right, bit+1, changes, warm)}
+	}
 	left, right := split(changes, bit)
 	if w.workers > 1 && min(len(left), len(right)) >= minWorkerChanges {
 		return w.descendInParallel(children, bit, left, right)
 	}
-	return [2]ref{w.apply(children[0], bit+1, left, warm), w.apply(children[1], bit+1, right, warm)}
+	return pair{w.apply(children.left, bit+1, left, warm), w.apply(children.right, bit+1, right, warm)}
 }
 
-func (w *writer) descendInParallel(children [2]ref, bit int, left, right []Change) [2]ref {
+func (w *writer) descendInParallel(children pair, bit int, left, right []Change) pair {
 	helper := newWriter(w.forest, w.generation, len(right), w.workers/2)
 	workers := w.workers
 	w.workers -= workers / 2
 	var done sync.WaitGroup
 	done.Go(func() {
-		children[1] = helper.apply(children[1], bit+1, right, false)
+		children.right = helper.apply(children.right, bit+1, right, false)
 		helper.close()
 	})
-	children[0] = w.apply(children[0], bit+1, left, false)
+	children.left = w.apply(children.left, bit+1, left, false)
+	w.hasher.flush(w.arena)
 	done.Wait()
 	w.workers = workers
 	w.diff.made.merge(helper.diff.made)
@@ -153,24 +172,26 @@ func (w *writer) warm(r ref, changes []Change) {
 		change *Change
 	}
 	var all [warmChanges]walk
+	var next [2 * warmChanges]*node
 	walks := all[:len(changes)]
 	for i := range walks {
 		walks[i] = walk{w.arena.node(r), &changes[i]}
+		changes[i].Prefetch()
 	}
 	for len(walks) > 0 {
-		live := walks[:0]
+		live := 0
 		for _, k := range walks {
 			if k.at.isLeaf() {
 				prefetch.Bytes(k.at.data())
-				k.change.Prefetch()
 				continue
 			}
-			children := [2]*node{w.arena.node(k.at.child[0]), w.arena.node(k.at.child[1])}
-			prefetch.At(children[0], nodeBytes)
-			prefetch.At(children[1], nodeBytes)
-			live = append(live, walk{children[k.change.Path.side(k.at.bit())], k.change})
+			children := next[2*live:][:2]
+			children[0], children[1] = w.arena.node(k.at.child[0]), w.arena.node(k.at.child[1])
+			walks[live] = walk{children[k.change.Path.side(k.at.bit())], k.change}
+			live++
 		}
-		walks = live
+		walks = walks[:live]
+		prefetch.Each(next[:2*live], nodeBytes)
 	}
 }
 
@@ -186,15 +207,18 @@ func (w *writer) pathNear(n *node, c *Change) Path {
 }
 
 // join returns a subtree of the two children, of which any may be zero.
-func (w *writer) join(bit int, children [2]ref) ref {
-	if children[0] == 0 || children[1] == 0 {
-		return children[0] | children[1]
+func (w *writer) join(bit int, children pair) ref {
+	if children.left == 0 || children.right == 0 {
+		return children.left | children.right
 	}
-	left, right := w.arena.node(children[0]), w.arena.node(children[1])
+	left, right := w.arena.node(children.left), w.arena.node(children.right)
 	r, n := w.allocator.allocate(innerUnits)
-	fork, extent := forkOf(bit, left.extent(), right.extent())
-	*n = node{fork.hash(&left.hash, &right.hash), w.generation, shapeOf(bit, extent), children}
+	_, extent := forkOf(bit, left.extent(), right.extent())
+	n.birth, n.shape, n.child[0], n.child[1] = w.generation, shapeOf(bit, extent), children.left, children.right
 	w.diff.made.inner = append(w.diff.made.inner, r)
+	if w.hasher.addInner(r, bit); w.hasher.inner == maxUnhashed {
+		w.hasher.flush(w.arena)
+	}
 	return r
 }
 
@@ -215,8 +239,9 @@ func (w *writer) replaceLeaf(old ref, c *Change) ref {
 		var n *node
 		size := len(c.Key) + len(c.Value)
 		r, n = w.allocator.allocate(leafUnits(size))
-		lengths := [2]ref{ref(len(c.Key)), ref(len(c.Value))}
-		*n = node{hashLeaf(&c.Path, c.Value), w.generation, shapeOf(pathBits, leafExtent(size)), lengths}
+		n.birth, n.shape = w.generation, shapeOf(pathBits, leafExtent(size))
+		n.child[0], n.child[1] = ref(len(c.Key)), ref(len(c.Value))
+		w.hasher.addLeaf(n, c)
 		copy(n.key(), c.Key)
 		copy(n.value(), c.Value)
 		w.diff.made.leaves = append(w.diff.made.leaves, r)

@@ -72,14 +72,21 @@ type arena struct {
 	mu    sync.Mutex
 	next  int // the first unit never handed out
 	spare [classes][]ref
+
+	populating sync.WaitGroup
 }
 
+// node does not index the slab, since the compiler would first read its first
+// byte to check for nil. Those bytes all compete for one set of the cache.
 func (a *arena) node(r ref) *node {
-	return (*node)(unsafe.Pointer(&a.slabs[r>>slabShift][r%slabUnits*unitBytes]))
+	return (*node)(unsafe.Add(unsafe.Pointer(a.slabs[r>>slabShift]), r%slabUnits*unitBytes))
 }
 
-// expect prefetches a node that may be a leaf, with a typical key and value.
-func (a *arena) expect(r ref) { prefetch.At(a.node(r), nodeBytes+72) }
+// typicalLeafBytes is about the size of an account's leaf.
+const typicalLeafBytes = nodeBytes + 72
+
+// expect prefetches a node that may be a leaf.
+func (a *arena) expect(r ref) { prefetch.At(a.node(r), typicalLeafBytes) }
 
 // take appends count places of one class to places.
 func (a *arena) take(places []ref, class, units, count int) []ref {
@@ -100,20 +107,33 @@ func (a *arena) extend(units int) ref {
 	if start%slabUnits+units > slabUnits {
 		start += slabUnits - start%slabUnits
 	}
-	slab := start >> slabShift
-	if slab == maxSlabs {
+	if start>>slabShift == maxSlabs {
 		panic("trie: the state has outgrown 64 GiB")
 	}
-	if a.slabs[slab] == nil {
+	a.slab(start >> slabShift)
+	// The first touch of a huge page takes up to milliseconds in a virtual
+	// machine, which a seal should not wait for.
+	const pageUnits, pagesAhead = hugePageBytes / unitBytes, 2
+	page := (start + units) / pageUnits
+	if ahead := (page + pagesAhead) * pageUnits; page > a.next/pageUnits && ahead>>slabShift < maxSlabs {
+		b := a.slab(ahead >> slabShift)[ahead%slabUnits*unitBytes:][:hugePageBytes]
+		a.populating.Go(func() { populate(b) })
+	}
+	a.next = start + units
+	return ref(start)
+}
+
+// slab returns a slab, which it maps if it is new.
+func (a *arena) slab(i int) []byte {
+	if a.slabs[i] == nil {
 		b := mapMemory(slabUnits * unitBytes)
-		a.slabs[slab] = (*[slabUnits * unitBytes]byte)(b)
-		if slab == 0 {
+		a.slabs[i] = (*[slabUnits * unitBytes]byte)(b)
+		if i == 0 {
 			b = b[hugePageBytes:] // A small state should stay small.
 		}
 		preferHugePages(b)
 	}
-	a.next = start + units
-	return ref(start)
+	return a.slabs[i][:]
 }
 
 // A nodeList names nodes. It keeps inner nodes apart, since their size is known
@@ -150,6 +170,7 @@ func (a *arena) bytes() int {
 func (a *arena) unmap() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.populating.Wait()
 	a.next, a.spare = 0, [classes][]ref{}
 	for i, slab := range &a.slabs {
 		if slab != nil {
@@ -169,21 +190,29 @@ type allocator struct {
 const refillUnits = 256 * innerUnits
 
 func (a *allocator) allocate(units int) (ref, *node) {
-	const ahead = 12 // Reused places are scattered, and long out of the cache.
+	// Reused places are scattered, and long out of the cache. They are fetched in
+	// groups, each while the one before is used.
+	const group = 16
 	class, units := classOf(units)
 	places := a.places[class]
 	if len(places) == 0 {
 		places = a.arena.take(places, class, units, max(refillUnits/units, 1))
-		for _, r := range places[max(len(places)-ahead, 0):] {
-			prefetch.At(a.arena.node(r), units*unitBytes)
-		}
+		a.prefetch(places[max(len(places)-len(places)%group-group, 0):], units)
 	}
-	if len(places) > ahead {
-		prefetch.At(a.arena.node(places[len(places)-1-ahead]), units*unitBytes)
+	if n := len(places); n%group == 0 && n > group {
+		a.prefetch(places[n-2*group:n-group], units)
 	}
 	r := places[len(places)-1]
 	a.places[class] = places[:len(places)-1]
 	return r, a.arena.node(r)
+}
+
+func (a *allocator) prefetch(places []ref, units int) {
+	nodes := make([]*node, 0, 32)
+	for _, r := range places {
+		nodes = append(nodes, a.arena.node(r))
+	}
+	prefetch.Each(nodes, units*unitBytes)
 }
 
 // close returns the places that were not used.

@@ -45,15 +45,14 @@ func cutField(b []byte, limit int) (field, rest []byte, err error) {
 	return b[n:][:size:size], b[n:][size:], nil
 }
 
-const innerBytes = proof.InnerPrefixBytes + 2*sha256.Size
-
 // Append appends the encoding of n, which for an inner node is what it hashes.
 func (n *Node) Append(b []byte) []byte {
 	if n.IsLeaf() {
 		return AppendEntry(append(b, proof.LeafDomain), n.Key, n.Value)
 	}
-	prefix := n.prefix()
-	return append(append(append(b, prefix[:]...), n.Children[0][:]...), n.Children[1][:]...)
+	var inner [innerBytes]byte
+	n.put(&inner, &n.Children[0], &n.Children[1])
+	return append(b, inner[:]...)
 }
 
 // ParseNode decodes a node without copying it, and returns its hash.

@@ -104,6 +104,18 @@ func (f *Forest) Get(key []byte) []byte {
 	return nil
 }
 
+// MaxExpected is how many keys are worth one call of [Forest.Expect].
+const MaxExpected = 64
+
+// Expect brings into the cache what Get would read for each key.
+func (f *Forest) Expect(keys [][]byte) {
+	f.indexMu.RLock()
+	defer f.indexMu.RUnlock()
+	if f.head != nil {
+		f.index.expect(&f.arena, keys)
+	}
+}
+
 // Bytes returns the memory that the forest has touched outside the Go heap.
 func (f *Forest) Bytes() int {
 	f.indexMu.RLock()

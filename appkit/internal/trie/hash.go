@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sort"
 	"unsafe"
 
+	"tidewater.example/megablock/internal/multisum"
 	"tidewater.example/megablock/internal/prefetch"
 	"tidewater.example/megablock/internal/proof"
 )
@@ -44,11 +44,21 @@ func (p *Path) fork(q *Path) int {
 }
 
 func hashLeaf(path *Path, value []byte) Hash {
-	var b [1 + 2*sha256.Size]byte
-	b[0] = proof.LeafDomain
-	*(*Path)(b[1:]) = *path
-	*(*Hash)(b[1+sha256.Size:]) = sha256.Sum256(value)
+	var b [leafBytes]byte
+	valueHash := sha256.Sum256(value)
+	putLeaf(&b, path, &valueHash)
 	return sha256.Sum256(b[:])
+}
+
+// What a leaf and an inner node hash is of these sizes.
+const (
+	leafBytes  = 1 + 2*sha256.Size
+	innerBytes = proof.InnerPrefixBytes + 2*sha256.Size
+)
+
+func putLeaf(b *[leafBytes]byte, path *Path, valueHash *Hash) {
+	b[0] = proof.LeafDomain
+	putHashes(b[1:], *path, *valueHash)
 }
 
 // A Fork is what an inner node commits to besides its children.
@@ -57,12 +67,17 @@ type Fork struct {
 	Chunks [2]uint32 // under each child, or zeros in a small node
 }
 
-// prefix returns the bytes that are hashed before the children.
-func (f Fork) prefix() (b [proof.InnerPrefixBytes]byte) {
+// put writes what an inner node hashes.
+func (f *Fork) put(b *[innerBytes]byte, left, right *Hash) {
 	b[0], b[1] = proof.InnerDomain, f.Bit
 	binary.BigEndian.PutUint32(b[2:], f.Chunks[0])
 	binary.BigEndian.PutUint32(b[6:], f.Chunks[1])
-	return b
+	putHashes(b[proof.InnerPrefixBytes:], *left, *right)
+}
+
+// putHashes takes copies, which cannot overlap b and so are moved without a call.
+func putHashes(b []byte, first, second Hash) {
+	*(*Hash)(b), *(*Hash)(b[sha256.Size:]) = first, second
 }
 
 func parseFork(prefix []byte) Fork {
@@ -70,10 +85,8 @@ func parseFork(prefix []byte) Fork {
 }
 
 func (f Fork) hash(left, right *Hash) Hash {
-	var b [proof.InnerPrefixBytes + 2*sha256.Size]byte
-	*(*[proof.InnerPrefixBytes]byte)(b[:]) = f.prefix()
-	*(*Hash)(b[proof.InnerPrefixBytes:]) = *left
-	*(*Hash)(b[proof.InnerPrefixBytes+sha256.Size:]) = *right
+	var b [innerBytes]byte
+	f.put(&b, left, right)
 	return sha256.Sum256(b[:])
 }
 
@@ -105,6 +118,15 @@ func forkOf(bit int, left, right extent) (Fork, extent) {
 type Change struct {
 	Path       Path
 	Key, Value []byte
+}
+
+// SetPaths gives each change the path of its key.
+func SetPaths(changes []Change) {
+	var queue multisum.Queue
+	for i := range changes {
+		queue.Add((*Hash)(&changes[i].Path), changes[i].Key)
+	}
+	queue.Flush()
 }
 
 // Prefetch asks for the key and the value, which sorting leaves scattered.
@@ -158,8 +180,13 @@ func Sorted(changes []Change) []Change {
 	return sorted
 }
 
-// split divides sorted changes that agree before bit by their side at bit.
+// split divides sorted changes, at least one, that agree before bit by their side at bit.
 func split(changes []Change, bit int) (left, right []Change) {
-	i := sort.Search(len(changes), func(i int) bool { return changes[i].Path.side(bit) == 1 })
+	// The sides are random, so this search has no branch that depends on them.
+	i, n := 0, len(changes)
+	for ; n > 1; n -= n / 2 {
+		i += n / 2 * (1 - changes[i+n/2-1].Path.side(bit))
+	}
+	i += 1 - changes[i].Path.side(bit)
 	return changes[:i], changes[i:]
 }

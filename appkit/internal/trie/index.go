@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"unsafe"
+
+	"tidewater.example/megablock/internal/prefetch"
 )
 
 // An index finds a key's leaf in two cache misses, where the trie takes ten. It
@@ -57,8 +59,30 @@ func (x *index) find(a *arena, key []byte) *node {
 	return nil
 }
 
+// expect prefetches the slots of keys, and then the leaves that those name.
+func (x *index) expect(a *arena, keys [][]byte) {
+	tags, slots, leaves := make([]uint32, 0, MaxExpected), make([]*slot, 0, MaxExpected), make([]*node, 0, 2*MaxExpected)
+	for _, key := range keys {
+		tag := x.tag(key)
+		tags, slots = append(tags, tag), append(slots, &x.slots[x.home(tag)])
+	}
+	prefetch.Each(slots, 32) // A probe may run on into the next line.
+	for _, tag := range tags {
+		for i := x.home(tag); x.slots[i].leaf != 0; i = x.after(i) {
+			if x.slots[i].tag == tag {
+				n := a.node(x.slots[i].leaf)
+				leaves = append(leaves, n, (*node)(unsafe.Add(unsafe.Pointer(n), nodeBytes)))
+				break
+			}
+		}
+	}
+	prefetch.Each(leaves, typicalLeafBytes-nodeBytes)
+}
+
 func (x *index) apply(edits []edit) {
-	for _, e := range edits {
+	const ahead = 16
+	for at, e := range edits {
+		prefetch.At(&x.slots[x.home(edits[min(at+ahead, len(edits)-1)].tag)], 1)
 		if e.from == 0 && 4*(x.count+1) > 3*len(x.slots) {
 			x.resize(2 * len(x.slots))
 		}

@@ -3,3 +3,4 @@
 package trie
 
 func preferHugePages([]byte) {}
+func populate([]byte)        {}

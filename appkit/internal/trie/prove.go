@@ -155,13 +155,9 @@ func (r *Reader) outermost(steps []step, subtree Node, side int) (*ics23.Existen
 func existence(steps []step, leaf Node) *ics23.ExistenceProof {
 	p := &ics23.ExistenceProof{Key: leaf.Key, Value: leaf.Value, Leaf: proof.Spec().LeafSpec}
 	for _, s := range slices.Backward(steps) {
-		prefix := s.prefix()
-		op := &ics23.InnerOp{Hash: ics23.HashOp_SHA256, Prefix: prefix[:]}
-		if s.side == 0 {
-			op.Suffix = s.Children[1][:]
-		} else {
-			op.Prefix = append(op.Prefix, s.Children[0][:]...)
-		}
+		// The verifier puts the hash of the child on the way between prefix and suffix.
+		inner, child := s.Append(nil), proof.InnerPrefixBytes+s.side*len(Hash{})
+		op := &ics23.InnerOp{Hash: ics23.HashOp_SHA256, Prefix: inner[:child:child], Suffix: inner[child+len(Hash{}):]}
 		p.Path = append(p.Path, op)
 	}
 	return p
