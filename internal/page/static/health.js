@@ -32,7 +32,7 @@ export class Health {
   show(status, network, newsError) {
     if (status.height !== this.#height || !this.#grewAt) [this.#height, this.#grewAt] = [status.height, performance.now()];
     const quietMs = performance.now() - this.#grewAt;
-    const live = status.phase === 'PHASE_LIVE';
+    const live = ['PHASE_LIVE', 'PHASE_STALLED'].includes(status.phase);
     const stalled = quietMs > Math.max(stallMs, stallIntervals * network.intervalMs);
     const behind = ['PHASE_RESTORING', 'PHASE_REPLAYING'].includes(status.phase);
     this.#behindFrom = behind ? this.#behindFrom ?? Number(status.height ?? 0) : undefined;
@@ -48,13 +48,12 @@ export class Health {
       newsError && notice('warn', 'No news of megablocks', html('span', sentence(newsError.message))),
       behind && this.#progress(status),
       status.phase === 'PHASE_STARTING' && notice('warn', 'Starting', html('span', sentence(status.detail))),
-      status.phase === 'PHASE_STALLED' && notice('bad', 'No quorum', html('span', sentence(status.detail))),
       live && stalled && notice('bad', `No megablock for ${duration(quietMs)}`,
         html('span', `This node is connected to ${plural(status.peers ?? 0, 'other validator')}.`)),
       live && !!status.validator && !status.voting && notice('warn', 'Not voting', html('span', sentence(status.detail))),
       status.equivocations?.map(e => notice('warn', `${e.validator} signed twice`,
         html('span', `Two ${e.kind}s at height ${number(e.height ?? 0)}, round ${e.round ?? 0}.`))));
-    return !stalled && !behind && status.phase !== 'PHASE_STALLED';
+    return !stalled && !behind;
   }
 
   showSilence(error) {
