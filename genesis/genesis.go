@@ -160,6 +160,7 @@ func (g *Genesis) validateValidators() error {
 	}
 	var total int64
 	consensusKeys, nodeKeys := map[format.Address]bool{{}: true}, map[format.Address]bool{{}: true}
+	names := map[string]bool{} // clients and mesh.dial find a validator by its name
 	for i, v := range g.Validators {
 		if v.Power <= 0 || v.Power > MaxTotalPower-total {
 			return fmt.Errorf("validator %d: powers must be positive, and at most %d together", i, int64(MaxTotalPower))
@@ -167,7 +168,10 @@ func (g *Genesis) validateValidators() error {
 		if consensusKeys[v.ConsensusKey] || nodeKeys[v.NodeKey] {
 			return fmt.Errorf("validator %d: a key is missing, or belongs to another validator", i)
 		}
-		total, consensusKeys[v.ConsensusKey], nodeKeys[v.NodeKey] = total+v.Power, true, true
+		if v.Name != "" && names[v.Name] {
+			return fmt.Errorf("validator %d: the name %q is taken", i, v.Name)
+		}
+		total, consensusKeys[v.ConsensusKey], nodeKeys[v.NodeKey], names[v.Name] = total+v.Power, true, true, true
 	}
 	return nil
 }

@@ -70,6 +70,7 @@ func TestValidate(t *testing.T) {
 		"window":                 func(g *genesis.Genesis) { g.Window = 0 },
 		"powers must be":         func(g *genesis.Genesis) { g.Validators[1].Power = genesis.MaxTotalPower },
 		"belongs to another":     func(g *genesis.Genesis) { g.Validators[1].NodeKey = g.Validators[0].NodeKey },
+		`name "north" is taken`:  func(g *genesis.Genesis) { g.Validators[0].Name, g.Validators[1].Name = "north", "north" },
 		`name "ledger" is taken`: func(g *genesis.Genesis) { g.Applications[1].Name = "ledger" },
 		`"USD" is taken`:         func(g *genesis.Genesis) { g.Applications[1].Issues = []string{"USD"} },
 		"no other application":   func(g *genesis.Genesis) { g.Applications[1].Holdings["EUR"] = 1 },

@@ -53,13 +53,16 @@ func (c *cli) initCommand() *cobra.Command {
 			if follow != "" {
 				return c.initFollower(follow, node)
 			}
+			if name == "" {
+				return errors.New("--name must not be empty")
+			}
 			if node.Power <= 0 {
 				return errors.New("--power must be positive: for a node without any, use --follow")
 			}
 			return c.initValidator(name, node)
 		},
 	}
-	cmd.Flags().StringVar(&name, "name", "validator0", "the validator's name")
+	cmd.Flags().StringVar(&name, "name", "validator0", "the validator's name, which no other in its network may have")
 	cmd.Flags().StringVar(&node.Mesh, "mesh", node.Mesh, "the `HOST:PORT` at which peers reach it")
 	cmd.Flags().StringVar(&node.API, "api", node.API, "the `HOST:PORT` at which clients reach it")
 	cmd.Flags().StringVar(&node.Admin, "admin", node.Admin, "the loopback `HOST:PORT` for metrics and profiling")
