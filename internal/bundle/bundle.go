@@ -98,6 +98,9 @@ type Share struct {
 	Legs  int
 	// Claimed is what the application must return for the transcript to be true.
 	Claimed []protocol.Result
+	// Bundles hashes the IDs of all the transcript's bundles. The transcript names
+	// them only by position, which means another bundle on top of another megablock.
+	Bundles format.Hash
 }
 
 // Check returns the holdings after a transcript, whose entry i is about
@@ -117,8 +120,10 @@ func Check(holdings Holdings, bundles []*Bundle, transcript format.Transcript) (
 // Split returns each application's share of a transcript that passed [Check].
 func Split(apps int, bundles []*Bundle, transcript format.Transcript) []Share {
 	shares, items := make([]Share, apps), make([][]protocol.Item, apps)
+	ids := make([]byte, 0, len(bundles)*len(format.ID{}))
 	for i, e := range transcript {
 		b := bundles[i]
+		ids = append(ids, b.Tx.ID[:]...)
 		b.deal(e, items)
 		for leg, part := range b.Parts[:reach(e)] {
 			s := &shares[part]
@@ -134,8 +139,9 @@ func Split(apps int, bundles []*Bundle, transcript format.Transcript) []Share {
 			}
 		}
 	}
+	digest := format.Sum(ids)
 	for part := range shares {
-		shares[part].Items = items[part]
+		shares[part].Items, shares[part].Bundles = items[part], digest
 	}
 	return shares
 }

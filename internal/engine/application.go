@@ -61,7 +61,7 @@ func (a application) PrepareProposal(context.Context, *abci.RequestPreparePropos
 	if !a.undecided(round.Height) {
 		return &abci.ResponsePrepareProposal{}, nil
 	}
-	manifest, err := a.chain.Propose(a.ctx, round)
+	manifest, err := a.build(round)
 	if err == nil {
 		err = checkManifest(round, manifest)
 	}
@@ -76,7 +76,7 @@ func (a application) PrepareProposal(context.Context, *abci.RequestPreparePropos
 }
 
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if len(request.Txs) == 1 && a.accepts(request.Txs[0]) {
+	if len(request.Txs) == 1 && a.accepts(request.Txs[0], request.Hash, request.Time) {
 		a.prevoteNow()
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
@@ -91,10 +91,12 @@ func (s *session) prevoteNow() {
 	s.voter.intend(&intent{Statement: signer.Statement{Position: s.prevoted, Block: wire.FromBlockID(id), Time: time.Now().UnixNano()}, view: now})
 }
 
-func (s *session) accepts(manifest []byte) bool {
+func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
 	round, digest := s.round(), format.Sum(manifest)
+	round.HeaderTime = headerTime.UnixMilli()
 	if !s.accepted[digest] && checkManifest(round, manifest) == nil && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
 		s.accepted[digest] = true
+		s.prepareEarly(round, digest, block)
 	}
 	return s.accepted[digest]
 }
@@ -107,6 +109,7 @@ func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) 
 		return nil, err
 	}
 	clear(a.accepted)
+	a.early.decided(time.Now())
 	return &abci.ResponseFinalizeBlock{TxResults: blockResults(), AppHash: a.store.tip().Manifest.Root[:]}, nil
 }
 
@@ -132,6 +135,9 @@ func (p privValidator) SignVote(_ string, vote *cmtproto.Vote) error {
 		p.voter.intend(i)
 	}
 	p.inbox.expect(time.Now())
+	if i.Step == signer.Precommit {
+		p.early.precommitted(vote.BlockID.Hash, time.Now())
+	}
 	// The state machine counts prevotes only when a new one comes. After a restart it
 	// may hold them all already, its own included.
 	if set := i.view.set(i.Round, signer.Prevote); i.Step == signer.Prevote && set.HasTwoThirdsAny() {

@@ -17,16 +17,25 @@ type Round struct {
 	// Time is the header time of the block before, in Unix milliseconds. At
 	// height 1 it is the time of the genesis.
 	Time int64
+
+	// HeaderTime, for [Chain.Verify], is that of the block proposed.
+	HeaderTime int64
+	// Below, for [Chain.Propose], is the digest of the manifest to build on if the
+	// height below is not decided yet, and otherwise zero.
+	Below format.Hash
 }
 
 // A Chain builds and judges manifests.
 //
-// Propose and Verify are called one at a time, and consensus stands still until
-// they return, so they must bound their own waits. They may be called for a height
-// before anyone has asked for the certificate of the one below.
+// Consensus waits for Propose and Verify, so they must bound their own waits. They
+// may be called for a height before anyone has asked for the certificate of the one
+// below, and beside a Propose that has been cancelled.
 type Chain interface {
 	// Propose returns an encoded manifest for the round. After an error the turn
 	// passes to the next proposer.
+	//
+	// It may be called early, while the manifest that Verify accepted last is being
+	// voted on. What it returns is then proposed only if that block is decided.
 	Propose(ctx context.Context, round Round) ([]byte, error)
 
 	// Verify reports whether this validator may vote for a manifest, its own

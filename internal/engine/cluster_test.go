@@ -251,12 +251,13 @@ func (c *cluster) copyDisk(i int) (restore func()) {
 }
 
 // A fakeChain never proposes the same manifest twice, so that a key which signs again
-// signs something else.
+// signs something else. What an early one was built on stands in its transcript's place.
 type fakeChain struct {
 	self                      int
 	work                      time.Duration // for each call
 	proposals                 atomic.Int64
 	unready, barren, doubting atomic.Bool
+	doubts                    func(Round) bool // may be nil
 }
 
 func (f *fakeChain) Ready() bool { return !f.unready.Load() }
@@ -270,14 +271,14 @@ func (f *fakeChain) Propose(_ context.Context, round Round) ([]byte, error) {
 	}
 	<-time.After(f.work)
 	root := format.Sum(fmt.Append(nil, f.self, f.proposals.Add(1)))
-	m := &format.Manifest{Height: round.Height, Time: round.Time, Apps: []format.SubBlock{{Root: root}}}
+	m := &format.Manifest{Height: round.Height, Time: round.Time, Transcript: round.Below, Apps: []format.SubBlock{{Root: root}}}
 	m.Root = m.CombinedRoot()
 	return m.Encode(), nil
 }
 
-func (f *fakeChain) Verify(context.Context, Round, []byte) bool {
+func (f *fakeChain) Verify(_ context.Context, round Round, _ []byte) bool {
 	<-time.After(f.work)
-	return !f.doubting.Load()
+	return !f.doubting.Load() && (f.doubts == nil || !f.doubts(round))
 }
 
 // A tap lets a test decide what becomes of each message that a node pushes to a peer.

@@ -7,6 +7,7 @@
 //	inbox    holds what peers push until the state machine can use it
 //	repair   asks a peer for whatever a broken link has lost
 //	pacer    owns every timeout, and with them the block interval
+//	early    has the next proposer build while the height below is voted on
 //	roster   says whose turn it is
 //	voter    signs what the state machine wants to say, when that is safe
 //	store    keeps recent certificates, the only durable state besides the

@@ -37,6 +37,33 @@ func TestDecidesAndChainsTime(t *testing.T) {
 	}
 }
 
+// At every third height the next proposer accepts only a block that loses.
+func TestEarlyBuildCountsOnlyOnTheDecidedBlock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	roster := newRoster(c.genesis)
+	for i, n := range c.nodes {
+		n.chain.doubts = func(r Round) bool {
+			return r.Height%3 == 0 && (r.Number == 0) != (roster.proposer(wire.Turn{Height: r.Height + 1}) == i)
+		}
+	}
+	c.start(c.all()...)
+	for early, height := 0, format.Height(2); early < 10; height++ {
+		if height == 200 {
+			t.Fatal("too few early builds were decided")
+		}
+		c.await("a height", func() bool { return c.nodes[0].store.height() >= height })
+		below, _ := c.nodes[0].Certificate(height - 1)
+		got, _ := c.nodes[0].Certificate(height)
+		if below == nil || got == nil || got.Manifest.Transcript == (format.Hash{}) {
+			continue
+		}
+		if early++; got.Manifest.Transcript != format.Sum(below.Manifest.Encode()) {
+			t.Fatalf("height %d was built on a block that was not decided", height)
+		}
+	}
+}
+
 func TestSingleValidator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1)

@@ -76,11 +76,7 @@ func (p *pacer) schedule(next timeout) {
 	}
 	now := time.Now()
 	if p.current.Height != 0 && next.Height > p.current.Height {
-		arrival := p.inbox.proposedAt(format.Height(p.current.Height))
-		if arrival.IsZero() {
-			arrival = now
-		}
-		p.slot = nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
+		p.slot = p.nextSlot(format.Height(p.current.Height), now)
 	}
 	p.current, p.fired, p.since = next, false, now
 	// The end of a round can wait for the slot, but not the start of one.
@@ -89,6 +85,21 @@ func (p *pacer) schedule(next timeout) {
 	}
 	p.inbox.expect(now)
 	p.inbox.news.Ring()
+}
+
+// slotAfter returns the slot that would follow the current height, were that decided now.
+func (p *pacer) slotAfter(height format.Height, now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.nextSlot(height, now)
+}
+
+func (p *pacer) nextSlot(height format.Height, now time.Time) time.Time {
+	arrival := p.inbox.proposedAt(height)
+	if arrival.IsZero() {
+		arrival = now
+	}
+	return nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
 }
 
 func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {

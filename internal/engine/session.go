@@ -47,6 +47,7 @@ type session struct {
 	draft    []byte               // the manifest that Propose has just returned
 	accepted map[format.Hash]bool // at this height
 	prevoted signer.Position      // by prevoteNow
+	early    early
 }
 
 // runSession returns the certificate to jump to, or nil once ctx has ended.

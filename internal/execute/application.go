@@ -81,7 +81,7 @@ func (a *application) setBacklog(height format.Height, backlog []*task) {
 // runBacklog sees that the queue runs in the background. The lock is held.
 func (a *application) runBacklog() {
 	if s := a.session; s != nil && s.height == a.backlogAt {
-		s.keep(s.chain(a.backlog))
+		s.keep(s.chain(s.head, a.backlog))
 	}
 }
 
@@ -98,17 +98,37 @@ func (a *application) ran(st *step, prints []byte) {
 	a.changed.Fire()
 }
 
-// A base is the committed state that a megablock starts from.
+// A base is the state that an open height's megablock starts from.
 type base struct {
-	height format.Height
-	root   format.Hash
+	open *openHeight
+	root format.Hash
+}
+
+// at returns the step that leads to the base, which may still be running. It
+// returns nil if this node's copy is not there, nor one height below. The lock is held.
+func (a *application) at(b base) *step {
+	s, h := a.session, b.open
+	// An application that cannot undo work must run nothing on a guess.
+	if s == nil || a.dissent != 0 || h.tentative.Load() && (a.SinglesOnly || h.ctx.Err() != nil) {
+		return nil
+	}
+	st := s.head
+	if s.height+2 == h.height && h.below != nil {
+		st = last(st, s.chain(st, h.below.tasks[a.part]))
+	} else if s.height+1 != h.height {
+		return nil
+	}
+	if st.finished() && st.Root != b.root {
+		return nil
+	}
+	return st
 }
 
 // steps returns the steps that run tasks on the base, and starts those that are
 // new. It reports false if this node's copy is not at the base. The lock is held.
 func (a *application) steps(b base, tasks []*task) ([]*step, bool) {
-	if s := a.session; s != nil && s.height == b.height && a.dissent == 0 {
-		return s.chain(tasks), true
+	if from := a.at(b); from != nil {
+		return a.session.chain(from, tasks), true
 	}
 	return nil, false
 }
@@ -186,12 +206,10 @@ func (a *application) ripe(b base, backlog []*task, patience time.Duration) int 
 // the session that it belongs to. The session is nil if ctx ends first.
 func (a *application) version(ctx context.Context, b base, tasks []*task) (s *session, version protocol.Version) {
 	a.changed.Await(ctx, &a.mu, func() bool {
-		steps, ok := a.steps(b, tasks)
-		if !ok {
-			return false
-		}
-		if last := append([]*step{a.session.head}, steps...)[len(steps)]; last.finished() {
-			s, version = a.session, last.version
+		if from := a.at(b); from != nil {
+			if st := last(from, a.session.chain(from, tasks)); st.finished() {
+				s, version = a.session, st.version
+			}
 		}
 		return s != nil
 	})

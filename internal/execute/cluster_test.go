@@ -85,7 +85,7 @@ func (c *cluster) submit(legs ...[]format.Leg) (ids []format.ID) {
 
 func (c *cluster) round(proposer int) engine.Round {
 	height := c.Newest() + 1
-	return engine.Round{Height: height, Proposer: mesh.Peer(proposer), Time: c.timeOf(height)}
+	return engine.Round{Height: height, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), HeaderTime: c.timeOf(height + 1)}
 }
 
 func (c *cluster) timeOf(height format.Height) int64 {
@@ -137,10 +137,10 @@ func (c *cluster) commit(m *format.Manifest) {
 	synctest.Wait()
 }
 
-func (c *cluster) Cut(int) format.Cut {
+func (c *cluster) Cut(_ int, below []*format.Batch) format.Cut {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Clone(c.unordered)
+	return slices.DeleteFunc(slices.Clone(c.unordered), func(run format.Run) bool { return slices.Contains(below, c.batches[run.Tip]) })
 }
 
 func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batches []*format.Batch, _ error) {
@@ -357,6 +357,7 @@ type process struct {
 
 	host         atomic.Pointer[appkit.Host]
 	stalledUntil atomic.Int64 // Unix nanoseconds
+	refuseLegs   atomic.Bool
 	tamper       atomic.Pointer[func(*protocol.Result)]
 
 	singles, legCalls, seals atomic.Int64
@@ -376,8 +377,8 @@ func (p *process) Execute(ctx context.Context, request protocol.ExecuteRequest) 
 	}
 	if request.Items[0].Single {
 		p.singles.Add(int64(len(request.Items)))
-	} else {
-		p.legCalls.Add(1)
+	} else if p.legCalls.Add(1); p.refuseLegs.Load() {
+		return protocol.ExecuteResponse{}, errors.New("no legs now")
 	}
 	if request.Seal {
 		p.seals.Add(1)

@@ -44,9 +44,9 @@ type Config struct {
 // Lanes holds the data of megablocks that are not decided yet.
 type Lanes interface {
 	// Cut names batches that this node holds verified and that are not ordered
-	// yet, [format.MaxCutBytes] at most. Rounds after the first should keep to
-	// batches that others are known to hold.
-	Cut(round int) format.Cut
+	// yet, nor in the megablock below, [format.MaxCutBytes] at most. Rounds after
+	// the first should keep to batches that others are known to hold.
+	Cut(round int, below []*format.Batch) format.Cut
 
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from

@@ -193,7 +193,7 @@ func (a *application) apply(s *session) error {
 	}
 	tasks, want := block.tasks[a.part], block.manifest.Apps[a.part]
 	a.mu.Lock()
-	steps := s.chain(tasks)
+	steps := s.chain(s.head, tasks)
 	a.mu.Unlock()
 
 	head, products := s.head, make([]product, len(steps))

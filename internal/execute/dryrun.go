@@ -52,16 +52,23 @@ func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err 
 
 // dryRun treats a single as a bundle of one leg, which the same rules judge.
 func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) {
-	h := x.current()
 	x.stateMu.RLock()
 	height, holdings := x.state.Height(), x.state.Backlog().Holdings
 	x.stateMu.RUnlock()
 
 	wait, cancel := context.WithTimeout(ctx, dryRunBudget)
 	defer cancel()
+	h, err := x.awaitOpen(wait, height+1, nil)
+	if err != nil {
+		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
+	}
+	bases, err := h.bases()
+	if err != nil {
+		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
+	}
 	branches := make([]branch, len(x.apps))
 	for _, part := range b.Parts {
-		s, version := x.apps[part].version(wait, base{height: height}, nil)
+		s, version := x.apps[part].version(wait, bases[part], nil)
 		if s == nil {
 			return Trace{}, fmt.Errorf("%s: %w", x.apps[part].Name, ErrCatchingUp)
 		}

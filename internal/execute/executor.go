@@ -54,6 +54,7 @@ type Executor struct {
 	mu      sync.Mutex
 	changed wait.Change
 	open    *openHeight // the height before it is in history
+	next    *openHeight // the tentative height above it, or nil
 }
 
 // New returns an executor at the last height of history. It sets its handlers on
@@ -112,25 +113,8 @@ func (x *Executor) load() error {
 	x.stateMu.Lock()
 	x.state = state
 	x.stateMu.Unlock()
-	x.openAfter(last, headerTime)
+	x.openAfter(last, nil, headerTime)
 	return nil
-}
-
-// openAfter opens the height that follows the state, and lets the drivers at
-// those before it.
-func (x *Executor) openAfter(last *format.Manifest, headerTime int64) {
-	h := &openHeight{x: x, height: x.state.Height() + 1, time: headerTime, before: last, heeded: map[int]int{}}
-	h.ctx, h.close = context.WithCancel(context.Background())
-	for part, queue := range x.state.Backlog().Queues {
-		x.apps[part].setBacklog(x.state.Height(), segmentTasks(queue))
-	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.open != nil {
-		x.open.close()
-	}
-	x.open = h
-	x.changed.Fire()
 }
 
 // Run follows the chain until ctx ends. An error is fatal to the node, and is
@@ -144,7 +128,12 @@ func (x *Executor) Run(ctx context.Context) error {
 		group.Go(func() error { return x.sendReports(ctx) })
 	}
 	group.Go(func() error { return x.follow(ctx, group) })
-	defer func() { x.current().close() }()
+	defer func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.open.close()
+		x.setNext(nil)
+	}()
 	return group.Wait()
 }
 
@@ -192,7 +181,7 @@ func (x *Executor) apply(block *Megablock) error {
 	x.stateMu.Lock()
 	x.state.Advance(p.settlement)
 	x.stateMu.Unlock()
-	x.openAfter(m, block.HeaderTime)
+	x.openAfter(m, p, block.HeaderTime)
 	x.metrics.count(x.apps, p)
 	return nil
 }
@@ -216,23 +205,6 @@ func (x *Executor) tend(ctx context.Context, group *errgroup.Group, m *format.Ma
 	}
 	x.decided.forget(answered)
 	x.history.Retain(min(durable, m.Height))
-}
-
-func (x *Executor) current() *openHeight {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.open
-}
-
-// awaitOpen returns a height once it is open.
-func (x *Executor) awaitOpen(ctx context.Context, height format.Height) (*openHeight, error) {
-	if err := x.Await(ctx, height-1); err != nil {
-		return nil, fmt.Errorf("height %d is not applied yet: %w", height-1, err)
-	}
-	if h := x.current(); h.height == height {
-		return h, nil
-	}
-	return nil, errDecided
 }
 
 // Height returns the newest height that the node's own state has reached. It is

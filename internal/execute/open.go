@@ -3,8 +3,10 @@ package execute
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
@@ -13,22 +15,107 @@ import (
 
 var errDecided = errors.New("the height has been decided")
 
-// An openHeight is the height that is being decided. It remembers the work done
-// for its proposals, so that running one ahead, verifying it and applying it cost
+// An openHeight is a height that is not decided. It remembers the work done for
+// its proposals, so that running one ahead, verifying it and applying it cost
 // that work once.
+//
+// A height opens early, on top of a megablock that this node has accepted, so
+// that it can be built and run while that one is voted on. It is then tentative,
+// and gets no vote until the decision confirms what it stands on.
 type openHeight struct {
-	x      *Executor
-	height format.Height
-	time   int64
-	before *format.Manifest // nil at the first height
-	ctx    context.Context  // ends when the height is decided
-	close  context.CancelFunc
+	x         *Executor
+	height    format.Height
+	time      int64
+	before    *format.Manifest // nil at the first height
+	below     *plan            // of before; nil if that came from history
+	tentative atomic.Bool
+	ctx       context.Context // ends when the height is decided, or what it stands on is not
+	close     context.CancelFunc
 
 	orderings memo[*order.Ordering]
 	plans     memo[*plan]
 
 	mu     sync.Mutex
 	heeded map[int]int // by round: the notices followed
+}
+
+func (x *Executor) newHeight(before *format.Manifest, below *plan, headerTime int64) *openHeight {
+	h := &openHeight{x: x, height: 1, time: headerTime, before: before, below: below, heeded: map[int]int{}}
+	if before != nil {
+		h.height = before.Height + 1
+	}
+	h.ctx, h.close = context.WithCancel(context.Background())
+	return h
+}
+
+// openAfter opens the height that follows the state, and lets the drivers at
+// those before it. It keeps the tentative height, if that stands on the same block.
+func (x *Executor) openAfter(last *format.Manifest, below *plan, headerTime int64) {
+	for part, queue := range x.state.Backlog().Queues {
+		x.apps[part].setBacklog(x.state.Height(), segmentTasks(queue))
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.open != nil {
+		x.open.close()
+	}
+	if x.next != nil && x.next.standsOn(format.Sum(last.Encode()), headerTime) {
+		x.open, x.next = x.next, nil
+		x.open.tentative.Store(false)
+	} else {
+		x.open = x.newHeight(last, below, headerTime)
+		x.setNext(nil)
+	}
+	x.changed.Fire()
+}
+
+// openEarly opens the height above h tentatively, on a megablock accepted at h.
+func (x *Executor) openEarly(h *openHeight, m *format.Manifest, p *plan, headerTime int64) {
+	next := x.newHeight(m, p, headerTime)
+	next.tentative.Store(true)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.open == h {
+		x.setNext(next)
+		x.changed.Fire()
+	}
+}
+
+// setNext abandons the tentative height for another, or for none. The lock is held.
+func (x *Executor) setNext(next *openHeight) {
+	if x.next != nil {
+		x.next.close()
+	}
+	x.next = next
+}
+
+func (x *Executor) current() *openHeight {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.open
+}
+
+// awaitOpen returns a height once it is open. It returns a tentative one only if
+// early is not nil and agrees.
+func (x *Executor) awaitOpen(ctx context.Context, height format.Height, early func(*openHeight) bool) (h *openHeight, _ error) {
+	opened := x.changed.Await(ctx, &x.mu, func() bool {
+		if h = x.open; h.height+1 == height && x.next != nil && early != nil && early(x.next) {
+			h = x.next
+		}
+		return h.height >= height
+	})
+	switch {
+	case !opened:
+		return nil, fmt.Errorf("height %d is not applied yet: %w", height-1, ctx.Err())
+	case h.height > height:
+		return nil, errDecided
+	}
+	return h, nil
+}
+
+// standsOn reports whether h follows the block with that manifest and header time.
+func (h *openHeight) standsOn(manifest format.Hash, headerTime int64) bool {
+	return h.time == headerTime && format.Sum(h.before.Encode()) == manifest
 }
 
 // heed counts a notice, and reports whether it is among the few of its round
@@ -42,6 +129,7 @@ func (h *openHeight) heed(round int) bool {
 
 // A plan is a valid megablock before any application has run it.
 type plan struct {
+	batches    []*format.Batch
 	settlement *order.Settlement
 	tasks      [][]*task // by application
 }
@@ -51,9 +139,9 @@ func (h *openHeight) bases() ([]base, error) {
 	bases := make([]base, len(h.x.apps))
 	for part, a := range h.x.apps {
 		if h.before != nil {
-			bases[part] = base{h.height - 1, h.before.Apps[part].Root}
+			bases[part] = base{h, h.before.Apps[part].Root}
 		} else if root, ok := a.genesisRoot(); ok {
-			bases[part] = base{0, root}
+			bases[part] = base{h, root}
 		} else {
 			return nil, errors.New(a.Name + " has not reported its genesis root")
 		}
@@ -66,10 +154,14 @@ func (h *openHeight) order(cut format.Cut, batches []*format.Batch) (*order.Orde
 	return h.orderings.get(format.Sum(cut.Append(nil)), func() (*order.Ordering, error) {
 		h.x.stateMu.RLock()
 		defer h.x.stateMu.RUnlock()
-		if h.x.state.Height()+1 != h.height {
+		state := h.x.state
+		if state.Height()+2 == h.height {
+			state = state.After(h.below.settlement)
+		}
+		if state.Height()+1 != h.height {
 			return nil, errDecided
 		}
-		return h.x.state.Order(h.time, batches), nil
+		return state.Order(h.time, batches), nil
 	})
 }
 
@@ -93,7 +185,7 @@ func (h *openHeight) plan(m *format.Manifest, batches []*format.Batch, encoded [
 		if err != nil {
 			return nil, err
 		}
-		return &plan{settlement, subBlockTasks(m, settlement.Work)}, nil
+		return &plan{batches, settlement, subBlockTasks(m, settlement.Work)}, nil
 	})
 }
 

@@ -69,13 +69,19 @@ func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *pr
 	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
 	defer cancel()
 	p = &proposal{x: x, round: round.Number}
-	if p.open, err = x.awaitOpen(ctx, round.Height); err != nil {
+	early := func(h *openHeight) bool { return h.standsOn(round.Below, round.Time) }
+	if p.open, err = x.awaitOpen(ctx, round.Height, early); err != nil {
 		return nil, err
 	}
 	if p.bases, err = p.open.bases(); err != nil {
 		return nil, err
 	}
-	p.cut = x.lanes.Cut(round.Number)
+	var taken []*format.Batch
+	if below := p.open.below; below != nil {
+		taken = below.batches
+		x.overruns.note(p.open.before.Height, x.genesis.Window, p.open.before.Overruns...)
+	}
+	p.cut = x.lanes.Cut(round.Number, taken)
 	x.sendNotice(p.round, p.draft())
 	if p.batches, err = x.lanes.Batches(ctx, p.cut, x.network.Self()); err != nil {
 		return nil, fmt.Errorf("own cut: %w", err)

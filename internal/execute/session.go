@@ -72,15 +72,23 @@ func (s *session) given(version protocol.Version, root format.Hash) *step {
 
 func (st *step) finished() bool { return st.version != 0 }
 
-// chain returns the steps that run tasks one after another on the head, and
+// chain returns the steps that run tasks one after another on parent, and
 // starts those that are new.
-func (s *session) chain(tasks []*task) []*step {
-	steps, parent := make([]*step, len(tasks)), s.head
+func (s *session) chain(parent *step, tasks []*task) []*step {
+	steps := make([]*step, len(tasks))
 	for i, t := range tasks {
 		steps[i] = s.child(parent, t)
 		parent = steps[i]
 	}
 	return steps
+}
+
+// last returns the end of a chain that grows from parent.
+func last(parent *step, chain []*step) *step {
+	if len(chain) == 0 {
+		return parent
+	}
+	return chain[len(chain)-1]
 }
 
 func (s *session) child(parent *step, t *task) *step {

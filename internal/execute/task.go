@@ -32,17 +32,15 @@ func segmentTasks(segments []*order.Segment) []*task {
 }
 
 // subBlockTasks returns each application's tasks for the megablock that m
-// describes. Only its height, time, cut and transcript need be set.
+// describes. Only its height, time and transcript need be set.
 func subBlockTasks(m *format.Manifest, work []order.Work) [][]*task {
-	// The cut is part of the digest because the transcript names bundles by
-	// their position in it.
 	b := binary.BigEndian.AppendUint64([]byte("legs"), uint64(m.Height))
-	b = binary.BigEndian.AppendUint64(b, uint64(m.Time))
-	digest := format.Sum(m.Cut.Append(append(b, m.Transcript[:]...)))
+	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Time)), m.Transcript[:]...)
 
 	tasks := make([][]*task, len(work))
 	for part, w := range work {
 		if tasks[part] = segmentTasks(w.Segments); w.Legs.Legs > 0 {
+			digest := format.Sum(append(b, w.Legs.Bundles[:]...))
 			legs := &task{digest: digest, height: m.Height, time: m.Time, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
 			tasks[part] = append(tasks[part], legs)
 		}

@@ -48,7 +48,7 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	deadline := time.Now().Add(verifyWait(round.Number))
 	forData, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	h, err := x.awaitOpen(forData, m.Height)
+	h, err := x.awaitOpen(forData, m.Height, nil)
 	if err != nil {
 		return err
 	}
@@ -76,7 +76,11 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	x.openEarly(h, m, p, round.HeaderTime)
+	return nil
 }
 
 // verify checks one sub-block.
@@ -152,7 +156,7 @@ func (x *Executor) handleNotice(from mesh.Peer, message []byte) {
 func (x *Executor) runAhead(from mesh.Peer, round int, m *format.Manifest) error {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyWait(1))
 	defer cancel()
-	h, err := x.awaitOpen(ctx, m.Height)
+	h, err := x.awaitOpen(ctx, m.Height, func(h *openHeight) bool { return h.time == m.Time })
 	if err != nil {
 		return err
 	}

@@ -35,12 +35,16 @@ func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
 // One failed round is mostly its proposer's fault, but two may be the data's. So
 // from the third on, each takes half as much as the one before, and keeps to
 // batches that have had time to reach everyone.
-func (p *pool) cut(round int, reports *reports, now time.Time) format.Cut {
+func (p *pool) cut(round int, below []*format.Batch, reports *reports, now time.Time) format.Cut {
+	taken := make(map[format.Hash]bool, len(below))
+	for _, b := range below {
+		taken[b.Digest] = true
+	}
 	doubted, common := reports.assess(p, now)
 	var offers [][][]*held
 	for lane := range p.lanes {
 		offers = append(offers, p.pieces(lane, func(h *held) bool {
-			return (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
+			return !taken[h.Digest] && (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
 	return fairCut(offers, p.limits.cut>>min(max(round-1, 0), 4))

@@ -166,10 +166,11 @@ func (l *Lanes) Run(ctx context.Context) error {
 }
 
 // Cut names verified batches that are not ordered yet, fairly among the lanes.
-func (l *Lanes) Cut(round int) format.Cut {
+// It leaves out those of the megablock below, which may still be undecided.
+func (l *Lanes) Cut(round int, below []*format.Batch) format.Cut {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pool.cut(round, l.reports, time.Now())
+	return l.pool.cut(round, below, l.reports, time.Now())
 }
 
 // Ordered says that height ordered these batches, which returns their lanes'

@@ -100,7 +100,7 @@ func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
 		p.addValid(arrived...)
 		seen := map[format.Hash]bool{}
 		for len(seen) < len(arrived) {
-			cut, err := format.ParseCut(p.cut(0, rs, epoch).Append(nil))
+			cut, err := format.ParseCut(p.cut(0, nil, rs, epoch).Append(nil))
 			if err != nil || len(cut) == 0 {
 				t.Fatalf("cut %v, %v, with %d batches left", cut, err, len(arrived)-len(seen))
 			}
@@ -132,16 +132,16 @@ func TestCutIsFair(t *testing.T) {
 		}
 		return counts
 	}
-	if got := counts(p.cut(0, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
+	if got := counts(p.cut(0, nil, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
 		t.Errorf("first round: %v", got)
 	}
-	if got := counts(p.cut(2, rs, epoch)); got != nil {
+	if got := counts(p.cut(2, nil, rs, epoch)); got != nil {
 		t.Errorf("a later round took fresh batches: %v", got)
 	}
-	if got := p.named(p.cut(1, rs, epoch)); len(got) != 23 {
+	if got := p.named(p.cut(1, nil, rs, epoch)); len(got) != 23 {
 		t.Errorf("the second round took %d batches", len(got))
 	}
-	if got := p.named(p.cut(2, rs, epoch.Add(spread))); len(got) != 12 {
+	if got := p.named(p.cut(2, nil, rs, epoch.Add(spread))); len(got) != 12 {
 		t.Errorf("the third round took %d batches", len(got))
 	}
 }
@@ -181,7 +181,7 @@ func TestDoubtedLaneIsCutWhereAQuorumHoldsIt(t *testing.T) {
 	}
 	expect := func(when string, now time.Time, want int) {
 		t.Helper()
-		if got := len(p.named(p.cut(0, rs, now))); got != want {
+		if got := len(p.named(p.cut(0, nil, rs, now))); got != want {
 			t.Errorf("%s: cut %d batches, want %d", when, got, want)
 		}
 	}
@@ -270,7 +270,7 @@ func FuzzDecoders(f *testing.F) {
 			for from := range 3 {
 				rs.note(from, r, epoch)
 			}
-			p.named(p.cut(0, rs, epoch))
+			p.named(p.cut(0, nil, rs, epoch))
 			again = r.encode()
 		} else if wants, err := parseWants(b); err == nil {
 			again = encodeWants(wants)

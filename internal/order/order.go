@@ -42,7 +42,7 @@ func (s *State) Order(time int64, batches []*format.Batch) *Ordering {
 		Expect(txs[index:])
 		distinct := len(seen)
 		seen[idHash(tx.ID[8:])] = struct{}{}
-		if len(seen) == distinct || !s.Timely(tx.ID.Expiry()) || s.window.has(tx.ID) {
+		if len(seen) == distinct || !s.Timely(tx.ID.Expiry()) || s.Has(tx.ID) {
 			o.placement.Skipped = append(o.placement.Skipped, index)
 			continue
 		}

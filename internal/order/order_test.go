@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -57,6 +58,8 @@ type chain struct {
 	records [][]byte
 	batches [][]*format.Batch
 	last    *format.Manifest
+	// beforeAdvance, unless nil, sees each settlement while it is undecided.
+	beforeAdvance func(*order.Settlement)
 }
 
 func (c *chain) Record(h format.Height) (*order.Record, error) {
@@ -76,6 +79,9 @@ func (c *chain) commit(o *order.Ordering, batches []*format.Batch, segments []in
 	c.last = &format.Manifest{Height: o.Height, Time: o.Time, Node: s.Node}
 	c.last.Root = c.last.CombinedRoot()
 	c.records, c.batches = append(c.records, s.Record(c.last, window).Encode()), append(c.batches, batches)
+	if c.beforeAdvance != nil {
+		c.beforeAdvance(s)
+	}
 	c.Advance(s)
 	return s
 }
@@ -148,6 +154,24 @@ func TestEveryTimelyTransactionEndsOnce(t *testing.T) {
 		for _, tx := range pool {
 			if got[tx.ID] != want[tx.ID] {
 				t.Fatalf("%s ended %d times, not %d", tx.ID, got[tx.ID], want[tx.ID])
+			}
+		}
+	})
+}
+
+func TestAfterOrdersLikeAdvanceAndChangesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, cuts := &chain{State: order.New(network)}, rapid.SliceOfN(rapid.SampledFrom(pool), 0, 40)
+		for range 12 {
+			next, early := batchesOf(cuts.Draw(t, "next cut")...), new(order.Ordering)
+			c.beforeAdvance = func(s *order.Settlement) {
+				before := c.Order(0, next)
+				if early = c.After(s).Order(0, next); !reflect.DeepEqual(before, c.Order(0, next)) {
+					t.Fatal("After changed the state")
+				}
+			}
+			if c.step(t, cuts.Draw(t, "cut")); !reflect.DeepEqual(early, c.Order(0, next)) {
+				t.Fatalf("height %d is ordered differently before the one below is decided", early.Height)
 			}
 		}
 	})

@@ -71,6 +71,8 @@ type State struct {
 	load    load
 
 	window window
+	// recent is the part of the window that only a state from [State.After] has.
+	recent window
 	// chain hashes every placement so far, and so stands for the window in the root.
 	chain format.Hash
 }
@@ -89,7 +91,7 @@ func (s *State) Backlog() Backlog { return s.backlog }
 
 // Has reports whether a transaction that the next height could order has been
 // ordered already.
-func (s *State) Has(id format.ID) bool { return s.window.has(id) }
+func (s *State) Has(id format.ID) bool { return s.window.has(id) || s.recent.has(id) }
 
 // Timely reports whether the next height could order a transaction with this expiry.
 func (s *State) Timely(expiry format.Height) bool {
@@ -125,14 +127,30 @@ func refusal(reason string) format.Outcome {
 
 // Advance applies the settlement of the next height.
 func (s *State) Advance(settlement *Settlement) {
+	s.settle(settlement)
+	s.window.add(settlement.placement, s.height)
+	delete(s.window, s.height)
+}
+
+// After returns the state that [State.Advance] would make of s, for ordering on
+// top of a megablock that is not decided yet. It shares the window of s, so it
+// may only be read, and only until s advances.
+func (s *State) After(settlement *Settlement) *State {
+	after := *s
+	after.settle(settlement)
+	after.recent = window{}
+	after.recent.add(settlement.placement, after.height)
+	return &after
+}
+
+// settle moves all but the window to the next height.
+func (s *State) settle(settlement *Settlement) {
 	if settlement.height != s.height+1 {
 		panic(fmt.Sprintf("order: settlement of height %d applied after height %d", settlement.height, s.height))
 	}
 	s.height, s.chain = settlement.height, settlement.chain
 	s.backlog = settlement.left.detach(s.height)
 	s.load = measure(s.backlog)
-	s.window.add(settlement.placement, s.height)
-	delete(s.window, s.height)
 }
 
 // detach copies the transactions ordered at height out of their batches. Were

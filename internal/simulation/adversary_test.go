@@ -220,8 +220,8 @@ type crookedLanes struct {
 	adversary *adversary
 }
 
-func (l crookedLanes) Cut(round int) format.Cut {
-	a, cut := l.adversary, l.Lanes.Cut(round)
+func (l crookedLanes) Cut(round int, below []*format.Batch) format.Cut {
+	a, cut := l.adversary, l.Lanes.Cut(round, below)
 	if a.does(censors, 2) {
 		cut = slices.DeleteFunc(cut, func(run format.Run) bool { return run.Lane != int(a.peer) })
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -20,7 +21,8 @@ import (
 type consensus struct {
 	*world
 	round        engine.Round
-	locked       []byte // a manifest that had a quorum in a round that failed all the same
+	locked       []byte      // a manifest that had a quorum in a round that failed all the same
+	below        format.Hash // the digest of the manifest decided last
 	certificates []*certificate.Certificate
 }
 
@@ -37,6 +39,10 @@ func (c *consensus) run() {
 	c.round = engine.Round{Height: 1, Time: c.genesis.Time.UnixMilli()}
 	for c.await(time.Now().Add(time.Hour), c.quorate) {
 		c.round.Proposer = c.proposerOf(c.round.Height, c.round.Number)
+		// Blocks of different rounds mostly carry the same precommits, and so the same time.
+		if c.round.Number == 0 || c.oneIn(4) {
+			c.round.HeaderTime = max(time.Now().UnixMilli(), c.round.Time+1)
+		}
 		next := time.Now().Add(c.genesis.BlockInterval.Duration)
 		manifest := c.propose(c.round)
 		voters := c.poll(c.round, manifest)
@@ -49,10 +55,13 @@ func (c *consensus) run() {
 			c.round.Number++
 		case !c.calm && c.oneIn(20):
 			c.count("rounds that failed after a quorum")
-			c.locked, c.round.Number = manifest, c.round.Number+1
+			// Unless a third have locked on it, another manifest may still be decided.
+			c.locked, c.round.Number = pick(c.dice, manifest, nil), c.round.Number+1
 		default:
 			c.decide(manifest, voters)
-			sleep(c.ctx, time.Until(next))
+			if c.calm || !c.oneIn(3) {
+				sleep(c.ctx, time.Until(next))
+			}
 		}
 	}
 }
@@ -91,6 +100,9 @@ func (c *consensus) propose(round engine.Round) []byte {
 		propose := l.executor.Propose
 		if n.adversary != nil {
 			propose = n.adversary.propose
+		} else if b := l.early; b != nil && round.Number == 0 && b.round.Below == c.below && b.round.Time == round.Time {
+			c.count("proposals built early")
+			propose = func(context.Context, engine.Round) ([]byte, error) { return b.result() }
 		}
 		manifest, err := propose(l.ctx, round)
 		if err != nil || l.ctx.Err() != nil {
@@ -155,11 +167,37 @@ func (n *node) vote(round engine.Round, p *proposal) (yes bool) {
 	}
 	digest := format.Sum(p.encoded)
 	if yes = (l.accepted[digest] || l.executor.Verify(l.ctx, round, p.encoded)) && l.ctx.Err() == nil; yes {
+		if !l.accepted[digest] {
+			l.buildEarly(round, digest)
+		}
 		l.accepted[digest] = true
 		n.oracle.checkVote(n, p)
 	}
 	n.tell("%v votes %t at height %d, round %d", n, yes, round.Height, round.Number)
 	return yes
+}
+
+// An earlyBuild is a proposal for the next height, begun before this one is decided.
+type earlyBuild struct {
+	round  engine.Round
+	cancel context.CancelFunc
+	result func() ([]byte, error)
+}
+
+// buildEarly drops what was built on another manifest, and half the time builds on this one.
+func (l *life) buildEarly(accepted engine.Round, manifest format.Hash) {
+	if l.early != nil {
+		l.early.cancel()
+		l.early = nil
+	}
+	if l.consensus.proposerOf(accepted.Height+1, 0) != l.peer || l.oneIn(2) {
+		return
+	}
+	round := engine.Round{Height: accepted.Height + 1, Proposer: l.peer, Time: accepted.HeaderTime, Below: manifest}
+	ctx, cancel := context.WithCancel(l.ctx)
+	result := sync.OnceValues(func() ([]byte, error) { return l.executor.Propose(ctx, round) })
+	l.early = &earlyBuild{round, cancel, result}
+	l.tasks.Go(func() { _, _ = result() })
 }
 
 func (c *consensus) decide(manifest []byte, voters []int) {
@@ -168,9 +206,9 @@ func (c *consensus) decide(manifest []byte, voters []int) {
 	if c.oracle.decide(p); c.ctx.Err() != nil {
 		return
 	}
-	decided := must.Get(certificate.Parse(certificatetest.Sign(c.genesis, p.Manifest, time.Now().UnixMilli(), voters...)))
+	decided := must.Get(certificate.Parse(certificatetest.Sign(c.genesis, p.Manifest, c.round.HeaderTime, voters...)))
 	decided.Signers = voters
-	c.certificates = append(c.certificates, decided)
+	c.certificates, c.below = append(c.certificates, decided), format.Sum(manifest)
 	c.round, c.locked = engine.Round{Height: decided.Height + 1, Time: decided.Time}, nil
 	// The voters learn of it in any case: after a crash, their engines would decide it again.
 	for _, n := range c.validators() {

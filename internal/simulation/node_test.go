@@ -60,6 +60,7 @@ type life struct {
 	lanes    *lane.Lanes
 	executor *execute.Executor // nil until the node has started
 	accepted map[format.Hash]bool
+	early    *earlyBuild // on the manifest that it accepted last, if it proposes next
 }
 
 func newNode(w *world, peer mesh.Peer) *node {

@@ -92,7 +92,7 @@ type stage struct {
 	newest     atomic.Uint64
 }
 
-func (s *stage) Cut(int) format.Cut {
+func (s *stage) Cut(int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }
 

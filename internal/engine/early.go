@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine/wire"
+)
+
+// early has the next height's proposer build while this height is voted on, so that
+// its manifest is ready at the decision. It belongs to the state machine's goroutine.
+//
+// A build that ends before the decision has cut the lanes sooner than it had to, and
+// one that ends after it holds up the chain. So it begins at this node's precommit,
+// one trip before the decision, or two trips before it if builds take that long.
+type early struct {
+	pending *earlyBuild // nil unless this node proposes next, on the block that it accepted last
+
+	precommit time.Time     // this node's last one
+	trip      time.Duration // from that to the decision
+	took      time.Duration // this node's last build
+}
+
+// An earlyBuild is a call of [Chain.Propose] that counts only if a certain block is decided.
+type earlyBuild struct {
+	height format.Height
+	below  []byte // the hash of that block
+	slot   time.Time
+	cancel context.CancelFunc
+	result func() built // makes the call, or waits for it
+	timer  *time.Timer
+}
+
+type built struct {
+	manifest []byte
+	err      error
+	took     time.Duration
+}
+
+func propose(ctx context.Context, chain Chain, round Round) built {
+	began := time.Now()
+	manifest, err := chain.Propose(ctx, round)
+	return built{manifest, err, time.Since(began)}
+}
+
+// prepareEarly is told of each block that the Chain has just accepted.
+func (s *session) prepareEarly(accepted Round, manifest format.Hash, block []byte) {
+	s.early.drop()
+	next := Round{Height: accepted.Height + 1, Proposer: s.network.Self(), Time: accepted.HeaderTime, Below: manifest}
+	if s.roster.proposer(wire.Turn{Height: next.Height}) != s.voter.self {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.early.pending = &earlyBuild{
+		height: next.Height, below: block, slot: s.pacer.slotAfter(accepted.Height, time.Now()), cancel: cancel,
+		result: sync.OnceValue(func() built {
+			if err := ctx.Err(); err != nil {
+				return built{err: err}
+			}
+			return propose(ctx, s.chain, next)
+		}),
+	}
+	if s.early.took > s.early.trip*3/2 {
+		s.early.pending.start()
+	}
+}
+
+// start has the build begin at its slot, or now if that has passed.
+func (b *earlyBuild) start() {
+	if b.timer == nil {
+		b.timer = time.AfterFunc(time.Until(b.slot), func() { b.result() })
+	}
+}
+
+func (e *early) precommitted(block []byte, now time.Time) {
+	if e.precommit = now; e.pending != nil && bytes.Equal(e.pending.below, block) {
+		e.pending.start()
+	}
+}
+
+func (e *early) decided(now time.Time) {
+	if !e.precommit.IsZero() {
+		e.trip, e.precommit = now.Sub(e.precommit), time.Time{}
+	}
+}
+
+func (e *early) drop() {
+	if b := e.pending; b != nil {
+		if b.cancel(); b.timer != nil {
+			b.timer.Stop()
+		}
+		e.pending = nil
+	}
+}
+
+// build returns this node's manifest for a round: the early one, if that stands on the
+// block that was decided, or else a new one.
+func (s *session) build(round Round) ([]byte, error) {
+	var result built
+	if b := s.early.pending; b != nil && b.height == round.Height && round.Number == 0 && bytes.Equal(b.below, s.state.LastBlockID.Hash) {
+		result = b.result()
+	}
+	s.early.drop()
+	if result.manifest == nil {
+		result = propose(s.ctx, s.chain, round)
+	}
+	s.early.took = result.took
+	return result.manifest, result.err
+}
