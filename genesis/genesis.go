@@ -121,6 +121,9 @@ func Parse(data []byte) (*Genesis, error) {
 	if err := decoder.Decode(g); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return nil, errors.New("genesis: something follows it")
+	}
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}

@@ -83,6 +83,13 @@ func TestValidate(t *testing.T) {
 	}
 }
 
+func TestParseRefusesWhatFollows(t *testing.T) {
+	data, _ := json.Marshal(sample(1))
+	if _, err := genesis.Parse(append(data, data...)); err == nil {
+		t.Error("two geneses in one file are accepted")
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	data, _ := json.Marshal(sample(1, 2))
 	f.Add(data)

@@ -17,9 +17,10 @@ import (
 // and disks, from three peers: fetching, checking, ordering and writing history.
 // No application runs.
 func BenchmarkCatchUp(b *testing.B) {
-	for _, size := range []struct{ heights, txs int }{{100, 30_000}, {500, 6_000}, {2000, 0}} {
+	for _, size := range []struct{ heights, txs int }{{100, 30_000}, {1000, 3_750}, {2000, 0}} {
 		b.Run(fmt.Sprintf("%d heights of %d", size.heights, size.txs), func(b *testing.B) {
-			n := newNetwork(b, historytest.Genesis(validators, 12, 60))
+			// The window is a minute at 30,000 transactions a second.
+			n := newNetwork(b, historytest.Genesis(validators, 12, format.Height(1_800_000/max(size.txs, 3_750))))
 			for i := range validators {
 				n.open(i, vfs.Default, Config{})
 			}

@@ -10,9 +10,9 @@ import (
 
 // A replay fetches as many heights ahead as should fit in aheadBytes, going by the
 // largest of the last few, and at most maxAhead. A height takes two or three round
-// trips, so at 80 ms that allows 200 small heights or 400 MB a second.
+// trips, so at 80 ms that allows 300 small heights or 400 MB a second.
 const (
-	maxAhead   = 32
+	maxAhead   = 64
 	minAhead   = 2
 	aheadBytes = 96 << 20
 )

@@ -36,7 +36,7 @@ const (
 	// infoTimeout bounds the wait for an application to state its abilities.
 	infoTimeout = time.Second
 	// restoreWorkers bounds the heights of a snapshot that are fetched at once.
-	restoreWorkers = 16
+	restoreWorkers = 48
 )
 
 // replayTooSlow reports whether to prefer a snapshot to replaying so much.

@@ -26,7 +26,8 @@ type port struct {
 	*fabric
 	self     mesh.Peer
 	down     atomic.Bool
-	handlers sync.Map // by topic
+	paused   atomic.Bool // its links look up, and carry nothing
+	handlers sync.Map    // by topic
 	answer   atomic.Pointer[func(context.Context, mesh.Peer, []byte) ([]byte, error)]
 }
 
@@ -37,7 +38,7 @@ func (p *port) Up(peer mesh.Peer) bool {
 }
 
 func (p *port) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
-	if p.Up(to) {
+	if p.Up(to) && !p.paused.Load() && !p.ports[to].paused.Load() {
 		p.messages.Add(1)
 		handler, _ := p.ports[to].handlers.Load(topic)
 		time.AfterFunc(p.delay, func() { handler.(func(mesh.Peer, []byte))(p.self, message) })
@@ -62,6 +63,10 @@ func (p *port) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []b
 	if !p.Up(to) {
 		return nil, errors.New("the link is down")
 	}
+	if p.paused.Load() || p.ports[to].paused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	p.messages.Add(2)
 	<-time.After(p.delay)
 	defer func() { <-time.After(p.delay) }()
@@ -85,18 +90,20 @@ func BenchmarkHeights(b *testing.B) {
 		validators int
 		interval   time.Duration
 		down       []int
+		paused     bool // instead of dead
 	}{
-		{"4/100ms", 4, 100 * time.Millisecond, nil},
-		{"4/250ms", 4, 250 * time.Millisecond, nil},
-		{"100/1s", 100, time.Second, nil},
-		{"100/1s/adjacent-third-down", 100, time.Second, adjacent},
-		{"100/1s/scattered-third-down", 100, time.Second, scattered},
+		{"4/100ms", 4, 100 * time.Millisecond, nil, false},
+		{"4/250ms", 4, 250 * time.Millisecond, nil, false},
+		{"100/1s", 100, time.Second, nil, false},
+		{"100/1s/adjacent-third-down", 100, time.Second, adjacent, false},
+		{"100/1s/scattered-third-down", 100, time.Second, scattered, false},
+		{"100/125ms/adjacent-third-paused", 100, 125 * time.Millisecond, adjacent, true},
 	} {
-		b.Run(c.name, func(b *testing.B) { benchmarkHeights(b, c.validators, c.interval, c.down) })
+		b.Run(c.name, func(b *testing.B) { benchmarkHeights(b, c.validators, c.interval, c.down, c.paused) })
 	}
 }
 
-func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down []int) {
+func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down []int, paused bool) {
 	c, f := newNodes(b, 0, slices.Repeat([]int64{1}, validators)...), &fabric{delay: 40 * time.Millisecond}
 	c.genesis.BlockInterval.Duration = interval
 	for i := range validators {
@@ -120,7 +127,8 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	}
 	c.advance(3, observer)
 	for _, i := range down {
-		f.ports[i].down.Store(true)
+		f.ports[i].down.Store(!paused)
+		f.ports[i].paused.Store(paused)
 	}
 	c.advance(2, observer)
 

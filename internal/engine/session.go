@@ -23,6 +23,10 @@ import (
 	"tidewater.example/megablock/internal/signer"
 )
 
+// eventBuffer lets the state machine announce each vote, to nobody, without waiting for
+// another goroutine to run.
+const eventBuffer = 1024
+
 // A session is one run of CometBFT's state machine, which can only go from one height
 // to the next. It starts from the tip of the store and ends at a jump.
 type session struct {
@@ -128,7 +132,7 @@ func (s *session) start() (err error) {
 
 	// The reactor has no peers. It is here because nothing else can empty the state
 	// machine's queue of statistics.
-	reactor, events := consensus.NewReactor(s.machine, false), types.NewEventBus()
+	reactor, events := consensus.NewReactor(s.machine, false), types.NewEventBusWithBufferCapacity(eventBuffer)
 	reactor.SetSwitch(newEmptySwitch())
 	reactor.SetEventBus(events)
 	// Stop fails only for a service that is not running.

@@ -90,6 +90,6 @@ func (s *Store) Abandon(height format.Height) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.abandoned = height
-	s.wake()
+	s.grown.Fire()
 	return nil
 }

@@ -84,7 +84,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 	s.mu.Lock()
 	if err = s.db.commit(fill); err == nil {
 		s.extent = next
-		s.wake()
+		s.grown.Fire()
 	}
 	s.mu.Unlock()
 	if err != nil {

@@ -32,6 +32,7 @@ import (
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // ErrNotYet means that a height is not in history yet, or that this node has yet
@@ -92,7 +93,7 @@ type Store struct {
 	durable     format.Height // the newest height that would survive a power loss
 	retained    format.Height // every application is durable here
 	marks       []marks       // by application
-	grown       chan struct{} // closed and replaced when a height or results are added
+	grown       wait.Change   // fired when a height or results are added
 	subscribers []*func(Settled)
 }
 
@@ -124,7 +125,6 @@ func Open(config Config) (*Store, error) {
 		results:      newCache[subBlockKey](cachedHeights*(apps+1), cachedResultBytes, resultBytes),
 		adding:       make([]sync.Mutex, apps),
 		marks:        make([]marks, apps),
-		grown:        make(chan struct{}),
 	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open history in %s: %w", config.Dir, err), db.close())
@@ -194,9 +194,9 @@ func (s *Store) Durable() format.Height {
 // Grown returns a channel that is closed when next a height or results are added.
 // To miss nothing, call it before reading.
 func (s *Store) Grown() <-chan struct{} {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.grown
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.grown.Next()
 }
 
 // Settled announces the results of one sub-block.
@@ -224,15 +224,9 @@ func (s *Store) Subscribe(announce func(Settled)) (cancel func()) {
 	}
 }
 
-// wake tells those who wait on Grown. The caller holds s.mu.
-func (s *Store) wake() {
-	close(s.grown)
-	s.grown = make(chan struct{})
-}
-
 func (s *Store) announce(settled Settled) {
 	s.mu.Lock()
-	s.wake()
+	s.grown.Fire()
 	subscribers := s.subscribers
 	s.mu.Unlock()
 	for _, announce := range subscribers {

@@ -29,6 +29,7 @@ import (
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -86,7 +87,7 @@ func (k *Key) Run(ctx context.Context, listener net.Listener) error {
 	for ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			pause(ctx, acceptPause)
+			wait.Sleep(ctx, acceptPause)
 			continue
 		}
 		callers.Go(func() error {
@@ -99,13 +100,6 @@ func (k *Key) Run(ctx context.Context, listener net.Listener) error {
 		})
 	}
 	return callers.Wait()
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // serve makes a connection the current one for as long as it answers pings. A
@@ -121,7 +115,7 @@ func (k *Key) serve(ctx context.Context, conn net.Conn) error {
 	defer k.current.CompareAndSwap(l, nil)
 	k.config.Logger.Info("the remote signer is connected")
 	for err == nil {
-		pause(ctx, pingEvery)
+		wait.Sleep(ctx, pingEvery)
 		_, err = l.call(&pb.Message{Sum: &pb.Message_PingRequest{PingRequest: &pb.PingRequest{}}})
 	}
 	return err
