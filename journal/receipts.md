@@ -51,6 +51,12 @@ when an attempt times out. It never holds back refusals or receipts. `BenchmarkW
 
 The way out has no timer to remove, and its certificate is verified once for all streams. Its p99 was 29 to 60 ms in both, on a machine too busy to say why.
 
+## Who is refused when the lane is full?
+
+The lane cannot tell clients apart, so for a second after it refuses, the API caps what each stream is owed, and keeps an eighth for small ones. Under faults that
+turned 500 refusals by the lane into 87,000, each of which costs its client 3 s: the cap stayed while the lane had room again, and it protected nobody, since
+all streams were alike. It now applies only while some stream is small. An idle stream counts as small, so the cost remains where the protection may be needed.
+
 ## What it costs
 
 The same benchmark, from CPU profiles, on a 32-core machine whose load average was 26 or more, so the figures are high. One server, 40,000 a second:

@@ -14,7 +14,7 @@ const (
 	// maxWatches bounds the receipts that the node owes, in about 100 MB. It is
 	// 25 seconds of 40,000 submissions a second.
 	maxWatches = 1 << 20
-	// After the lane has been full, its capacity is taken to be what was owed
+	// Once the lane is full, its capacity is taken to be what was owed
 	// then, but at least minCapacity, for crowdedFor.
 	minCapacity = 4096
 	crowdedFor  = time.Second
@@ -67,7 +67,7 @@ type watchList struct {
 	mu      sync.Mutex
 	watches map[format.ID]watch
 	count   int
-	streams int // watchers that share the capacity
+	streams []*watcher // which share the capacity
 
 	latency func(seconds float64) // unless nil, hears how long each receipt took
 
@@ -99,11 +99,11 @@ func (l *watchList) add(w *watcher, txs []*format.Tx, now time.Time) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	capacity := maxWatches
-	if l.streams > 1 && now.Before(l.crowdedUntil) {
+	if now.Before(l.crowdedUntil) {
 		capacity = l.capacity
 	}
 	unread := w.news.len()
-	n := min(len(txs), allowance(capacity, l.streams, l.count+unread, w.watches+unread), maxWatches-l.count)
+	n := min(len(txs), allowance(capacity, len(l.streams), l.count+unread, w.watches+unread), maxWatches-l.count)
 	for _, tx := range txs[:n] {
 		if entry, ok := l.watches[tx.ID]; ok {
 			entry.more = append(entry.more, w)
@@ -116,11 +116,16 @@ func (l *watchList) add(w *watcher, txs []*format.Tx, now time.Time) int {
 	return n
 }
 
-// crowded notes that the lane is full.
+// crowded notes that the lane is full. That matters here only if some stream has
+// less than is kept for it. Otherwise the lane does the refusing, and stops the
+// moment that it has room.
 func (l *watchList) crowded(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.capacity, l.crowdedUntil = max(l.count, minCapacity), now.Add(crowdedFor)
+	trickles := func(w *watcher) bool { return w.watches < l.count/8/len(l.streams) }
+	if len(l.streams) > 1 && slices.ContainsFunc(l.streams, trickles) {
+		l.capacity, l.crowdedUntil = max(l.count, minCapacity), now.Add(crowdedFor)
+	}
 }
 
 // remove takes back one of w's watches of each ID, where one is left.
@@ -228,15 +233,16 @@ func (l *watchList) collect(w *watcher) (n news, owed bool) {
 func (l *watchList) open() *watcher {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.streams++
-	return newWatcher()
+	w := newWatcher()
+	l.streams = append(l.streams, w)
+	return w
 }
 
 // close ends a stream's watcher. The next sweep removes its watches.
 func (l *watchList) close(w *watcher) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.streams--
+	l.streams = slices.DeleteFunc(l.streams, func(other *watcher) bool { return other == w })
 	w.gone, w.news = true, news{}
 }
 

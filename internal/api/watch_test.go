@@ -88,6 +88,18 @@ func TestFloodLeavesRoomForATrickle(t *testing.T) {
 	}
 }
 
+// The lane knows best when it has room again.
+func TestEqualStreamsAreLeftToTheLane(t *testing.T) {
+	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
+	one, other := l.open(), l.open()
+	l.add(one, txsWithIDs(0, 6000), now)
+	l.add(other, txsWithIDs(6000, 4000), now)
+	l.crowded(now)
+	if n := l.add(one, txsWithIDs(10_000, 5000), now); n != 5000 {
+		t.Errorf("it got %d of 5000 places", n)
+	}
+}
+
 func FuzzReadCall(f *testing.F) {
 	f.Add(`note "a \" b" 12 0xff`)
 	f.Fuzz(func(t *testing.T, text string) { _, _ = readCall(text) })
