@@ -18,6 +18,9 @@ const (
 	briskRounds = 4
 	restGrowth  = 25 * time.Millisecond
 	maxRest     = 2 * time.Second
+
+	// The waits in the first briskRounds rounds of a proposer who is on probation.
+	briefProposeWait, briefVoteWait = 300 * time.Millisecond, 50 * time.Millisecond
 )
 
 // An awaited is what the state machine is waiting for.
@@ -39,6 +42,8 @@ type pause struct {
 	slot time.Time
 	// pointless says that the proposal or the votes will not come, or cannot matter.
 	pointless bool
+	// brief says that the round's proposer is on [probation].
+	brief bool
 	// paced says that the round which this pause opens has a proposer who is present,
 	// and has not proposed yet.
 	paced bool
@@ -52,10 +57,14 @@ func (w pause) deadline() time.Time {
 	grown := func(base, growth time.Duration) time.Duration {
 		return min(base+time.Duration(w.round)*growth, maxWait)
 	}
-	end := w.since
+	end, brief := w.since, w.brief && w.round < briskRounds
 	switch {
 	case w.pointless:
 		end = end.Add(min(time.Duration(max(w.round-briskRounds+1, 0))*restGrowth, maxRest))
+	case brief && w.what == awaitProposal:
+		end = later(end, w.slot).Add(briefProposeWait)
+	case brief && w.what != awaitSlot:
+		end = end.Add(briefVoteWait)
 	case w.what == awaitProposal:
 		end = later(end, w.slot).Add(grown(proposeWait, proposeGrowth))
 	case w.what == awaitPrevotes:

@@ -38,6 +38,9 @@ func TestDeadline(t *testing.T) {
 		"nor is the next, if absent too":           {pause{what: awaitPrecommits, pointless: true}, since},
 		"the first who is present gets the slot":   {pause{what: awaitPrecommits, pointless: true, paced: true}, slot},
 		"and its time counts from there":           {pause{what: awaitProposal, round: 1}, slot.Add(proposeWait + proposeGrowth)},
+		"one on probation gets little time":        {pause{what: awaitProposal, brief: true}, slot.Add(briefProposeWait)},
+		"and so do the votes of its round":         {pause{what: awaitPrevotes, brief: true}, since.Add(briefVoteWait)},
+		"unless the height keeps failing":          {pause{what: awaitPrevotes, round: briskRounds, brief: true}, since.Add(prevoteWait + briskRounds*prevoteGrowth)},
 		"rounds that keep failing slow down":       {pause{what: awaitPrevotes, round: briskRounds, pointless: true}, since.Add(restGrowth)},
 		"but never wait more than the named bound": {pause{what: awaitPrevotes, round: 1 << 30}, since.Add(maxWait)},
 	} {
@@ -78,4 +81,32 @@ func TestNeighboursNeverHoldTwoTurns(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestProbation(t *testing.T) {
+	p := probation{roster: newRoster(testGenesis(1, 1, 1, 1, 1))}
+	turnOf := func(validator int, height format.Height) wire.Turn {
+		turn := wire.Turn{Height: height}
+		for p.roster.proposer(turn) != validator {
+			turn.Round++
+		}
+		return turn
+	}
+	expect := func(why string, height format.Height, want ...int) {
+		t.Helper()
+		for validator := range p.roster.size() {
+			if got := p.covers(turnOf(validator, height)); got != slices.Contains(want, validator) {
+				t.Errorf("%s: validator %d on probation: %v", why, validator, got)
+			}
+		}
+	}
+	p.failed(turnOf(0, 1), costlyRound-1)
+	expect("a quick failure costs nothing", 2)
+	p.failed(turnOf(1, 2), costlyRound)
+	p.failed(turnOf(2, 3), costlyRound)
+	expect("two slow ones", 4, 1, 2)
+	p.failed(turnOf(3, 4), costlyRound)
+	expect("never half of the power", 5, 2, 3)
+	p.failed(turnOf(2, 5), costlyRound)
+	expect("a brief round does not renew the term", 3+5*probationTurns, 3)
 }

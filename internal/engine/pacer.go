@@ -65,6 +65,9 @@ type pacer struct {
 	fired   bool
 	since   time.Time
 	slot    time.Time // zero until this session has seen a height end
+
+	probation probation
+	opened    time.Time // when the current round began
 }
 
 // schedule replaces the current timeout, if next is for a later step.
@@ -77,6 +80,13 @@ func (p *pacer) schedule(next timeout) {
 	now := time.Now()
 	if p.current.Height != 0 && next.Height > p.current.Height {
 		p.slot = p.nextSlot(format.Height(p.current.Height), now)
+	}
+	if next.Height > p.current.Height {
+		p.opened = now
+	} else if next.Round > p.current.Round {
+		turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
+		p.probation.failed(turn, now.Sub(later(p.opened, p.slot)))
+		p.opened = now
 	}
 	p.current, p.fired, p.since = next, false, now
 	// The end of a round can wait for the slot, but not the start of one.
@@ -146,7 +156,7 @@ func (p *pacer) poll(now time.Time) (due timeout, left time.Duration) {
 
 func (p *pacer) assess() pause {
 	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
-	w := pause{round: turn.Round, since: p.since, slot: p.slot}
+	w := pause{round: turn.Round, since: p.since, slot: p.slot, brief: p.probation.covers(turn)}
 	switch p.current.Step {
 	case cstypes.RoundStepNewHeight:
 		w.what, w.paced = awaitSlot, p.coming(turn)

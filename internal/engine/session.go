@@ -60,7 +60,7 @@ func (e *Engine) runSession(ctx context.Context, chain Chain) (target *certifica
 		Engine:   e,
 		chain:    chain,
 		wal:      wal(filepath.Join(e.dir, "wal", "wal")),
-		pacer:    &pacer{roster: e.roster, inbox: e.inbox, voter: e.voter},
+		pacer:    &pacer{roster: e.roster, inbox: e.inbox, voter: e.voter, probation: probation{roster: e.roster}},
 		accepted: map[format.Hash]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)

@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine/wire"
+)
+
+const (
+	// A round that fails after costlyRound puts its proposer on probation, for about
+	// so many of its turns.
+	costlyRound    = 600 * time.Millisecond
+	probationTurns = 32
+)
+
+// probation remembers the proposers whose rounds have lately wasted time. Their next
+// rounds get brief waits, which one that is healthy does not notice.
+//
+// It is each node's own guess. They mostly agree, since they leave a round together.
+type probation struct {
+	roster *roster
+	blamed []blame // oldest first
+}
+
+type blame struct {
+	validator int
+	until     format.Height
+}
+
+// failed notes a round that ended without a decision.
+func (p *probation) failed(turn wire.Turn, took time.Duration) {
+	if took < costlyRound || p.covers(turn) {
+		return
+	}
+	term := format.Height(probationTurns * p.roster.size())
+	p.blamed = append(p.blamed, blame{p.roster.proposer(turn), turn.Height + term})
+	// If half of the power fails, the fault is the load's or the network's, and haste
+	// would only fail more rounds.
+	var power int64
+	for i, b := range slices.Backward(p.blamed) {
+		if power += p.roster.power(b.validator); 2*power >= p.roster.genesis.TotalPower() || b.until <= turn.Height {
+			p.blamed = p.blamed[i+1:]
+			break
+		}
+	}
+}
+
+// covers reports whether a turn's proposer is on probation.
+func (p *probation) covers(turn wire.Turn) bool {
+	proposer := p.roster.proposer(turn)
+	return slices.ContainsFunc(p.blamed, func(b blame) bool { return b.validator == proposer && turn.Height < b.until })
+}
