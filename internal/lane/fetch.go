@@ -2,11 +2,13 @@ package lane
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -26,19 +28,16 @@ const (
 	maxRequests  = 3 * waveRequests
 )
 
-// fetch finishes a quest. It asks in waves, each for all that is still missing.
-// Every other wave goes to the proposer, and the rest to peers at random, so
-// that none can stall the quest by silence, lies or a trickle.
+// fetch finishes a quest. It asks in waves, each for all that is still missing and
+// that no other fetch has just asked for. Every other wave goes to the proposer, and
+// the rest to peers at random, so that none can stall the quest by silence, lies or
+// a trickle.
 func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()
 
-	type reply struct {
-		wave    int
-		offered [][]byte
-	}
 	var (
 		replies = make(chan reply, maxRequests)
 		last    reply
@@ -49,6 +48,7 @@ func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 		due     = time.NewTimer(grace)
 	)
 	defer due.Stop()
+	defer func() { l.unclaim(asked) }()
 	for {
 		l.mu.Lock()
 		arrived := l.changed.Next()
@@ -57,6 +57,7 @@ func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 		if err != nil || len(wants) == 0 {
 			return err
 		}
+		l.unclaim(last.asked)
 		if last.wave > 0 && awaited == 0 && !slices.Equal(wants, asked) {
 			due.Reset(0)
 		}
@@ -72,12 +73,16 @@ func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 				}
 			}
 		case <-due.C:
+			if wants = l.claim(wants); len(wants) == 0 {
+				due.Reset(fetchPause)
+				continue
+			}
 			asked, wave, awaited = wants, wave+1, 0
 			for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
 				if peer, ok := l.choose(proposer, wave); ok && open < maxRequests {
 					open, awaited = open+1, awaited+1
 					wave := wave
-					requests.Go(func() { replies <- reply{wave, l.ask(ctx, peer, part)} })
+					requests.Go(func() { replies <- reply{wave, part, l.ask(ctx, peer, part)} })
 				}
 			}
 			due.Reset(hedge)
@@ -85,8 +90,40 @@ func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
 	}
 }
 
+type reply struct {
+	wave    int
+	asked   []want
+	offered [][]byte
+}
+
+// claim returns the wants that no fetch is waiting on, and marks them as waited on
+// for a hedge. A proposal's notices and its verification all seek the same data.
+func (l *Lanes) claim(wants []want) []want {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.claimed, func(_ format.Hash, at time.Time) bool { return now.Sub(at) >= hedge })
+	wants = slices.DeleteFunc(wants, func(w want) bool { return !l.claimed[w.digest].IsZero() })
+	for _, w := range wants {
+		l.claimed[w.digest] = now
+	}
+	return wants
+}
+
+func (l *Lanes) unclaim(wants []want) {
+	if len(wants) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range wants {
+		delete(l.claimed, w.digest)
+	}
+}
+
+// choose gives the proposer the odd waves. One that is shunned must wait for the third.
 func (l *Lanes) choose(proposer mesh.Peer, wave int) (mesh.Peer, bool) {
-	if wave%2 == 1 && int(proposer) != l.self && l.network.Up(proposer) {
+	if wave%2 == 1 && int(proposer) != l.self && l.network.Up(proposer) && (wave > 1 || !l.isShunned(proposer)) {
 		return proposer, true
 	}
 	// If the fetch drags on, perhaps only a shunned peer has the data.
@@ -134,4 +171,10 @@ func (l *Lanes) shun(peer mesh.Peer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shunned[peer] = time.Now().Add(shunLife)
+}
+
+func (l *Lanes) isShunned(peer mesh.Peer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int(peer) < len(l.shunned) && time.Now().Before(l.shunned[peer])
 }

@@ -103,9 +103,10 @@ type Lanes struct {
 	pool        *pool
 	reports     *reports
 	intake      *intake
-	transcripts []batchlog.Entry // by validator, the last that it published
-	shunned     []time.Time      // by validator, until when
-	changed     wait.Change      // fired when data arrives or is judged
+	transcripts []batchlog.Entry          // by validator, the last that it published
+	shunned     []time.Time               // by validator, until when
+	claimed     map[format.Hash]time.Time // what some fetch has asked for, and when
+	changed     wait.Change               // fired when data arrives or is judged
 }
 
 // New returns a node's lanes, and sets their handlers on the network.
@@ -133,6 +134,7 @@ func New(config Config) *Lanes {
 		intake:      newIntake(limits),
 		transcripts: make([]batchlog.Entry, n),
 		shunned:     make([]time.Time, n),
+		claimed:     make(map[format.Hash]time.Time),
 	}
 	for range cap(l.admitters) {
 		l.admitters <- l.newChecker()

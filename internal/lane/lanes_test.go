@@ -206,8 +206,8 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	t.Parallel()
 	const capacity = 100
 	n := newNetwork(t, 4, 0, capacity)
-	// A lane that is alone may hold what the network handles until a cut returns credit.
-	credit := int(capacity * (n.genesis.BlockInterval.Duration + flight) / time.Second)
+	// A lane that is alone may hold all the credit.
+	credit := int(capacity * leastCredit / time.Second)
 	txs := newTxs(credit + 70)
 	for i, verdict := range n.nodes[0].Submit(t.Context(), txs) {
 		refusal, refused := errors.AsType[*OverloadedError](verdict)

@@ -18,12 +18,15 @@ const (
 	// credit, in a network that runs at capacity.
 	flight = 700 * time.Millisecond
 	// leastCredit is the time at capacity that the lanes can hold however short the
-	// blocks. What arrives during a failed round must fit, or it is refused although
-	// the next cuts have room. Much more would make a flood's clients time out.
-	leastCredit = 1400 * time.Millisecond
+	// blocks. What arrives during a failed round and the large one after it must fit,
+	// or it is refused although the next cuts have room. More would make a flood's
+	// clients time out.
+	leastCredit = 2000 * time.Millisecond
 	// stuckAfter is how many cuts may pass a batch by before it stops counting
-	// against the credit of other lanes.
-	stuckAfter = 3
+	// against the credit of other lanes. Two may have been made before it came.
+	stuckAfter = 4
+	// suspectAfter is how old a stuck batch must be to put its lane in doubt.
+	suspectAfter = time.Second
 	// spread is about how long a batch takes to reach and be verified by everyone.
 	spread = 200 * time.Millisecond
 
@@ -47,7 +50,8 @@ type limits struct {
 	// share is the unordered weight that a lane may always have, and most is what
 	// it may have while the others leave room.
 	share, most int
-	// shareRate is the weight a second that a lane carries before it hands off.
+	// shareRate is the weight a second that a lane carries before it hands off. It
+	// is a quarter over an equal share, so that an even load at capacity stays put.
 	shareRate int
 
 	// period is the least time between a validator's batches. It keeps the
@@ -72,8 +76,8 @@ func newLimits(validators int, interval time.Duration, capacity int) limits {
 		cut:       cut,
 		share:     total / validators,
 		most:      min(total, 4*total/validators),
-		shareRate: capacity * txWeight / validators,
-		period:    min(period, interval/4),
+		shareRate: capacity * txWeight * 5 / 4 / validators,
+		period:    period,
 		linger:    min(10*time.Millisecond, interval/50),
 		patience:  patience,
 		stale:     8 * patience,

@@ -206,3 +206,10 @@ func (p *pool) others(lane int) int {
 	own := &p.lanes[lane]
 	return p.weight - p.stuck - (own.weight - own.stuck)
 }
+
+// passedOver reports whether cuts have long left out a batch of the lane. Most
+// likely the other proposers lack it.
+func (p *pool) passedOver(lane int, now time.Time) bool {
+	l := &p.lanes[lane]
+	return l.stuck > 0 && now.Sub(l.unordered[0].arrived) >= suspectAfter
+}

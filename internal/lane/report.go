@@ -28,6 +28,8 @@ const (
 // report is empty, and not sent, until somebody has had to fetch. Then that
 // validator complains of the lane, everyone says what they hold of it, and if
 // over a third of the power complains it is cut only where a quorum holds it.
+// Nobody fetches from then on, so the complaint is kept up by those who hold
+// batches that cuts pass over.
 type report struct {
 	complaints []int // lanes, ascending
 	// spans say what the sender has synced of lanes that anyone complains of. Each is
@@ -102,7 +104,7 @@ func (rs *reports) complaining(now time.Time) []int64 {
 // compose returns this node's report.
 func (rs *reports) compose(p *pool, now time.Time) (r report) {
 	for lane, against := range rs.complaining(now) {
-		if now.Sub(rs.fetched[lane]) < complaintLife {
+		if now.Sub(rs.fetched[lane]) < complaintLife || p.passedOver(lane, now) {
 			r.complaints = append(r.complaints, lane)
 		} else if against == 0 {
 			continue
@@ -121,7 +123,7 @@ func (rs *reports) assess(p *pool, now time.Time) (doubted []bool, common map[*h
 	faulty := rs.genesis.TotalPower() - quorum
 	tips := make(map[[8]byte]*held)
 	for lane, against := range rs.complaining(now) {
-		if doubted = append(doubted, against > faulty); doubted[lane] {
+		if doubted = append(doubted, against > faulty || p.passedOver(lane, now)); doubted[lane] {
 			for _, h := range p.lanes[lane].unordered {
 				tips[[8]byte(h.Digest[:])] = h
 			}

@@ -154,15 +154,15 @@ func (l *Lanes) seal(last *format.Batch) *held {
 	return h
 }
 
-// nextTaker returns the next validator after turn whose lane has room to spare,
-// or -1. The caller holds l.mu.
+// nextTaker returns the next validator after turn whose lane has room to spare
+// and has given no trouble, or -1. The caller holds l.mu.
 func (l *Lanes) nextTaker(turn *int) int {
 	now := time.Now()
 	for range l.pool.lanes {
 		*turn = (*turn + 1) % len(l.pool.lanes)
 		lane := &l.pool.lanes[*turn]
-		if *turn != l.self && lane.weight < l.limits.share*3/4 && !lane.tainted &&
-			now.After(l.shunned[*turn]) && l.network.Up(mesh.Peer(*turn)) {
+		if *turn != l.self && lane.weight < l.limits.share*3/4 && !lane.tainted && lane.stuck == 0 &&
+			now.Sub(l.reports.fetched[*turn]) >= complaintLife && now.After(l.shunned[*turn]) && l.network.Up(mesh.Peer(*turn)) {
 			return *turn
 		}
 	}

@@ -77,10 +77,22 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 			if w.bytes += len(s.batch.Bytes); w.bytes > format.MaxCutBytes {
 				return nil, fmt.Errorf("%w: the cut is over %d bytes", ErrInvalid, format.MaxCutBytes)
 			}
+			if s.fetched {
+				w.lanes.share(s.batch)
+			}
 			t.steps, t.Tip, t.Count = append(t.steps, s), s.batch.Prev, t.Count-1
 		}
 	}
 	return wants, nil
+}
+
+// share shows a fetched batch to other walks at once, and saves it for the next
+// round if this one runs out of time.
+func (l *Lanes) share(b *format.Batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pool.keep(b)
+	l.changed.Fire()
 }
 
 func (w *walk) want(t *trail) want {
@@ -164,19 +176,15 @@ func (l *Lanes) complain(w *walk) {
 
 // A search is the quest for a transcript.
 type search struct {
-	lanes    *Lanes
-	digest   format.Hash
-	found    batchlog.Entry
-	notInLog bool
+	lanes  *Lanes
+	digest format.Hash
+	found  batchlog.Entry
 }
 
 func (s *search) advance(offered [][]byte) ([]want, error) {
-	if !s.notInLog {
-		var err error
-		if s.found, err = s.lanes.log.Get(s.digest); err == nil {
-			return nil, nil
-		}
-		s.notInLog = true
+	if entry, err := s.lanes.log.Get(s.digest); err == nil {
+		s.found = entry
+		return nil, nil
 	}
 	if len(offered) == 1 && format.Sum(offered[0]) == s.digest {
 		s.found = batchlog.Entry{Digest: s.digest, Bytes: offered[0]}
