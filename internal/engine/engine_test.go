@@ -37,14 +37,15 @@ func TestDecidesAndChainsTime(t *testing.T) {
 	}
 }
 
-// At every third height the next proposer accepts only a block that loses.
+// At every third height the next proposer accepts only the block of round 1, which loses.
 func TestEarlyBuildCountsOnlyOnTheDecidedBlock(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)
 	roster := newRoster(c.genesis)
 	for i, n := range c.nodes {
 		n.chain.doubts = func(r Round) bool {
-			return r.Height%3 == 0 && (r.Number == 0) != (roster.proposer(wire.Turn{Height: r.Height + 1}) == i)
+			next := roster.proposer(wire.Turn{Height: r.Height + 1}) == i
+			return r.Height%3 == 0 && (r.Number == 0 || (r.Number == 1) != next)
 		}
 	}
 	c.start(c.all()...)
