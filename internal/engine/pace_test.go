@@ -109,4 +109,6 @@ func TestProbation(t *testing.T) {
 	expect("never half of the power", 5, 2, 3)
 	p.failed(turnOf(2, 5), costlyRound)
 	expect("a brief round does not renew the term", 3+5*probationTurns, 3)
+	p.decided(turnOf(3, 4))
+	expect("a good round halves it", 4+5*probationTurns/2, 2)
 }

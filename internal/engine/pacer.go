@@ -81,12 +81,8 @@ func (p *pacer) schedule(next timeout) {
 	if p.current.Height != 0 && next.Height > p.current.Height {
 		p.slot = p.nextSlot(format.Height(p.current.Height), now)
 	}
-	if next.Height > p.current.Height {
-		p.opened = now
-	} else if next.Round > p.current.Round {
-		turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
-		p.probation.failed(turn, now.Sub(later(p.opened, p.slot)))
-		p.opened = now
+	if next.Height > p.current.Height || next.Round > p.current.Round {
+		p.endRound(next.Height > p.current.Height, now)
 	}
 	p.current, p.fired, p.since = next, false, now
 	// The end of a round can wait for the slot, but not the start of one.
@@ -110,6 +106,18 @@ func (p *pacer) nextSlot(height format.Height, now time.Time) time.Time {
 		arrival = now
 	}
 	return nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
+}
+
+// endRound judges the current round's proposer. The rounds of a session's first height
+// are slow because validators are starting, and say nothing.
+func (p *pacer) endRound(decided bool, now time.Time) {
+	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
+	if decided {
+		p.probation.decided(turn)
+	} else if !p.slot.IsZero() {
+		p.probation.failed(turn, now.Sub(later(p.opened, p.slot)))
+	}
+	p.opened = now
 }
 
 func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {

@@ -36,13 +36,25 @@ func (p *probation) failed(turn wire.Turn, took time.Duration) {
 	}
 	term := format.Height(probationTurns * p.roster.size())
 	p.blamed = append(p.blamed, blame{p.roster.proposer(turn), turn.Height + term})
+	p.blamed = slices.DeleteFunc(p.blamed, func(b blame) bool { return b.until <= turn.Height })
 	// If half of the power fails, the fault is the load's or the network's, and haste
 	// would only fail more rounds.
 	var power int64
 	for i, b := range slices.Backward(p.blamed) {
-		if power += p.roster.power(b.validator); 2*power >= p.roster.genesis.TotalPower() || b.until <= turn.Height {
+		if power += p.roster.power(b.validator); 2*power >= p.roster.genesis.TotalPower() {
 			p.blamed = p.blamed[i+1:]
 			break
+		}
+	}
+}
+
+// decided halves what is left of the term of a proposer whose round has succeeded. One
+// blamed by accident is soon free, and one that fails by design must mostly deliver.
+func (p *probation) decided(turn wire.Turn) {
+	proposer := p.roster.proposer(turn)
+	for i, b := range p.blamed {
+		if b.validator == proposer && turn.Height < b.until {
+			p.blamed[i].until -= (b.until - turn.Height) / 2
 		}
 	}
 }
