@@ -8,6 +8,9 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// doubtedPart is the part of a full cut that the lanes in doubt share: an eighth.
+const doubtedPart = 8
+
 // pieces sorts a lane's valid, unordered batches that pass a test into chains,
 // each oldest first. It leaves out those that would make more than maxRuns.
 func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
@@ -47,7 +50,29 @@ func (p *pool) cut(round int, below []*format.Batch, reports *reports, now time.
 			return !taken[h.Digest] && (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
+	// A lane that has withheld may release seconds of batches at once, which some voters
+	// must fetch and its clients have long since sent elsewhere. If most lanes are in
+	// doubt, the cause is overload or a lying proposer.
+	if lanes, minority := reports.count(doubted); minority {
+		for lane := range offers {
+			if doubted[lane] {
+				offers[lane] = trim(offers[lane], p.limits.cut/doubtedPart/lanes)
+			}
+		}
+	}
 	return fairCut(offers, p.limits.cut>>min(max(round-1, 0), 4))
+}
+
+// trim returns the front of the chains that has the given weight, or one batch more.
+func trim(chains [][]*held, weight int) [][]*held {
+	for i, chain := range chains {
+		for j, h := range chain {
+			if weight -= h.weight; weight <= 0 {
+				return append(chains[:i], chain[:j+1])
+			}
+		}
+	}
+	return chains
 }
 
 // fairCut takes batches from the lanes' chains until the cut has the given

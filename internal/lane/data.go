@@ -98,6 +98,10 @@ func (l *Lanes) Transcript(ctx context.Context, digest format.Hash, proposer mes
 		if err := l.log.Put(s.found); err != nil {
 			return nil, err
 		}
+		l.mu.Lock()
+		l.logged = s.found
+		l.changed.Fire()
+		l.mu.Unlock()
 	}
 	return s.found.Bytes, l.log.Sync()
 }

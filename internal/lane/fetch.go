@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -20,8 +19,10 @@ const (
 	hedge = 400 * time.Millisecond
 	// fetchTimeout is when it is given up on.
 	fetchTimeout = 10 * time.Second
-	// fetchPause follows a wave of requests that brought nothing, and grows with each.
+	// fetchPause follows a reply that leaves something missing, and grows with each wave.
 	fetchPause = 25 * time.Millisecond
+	// claimPoll is how often a fetch looks for claims that have lapsed.
+	claimPoll = 25 * time.Millisecond
 	// A wave asks this many peers for a part each, and this many requests of one
 	// fetch may be open.
 	waveRequests = 4
@@ -29,71 +30,79 @@ const (
 )
 
 // fetch finishes a quest. It asks in waves, each for all that is still missing and
-// that no other fetch has just asked for. Every other wave goes to the proposer, and
-// the rest to peers at random, so that none can stall the quest by silence, lies or
-// a trickle.
+// that nobody has just been asked for. Every other wave goes to the proposer, and the
+// rest to peers at random, so that none can stall the quest by silence, lies or a
+// trickle. A peer whose reply was full of what was wanted is asked for more at once.
 func (l *Lanes) fetch(ctx context.Context, q quest, proposer mesh.Peer) error {
+	f := &fetcher{lanes: l, replies: make(chan reply, maxRequests)}
+	defer f.end()
 	ctx, cancel := context.WithCancel(ctx)
-	var requests sync.WaitGroup
-	defer requests.Wait()
 	defer cancel()
-
-	var (
-		replies = make(chan reply, maxRequests)
-		last    reply
-		asked   []want // by the latest wave
-		wave    int
-		open    int // requests
-		awaited int // those of them that are the latest wave's
-		due     = time.NewTimer(grace)
-	)
+	due := time.NewTimer(grace)
 	defer due.Stop()
-	defer func() { l.unclaim(asked) }()
-	for {
+	for last, wave := (reply{}), 0; ; {
 		l.mu.Lock()
 		arrived := l.changed.Next()
 		l.mu.Unlock()
+		had := q.size()
 		wants, err := q.advance(last.offered)
+		l.unclaim(last.asked)
 		if err != nil || len(wants) == 0 {
 			return err
 		}
-		l.unclaim(last.asked)
-		if last.wave > 0 && awaited == 0 && !slices.Equal(wants, asked) {
-			due.Reset(0)
+		if last.offered != nil && q.size()-had >= replyBytes {
+			f.request(ctx, wants, func() (mesh.Peer, bool) { return last.from, true })
 		}
 		last = reply{}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-arrived:
-		case last = <-replies:
-			if open--; last.wave == wave {
-				if awaited--; awaited == 0 {
-					due.Reset(min(time.Duration(wave)*fetchPause, hedge))
-				}
-			}
+		case last = <-f.replies:
+			f.open--
+			due.Reset(min(time.Duration(wave-1)*fetchPause, hedge))
 		case <-due.C:
-			if wants = l.claim(wants); len(wants) == 0 {
-				due.Reset(fetchPause)
-				continue
+			if f.request(ctx, wants, func() (mesh.Peer, bool) { return l.choose(proposer, wave+1) }) {
+				wave++
 			}
-			asked, wave, awaited = wants, wave+1, 0
-			for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
-				if peer, ok := l.choose(proposer, wave); ok && open < maxRequests {
-					open, awaited = open+1, awaited+1
-					wave := wave
-					requests.Go(func() { replies <- reply{wave, part, l.ask(ctx, peer, part)} })
-				}
-			}
-			due.Reset(hedge)
+			due.Reset(claimPoll)
 		}
 	}
 }
 
+// A fetcher holds the requests of one fetch.
+type fetcher struct {
+	lanes   *Lanes
+	replies chan reply
+	open    int // requests whose reply has not been taken
+}
+
 type reply struct {
-	wave    int
+	from    mesh.Peer
 	asked   []want
 	offered [][]byte
+}
+
+// request asks for the wants that it can claim, in parts, each of the peer that next
+// names. It reports whether there were any.
+func (f *fetcher) request(ctx context.Context, wants []want, next func() (mesh.Peer, bool)) bool {
+	if wants = f.lanes.claim(slices.Clone(wants)); len(wants) == 0 {
+		return false
+	}
+	for part := range slices.Chunk(wants, min((len(wants)+waveRequests-1)/waveRequests, maxWants)) {
+		if peer, ok := next(); ok && f.open < maxRequests {
+			f.open++
+			go func() { f.replies <- reply{peer, part, f.lanes.ask(ctx, peer, part)} }()
+		}
+	}
+	return true
+}
+
+// end waits for the requests, whose context has ended, and gives up their claims.
+func (f *fetcher) end() {
+	for range f.open {
+		f.lanes.unclaim((<-f.replies).asked)
+	}
 }
 
 // claim returns the wants that no fetch is waiting on, and marks them as waited on

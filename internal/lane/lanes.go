@@ -104,6 +104,7 @@ type Lanes struct {
 	reports     *reports
 	intake      *intake
 	transcripts []batchlog.Entry          // by validator, the last that it published
+	logged      batchlog.Entry            // the last transcript that was put in the log
 	shunned     []time.Time               // by validator, until when
 	claimed     map[format.Hash]time.Time // what some fetch has asked for, and when
 	changed     wait.Change               // fired when data arrives or is judged

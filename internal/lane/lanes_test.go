@@ -413,6 +413,24 @@ func TestDataComesPastALiarAndASilentProposer(t *testing.T) {
 	}
 }
 
+func TestWhatOneWalkFetchesServesTheOthers(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 0, 0)
+	chain := newChain(1, 3, newTxs(1))
+	l, cut := n.nodes[0].Lanes, format.Cut{{Lane: 1, Tip: chain[2].Digest, Count: 3}}
+	advance := func(offered ...[]byte) []want {
+		w, err := l.newWalk(cut)
+		n.must(err)
+		wants, err := w.advance(offered)
+		n.must(err)
+		return wants
+	}
+	advance(chain[2].Bytes, chain[1].Bytes)
+	if wants := advance(); len(wants) != 1 || wants[0].digest != chain[0].Digest {
+		t.Errorf("after an unfinished walk, the next wants %v", wants)
+	}
+}
+
 func TestOldBatchThatIsNamedAgainOutlivesPruning(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, 0, 0)

@@ -197,6 +197,30 @@ func TestDoubtedLaneIsCutWhereAQuorumHoldsIt(t *testing.T) {
 	expect("the reports are old", epoch.Add(reportLife), 5)
 }
 
+// Once a lane is doubted nobody fetches it, and so nobody has that cause to complain.
+func TestLaneThatCutsPassOverStaysInDoubtAndIsCutSparingly(t *testing.T) {
+	p, rs := testPool(4)
+	p.addValid(newChain(3, 50, newTxs(1))...)
+	p.addValid(newChain(2, 1, newTxs(1))...)
+	p.limits.cut = 5 * doubtedPart * p.lanes[3].unordered[0].weight
+	p.order(stuckAfter, []*format.Batch{p.lanes[2].unordered[0].Batch})
+	p.addValid(newChain(2, 20, newTxs(1))...)
+	if got := rs.compose(p, epoch); !got.isEmpty() {
+		t.Errorf("a node that has merely caught up reports %v", got)
+	}
+	now := epoch.Add(suspectAfter)
+	r := rs.compose(p, now)
+	if got := len(p.named(p.cut(0, nil, rs, now))); got != 20 || !slices.Equal(r.complaints, []int{3}) {
+		t.Errorf("cut %d batches, and complained of %v", got, r.complaints)
+	}
+	for from := range 3 {
+		rs.note(from, r, now)
+	}
+	if got := len(p.named(p.cut(0, nil, rs, now))); got != 20+5 {
+		t.Errorf("cut %d batches once a quorum held them", got)
+	}
+}
+
 func TestGroups(t *testing.T) {
 	p, _ := testPool(3)
 	txs := newTxs(groupTxs / 4)

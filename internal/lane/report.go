@@ -148,3 +148,14 @@ func (rs *reports) assess(p *pool, now time.Time) (doubted []bool, common map[*h
 	}
 	return doubted, common
 }
+
+// count returns how many lanes are marked, and whether they have under half of the power.
+func (rs *reports) count(marked []bool) (lanes int, minority bool) {
+	var power int64
+	for lane, v := range rs.genesis.Validators {
+		if marked[lane] {
+			lanes, power = lanes+1, power+v.Power
+		}
+	}
+	return lanes, 2*power < rs.genesis.TotalPower()
+}

@@ -15,6 +15,8 @@ type quest interface {
 	// advance gets as far as it can with what this node holds and with what a
 	// peer has just offered, which may be lies. It returns what is missing.
 	advance(offered [][]byte) ([]want, error)
+	// size returns the bytes found so far.
+	size() int
 }
 
 // A walk is the quest for a cut's batches. It follows each run back from its tip.
@@ -85,6 +87,8 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 	}
 	return wants, nil
 }
+
+func (w *walk) size() int { return w.bytes }
 
 // share shows a fetched batch to other walks at once, and saves it for the next
 // round if this one runs out of time.
@@ -176,27 +180,44 @@ func (l *Lanes) complain(w *walk) {
 
 // A search is the quest for a transcript.
 type search struct {
-	lanes  *Lanes
-	digest format.Hash
-	found  batchlog.Entry
+	lanes    *Lanes
+	digest   format.Hash
+	found    batchlog.Entry
+	notInLog bool
 }
 
+// advance looks in the log last, and once, since a miss there asks every file.
 func (s *search) advance(offered [][]byte) ([]want, error) {
-	if entry, err := s.lanes.log.Get(s.digest); err == nil {
-		s.found = entry
+	var ok bool
+	if s.found, ok = s.lanes.recentTranscript(s.digest); ok {
 		return nil, nil
 	}
 	if len(offered) == 1 && format.Sum(offered[0]) == s.digest {
 		s.found = batchlog.Entry{Digest: s.digest, Bytes: offered[0]}
 		return nil, nil
 	}
-	s.lanes.mu.Lock()
-	defer s.lanes.mu.Unlock()
-	for _, published := range s.lanes.transcripts {
-		if published.Digest == s.digest {
-			s.found = published
+	if !s.notInLog {
+		var err error
+		if s.found, err = s.lanes.log.Get(s.digest); err == nil {
 			return nil, nil
 		}
+		s.notInLog = true
 	}
 	return []want{{digest: s.digest}}, nil
+}
+
+func (s *search) size() int { return len(s.found.Bytes) }
+
+func (l *Lanes) recentTranscript(digest format.Hash) (batchlog.Entry, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.logged.Digest == digest {
+		return l.logged, true
+	}
+	for _, published := range l.transcripts {
+		if published.Digest == digest {
+			return published, true
+		}
+	}
+	return batchlog.Entry{}, false
 }
