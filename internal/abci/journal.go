@@ -37,19 +37,12 @@ var errNoBlock = errors.New("the journal has no such block")
 type journal struct{ db *pebble.DB }
 
 func openJournal(dir string, log *slog.Logger) (*journal, error) {
-	db, err := pebble.Open(dir, &pebble.Options{FS: pebblefs.Ordered(vfs.Default), Logger: quietLogger{pebble.DefaultLogger, log}})
+	db, err := pebble.Open(dir, &pebble.Options{FS: pebblefs.Ordered(vfs.Default), Logger: pebblefs.Logger(log)})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	return &journal{db}, nil
 }
-
-type quietLogger struct {
-	pebble.Logger
-	log *slog.Logger
-}
-
-func (l quietLogger) Infof(format string, args ...any) { l.log.Debug(fmt.Sprintf(format, args...)) }
 
 func (j *journal) close() error { return j.db.Close() }
 

@@ -75,7 +75,7 @@ func openDatabase(dir string, fs vfs.FS, logger *slog.Logger) (db *database, err
 	defer db.catch(&err)
 	options := &pebble.Options{
 		FS:                 pebblefs.Ordered(cmp.Or(fs, vfs.Default)),
-		Logger:             pebbleLogger{logger},
+		Logger:             pebblefs.Logger(logger),
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize:       memTableBytes,
 		CacheSize:          blockCacheBytes,
@@ -116,7 +116,7 @@ func (db *database) fail(err error) error {
 func (db *database) catch(err *error) {
 	switch cause := recover().(type) {
 	case nil:
-	case fatalError:
+	case pebblefs.FatalError:
 		*err = db.fail(cause)
 	default:
 		panic(cause)
@@ -188,16 +188,3 @@ func (db *database) getHeights(key []byte, heights ...*format.Height) error {
 	}
 	return r.Close()
 }
-
-type fatalError string
-
-func (e fatalError) Error() string { return string(e) }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(text string, args ...any)  { l.logger.Debug(fmt.Sprintf(text, args...)) }
-func (l pebbleLogger) Errorf(text string, args ...any) { l.logger.Error(fmt.Sprintf(text, args...)) }
-
-// Fatalf is how Pebble reports a failed write. Were it to return, the write
-// would be taken for a success.
-func (l pebbleLogger) Fatalf(text string, args ...any) { panic(fatalError(fmt.Sprintf(text, args...))) }

@@ -1,5 +1,5 @@
-// Package pebblefs adds to Pebble's file system what every store in the module
-// needs to survive a power loss.
+// Package pebblefs adapts Pebble's surroundings for every store in the module: a
+// file system that survives a power loss, and a log.
 package pebblefs
 
 import (

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"log/slog"
 	"slices"
 	"strconv"
 
@@ -82,7 +80,7 @@ func openDisk(o Options) (*disk, error) {
 }
 
 func pebbleOptions(o Options) *pebble.Options {
-	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebbleLogger{o.Log}, FormatMajorVersion: pebble.FormatValueSeparation}
+	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebblefs.Logger(o.Log), FormatMajorVersion: pebble.FormatValueSeparation}
 	// The default scheduler wakes the process ten times a second, to see whether it
 	// may run more compactions at once. That never changes here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -266,19 +264,4 @@ func (w *tableWriter) finish() error {
 		w.table, w.bytes = nil, 0
 	}
 	return w.err
-}
-
-type pebbleLogger struct{ log *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.log.Debug("pebble", "message", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.log.Error("pebble", "message", fmt.Sprintf(format, args...))
-}
-
-// Fatalf must not return: Pebble calls it when it no longer knows what is on disk.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	panic("pebble: " + fmt.Sprintf(format, args...))
 }
