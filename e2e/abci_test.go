@@ -247,6 +247,7 @@ func TestConform(t *testing.T) {
 	if strings.Contains(kit, "skipped") {
 		t.Error(kit)
 	}
+	run(t, "conform", "--name", "ledger", "--call", "deposit @bob USD all", "--purse", "5 USD", "--key", "account @bob", "--", megablock, "app", "ledger")
 	adapter := run(t, append(strings.Fields("conform --singles-only --name kv --call a=b --key a --"), kvstore(t, "socket")...)...)
 	wantText(t, adapter, "passed   crash", "passed   reads", "skipped  undo")
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,14 +26,14 @@ import (
 
 type conformFlags struct {
 	name, key, configFile string
-	calls                 []string
+	calls, coins          []string
 	singlesOnly           bool
 }
 
 func (c *cli) conformCommand() *cobra.Command {
 	var f conformFlags
 	cmd := &cobra.Command{
-		Use:   "conform --name NAME --call CALL... [--key KEY] -- COMMAND [ARGUMENT...]",
+		Use:   "conform --name NAME --call CALL... [--purse COINS]... [--key KEY] -- COMMAND [ARGUMENT...]",
 		Short: "Check that a program keeps the application protocol",
 		Long: `It runs copies of COMMAND as a node would, on a genesis like that of dev, gives them the sample calls from @alice
 along different paths, kills them, and compares what must be equal. Calls and the key are written as for
@@ -64,6 +65,7 @@ along different paths, kills them, and compares what must be equal. Calls and th
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.name, "name", "", "the application's name")
 	flags.StringArrayVar(&f.calls, "call", nil, "a sample single; together they must change the state")
+	flags.StringArrayVar(&f.coins, "purse", nil, "`coins` such as '100 USD': each call is then a bundle's leg, and finds them in the purse")
 	flags.StringVar(&f.key, "key", "", "a key whose value the calls change")
 	flags.StringVar(&f.configFile, "config", "", "a `file` of JSON, for its config in the genesis")
 	flags.BoolVar(&f.singlesOnly, "singles-only", false, "mark it singles_only in the genesis, as an ABCI application must be")
@@ -112,6 +114,9 @@ func (f conformFlags) subject(home config.Home, command []string) (subject confo
 	if err != nil {
 		return subject, err
 	}
+	if subject.Purse, err = readPurse(f.coins); err != nil {
+		return subject, err
+	}
 	if command[0], err = findProgram(command[0]); err != nil {
 		return subject, err
 	}
@@ -120,6 +125,19 @@ func (f conformFlags) subject(home config.Home, command []string) (subject confo
 		return startCopy(ctx, home, config.Home(filepath.Join(string(home), name)), f.name, command)
 	}
 	return subject, nil
+}
+
+// readPurse reads coins such as "100 USD".
+func readPurse(coins []string) (purse format.Purse, _ error) {
+	for _, coin := range coins {
+		digits, asset, _ := strings.Cut(coin, " ")
+		amount, err := strconv.ParseUint(digits, 10, 64)
+		if err != nil || amount == 0 || purse.Amount(asset) != 0 || !purse.WithAmount(asset, amount).Valid() {
+			return purse, fmt.Errorf("--purse %q: give an amount and an asset, such as '100 USD', and up to %d different assets", coin, format.MaxCoins)
+		}
+		purse = purse.WithAmount(asset, amount)
+	}
+	return purse, nil
 }
 
 // startCopy runs an application in a home of its own, with the genesis of another.

@@ -47,12 +47,13 @@ func checkGenesis(t *trial) {
 func checkDeterminism(t *trial) {
 	a, b := t.start("a"), t.start("b")
 	want := a.advance(fewHeights)
-	t.require(want[1].Root != a.began.Root, "the sample calls leave the root as it was, so they show nothing: the results are %v", want[1].Results)
+	t.require(want[1].Root != a.began.Root,
+		"the sample calls leave the root as it was, so they show nothing. They are: %s", describe(want[1].Results...))
 
 	// The second copy runs ahead of its commits, and hashes later.
 	versions := []protocol.Version{b.began.Version}
 	for height := format.Height(1); height <= fewHeights; height++ {
-		request := t.request(versions[height-1], height, t.singles(t.Calls...))
+		request := t.request(versions[height-1], height, t.items())
 		request.Seal = false
 		got := b.execute(request)
 		t.require(!slices.Contains(versions, got.Version), "version %d is used twice", got.Version)
@@ -77,7 +78,7 @@ func checkCommit(t *trial) {
 		t.require(now.Height == height && now.Version == first.Version && now.Root == first.Root,
 			"after the commit of height %d, Info gives height %d and the root %s, not %s", height, now.Height, now.Root, first.Root)
 	}
-	_, err := a.app.Execute(t.ctx, t.request(a.began.Version, 8, t.singles(t.Calls...)))
+	_, err := a.app.Execute(t.ctx, t.request(a.began.Version, 8, t.items()))
 	t.failsWith(err, protocol.ErrUnknownVersion, "Execute on a version from before the commit")
 	_, err = a.app.Commit(t.ctx, second.Version^1<<40, 8)
 	t.failsWith(err, protocol.ErrUnknownVersion, "Commit of a version that never was")
@@ -87,7 +88,7 @@ func checkCommit(t *trial) {
 
 func checkGarbage(t *trial) {
 	a, b := t.start("a"), t.start("b")
-	items := t.singles(slices.Concat(garbage, t.Calls, garbage)...)
+	items := slices.Concat(t.singles(garbage...), t.items(), t.singles(garbage...))
 	got := a.execute(t.request(a.began.Version, 1, items))
 	t.same(b.execute(t.request(b.began.Version, 1, items)), got, "a second copy")
 	a.commit(got.Version, 1)
@@ -178,7 +179,7 @@ func checkBranches(t *trial) {
 
 	// One at a time, and releasing each parent, they must come to the same.
 	stepwise := protocol.ExecuteResponse{Version: empty.Version}
-	for _, item := range t.singles(t.Calls...) {
+	for _, item := range t.items() {
 		request := t.request(stepwise.Version, 1, []protocol.Item{item})
 		request.Release = []protocol.Version{stepwise.Version, empty.Version}
 		step := a.execute(request)
@@ -192,7 +193,7 @@ func checkBranches(t *trial) {
 
 func checkUndo(t *trial) {
 	a := t.startUndoer()
-	purse := format.Purse{Coins: []format.Coin{{Asset: "CONFORM", Amount: 7}}}
+	purse := t.Purse.WithAmount("CONFORM", 7)
 	for n, call := range t.Calls {
 		run := func(item protocol.Item) protocol.ExecuteResponse {
 			item.Sender = t.Sender
@@ -209,7 +210,7 @@ func checkUndo(t *trial) {
 
 func checkRewind(t *trial) {
 	a := t.startUndoer()
-	items := t.singles(slices.Concat(t.Calls, t.Calls)...)
+	items := slices.Repeat(t.items(), 2)
 	whole := a.execute(t.request(a.began.Version, 1, items))
 	prefix := func(n int) protocol.ExecuteResponse { return a.execute(t.request(a.began.Version, 1, items[:n])) }
 	for _, n := range []int{0, 1, len(items) - 1} {

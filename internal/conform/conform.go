@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -31,6 +33,8 @@ type Subject struct {
 	// the root. Some may be rejected.
 	Sender format.Address
 	Calls  [][]byte
+	// Purse, unless it is empty, makes each call a leg of a bundle, which starts with it.
+	Purse format.Purse
 	// Key is one whose value the calls change. Without it, reads are checked less.
 	Key []byte
 }
@@ -127,6 +131,7 @@ func (t *trial) start(name string) *instance {
 	t.kills = append(t.kills, kill)
 	i := &instance{trial: t, app: app, kill: kill}
 	i.began = i.info()
+	t.require(i.began.Bundles || t.Purse.IsEmpty(), "the samples have a purse, but it takes no part in bundles")
 	return i
 }
 
@@ -150,6 +155,15 @@ func (t *trial) singles(calls ...[]byte) (items []protocol.Item) {
 	return items
 }
 
+// items returns the sample calls.
+func (t *trial) items() []protocol.Item {
+	items := t.singles(t.Calls...)
+	for i := range items {
+		items[i].Legs[0].Purse, items[i].Single = t.Purse, t.Purse.IsEmpty()
+	}
+	return items
+}
+
 func (i *instance) execute(request protocol.ExecuteRequest) protocol.ExecuteResponse {
 	response, err := i.app.Execute(i.ctx, request)
 	i.succeeds(err, "Execute")
@@ -158,7 +172,7 @@ func (i *instance) execute(request protocol.ExecuteRequest) protocol.ExecuteResp
 
 // samples runs the sample calls.
 func (i *instance) samples(parent protocol.Version, height format.Height) protocol.ExecuteResponse {
-	return i.execute(i.request(parent, height, i.singles(i.Calls...)))
+	return i.execute(i.request(parent, height, i.items()))
 }
 
 func (i *instance) commit(version protocol.Version, height format.Height) (durable format.Height) {
@@ -184,8 +198,24 @@ func (t *trial) same(got, want protocol.ExecuteResponse, what string) {
 	t.require(len(got.Results) == len(want.Results), "%s: %d results, not %d", what, len(got.Results), len(want.Results))
 	for n, g := range got.Results {
 		w := want.Results[n]
-		t.require(g.Code == w.Code && g.Reason == w.Reason && fmt.Sprint(g.Purses) == fmt.Sprint(w.Purses),
-			"%s: item %d gives %q %q %v, not %q %q %v", what, n, g.Code, g.Reason, g.Purses, w.Code, w.Reason, w.Purses)
+		t.require(g.Code == w.Code && g.Reason == w.Reason && slices.EqualFunc(g.Purses, w.Purses, format.Purse.Equal),
+			"%s: item %d is %s, and elsewhere %s", what, n, describe(g), describe(w))
 	}
 	t.require(got.Root == want.Root, "%s: the root is %s, not %s", what, got.Root, want.Root)
+}
+
+// describe puts results into words.
+func describe(results ...protocol.Result) string {
+	var list []string
+	for _, r := range results {
+		text := "accepted"
+		if r.Code != "" {
+			text = fmt.Sprintf("rejected as %s (%s)", r.Code, r.Reason)
+		}
+		for _, purse := range r.Purses {
+			text += fmt.Sprintf(" [purse: %s]", purse)
+		}
+		list = append(list, text)
+	}
+	return strings.Join(list, "; ")
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -93,10 +94,15 @@ func (f flawed) Import(ctx context.Context, height format.Height, root format.Ha
 }
 
 // findings checks a counter that is written on the kit, but for a flaw.
-func findings(t *testing.T, flaw flaw) map[string]conform.Finding {
+func findings(t *testing.T, flaw flaw, purse ...format.Coin) map[string]conform.Finding {
 	counter := appkit.App{Name: "counter", Run: appkit.Methods{"add": appkit.Method(func(leg *appkit.Leg, n uint64) error {
-		if flaw == "depends on chance" {
+		switch flaw {
+		case "depends on chance":
 			n += uint64(rand.Uint32())
+		case "must be paid":
+			if _, err := leg.Take("USD", appkit.Exactly(n)); err != nil {
+				return err
+			}
 		}
 		count.Set(leg, count.Get(leg)+n)
 		return nil
@@ -104,7 +110,7 @@ func findings(t *testing.T, flaw flaw) map[string]conform.Finding {
 	g := &genesis.Genesis{Time: time.UnixMilli(1), Applications: []genesis.Application{{Name: "counter"}}}
 	dir, found := t.TempDir(), map[string]conform.Finding{}
 	conform.Run(t.Context(), conform.Subject{
-		Time: 1, Key: format.EncodeCall("count"),
+		Time: 1, Key: format.EncodeCall("count"), Purse: format.Purse{Coins: purse},
 		Calls: [][]byte{format.EncodeCall("add", format.Uint(1)), format.EncodeCall("subtract")},
 		Start: func(_ context.Context, name string) (protocol.Application, func(), error) {
 			options := appkit.Options{Genesis: g, Dir: filepath.Join(dir, name)}
@@ -120,6 +126,18 @@ func findings(t *testing.T, flaw flaw) map[string]conform.Finding {
 
 func TestTheKitPasses(t *testing.T) {
 	for _, f := range findings(t, "") {
+		if f.Verdict != conform.Passed {
+			t.Error(f)
+		}
+	}
+}
+
+func TestAnApplicationThatMustBePaidPassesWithAPurse(t *testing.T) {
+	const why = "rejected as purse (the purse holds 0 USD, not 1); rejected as unknown_method"
+	if f := findings(t, "must be paid")["determinism"]; f.Verdict != conform.Failed || !strings.Contains(f.Detail, why) {
+		t.Errorf("without a purse: %v", f)
+	}
+	for _, f := range findings(t, "must be paid", format.Coin{Asset: "USD", Amount: 5}) {
 		if f.Verdict != conform.Passed {
 			t.Error(f)
 		}

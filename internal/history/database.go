@@ -112,7 +112,7 @@ func (db *database) fail(err error) error {
 	return nil
 }
 
-// catch turns the panic of [pebbleLogger.Fatalf] into a failure. It is deferred.
+// catch turns a panic with a [pebblefs.FatalError] into a failure. It is deferred.
 func (db *database) catch(err *error) {
 	switch cause := recover().(type) {
 	case nil:
