@@ -138,7 +138,7 @@ func appendResult(b []byte, field protowire.Number, r *Result) []byte {
 	}
 	b = appendBytes(appendBytes(b, 2, r.Code), 3, r.Reason)
 	if r.Effects != 0 {
-		b = protowire.AppendFixed32(protowire.AppendTag(b, 4, protowire.Fixed32Type), r.Effects)
+		b = protowire.AppendFixed32(append(b, tagOf(4, fixed32)), r.Effects)
 	}
 	for _, writes := range r.Writes {
 		var start int

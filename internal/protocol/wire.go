@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"unsafe"
@@ -10,11 +11,14 @@ import (
 
 // This file has the pieces from which codec.go writes and reads protobuf.
 
+// tagOf takes a field below 16, as all of Execute's are, whose tag is one byte.
+func tagOf(field protowire.Number, kind uint64) byte { return byte(field)<<3 | byte(kind) }
+
 func appendVarint(b []byte, field protowire.Number, v uint64) []byte {
 	if v == 0 {
 		return b
 	}
-	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), v)
+	return binary.AppendUvarint(append(b, tagOf(field, varint)), v)
 }
 
 func appendBool(b []byte, field protowire.Number, v bool) []byte {
@@ -25,24 +29,24 @@ func appendBytes[T string | []byte](b []byte, field protowire.Number, v T) []byt
 	if len(v) == 0 {
 		return b
 	}
-	b = protowire.AppendTag(b, field, protowire.BytesType)
-	return append(protowire.AppendVarint(b, uint64(len(v))), v...)
+	return append(binary.AppendUvarint(append(b, tagOf(field, delimited)), uint64(len(v))), v...)
 }
 
 // beginMessage starts a nested message, whose fields begin at start. It leaves
 // one byte for their length, which is enough for most.
 func beginMessage(b []byte, field protowire.Number) (_ []byte, start int) {
-	b = append(protowire.AppendTag(b, field, protowire.BytesType), 0)
+	b = append(b, tagOf(field, delimited), 0)
 	return b, len(b)
 }
 
 func endMessage(b []byte, start int) []byte {
 	size := len(b) - start
-	if extra := protowire.SizeVarint(uint64(size)) - 1; extra > 0 {
+	if size >= 0x80 {
+		extra := protowire.SizeVarint(uint64(size)) - 1
 		b = append(b, make([]byte, extra)...)
 		copy(b[start+extra:], b[start:start+size])
 	}
-	protowire.AppendVarint(b[:start-1], uint64(size))
+	binary.PutUvarint(b[start-1:], uint64(size))
 	return b
 }
 
@@ -68,6 +72,21 @@ func (c *cursor) next() bool {
 	if len(c.rest) == 0 || *c.err != nil {
 		return false
 	}
+	// Nearly every field begins with two varints of one byte each.
+	if b := c.rest; len(b) >= 2 && b[0]|b[1] < 0x80 && b[0] >= 1<<3 {
+		switch tag, end := uint64(b[0]), 2+int(b[1]); {
+		case tag&7 == varint:
+			c.tag, c.number, c.rest = tag, uint64(b[1]), b[2:]
+			return true
+		case tag&7 == delimited && end <= len(b):
+			c.tag, c.bytes, c.rest = tag, b[2:end:end], b[end:]
+			return true
+		}
+	}
+	return c.nextOfAnyKind()
+}
+
+func (c *cursor) nextOfAnyKind() bool {
 	field, kind, n := protowire.ConsumeTag(c.rest)
 	if n < 0 || !field.IsValid() {
 		return c.fail("a bad tag")
