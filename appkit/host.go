@@ -17,8 +17,12 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// saveEvery trades the work of saving against that of replaying after a crash.
-const saveEvery = 5 * time.Second
+const (
+	// saveEvery trades the work of saving against that of replaying after a crash.
+	saveEvery = 5 * time.Second
+	// leastKept is how many past heights stay readable by default, however old.
+	leastKept = 64
+)
 
 // Options say as what, and where, an application runs.
 type Options struct {
@@ -55,8 +59,8 @@ type Host struct {
 	app   App
 	log   *slog.Logger
 	store *store.Store
-	// running has a token for each goroutine that is in the author's code.
-	running chan struct{}
+	// Anyone may send a query that hangs, so those must not crowd out executions.
+	executions, queries running
 }
 
 var _ protocol.Application = (*Host)(nil)
@@ -73,13 +77,19 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.New("the number of heights to keep is negative")
 	}
 	h := &Host{
-		app:     app,
-		log:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		running: make(chan struct{}, maxRunning),
+		app:        app,
+		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		executions: make(running, maxRunning),
+		queries:    make(running, maxRunning),
 	}
 	fs, dir := vfs.Default, options.Dir
 	if dir == "" {
 		fs, dir = vfs.NewMem(), app.Name
+	}
+	keep := store.Retention{Least: options.Keep, Most: options.Keep}
+	if options.Keep == 0 {
+		most := int(options.Genesis.ReadHeights())
+		keep = store.Retention{Least: min(leastKept, most), Most: most, For: time.Duration(most) * options.Genesis.BlockInterval.Duration}
 	}
 	network := options.Genesis.Hash()
 	var err error
@@ -87,7 +97,7 @@ func Open(app App, options Options) (*Host, error) {
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
-		Keep:      cmp.Or(options.Keep, int(options.Genesis.ReadHeights())),
+		Keep:      keep,
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Log:       h.log,

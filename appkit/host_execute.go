@@ -3,7 +3,6 @@ package appkit
 import (
 	"bytes"
 	"context"
-	"errors"
 	"hash/crc32"
 	"math/bits"
 	"time"
@@ -12,29 +11,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/protocol"
 )
-
-// maxRunning bounds the goroutines in the author's code. Go cannot stop one that
-// hangs, and the node will try the same leg again and again.
-const maxRunning = 4096
-
-var errStuck = errors.New("too many calls of the application's code have not returned")
-
-// detach calls run on a goroutine that the caller is free to abandon. The channel
-// is closed when run returns.
-func (h *Host) detach(run func()) (<-chan struct{}, error) {
-	select {
-	case h.running <- struct{}{}:
-	default:
-		return nil, errStuck
-	}
-	done := make(chan struct{})
-	go func() {
-		run()
-		<-h.running
-		close(done)
-	}()
-	return done, nil
-}
 
 // Execute runs items on a version, and returns the version that results.
 func (h *Host) Execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
@@ -53,7 +29,7 @@ func (h *Host) Execute(ctx context.Context, request protocol.ExecuteRequest) (pr
 		trace:   request.Trace,
 		results: make([]protocol.Result, len(request.Items)),
 	}
-	done, err := h.detach(func() { e.run(request.Items) })
+	done, err := h.executions.detach(func() { e.run(request.Items) })
 	if err == nil {
 		select {
 		case <-done:
@@ -137,8 +113,6 @@ func (e *execution) Get(key []byte) []byte {
 	e.forecast.learn(key)
 	return e.draft.Get(key)
 }
-
-func (e *execution) Delete(key []byte) { e.Set(key, nil) }
 
 func (e *execution) Set(key, value []byte) {
 	e.draft.Set(key, value)

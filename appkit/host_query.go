@@ -26,7 +26,7 @@ func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protoc
 
 	var response protocol.QueryResponse
 	var refusal error
-	done, err := h.detach(func() {
+	done, err := h.queries.detach(func() {
 		defer release()
 		response, refusal = r.respond(newRunner(&h.app, h.log, request.Height, request.Time).runQuery(r, request.Call))
 	})
@@ -76,7 +76,6 @@ func (r *reading) Get(key []byte) (value []byte) {
 }
 
 func (r *reading) Set([]byte, []byte) { panic("appkit: a query writes") }
-func (r *reading) Delete([]byte)      { panic("appkit: a query writes") }
 
 func (r *reading) respond(value []byte, rejection *Rejection) (protocol.QueryResponse, error) {
 	switch {

@@ -196,6 +196,26 @@ func TestHostGoesOnBesideHungCode(t *testing.T) {
 	}
 }
 
+func TestHungQueriesDoNotStopExecution(t *testing.T) {
+	tally := newTallyApp(t)
+	host := noError(Open(tally.App, tallyOptions()))
+	defer host.Close()
+	abandoned, abandon := context.WithCancel(t.Context())
+	abandon()
+	hang := protocol.QueryRequest{Call: format.EncodeCall("hang")}
+	for range maxRunning {
+		_, _ = host.Query(abandoned, hang)
+		<-tally.hanging
+	}
+	if _, err := host.Query(t.Context(), hang); !errors.Is(err, errStuck) {
+		t.Errorf("one query too many returned %v", err)
+	}
+	request := protocol.ExecuteRequest{Parent: noError(host.Info(t.Context())).Version, Items: []protocol.Item{itemOf(1, "add")}}
+	if _, err := host.Execute(t.Context(), request); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestHostProvesWhatANamedQueryReads(t *testing.T) {
 	ctx, app := t.Context(), served(t, newTallyApp(t).App, tallyOptions())
 	one, two := Address{1}.Value(), Address{2}.Value()

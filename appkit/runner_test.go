@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -17,8 +18,7 @@ import (
 type mapView map[string][]byte
 
 func (m mapView) Get(key []byte) []byte { return m[string(key)] }
-func (m mapView) Set(key, value []byte) { m[string(key)] = []byte(string(value)) }
-func (m mapView) Delete(key []byte)     { delete(m, string(key)) }
+func (m mapView) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
 
 func runAsLeg(v view, purse format.Purse, single bool, run func(*Leg) error) (format.Purse, *Rejection) {
 	app := &App{Name: "mine", Run: run}
@@ -178,7 +178,6 @@ type oneRecord struct{ value []byte }
 
 func (v *oneRecord) Get([]byte) []byte   { return v.value }
 func (v *oneRecord) Set(_, value []byte) { v.value = value }
-func (v *oneRecord) Delete([]byte)       { v.value = nil }
 
 func BenchmarkTransferWithoutAStore(b *testing.B) {
 	accounts := NewTable[Address, [4]uint64]("account")

@@ -32,12 +32,11 @@ type Writer interface {
 
 // A view is one version of the application's state.
 //
-// Arguments are valid only during the call. A value is not empty, and one that
-// Get returns never changes again. Get returns nil for an absent key.
+// Arguments are valid only during the call. A value that Get returns never
+// changes again. A nil value stands for absence, and no other is empty.
 type view interface {
 	Get(key []byte) []byte
 	Set(key, value []byte)
-	Delete(key []byte)
 }
 
 // A state is a metered view.
@@ -78,11 +77,7 @@ func (s *state) put(key, value []byte) {
 	}
 	s.Charge(WriteCost + uint64(len(key)+len(value)))
 	s.inView = true
-	if value == nil {
-		s.view.Delete(key)
-	} else {
-		s.view.Set(key, value)
-	}
+	s.view.Set(key, value)
 	s.inView = false
 }
 

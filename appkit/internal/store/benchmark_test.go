@@ -34,7 +34,7 @@ func (a *account) at(index int, round uint64) (key, value []byte) {
 
 func benchOptions(b *testing.B) Options {
 	options := optionsFor(vfs.Default, nil)
-	options.Dir, options.Keep = b.TempDir(), 0
+	options.Dir, options.Keep = b.TempDir(), exactly(0)
 	options.Genesis = func(g *Genesis) error {
 		var a account
 		for i := range *benchKeys {
@@ -99,7 +99,7 @@ func BenchmarkHeight(b *testing.B) {
 	}{{"keep=0", 0, false}, {"keep=64", 64, false}, {"archive", 0, true}} {
 		b.Run(c.name, func(b *testing.B) {
 			options := benchOptions(b)
-			options.Keep, options.Archive = c.keep, c.archive
+			options.Keep, options.Archive = exactly(c.keep), c.archive
 			s := open(b, options)
 			var execute, seal, commit, save stopwatch
 			id, cpu := must.Get(s.Info()).Version, processCPU()

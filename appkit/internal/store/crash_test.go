@@ -116,7 +116,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 				t.Fatalf("after a crash at %s: %v", c.at, err)
 			}
 			info := must.Get(s.Info())
-			if int64(info.Height) < c.promised || archive && info.Oldest != 0 || int(info.Oldest) > max(int(info.Height)-s.options.Keep, 0) {
+			if int64(info.Height) < c.promised || archive && info.Oldest != 0 || int(info.Oldest) > max(int(info.Height)-s.options.Keep.Most, 0) {
 				t.Errorf("after a crash at %s it has %+v, though height %d was durable", c.at, info, c.promised)
 			}
 			for h := info.Oldest; h <= info.Height; h++ {

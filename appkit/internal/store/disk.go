@@ -72,7 +72,7 @@ func openDisk(o Options) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{db: db, options: options, scratch: o.FS.PathJoin(o.Dir, "scratch"), identity: o.Identity, keep: o.Keep}
+	d := &disk{db: db, options: options, scratch: o.FS.PathJoin(o.Dir, "scratch"), identity: o.Identity, keep: o.Keep.Most}
 	if err := errors.Join(o.FS.RemoveAll(d.scratch), o.FS.MkdirAll(d.scratch, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}

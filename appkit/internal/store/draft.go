@@ -65,9 +65,6 @@ func (d *Draft) Set(key, value []byte) {
 	}
 }
 
-// Delete removes a key.
-func (d *Draft) Delete(key []byte) { d.Set(key, nil) }
-
 func mustFit(key, value []byte) {
 	switch {
 	case len(key) == 0 || len(key) > trie.MaxKeyBytes:

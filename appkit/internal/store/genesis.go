@@ -35,9 +35,6 @@ func (g *Genesis) Set(key, value []byte) {
 	}
 }
 
-// Delete removes a key.
-func (g *Genesis) Delete(key []byte) { g.Set(key, nil) }
-
 func writeGenesis(forest *trie.Forest, write func(*Genesis) error) error {
 	g := &Genesis{forest: forest, writes: newLayer(0, 0)}
 	if err := write(g); err != nil {

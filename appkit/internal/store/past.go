@@ -50,7 +50,7 @@ func (s *Store) reviveNext(height format.Height) (more bool, err error) {
 		tree.Release()
 	default:
 		s.past = slices.Delete(s.past, len(s.past)-1, len(s.past))
-		s.kept = slices.Insert(s.kept, 0, state{past.height, tree})
+		s.kept = slices.Insert(s.kept, 0, keptState{state{past.height, tree}, s.kept[0].since})
 	}
 	if err != nil {
 		s.past = nil

@@ -59,7 +59,7 @@ type savedState struct {
 // openSaver starts a saver.
 func openSaver(o Options) (*saver, savedState, error) {
 	s := &saver{
-		every: o.SaveEvery, keep: o.Keep,
+		every: o.SaveEvery, keep: o.Keep.Most,
 		pending: wait.NewBell(), urgent: wait.NewBell(),
 		closing: make(chan struct{}), stopped: make(chan struct{}), failed: make(chan struct{}),
 	}

@@ -33,14 +33,22 @@ type Options struct {
 	Identity format.Hash
 	// Genesis writes the state at height zero, if the directory has none.
 	Genesis func(*Genesis) error
-	// Keep is how many heights before the newest stay readable, restarts or not.
-	Keep int
+	Keep    Retention
 	// Archive keeps every committed height readable, on disk.
 	Archive bool
 	// SaveEvery is how long committed heights gather, on average, before they go
 	// to disk together.
 	SaveEvery time.Duration
 	Log       *slog.Logger
+}
+
+// A Retention says how many heights before the newest stay readable, restarts or
+// not. The last Least do, and go on doing so For a while after they cease to be
+// those, but no more than Most. Under overload heights are slower and larger, so a
+// number alone would multiply the memory that they take.
+type Retention struct {
+	Least, Most int
+	For         time.Duration
 }
 
 var errClosed = errors.New("the store is closed")
@@ -64,7 +72,7 @@ type Store struct {
 	lastID      protocol.Version
 	committed   *version // nil once closed
 	committedID protocol.Version
-	kept        []state     // held, by rising height; the last is the committed one
+	kept        []keptState // held, by rising height; the last is the committed one
 	past        []pastState // those before the first that is kept, after a restart
 	leases      []*lease
 }
@@ -73,6 +81,12 @@ type Store struct {
 type state struct {
 	height format.Height
 	tree   *trie.Tree
+}
+
+// A keptState is a state in memory, and when it was committed or loaded.
+type keptState struct {
+	state
+	since time.Time
 }
 
 // Open loads the state in a directory, or makes it from genesis.
@@ -90,7 +104,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.importer.open(options.FS, options.FS.PathJoin(options.Dir, "import"), saved.height)
 	s.adopt(saved.forest, saved.height)
-	s.past = recent(saved.past, saved.height, options.Keep)
+	s.past = recent(saved.past, saved.height, options.Keep.Most)
 	return s, nil
 }
 
@@ -99,7 +113,7 @@ func (s *Store) adopt(forest *trie.Forest, height format.Height) {
 	s.forest = forest
 	s.committed = &version{tree: forest.Head(), holds: 1}
 	s.committedID = s.name(s.committed)
-	s.kept = []state{{height, forest.Head()}}
+	s.kept = []keptState{{state{height, forest.Head()}, time.Now()}}
 }
 
 // abandon lets go of every state. Calls in progress keep theirs until they end.
@@ -183,7 +197,7 @@ func (s *Store) Commit(ctx context.Context, id protocol.Version, height format.H
 	return s.saver.durableHeight(), err
 }
 
-func (s *Store) commit(id protocol.Version, height format.Height) (pruned []state, err error) {
+func (s *Store) commit(id protocol.Version, height format.Height) (pruned []keptState, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v, err := s.hold(id)
@@ -217,16 +231,22 @@ func (s *Store) commit(id protocol.Version, height format.Height) (pruned []stat
 	v.parent, v.writes, v.items = nil, nil, nil
 	s.versions[id], s.committed, s.committedID = v, v, id // with the hold from above
 
-	s.kept = append(s.kept, state{height, v.tree.Hold()})
+	s.kept = append(s.kept, keptState{state{height, v.tree.Hold()}, time.Now()})
 	s.saver.enqueue(state{height, v.tree}, layers, previous)
 	return s.prune(), nil
 }
 
 // prune removes the heights that are too old to keep, and returns them.
-func (s *Store) prune() []state {
-	s.past = recent(s.past, s.height(), s.options.Keep)
+func (s *Store) prune() []keptState {
+	keep := s.options.Keep
+	reach := format.Height(keep.Most)
+	then := time.Now().Add(-keep.For)
+	if later, _ := slices.BinarySearchFunc(s.kept, then, func(k keptState, t time.Time) int { return k.since.Compare(t) }); later > 0 {
+		reach = min(reach, s.height()-s.kept[later-1].height+format.Height(keep.Least))
+	}
+	s.past = recent(s.past, s.height(), int(reach))
 	n := 0
-	for s.height()-s.kept[n].height > format.Height(s.options.Keep) {
+	for s.height()-s.kept[n].height > reach {
 		if s.saver.archive != nil && s.kept[n].height > s.saver.durableHeight() {
 			break // The archive cannot answer for it yet.
 		}

@@ -52,10 +52,12 @@ func (m model) write(to interface{ Set(key, value []byte) }) {
 	}
 }
 
+func exactly(heights int) Retention { return Retention{Least: heights, Most: heights} }
+
 // optionsFor never saves unless the test asks.
 func optionsFor(fs vfs.FS, genesis model) Options {
 	return Options{
-		FS: fs, Dir: "store", Keep: 3, SaveEvery: 1000 * time.Hour, Log: slog.New(slog.DiscardHandler),
+		FS: fs, Dir: "store", Keep: exactly(3), SaveEvery: 1000 * time.Hour, Log: slog.New(slog.DiscardHandler),
 		Genesis: func(g *Genesis) error { genesis.write(g); return nil },
 	}
 }
@@ -243,7 +245,7 @@ func (m *machine) commit(t *rapid.T) {
 func (m *machine) read(t *rapid.T) {
 	height := format.Height(rapid.Uint64Max(uint64(m.height)+1).Draw(t, "height"))
 	want, kept := m.heights[height]
-	kept = kept && (m.store.options.Archive || height+format.Height(m.store.options.Keep) >= m.height)
+	kept = kept && (m.store.options.Archive || height+format.Height(m.store.options.Keep.Most) >= m.height)
 	if err := checkHeight(m.store, height, want); kept && err != nil || !kept && !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Fatalf("height %d of %d: %v", height, m.height, err)
 	}
@@ -282,7 +284,7 @@ func TestStoreMatchesModel(test *testing.T) {
 // read, branch and seal wherever they can, and must never see them differ.
 func TestConcurrentCallsSeeWholeStates(t *testing.T) {
 	options := optionsFor(vfs.NewMem(), model{"a": "0", "b": "0"})
-	options.SaveEvery, options.Keep = time.Millisecond, 100
+	options.SaveEvery, options.Keep = time.Millisecond, exactly(100)
 	const heights = 400
 	s := open(t, options)
 	commitUpTo := func(last format.Height) {
@@ -419,6 +421,39 @@ func TestMemoryStaysFlatUnderALease(t *testing.T) {
 		t.Errorf("memory grew from %d to %d bytes", settled, now)
 	}
 	must.Get(0, checkHeight(s, 0, bulk(3, "0")))
+}
+
+func TestSlowHeightsAreKeptByTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := optionsFor(vfs.NewMem(), nil)
+		options.Keep = Retention{Least: 2, Most: 10, For: 10 * time.Second}
+		s := open(t, options)
+		for _, c := range []struct {
+			restart bool
+			every   time.Duration
+			heights int
+			want    format.Height
+		}{
+			{every: time.Millisecond, heights: 12, want: 10},
+			{every: 3 * time.Second, heights: 12, want: 4 + 2},
+			{every: time.Minute, heights: 12, want: 1 + 2},
+			{every: time.Millisecond, heights: 4, want: 4 + 1 + 2}, // A stall does not count against the last two.
+			{restart: true, every: time.Minute, heights: 1, want: 1 + 2},
+		} {
+			if c.restart {
+				must.Get(0, s.Close())
+				s = open(t, options)
+			}
+			for range c.heights {
+				time.Sleep(c.every)
+				commit(t, s, model{"a": fmt.Sprint(must.Get(s.Info()).Height + 1)})
+			}
+			info := must.Get(s.Info())
+			if err := checkHeight(s, info.Oldest, model{"a": fmt.Sprint(info.Oldest)}); err != nil || info.Height-info.Oldest != c.want {
+				t.Errorf("with a height every %v it keeps %d, want %d: %v", c.every, info.Height-info.Oldest, c.want, err)
+			}
+		}
+	})
 }
 
 func TestLeasesAndSavesKeepTime(t *testing.T) {
