@@ -34,9 +34,11 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [processes](processes.md) | Who starts a validator's thirteen processes, and how do they end? |
 | [page](page.md) | What web page can a busy validator afford? |
 | [guides](guides.md) | What keeps the guides true, and what should raise an alert? |
+| [growth](growth.md) | Does a validator that runs for long grow, in memory or on disk? |
 | **Speed** | |
 | [first-version](first-version.md) | Did the design scale to 100 validators, and what gave way first? |
 | [block-interval](block-interval.md) | How short should blocks be, and how much may the lanes hold? |
+| [critical-path](critical-path.md) | What does the engine add to the three trips of a height, and what could go? |
 | **Testing** | |
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |
 | [checker](checker.md) | How is every receipt and read checked while a run goes on? |

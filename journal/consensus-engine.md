@@ -46,7 +46,7 @@ lie about, and no second write for a crash to come before. The replay of propose
 `LoadValidators`, which its authors put at up to 100 ms a height, is gone too.
 
 **A height takes six syncs, not ten**: the log and the signer for each vote, the certificate,
-and the log's end marker. The certificate is published before that last one.
+and the log's end marker. [Only three](critical-path.md) are waited for between a proposal and its receipts.
 
 **The write-ahead log is rewritten at every start**, to the marker of the last height and the
 intact records after it. CometBFT's own repair covers only some tears.
@@ -71,7 +71,7 @@ instant, so their 301 ms says little about 100 machines.
 - That the reactor could go. Only it can empty a private queue of statistics, on which the
   state machine blocks after 1,000 votes. It runs without peers.
 - That the proposer could send its block when it signs. CometBFT hands the signer only a hash,
-  and shows the block after checking it. The engine builds the same block again.
+  and shows the block after checking it. The engine builds the block itself.
 - That a round which cannot reach a quorum may always end at once. With one of four validators
   dead and another telling one peer different votes, rounds ended before repair could bring the
   missing votes, and a height took 16 rounds and 6 s. That is half the power faulty, so nothing is
@@ -80,12 +80,12 @@ instant, so their 301 ms says little about 100 machines.
   covers neither its encoding nor the round of the commit in it. In a test, one proposer of four
   sent one validator such a twin of the block that the others decided, and CometBFT panicked at
   the first attempt. The inbox now admits only the canonical encoding, and verifies the commit.
-  That is one more batch of signatures for each proposal; the table above is from before it.
+  The table above is from before that, and before [the critical path](critical-path.md) was shortened.
 
 ## The price
 
 - The engine leans on more than CometBFT's documented interfaces: it sets the proposer through
-  an exported field, supplies the timer, and leaves methods of the stores unimplemented.
+  an exported field, supplies the timer and the keys that check votes, and leaves methods of the stores unimplemented.
   An upgrade means reading `consensus/state.go` again.
 - Each jump leaks two goroutines inside CometBFT's log, which also takes over SIGHUP.
 - Equivocation is saved and reported, but not put into blocks. A validator that tells different

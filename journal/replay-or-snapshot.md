@@ -19,6 +19,9 @@ history. No application runs and no core limit applies. The round trip is a dela
 | 500 heights of 6,000 | 5.1 s, 583,000 tx/s | 6.2 s, 487,000 tx/s | 0.3 s | 1.0 s |
 | 2,000 empty heights | 0.4 s | 5.3 s | 0.02 s | 0.8 s |
 
+Short heights made both ways wait on round trips: at 125 ms a window is 480 heights. With 1,000 heights of 3,750 and that window, at 80 ms,
+fetching 64 heights ahead instead of 32 took a replay from 625,000 to 877,000 tx/s, and 48 at once instead of 16 took the snapshot from 6.1 to 2.8 s.
+
 Whole validators are slower. Four of them, on 4 cores each with their twelve applications, 1,000,000 accounts, 200 ms
 blocks, no delay, and 30,000 tx/s going on:
 

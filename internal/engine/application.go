@@ -53,26 +53,64 @@ func checkManifest(round Round, encoded []byte) error {
 	return err
 }
 
-// PrepareProposal cannot fail without ending consensus. It returns an empty block
-// instead, which [privValidator.SignProposal] turns into a pass.
+// PrepareProposal hands the voter a block of its own making, and the state machine an
+// empty one, which is never signed. That spares the proposal a sync of the log. The state
+// machine gets the real one a moment later, like anyone else's.
 func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	a.draft = nil
-	round := a.round()
-	if !a.undecided(round.Height) {
-		return &abci.ResponsePrepareProposal{}, nil
-	}
-	manifest, err := a.build(round)
-	if err == nil {
-		err = checkManifest(round, manifest)
-	}
-	if err != nil {
+	if round := a.round(); !a.undecided(round.Height) {
+		a.voter.pass(a.view().Turn)
+	} else if err := a.proposeNew(round); err != nil {
 		if a.ctx.Err() == nil {
 			a.log.Warn("passing a turn to propose", "height", round.Height, "round", round.Number, "error", err)
 		}
-		return &abci.ResponsePrepareProposal{}, nil
+		a.voter.pass(a.view().Turn)
 	}
-	a.draft = manifest
-	return &abci.ResponsePrepareProposal{Txs: [][]byte{manifest}}, nil
+	return &abci.ResponsePrepareProposal{}, nil
+}
+
+func (s *session) proposeNew(round Round) error {
+	manifest, err := s.build(round)
+	if err != nil {
+		return err
+	}
+	if err := checkManifest(round, manifest); err != nil {
+		return err
+	}
+	lastCommit := new(types.ExtendedCommit)
+	if s.state.LastBlockHeight > 0 {
+		lastCommit = s.machine.LastCommit.MakeExtendedCommit(s.state.ConsensusParams.ABCI)
+	}
+	self := s.roster.Validators.Validators[s.roster.Seat[s.voter.self]]
+	block, err := s.state.MakeBlock(s.machine.Height, types.Txs{manifest}, lastCommit.ToCommit(), nil, self.Address)
+	if err != nil {
+		return err
+	}
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if err != nil {
+		return err
+	}
+	return s.intendProposal(block, parts, -1)
+}
+
+// intendProposal takes the round in which a quorum has prevoted the block, or -1.
+func (s *session) intendProposal(block *types.Block, parts *types.PartSet, validRound int) error {
+	i := s.intentFor(signer.Propose, block, parts)
+	content, err := io.ReadAll(parts.GetReader())
+	if err != nil {
+		return err
+	}
+	i.ValidRound, i.content = validRound, content
+	s.voter.intend(i)
+	return nil
+}
+
+func (s *session) intentFor(step signer.Step, block *types.Block, parts *types.PartSet) *intent {
+	now := s.view()
+	return &intent{view: now, Statement: signer.Statement{
+		Position: signer.Position{Height: now.Height, Round: now.Round, Step: step},
+		Block:    wire.FromBlockID(types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}),
+		Time:     time.Now().UnixNano(),
+	}}
 }
 
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
@@ -86,9 +124,9 @@ func (a application) ProcessProposal(_ context.Context, request *abci.RequestPro
 // prevoteNow intends the prevote that the state machine will ask for once it has synced
 // its log, so that the two syncs overlap. Only a precommit needs the log: it locks.
 func (s *session) prevoteNow() {
-	now, id := s.view(), types.BlockID{Hash: s.machine.ProposalBlock.Hash(), PartSetHeader: s.machine.ProposalBlockParts.Header()}
-	s.prevoted = signer.Position{Height: now.Height, Round: now.Round, Step: signer.Prevote}
-	s.voter.intend(&intent{Statement: signer.Statement{Position: s.prevoted, Block: wire.FromBlockID(id), Time: time.Now().UnixNano()}, view: now})
+	i := s.intentFor(signer.Prevote, s.machine.ProposalBlock, s.machine.ProposalBlockParts)
+	s.prevoted = i.Position
+	s.voter.intend(i)
 }
 
 func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
@@ -146,40 +184,13 @@ func (p privValidator) SignVote(_ string, vote *cmtproto.Vote) error {
 	return errSignedElsewhere
 }
 
-func (p privValidator) SignProposal(_ string, proposal *cmtproto.Proposal) error {
-	i := &intent{Statement: wire.FromProposal(proposal), view: p.view()}
-	if p.machine.ValidBlock == nil && p.draft == nil {
-		p.voter.pass(i.view.Turn)
-		return errSignedElsewhere
+// SignProposal has work only if a block of an earlier round is proposed again. A new one
+// has left from [application.PrepareProposal].
+func (p privValidator) SignProposal(string, *cmtproto.Proposal) error {
+	if m := p.machine; m.ValidBlock != nil {
+		if err := p.intendProposal(m.ValidBlock, m.ValidBlockParts, int(m.ValidRound)); err != nil {
+			return err
+		}
 	}
-	parts, err := p.proposedParts()
-	if err == nil && !parts.HasHeader(wire.ToBlockID(i.Block).PartSetHeader) {
-		err = errors.New("it differs from the state machine's")
-	}
-	if err == nil {
-		i.content, err = io.ReadAll(parts.GetReader())
-	}
-	if err != nil {
-		panic(fmt.Sprintf("engine: rebuild the proposed block: %v", err))
-	}
-	p.voter.intend(i)
 	return errSignedElsewhere
-}
-
-// proposedParts returns the block that the state machine is proposing. It does not show
-// a new block until it has voted on it, and the others should not wait for that.
-func (s *session) proposedParts() (*types.PartSet, error) {
-	if s.machine.ValidBlock != nil {
-		return s.machine.ValidBlockParts, nil
-	}
-	lastCommit := new(types.ExtendedCommit)
-	if s.state.LastBlockHeight > 0 {
-		lastCommit = s.machine.LastCommit.MakeExtendedCommit(s.state.ConsensusParams.ABCI)
-	}
-	self := s.roster.Validators.Validators[s.roster.Seat[s.voter.self]]
-	block, err := s.state.MakeBlock(s.machine.Height, types.Txs{s.draft}, lastCommit.ToCommit(), nil, self.Address)
-	if err != nil {
-		return nil, err
-	}
-	return block.MakePartSet(types.BlockPartSizeBytes)
 }

@@ -116,7 +116,9 @@ func BenchmarkCriticalPath(b *testing.B) {
 	for height := format.Height(1); b.Loop(); height++ {
 		var prevote signer.Statement
 		if proposer := s.roster.proposer(wire.Turn{Height: height}); proposer == 0 {
-			_, prevote = <-s.said, <-s.said
+			for prevote.Step != signer.Prevote {
+				prevote = <-s.said
+			}
 		} else {
 			message := s.proposal(proposer, precommits).Append(nil)
 			measure("proposal-to-prevote", func() { s.push(proposer, wire.ProposalTopic, message); prevote = <-s.said })
@@ -125,12 +127,12 @@ func BenchmarkCriticalPath(b *testing.B) {
 		measure("prevotes-to-precommit", func() { s.pushVotes(prevotes); <-s.said })
 		precommits = s.votes(signer.Position{Height: height, Step: signer.Precommit}, prevote.Block)
 		<-time.After(settle)
-		measure("precommits-to-next-height", func() {
-			measure("precommits-to-certificate", func() { s.pushVotes(precommits); must.Get(s.Await(ctx, height)) })
-			for s.inbox.view().Height == height {
-				<-time.After(20 * time.Microsecond)
-			}
-		})
+		began := time.Now()
+		measure("precommits-to-certificate", func() { s.pushVotes(precommits); must.Get(s.Await(ctx, height)) })
+		if s.roster.proposer(wire.Turn{Height: height + 1}) == 0 {
+			<-s.said
+			took["precommits-to-proposal"] = append(took["precommits-to-proposal"], time.Since(began))
+		}
 		<-time.After(settle)
 	}
 	for name, times := range took {

@@ -48,7 +48,6 @@ type session struct {
 	// machine, which its callbacks may therefore use.
 	state    sm.State
 	opened   int64                // the last height that the state machine has entered
-	draft    []byte               // the manifest that Propose has just returned
 	accepted map[format.Hash]bool // at this height
 	prevoted signer.Position      // by prevoteNow
 	early    early

@@ -31,16 +31,6 @@ func ToProposal(s signer.Statement) *types.Proposal {
 	}
 }
 
-// FromProposal translates a proposal that is yet to be signed.
-func FromProposal(p *cmtproto.Proposal) signer.Statement {
-	return signer.Statement{
-		Position:   signer.Position{Height: format.Height(p.Height), Round: int(p.Round), Step: signer.Propose},
-		Block:      fromProtoBlockID(p.BlockID),
-		ValidRound: int(p.PolRound),
-		Time:       p.Timestamp.UnixNano(),
-	}
-}
-
 // ToVote translates a vote for CometBFT, and leaves its author to be filled in.
 func ToVote(s signer.Statement) *types.Vote {
 	vote := &types.Vote{
