@@ -147,17 +147,35 @@ func (a *application) start(ctx context.Context, b base, tasks []*task) {
 func (a *application) await(ctx context.Context, b base, tasks []*task) (products []product) {
 	a.changed.Await(ctx, &a.mu, func() bool {
 		steps, _ := a.steps(b, tasks)
-		products = products[:0]
-		for _, st := range steps {
-			if !st.finished() {
-				break
-			}
-			products = append(products, st.product)
-		}
-		products = a.appendAgreed(products, b, tasks)
+		products = a.known(b, tasks, steps)
 		return len(products) == len(tasks)
 	})
 	return products
+}
+
+// awaitRun is like await, but only counts the tasks, and does not wait for this
+// node's copy to seal the last.
+func (a *application) awaitRun(ctx context.Context, b base, tasks []*task) (n int) {
+	a.changed.Await(ctx, &a.mu, func() bool {
+		steps, _ := a.steps(b, tasks)
+		if n = len(steps); n == 0 || steps[n-1].version == 0 {
+			n = len(a.known(b, tasks, steps))
+		}
+		return n == len(tasks)
+	})
+	return n
+}
+
+// known returns the products of the finished steps, and then those that a quorum
+// reports. The lock is held.
+func (a *application) known(b base, tasks []*task, steps []*step) (products []product) {
+	for _, st := range steps {
+		if !st.finished() {
+			break
+		}
+		products = append(products, st.product)
+	}
+	return a.appendAgreed(products, b, tasks)
 }
 
 // appendAgreed extends the products of the first tasks with those that a quorum
@@ -177,11 +195,11 @@ func (a *application) appendAgreed(products []product, b base, tasks []*task) []
 	return products
 }
 
-// agreed returns the products of the first tasks, as far as a quorum reports them.
-func (a *application) agreed(b base, tasks []*task) []product {
+// agreed returns how many of the first tasks a quorum reports.
+func (a *application) agreed(b base, tasks []*task) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.appendAgreed(nil, b, tasks)
+	return len(a.appendAgreed(nil, b, tasks))
 }
 
 // ripe returns how many tasks of a backlog other validators can be expected to
@@ -207,7 +225,7 @@ func (a *application) ripe(b base, backlog []*task, patience time.Duration) int 
 func (a *application) version(ctx context.Context, b base, tasks []*task) (s *session, version protocol.Version) {
 	a.changed.Await(ctx, &a.mu, func() bool {
 		if from := a.at(b); from != nil {
-			if st := last(from, a.session.chain(from, tasks)); st.finished() {
+			if st := last(from, a.session.chain(from, tasks)); st.version != 0 {
 				s, version = a.session, st.version
 			}
 		}

@@ -357,6 +357,7 @@ type process struct {
 
 	host         atomic.Pointer[appkit.Host]
 	stalledUntil atomic.Int64 // Unix nanoseconds
+	sealTime     atomic.Int64 // added to each Seal
 	refuseLegs   atomic.Bool
 	tamper       atomic.Pointer[func(*protocol.Result)]
 
@@ -396,6 +397,7 @@ func (p *process) Info(ctx context.Context) (protocol.Info, error) { return p.ho
 
 func (p *process) Seal(ctx context.Context, v protocol.Version) (format.Hash, error) {
 	p.seals.Add(1)
+	time.Sleep(time.Duration(p.sealTime.Load()))
 	return p.host.Load().Seal(ctx, v)
 }
 

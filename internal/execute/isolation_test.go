@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,23 @@ func TestSlowApplicationHoldsUpOnlyItself(t *testing.T) {
 				t.Errorf("node %d ran %d singles for 4", n.self, ran)
 			}
 		}
+		c.auditAll()
+	})
+}
+
+func TestApplicationThatIsSlowToSealIsLeftOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		for _, n := range c.nodes {
+			n.process("a").sealTime.Store(int64(1500 * time.Millisecond))
+		}
+		ids := c.submit(slices.Repeat([][]format.Leg{touching("a")}, 1000)...)[:1]
+		ids = append(ids, c.submit(touching("b"), touching("a", "b"), touching("b", "c"))...)
+		c.decide(0)
+		c.expect(c.nodes[1], ids, "pending", "applied", "pending", "applied")
+		c.decide(1)
+		c.decide(2)
+		c.expect(c.nodes[1], ids, "applied", "applied", "applied", "applied")
 		c.auditAll()
 	})
 }

@@ -58,9 +58,9 @@ type proposal struct {
 	batches  []*format.Batch
 	ordering *order.Ordering
 
-	segments [][]product // by application: those that the megablock settles
-	branches []branch    // by application: the version that its legs start from
-	forLegs  bundle.Set  // the applications that can run legs
+	segments []int      // by application: how many the megablock settles
+	branches []branch   // by application: the version that its legs start from
+	forLegs  bundle.Set // the applications that can run legs
 	overruns []format.Position
 }
 
@@ -98,7 +98,7 @@ func (p *proposal) draft() format.Manifest {
 // applications are then caught up on this node and can run legs.
 func (p *proposal) runSegments(ctx context.Context) {
 	defer p.x.metrics.time(stageSegments)()
-	p.segments, p.branches = make([][]product, len(p.x.apps)), make([]branch, len(p.x.apps))
+	p.segments, p.branches = make([]int, len(p.x.apps)), make([]branch, len(p.x.apps))
 	p.x.each(func(a *application) {
 		// An application that held up the last round may be quick with this cut here,
 		// and yet stall those validators that its spike has not reached. It settles
@@ -110,8 +110,8 @@ func (p *proposal) runSegments(ctx context.Context) {
 		tasks := p.worthWaitingFor(a)
 		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
 		defer cancel()
-		p.segments[a.part] = a.await(wait, p.bases[a.part], tasks)
-		if len(p.segments[a.part]) < len(p.ordering.Queues[a.part]) || a.SinglesOnly {
+		p.segments[a.part] = a.awaitRun(wait, p.bases[a.part], tasks)
+		if p.segments[a.part] < len(p.ordering.Queues[a.part]) || a.SinglesOnly {
 			return
 		}
 		wait, cancel = context.WithTimeout(ctx, grace)
@@ -123,7 +123,7 @@ func (p *proposal) runSegments(ctx context.Context) {
 		if b.session != nil {
 			p.forLegs = p.forLegs.With(format.Part(part))
 		}
-		if len(p.segments[part]) < len(p.ordering.Runnable(format.Part(part))) {
+		if p.segments[part] < len(p.ordering.Runnable(format.Part(part))) {
 			p.x.metrics.leftOut.WithLabelValues(p.x.apps[part].Name).Inc()
 		}
 	}
@@ -172,7 +172,8 @@ func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
 }
 
 // finish runs the legs once more, exactly as a verifier will, and returns the
-// manifest. If some applications fail to confirm them, it returns those instead.
+// manifest. If some applications fail to confirm their part, it returns those instead,
+// and gives up on their segments that have no root yet.
 func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ *format.Manifest, stalled bundle.Set, _ error) {
 	defer p.x.metrics.time(stageLegs)()
 	m := p.draft()
@@ -184,8 +185,8 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 			break
 		}
 	}
-	for _, products := range p.segments {
-		m.Apps = append(m.Apps, format.SubBlock{Segments: len(products)})
+	for _, n := range p.segments {
+		m.Apps = append(m.Apps, format.SubBlock{Segments: n})
 	}
 	if encoded != nil {
 		p.x.sendNotice(p.round, m)
@@ -197,12 +198,11 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 
 	confirmed := make([]bool, len(p.x.apps))
 	p.x.each(func(a *application) {
-		b, tasks, products := p.bases[a.part], plan.tasks[a.part], p.segments[a.part]
-		if len(tasks) > len(products) {
-			wait, cancel := context.WithTimeout(ctx, patience(p.round, tasks[len(products)].size()))
-			defer cancel()
-			products = a.await(wait, b, tasks)
-		}
+		b, tasks := p.bases[a.part], plan.tasks[a.part]
+		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks[max(len(tasks)-2, 0):])))
+		defer cancel()
+		products := a.await(wait, b, tasks)
+		p.segments[a.part] = min(p.segments[a.part], len(products))
 		if len(products) == len(tasks) {
 			m.Apps[a.part], confirmed[a.part] = summarize(b.root, tasks, products)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -14,6 +15,10 @@ import (
 // maxRivals bounds the steps of one height that grow from one parent, and so
 // the versions that failed rounds can leave in an application.
 const maxRivals = 4
+
+// sealApartItems is the size from which a segment is sealed by a call of its own,
+// so that the proposer's passes and the hashing of results need not wait for its root.
+const sealApartItems = 256
 
 // A session is one run of an application's process. It mirrors the process's
 // tree of versions, and ends at the first fault, since that tree is then unknown.
@@ -40,10 +45,10 @@ type step struct {
 	children []*step
 	ctx      context.Context // ends when the step is dropped
 	drop     context.CancelFunc
-	done     chan struct{} // closed when the fields below are set; never, if the step is dropped first
+	version  protocol.Version // set as soon as the task has run
+	done     chan struct{}    // closed when the fields below are set; never, if the step is dropped first
 
 	input   format.Hash
-	version protocol.Version
 	results []protocol.Result
 	took    time.Duration
 	product
@@ -70,7 +75,14 @@ func (s *session) given(version protocol.Version, root format.Hash) *step {
 	return st
 }
 
-func (st *step) finished() bool { return st.version != 0 }
+func (st *step) finished() bool {
+	select {
+	case <-st.done:
+		return true
+	default:
+		return false
+	}
+}
 
 // chain returns the steps that run tasks one after another on parent, and
 // starts those that are new.
@@ -119,28 +131,52 @@ func (s *session) run(parent, st *step) {
 		return
 	}
 	began := time.Now()
-	request := st.task.request(parent.version)
-	request.Seal = true
-	response, err := s.execute(st.ctx, request)
+	results, product, err := s.perform(parent.version, st)
 	if err != nil {
 		if st.ctx.Err() == nil {
 			s.fail(err)
 		}
 		return
 	}
-	product, prints := st.task.product(response), fingerprints(response.Results)
+	prints := fingerprints(results)
 
 	a := s.app
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if st.ctx.Err() == nil {
+		st.input, st.results, st.product, st.took = st.task.input(parent.Root), results, product, time.Since(began)
+		close(st.done)
+		a.ran(st, prints)
+	}
+}
+
+// perform makes a step's calls, and sets its version. It takes the lock itself.
+func (s *session) perform(parent protocol.Version, st *step) ([]protocol.Result, product, error) {
+	a, request := s.app, st.task.request(parent)
+	request.Seal = st.task.segment == nil || st.task.size() < sealApartItems || a.SinglesOnly
+	response, err := s.execute(st.ctx, request)
+	if err != nil {
+		return nil, product{}, err
+	}
+	a.mu.Lock()
 	if st.ctx.Err() != nil {
 		s.release = append(s.release, response.Version)
-		return
+	} else if st.version = response.Version; !request.Seal {
+		a.changed.Fire()
 	}
-	st.input, st.version, st.results = st.task.input(parent.Root), response.Version, response.Results
-	st.product, st.took = product, time.Since(began)
-	close(st.done)
-	a.ran(st, prints)
+	a.mu.Unlock()
+
+	var sealing sync.WaitGroup
+	root := response.Root
+	if !request.Seal {
+		sealing.Go(func() { root, err = a.process.Seal(st.ctx, response.Version) })
+	}
+	made := st.task.product(response)
+	if sealing.Wait(); err != nil {
+		return nil, product{}, fmt.Errorf("seal: %w", err)
+	}
+	made.Root = root
+	return response.Results, made, nil
 }
 
 // execute calls the application, and on the way releases what has been dropped.
@@ -187,7 +223,7 @@ func (s *session) prune(st, spare *step) {
 	if st == spare {
 		return
 	}
-	if st.drop(); st.finished() {
+	if st.drop(); st.version != 0 {
 		s.release = append(s.release, st.version)
 	}
 	for _, child := range st.children {

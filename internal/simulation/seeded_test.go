@@ -89,6 +89,7 @@ var scaleEdits = []edit{
 	constant("internal/execute/drive.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),
+	constant("internal/execute/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/history/prune.go", "minHeights", "8"),
 }
