@@ -80,7 +80,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // DefaultBlockInterval is about the shortest that validators 80 ms apart can keep.
 // A shorter one costs CPU and gains little; see journal/block-interval.md.
-const DefaultBlockInterval = 250 * time.Millisecond
+const DefaultBlockInterval = 125 * time.Millisecond
 
 // DefaultWindow returns the heights that pass in a minute.
 func DefaultWindow(blockInterval time.Duration) format.Height {
