@@ -34,6 +34,13 @@ Two more were measured apart, in three pairs of runs each at a load of about 50:
 5. CometBFT's event bus has no buffer by default, so each vote waited for another goroutine. With one, precommits to certificate fell from 3.9 to 3.4 ms.
 6. A proposal leaves before the log's sync, like the prevote. From the precommits to the next proposal fell from 10.7 to 9.0 ms, and the block is no longer built a third time to compare.
 
+## Around the engine
+
+To verify a megablock, and again to apply it, the lanes synced the batch log twice: for the batches, then for the transcript. That is free when the log is
+clean, as it often is with four lanes. With 100 it never is, so each call waited for other lanes' newest batches. Now it waits only if one of its own
+entries is unsynced (`SyncEntries`). Beside a writer of 3 kB entries that slept 0.4 ms after each, two calls for a durable entry fell from 0.9 ms to 0.02 at
+the median, and from 4.5 ms to 0.06 at the p99.
+
 ## Not done
 
 - **Keys that accept everything,** since the inbox has checked. It would save a comparison, and make every way into the state machine a place to forget a check.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -65,10 +66,11 @@ type Log struct {
 	active  vfs.File
 	buffer  []byte
 
-	mu      sync.RWMutex
-	files   []*file // oldest first; the last is active; replaced, never changed in place
-	written uint64  // calls of Put so far
-	failure error
+	mu       sync.RWMutex
+	files    []*file                // oldest first; the last is active; replaced, never changed in place
+	written  uint64                 // calls of Put so far
+	unsynced map[format.Hash]uint64 // the last call of Put for each digest, until a sync covers it
+	failure  error
 }
 
 // Open opens the log in dir, creating or recovering it as needed.
@@ -82,7 +84,7 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	l := &Log{dir: dir, options: options, attend: wait.NewBell()}
+	l := &Log{dir: dir, options: options, attend: wait.NewBell(), unsynced: map[format.Hash]uint64{}}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("open the batch log in %s: %w", dir, err)
 	}
@@ -146,10 +148,11 @@ func (l *Log) Put(entries ...Entry) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.written++
 	for _, entry := range entries {
 		f.note(entry, f.size)
+		l.unsynced[entry.Digest] = l.written
 	}
-	l.written++
 	if f.size >= l.options.FileBytes {
 		l.attend.Ring()
 	}
@@ -164,8 +167,25 @@ func (l *Log) newest() *file {
 
 // Sync makes durable every entry that was put before the call. Concurrent calls
 // share their work, and a call with nothing to do costs nothing.
-func (l *Log) Sync() error {
-	needed := l.puts()
+func (l *Log) Sync() error { return l.syncPuts(l.puts()) }
+
+// SyncEntries is [Log.Sync] for some entries that have been put. If they are durable
+// already it waits for no disk, however much else is being written.
+func (l *Log) SyncEntries(digests ...format.Hash) error {
+	var needed uint64
+	l.mu.RLock()
+	for _, digest := range digests {
+		needed = max(needed, l.unsynced[digest])
+	}
+	failure := l.failure
+	l.mu.RUnlock()
+	if needed == 0 {
+		return failure
+	}
+	return l.syncPuts(needed)
+}
+
+func (l *Log) syncPuts(needed uint64) error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
 	if err := l.fail(nil); err != nil || l.synced >= needed {
@@ -176,6 +196,9 @@ func (l *Log) Sync() error {
 		return l.fail(err)
 	}
 	l.synced = covered
+	l.mu.Lock()
+	maps.DeleteFunc(l.unsynced, func(_ format.Hash, put uint64) bool { return put <= covered })
+	l.mu.Unlock()
 	l.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	return nil
 }

@@ -135,6 +135,27 @@ func TestFaultAtEveryWrite(t *testing.T) {
 	}
 }
 
+func TestSyncEntriesWaitsOnlyForItsOwn(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := open(t, "/log", Options{FS: disk})
+	survivors := func() *Log { return open(t, "/log", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}) }
+	must(t, l.Put(entry(1)))
+	must(t, l.SyncEntries(entry(1).Digest))
+	must(t, l.Put(entry(2)))
+	must(t, l.SyncEntries(entry(1).Digest))
+	if after := survivors(); !has(t, after, 1) || has(t, after, 2) {
+		t.Errorf("the first entry survived: %t; the second: %t", has(t, after, 1), has(t, after, 2))
+	}
+
+	longer := entry(1)
+	longer.Until = 99
+	must(t, l.Put(longer))
+	must(t, l.SyncEntries(longer.Digest))
+	if got, err := survivors().Get(longer.Digest); err != nil || got.Until != longer.Until || len(l.unsynced) > 0 {
+		t.Errorf("put again, it is kept until %d: %v", got.Until, err)
+	}
+}
+
 func TestFailedSyncStopsRun(t *testing.T) {
 	l := open(t, "/log", Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {

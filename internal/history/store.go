@@ -83,6 +83,8 @@ type Store struct {
 	batches      *cache[format.Height, []*format.Batch]
 	results      *cache[subBlockKey, format.Results]
 
+	// fresh is, by application, a height above which it has no results. Guarded by adding.
+	fresh   []format.Height
 	overdue format.Height // at the last pruning; guarded by moving
 
 	// Locks are taken in this order.
@@ -129,6 +131,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open history in %s: %w", config.Dir, err), db.close())
 	}
+	s.fresh = slices.Repeat([]format.Height{s.last}, apps)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s, nil
 }
@@ -300,7 +303,9 @@ func (s *Store) AddResults(height format.Height, part format.Part, results forma
 		panic(fmt.Sprintf("history: results of part %d that the manifest of height %d does not name", part, height))
 	}
 	at := key(height, kindResults, byte(part))
-	if err := s.db.view(at, func([]byte) {}); !errors.Is(err, pebble.ErrNotFound) {
+	if height > s.fresh[part] {
+		s.fresh[part] = height
+	} else if err := s.db.view(at, func([]byte) {}); !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
 	if err := s.db.commit(func(b *pebble.Batch) { set(b, at, encodeResults(results)) }); err != nil {

@@ -35,7 +35,11 @@ func (l *Lanes) Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer)
 	if err := l.store(batches); err != nil {
 		return nil, err
 	}
-	return w.batches(), l.log.Sync()
+	digests := make([]format.Hash, len(batches))
+	for i, h := range batches {
+		digests[i] = h.Digest
+	}
+	return w.batches(), l.log.SyncEntries(digests...)
 }
 
 func (l *Lanes) awaitValid(ctx context.Context, batches []*held) error {
@@ -103,7 +107,7 @@ func (l *Lanes) Transcript(ctx context.Context, digest format.Hash, proposer mes
 		l.changed.Fire()
 		l.mu.Unlock()
 	}
-	return s.found.Bytes, l.log.Sync()
+	return s.found.Bytes, l.log.SyncEntries(digest)
 }
 
 func (l *Lanes) height() format.Height {
