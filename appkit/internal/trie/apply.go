@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// minWorkerChanges is the least work worth a goroutine of its own: about a
+	// minWorkerChanges is the least work worth a goroutine of its own: nearly a
 	// millisecond, against tens of microseconds to wake a core.
-	minWorkerChanges = 512
+	minWorkerChanges = 256
 	// maxWorkers is the size of a validator. More would only crowd out the
 	// other applications, which seal at the same moment.
 	maxWorkers = 4
