@@ -23,6 +23,9 @@ type Round struct {
 	// Below, for [Chain.Propose], is the digest of the manifest to build on if the
 	// height below is not decided yet, and otherwise zero.
 	Below format.Hash
+	// Brief tells [Chain.Propose] that the others will not wait long, because a round
+	// of this validator has lately failed.
+	Brief bool
 }
 
 // A Chain builds and judges manifests.

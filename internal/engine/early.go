@@ -53,6 +53,7 @@ func (s *session) prepareEarly(accepted Round, manifest format.Hash, block []byt
 	if s.roster.proposer(wire.Turn{Height: next.Height}) != s.voter.self {
 		return
 	}
+	next.Brief = s.pacer.brief(wire.Turn{Height: next.Height})
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.early.pending = &earlyBuild{
 		height: next.Height, below: block, slot: s.pacer.slotAfter(accepted.Height, time.Now()), cancel: cancel,
@@ -105,6 +106,7 @@ func (s *session) build(round Round) ([]byte, error) {
 	}
 	s.early.drop()
 	if result.manifest == nil {
+		round.Brief = s.pacer.brief(wire.Turn{Height: round.Height, Round: round.Number})
 		result = propose(s.ctx, s.chain, round)
 	}
 	s.early.took = result.took

@@ -108,6 +108,13 @@ func (p *pacer) nextSlot(height format.Height, now time.Time) time.Time {
 	return nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
 }
 
+// brief reports whether a turn's proposer is on probation.
+func (p *pacer) brief(turn wire.Turn) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.probation.covers(turn)
+}
+
 // endRound judges the current round's proposer. The rounds of a session's first height
 // are slow because validators are starting, and say nothing.
 func (p *pacer) endRound(decided bool, now time.Time) {

@@ -16,7 +16,7 @@ const (
 )
 
 // probation remembers the proposers whose rounds have lately wasted time. Their next
-// rounds get brief waits, which one that is healthy does not notice.
+// rounds get brief waits, which one that is healthy meets by proposing little.
 //
 // It is each node's own guess. They mostly agree, since they leave a round together.
 type probation struct {

@@ -16,6 +16,10 @@ const (
 	// grace is how long to wait for a copy that is expected at any moment.
 	grace = 50 * time.Millisecond
 
+	// A proposer that has little time cuts as in this round: an eighth of the usual,
+	// from what has had time to reach everyone.
+	briefCutRound = 4
+
 	// maxBundles bounds the bundles that a proposer takes on at one height.
 	maxBundles = 20_000
 )
@@ -81,7 +85,11 @@ func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *pr
 		taken = below.batches
 		x.overruns.note(p.open.before.Height, x.genesis.Window, p.open.before.Overruns...)
 	}
-	p.cut = x.lanes.Cut(round.Number, taken)
+	cutRound := round.Number
+	if round.Brief {
+		cutRound = max(cutRound, briefCutRound)
+	}
+	p.cut = x.lanes.Cut(cutRound, taken)
 	x.sendNotice(p.round, p.draft())
 	if p.batches, err = x.lanes.Batches(ctx, p.cut, x.network.Self()); err != nil {
 		return nil, fmt.Errorf("own cut: %w", err)
