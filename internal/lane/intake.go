@@ -34,6 +34,9 @@ type intake struct {
 	bound    []*format.Tx // waiting for our own lane
 	waiting  int          // weight of both, and of the batch being made
 
+	slowSince time.Time // since when every cut has come after a long wait; zero if the last did not
+	flooded   bool
+
 	allowance   int // weight that our lane may carry before it exceeds its share
 	allowanceAt time.Time
 
@@ -55,10 +58,27 @@ func newIntake(limits limits) *intake {
 // reserve returns the front of txs for which there is credit, given the unordered
 // weight of our lane and of the others. Each is checking until admit.
 func (in *intake) reserve(txs []*format.Tx, own, others int) []*format.Tx {
-	credit := in.limits.credit(others) - own - in.waiting
+	limits := in.limits
+	if in.flooded {
+		limits = limits.flooded()
+	}
+	credit := limits.credit(others) - own - in.waiting
 	txs, _ = split(txs, min(credit, maxChecking)-in.checking)
 	in.checking += weighAll(txs)
 	return txs
+}
+
+// waited notes how long the oldest of our batches in a cut had waited for it. A stall
+// makes one or two waits long, and a flood all of them.
+func (in *intake) waited(wait time.Duration, now time.Time) {
+	switch {
+	case wait < longWait:
+		in.slowSince, in.flooded = time.Time{}, in.flooded && wait >= longWait/2
+	case in.slowSince.IsZero():
+		in.slowSince = now
+	case now.Sub(in.slowSince) >= longWait:
+		in.flooded = true
+	}
 }
 
 // admit ends the checking of txs. Those without a fault wait, unless they are in flight.

@@ -24,6 +24,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -184,8 +185,12 @@ func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 	l.changed.Fire()
 	var overdue []*held
 	if l.isValidator() {
+		now := time.Now()
+		if i := slices.IndexFunc(ordered, func(h *held) bool { return h.Lane == l.self }); i >= 0 {
+			l.intake.waited(now.Sub(ordered[i].arrived), now)
+		}
 		for _, peer := range l.intake.order(height, batches, l.own(ordered), l.own(stale)) {
-			l.shunned[peer] = time.Now().Add(shunLife)
+			l.shunned[peer] = now.Add(shunLife)
 		}
 		for _, h := range l.pool.lanes[l.self].unordered {
 			if height >= h.sent+l.limits.patience {

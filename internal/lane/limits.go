@@ -19,9 +19,13 @@ const (
 	flight = 700 * time.Millisecond
 	// leastCredit is the time at capacity that the lanes can hold however short the
 	// blocks. What arrives during a failed round and the large one after it must fit,
-	// or it is refused although the next cuts have room. More would make a flood's
-	// clients time out.
-	leastCredit = 2000 * time.Millisecond
+	// or it is refused although the next cuts have room.
+	leastCredit = 2 * time.Second
+	// In a flood all credit is a queue, and that much would make clients time out. So
+	// once batches have waited longWait to be ordered, cut after cut for as long again,
+	// the credit shrinks to floodPercent until the wait has halved.
+	longWait     = 2 * time.Second
+	floodPercent = 60
 	// stuckAfter is how many cuts may pass a batch by before it stops counting
 	// against the credit of other lanes. Two may have been made before it came.
 	stuckAfter = 4
@@ -86,6 +90,12 @@ func newLimits(validators int, interval time.Duration, capacity int) limits {
 
 // credit returns the unordered weight that a lane may have, beside the others'.
 func (l limits) credit(others int) int { return min(max(l.total-others, l.share), l.most) }
+
+// flooded returns the limits with less credit.
+func (l limits) flooded() limits {
+	l.total, l.share, l.most = l.total*floodPercent/100, l.share*floodPercent/100, l.most*floodPercent/100
+	return l
+}
 
 // accepts reports whether a receiver has room for one more batch in a lane. It
 // is twice as generous as the sender, which may learn of a cut a height sooner.

@@ -281,6 +281,26 @@ func TestIntakeKeepsItsCredit(t *testing.T) {
 	}
 }
 
+func TestAFloodShrinksTheCreditAndAStallDoesNot(t *testing.T) {
+	limits := newLimits(4, 100*time.Millisecond, 100)
+	in, txs, now := newIntake(limits), newTxs(limits.most/txWeight), epoch
+	for i, c := range []struct {
+		wait    time.Duration
+		percent int
+	}{
+		{5 * longWait, 100}, {longWait, 100}, {longWait - 1, 100}, // a stall
+		{longWait, 100}, {longWait, 100}, {longWait, floodPercent},
+		{longWait / 2, floodPercent}, {longWait/2 - 1, 100},
+	} {
+		now = now.Add(longWait / 2)
+		in.waited(c.wait, now)
+		if got := len(in.reserve(txs, 0, 0)); got != len(txs)*c.percent/100 {
+			t.Errorf("cut %d: credit for %d of %d", i, got, len(txs))
+		}
+		in.checking = 0
+	}
+}
+
 func FuzzDecoders(f *testing.F) {
 	f.Add(report{complaints: []int{1, 3}, spans: make([]byte, spanBytes)}.encode())
 	f.Add(encodeWants([]want{{count: 3}}))
