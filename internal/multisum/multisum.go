@@ -1,8 +1,8 @@
 // Package multisum computes the SHA-256 sums of many short messages at once.
 //
 // One sum is a chain of dependent steps, which leaves most of a processor idle.
-// With AVX-512, sixteen go through those steps side by side. Elsewhere this
-// package calls crypto/sha256 for each.
+// With AVX-512, sixteen go through those steps side by side, and with the SHA
+// extensions two. Elsewhere this package calls crypto/sha256 for each.
 package multisum
 
 import (
@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// width is how many messages are hashed together.
+	// width is how many messages make a group.
 	width = 16
-	// leastWorthwhile is the fewest that are quicker together than one by one.
-	leastWorthwhile = 4
+	// leastOfSixteen is the fewest for which it pays to hash a whole group.
+	leastOfSixteen = 8
 
 	maxBlocks = 2
 	// paddingBytes is the least that follows a message: a marker and its length.
@@ -41,7 +41,7 @@ type group struct {
 
 // Add asks for the sum of a message of any size. It does not keep the message.
 func (q *Queue) Add(sum *[sha256.Size]byte, message []byte) {
-	if !vectors || len(message) > MaxBytes {
+	if len(message) > MaxBytes {
 		*sum = sha256.Sum256(message)
 		return
 	}
@@ -72,22 +72,29 @@ func (q *Queue) Reserve(sum *[sha256.Size]byte, size int) []byte {
 // Flush writes every sum that is still due.
 func (q *Queue) Flush() {
 	for i := range q.groups {
-		q.groups[i].flush(i + 1)
+		if q.groups[i].count > 0 {
+			q.groups[i].flush(i + 1)
+		}
 	}
 }
 
 func (g *group) flush(blocks int) {
 	due := g.sums[:g.count]
-	if vectors && len(due) >= leastWorthwhile {
-		var sums [width][sha256.Size]byte
-		compress(&sums, &g.padded, blocks)
-		for i, sum := range due {
-			*sum = sums[i]
+	var sums [width][sha256.Size]byte
+	switch {
+	case hasSixteen && len(due) >= leastOfSixteen:
+		sumSixteen(&sums, &g.padded, blocks)
+	case hasTwo:
+		for i := 0; i < len(due); i += 2 {
+			sumTwo((*[2][sha256.Size]byte)(sums[i:]), (*[2][maxBlocks * sha256.BlockSize]byte)(g.padded[i:]), blocks)
 		}
-	} else {
-		for i, sum := range due {
-			*sum = sha256.Sum256(g.padded[i][:g.ends[i]-1])
+	default:
+		for i := range due {
+			sums[i] = sha256.Sum256(g.padded[i][:g.ends[i]-1])
 		}
+	}
+	for i, sum := range due {
+		*sum = sums[i]
 	}
 	clear(due)
 	g.count = 0

@@ -7,6 +7,20 @@ import (
 	"testing"
 )
 
+// eachWay runs once for each way of hashing that this processor has.
+func eachWay(run func(way string)) {
+	sixteen, two := hasSixteen, hasTwo
+	defer func() { hasSixteen, hasTwo = sixteen, two }()
+	if hasSixteen {
+		run("sixteen")
+	}
+	if hasSixteen = false; hasTwo {
+		run("two")
+	}
+	hasTwo = false
+	run("one")
+}
+
 // check hashes messages of the given sizes, with a flush in place of each 255.
 func check(t *testing.T, seed [32]byte, sizes []byte) {
 	var q Queue
@@ -36,7 +50,10 @@ func check(t *testing.T, seed [32]byte, sizes []byte) {
 
 // Every size follows every other in every place of a group, however full that is.
 func TestMatchesStandardLibrary(t *testing.T) {
-	t.Logf("with vector instructions: %t", vectors)
+	eachWay(func(way string) { t.Run(way, checkEverySize) })
+}
+
+func checkEverySize(t *testing.T) {
 	for first := range byte(MaxBytes + 3) {
 		var sizes []byte
 		for second := range byte(MaxBytes + 3) {
@@ -53,18 +70,20 @@ func TestMatchesStandardLibrary(t *testing.T) {
 
 func FuzzQueue(f *testing.F) {
 	f.Add([]byte("\x00\x01\x37\x38\x3f\x40\x77\x78\xff and messages of many other sizes, enough to fill a group"))
-	f.Fuzz(func(t *testing.T, sizes []byte) { check(t, sha256.Sum256(sizes), sizes) })
+	f.Fuzz(func(t *testing.T, sizes []byte) { eachWay(func(string) { check(t, sha256.Sum256(sizes), sizes) }) })
 }
 
 func BenchmarkSum(b *testing.B) {
 	for _, size := range []int{41, 74} {
 		message := make([]byte, size)
 		var sums [4 * width][32]byte
-		b.Run(fmt.Sprint("queue/", size), func(b *testing.B) {
-			var q Queue
-			for i := 0; b.Loop(); i++ {
-				q.Add(&sums[i%len(sums)], message)
-			}
+		eachWay(func(way string) {
+			b.Run(fmt.Sprint(way, "/", size), func(b *testing.B) {
+				var q Queue
+				for i := 0; b.Loop(); i++ {
+					q.Add(&sums[i%len(sums)], message)
+				}
+			})
 		})
 		b.Run(fmt.Sprint("standard/", size), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {

@@ -94,19 +94,19 @@
 // EACH applies OP to the eight working variables. Until the end, sums holds them
 // as they were before the block.
 #define EACH(OP) OP(0, Z16); OP(1, Z17); OP(2, Z18); OP(3, Z19); OP(4, Z20); OP(5, Z21); OP(6, Z22); OP(7, Z23)
-#define BEGIN(i, x) VPBROADCASTD initial<>+(4*i)(SB), x
+#define BEGIN(i, x) VPBROADCASTD ·initial+(4*i)(SB), x
 #define SAVE(i, x) VMOVDQU32 x, (64*i)(DI)
 #define ADD(i, x) VPADDD (64*i)(DI), x, x
 #define SWAP(i, x) VPSHUFB Z29, x, x
 
-// func compress(sums *[16][32]byte, padded *[16][128]byte, blocks int)
-TEXT ·compress(SB), NOSPLIT, $0-24
+// func sumSixteen(sums *[16][32]byte, padded *[16][128]byte, blocks int)
+TEXT ·sumSixteen(SB), NOSPLIT, $0-24
 	MOVQ            sums+0(FP), DI
 	MOVQ            padded+8(FP), SI
 	MOVQ            blocks+16(FP), CX
-	VPMOVZXBD       zip<>+0(SB), Z27
-	VPMOVZXBD       zip<>+16(SB), Z28
-	VBROADCASTI32X4 swap<>(SB), Z29
+	VPMOVZXBD       ·zip+0(SB), Z27
+	VPMOVZXBD       ·zip+16(SB), Z28
+	VBROADCASTI32X4 ·swap(SB), Z29
 	EACH(BEGIN)
 
 block:
@@ -115,7 +115,7 @@ block:
 	LOAD(4, Z4, Z12); LOAD(5, Z5, Z13); LOAD(6, Z6, Z14); LOAD(7, Z7, Z15)
 	ZIP8(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7)
 	ZIP8(Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15)
-	LEAQ constants<>(SB), DX
+	LEAQ ·constants(SB), DX
 	MOVQ $3, AX
 
 early:
@@ -135,42 +135,3 @@ early:
 	EACH(SAVE)
 	VZEROUPPER
 	RET
-
-#define WORDS(name, at, a, b, c, d) \
-	DATA name<>+(at+0)(SB)/4, $a; \
-	DATA name<>+(at+4)(SB)/4, $b; \
-	DATA name<>+(at+8)(SB)/4, $c; \
-	DATA name<>+(at+12)(SB)/4, $d
-
-// The bytes 0, 16, 1, 17 and so on.
-WORDS(zip, 0, 0x11011000, 0x13031202, 0x15051404, 0x17071606)
-WORDS(zip, 16, 0x19091808, 0x1b0b1a0a, 0x1d0d1c0c, 0x1f0f1e0e)
-GLOBL zip<>(SB), RODATA|NOPTR, $32
-
-// A shuffle that reverses the bytes of each word.
-WORDS(swap, 0, 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f)
-GLOBL swap<>(SB), RODATA|NOPTR, $16
-
-// Section 5.3.3.
-WORDS(initial, 0, 0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a)
-WORDS(initial, 16, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19)
-GLOBL initial<>(SB), RODATA|NOPTR, $32
-
-// Section 4.2.2.
-WORDS(constants, 0, 0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5)
-WORDS(constants, 16, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5)
-WORDS(constants, 32, 0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3)
-WORDS(constants, 48, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174)
-WORDS(constants, 64, 0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc)
-WORDS(constants, 80, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da)
-WORDS(constants, 96, 0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7)
-WORDS(constants, 112, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967)
-WORDS(constants, 128, 0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13)
-WORDS(constants, 144, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85)
-WORDS(constants, 160, 0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3)
-WORDS(constants, 176, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070)
-WORDS(constants, 192, 0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5)
-WORDS(constants, 208, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3)
-WORDS(constants, 224, 0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208)
-WORDS(constants, 240, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2)
-GLOBL constants<>(SB), RODATA|NOPTR, $256
