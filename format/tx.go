@@ -52,18 +52,24 @@ type Draft struct {
 // Sign returns the draft as a transaction from the owner of key. It fails if
 // the draft breaks a limit.
 func (d Draft) Sign(key ed25519.PrivateKey) (*Tx, error) {
+	b := d.Unsigned(Address(key[ed25519.SeedSize:]))
+	return ParseTx(append(b, voi.Sign(voi.PrivateKey(key), b)...))
+}
+
+// Unsigned returns the bytes that the sender must sign, for a key that is kept
+// elsewhere. With the signature appended, they are the transaction.
+func (d Draft) Unsigned(sender Address) []byte {
 	size := minTxBytes + len(d.Network) + len(d.Memo) + 8
 	for _, leg := range d.Legs {
 		size += len(leg.App) + len(leg.Call) + 4
 	}
 	b := append(make([]byte, 0, size), tagTx)
-	b = append(b, key[ed25519.SeedSize:]...)
+	b = append(b, sender[:]...)
 	b = binary.BigEndian.AppendUint64(b, d.Salt)
 	b = binary.BigEndian.AppendUint64(b, uint64(d.Expiry))
 	b = codec.AppendBytes(b, d.Network)
 	b = codec.AppendList(b, d.Legs, Leg.append)
-	b = codec.AppendBytes(b, d.Memo)
-	return ParseTx(append(b, voi.Sign(voi.PrivateKey(key), b)...))
+	return codec.AppendBytes(b, d.Memo)
 }
 
 // A Tx is a well-formed transaction, whose signature may yet be wrong. With one

@@ -28,7 +28,7 @@ import (
 
 const (
 	// workerRate is the most requests a second that one worker is given. At
-	// about 15 µs each, it leaves room for a core that is shared or slow.
+	// about 10 µs each, it leaves room for a core that is shared or slow.
 	workerRate = 10_000
 	maxWorkers = 64
 	// lead is how far ahead requests are signed. It is under [schedule.Notice].
@@ -149,6 +149,7 @@ type worker struct {
 	slots         record.Slots
 	rate          float64 // requests a second at a load of 1
 	draw          *drawer
+	pen           *pen
 	client        *client.Client
 	book          *book
 }
@@ -171,10 +172,11 @@ func (g *Generator) workers(phase int, stream string) []*worker {
 }
 
 func (g *Generator) newWorker(phase int, name string, stream workload.Stream, index int, labels ...any) *worker {
-	r := g.Workload.Rand("load", g.Workload.Phases[phase].Name, name, g.Share, index, labels)
+	labels = []any{"load", g.Workload.Phases[phase].Name, name, g.Share, index, labels}
 	return &worker{
 		Generator: g, phase: phase, stream: slices.Index(g.streams, name), slots: record.SlotsOf(g.Workload, phase),
-		draw:   newDrawer(g.Workload, stream, g.Accounts.Addresses, r),
+		draw:   newDrawer(g.Workload, stream, g.Accounts.Addresses, g.Workload.Rand(labels...)),
+		pen:    newPen(g.Workload.Derive("nonces", labels)),
 		client: g.Clients[index%len(g.Clients)], book: &g.books[index%maxWorkers],
 	}
 }

@@ -36,7 +36,8 @@ func (w *worker) newRequest(t intent, begin, offset time.Duration) (*request, er
 	if t.read != "" {
 		return r, nil
 	}
-	tx, err := r.sign()
+	sender := w.Accounts.Addresses[t.sender]
+	tx, err := format.ParseTx(w.pen.sign(r.draft().Unsigned(sender), w.Accounts.seed(t.sender), sender))
 	if err != nil {
 		return nil, fmt.Errorf("stream %s asks for a transaction that cannot be made: %w", w.streams[w.stream], err)
 	}
@@ -47,9 +48,9 @@ func (w *worker) newRequest(t intent, begin, offset time.Duration) (*request, er
 	return r, nil
 }
 
-// sign makes a transaction that differs from every earlier signing, and that
+// draft makes a transaction that differs from every earlier one, and that
 // [record.Owner] gives to this share.
-func (r *request) sign() (*format.Tx, error) {
+func (r *request) draft() format.Draft {
 	g := r.worker.Generator
 	r.salt++
 	shares := uint64(g.Shares)
@@ -59,7 +60,7 @@ func (r *request) sign() (*format.Tx, error) {
 		Expiry:  g.height() + (g.Genesis.Window+1)/2,
 		Legs:    r.legs,
 		Memo:    r.memo,
-	}.Sign(g.Accounts.key(r.sender))
+	}
 }
 
 func (r *request) route() client.Route {
@@ -95,7 +96,7 @@ func (r *request) announce(id format.ID, bytes []byte) {
 }
 
 func (r *request) signAnew() (*format.Tx, error) {
-	tx, err := r.sign()
+	tx, err := r.draft().Sign(r.worker.Accounts.key(r.sender)) // not on the goroutine that has the pen
 	if err == nil {
 		r.announce(tx.ID, tx.Bytes)
 	}
