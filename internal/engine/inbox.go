@@ -343,6 +343,13 @@ func (in *inbox) present(validator int) bool {
 	return active && in.network.Up(mesh.Peer(validator))
 }
 
+// lags reports whether another validator has pushed neither a precommit for the height
+// before this one, nor anything later. It is then unlikely to propose soon.
+func (in *inbox) lags(validator int, height format.Height) bool {
+	finished := signer.Position{Height: height - 1, Step: signer.Precommit}
+	return mesh.Peer(validator) != in.network.Self() && finished.After(in.lastFrom(validator).Position)
+}
+
 // expect says that nothing need happen until a moment.
 func (in *inbox) expect(moment time.Time) {
 	in.mu.Lock()

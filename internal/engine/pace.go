@@ -19,7 +19,7 @@ const (
 	restGrowth  = 25 * time.Millisecond
 	maxRest     = 2 * time.Second
 
-	// The waits in the first briskRounds rounds of a proposer who is on probation.
+	// The waits in the first briskRounds rounds of a proposer who is on probation or lags.
 	briefProposeWait, briefVoteWait = 300 * time.Millisecond, 50 * time.Millisecond
 )
 
@@ -42,7 +42,7 @@ type pause struct {
 	slot time.Time
 	// pointless says that the proposal or the votes will not come, or cannot matter.
 	pointless bool
-	// brief says that the round's proposer is on [probation].
+	// brief says that the round's proposer is on [probation], or has yet to finish the height before.
 	brief bool
 	// paced says that the round which this pause opens has a proposer who is present,
 	// and has not proposed yet.

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/signer"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
@@ -111,4 +112,22 @@ func TestProbation(t *testing.T) {
 	expect("a brief round does not renew the term", 3+5*probationTurns, 3)
 	p.decided(turnOf(3, 4))
 	expect("a good round halves it", 4+5*probationTurns/2, 2)
+}
+
+func TestAProposerLagsUntilItHasPrecommittedTheHeightBefore(t *testing.T) {
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	in := newInbox(newRoster(c.genesis), c.meshes.Mesh(0), nil, 8)
+	for _, step := range []struct {
+		pushed signer.Position
+		lags   bool
+	}{
+		{signer.Position{Height: 6, Round: 2, Step: signer.Precommit}, true},
+		{signer.Position{Height: 7, Step: signer.Prevote}, true},
+		{signer.Position{Height: 7, Step: signer.Precommit}, false},
+		{signer.Position{Height: 8, Step: signer.Prevote}, false},
+	} {
+		if in.admit(1, signer.Statement{Position: step.pushed}); in.lags(1, 8) != step.lags || in.lags(0, 8) {
+			t.Errorf("after %v, it lags: %v; and this node: %v", step.pushed, in.lags(1, 8), in.lags(0, 8))
+		}
+	}
 }

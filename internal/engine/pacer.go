@@ -178,6 +178,8 @@ func (p *pacer) assess() pause {
 	case cstypes.RoundStepPropose:
 		proposal, _ := p.inbox.proposal(turn)
 		w.what, w.pointless = awaitProposal, proposal == nil && !p.coming(turn)
+		// Only a session that saw the last height end knows who took part in that.
+		w.brief = w.brief || proposal == nil && !p.slot.IsZero() && p.inbox.lags(p.roster.proposer(turn), turn.Height)
 	case cstypes.RoundStepPrevoteWait:
 		w.what, w.pointless = awaitPrevotes, p.settled(turn, signer.Prevote)
 	default:
