@@ -157,7 +157,7 @@ func (l *Log) reindex(f *file) error {
 		return err
 	}
 	if damaged := scan(data, f.salt, f.note); damaged > 0 {
-		l.options.Logger.Warn("skipped torn or damaged records; peers will supply any that are needed",
+		l.options.Logger.Warn("skipped torn or damaged records; peers will supply those of undecided heights",
 			"file", f.path, "bytes", damaged)
 	}
 	if len(f.places) == 0 {

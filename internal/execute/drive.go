@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -47,7 +48,8 @@ func (a *application) drive(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if errors.As(err, new(fatalError)) {
+		// What the log has lost of a decided height does not come back by waiting.
+		if errors.As(err, new(fatalError)) || errors.Is(err, batchlog.ErrNotFound) {
 			return err
 		}
 		starting := errors.Is(err, protocol.ErrUnavailable) && time.Since(began) < quietStart
