@@ -50,6 +50,8 @@ type Options struct {
 
 	// Logger may be nil.
 	Logger *slog.Logger
+
+	halt func(error) // see [store.Options]
 }
 
 // A Host is an application with its state, in this process. Its methods are
@@ -100,6 +102,7 @@ func Open(app App, options Options) (*Host, error) {
 		Keep:      keep,
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
+		Halt:      options.halt,
 		Log:       h.log,
 	})
 	if err != nil {

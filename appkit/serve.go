@@ -35,14 +35,21 @@ func Main(app App) {
 
 // Run is [Serve] with options from command-line arguments, and a log on standard
 // error. A flag that is not given comes from the environment, which is how a
-// node configures the applications that it starts; --help lists both.
+// node configures the applications that it starts; --help lists both. The process
+// should end when Run returns, since a failed disk can leave goroutines stuck.
 func Run(ctx context.Context, app App, args []string) error {
 	options, err := parseOptions(app.Name, args)
 	if err != nil {
 		return err
 	}
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("application", cmp.Or(options.Name, app.Name))
-	return Serve(ctx, app, options)
+	ended := make(chan error)
+	options.halt = func(err error) {
+		ended <- err
+		select {} // until the process ends
+	}
+	go func() { ended <- Serve(ctx, app, options) }()
+	return <-ended
 }
 
 func parseOptions(program string, args []string) (options Options, err error) {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -69,7 +71,9 @@ func openDisk(o Options) (*disk, error) {
 	options.L0StopWritesThreshold = 1000
 	options.EnsureDefaults()
 	db, err := pebble.Open(o.FS.PathJoin(o.Dir, "state"), options)
-	if err != nil {
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("%w: %w", err, errDamaged)
+	} else if err != nil {
 		return nil, err
 	}
 	d := &disk{db: db, options: options, scratch: o.FS.PathJoin(o.Dir, "scratch"), identity: o.Identity, keep: o.Keep.Most}
@@ -80,7 +84,7 @@ func openDisk(o Options) (*disk, error) {
 }
 
 func pebbleOptions(o Options) *pebble.Options {
-	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebblefs.Logger(o.Log), FormatMajorVersion: pebble.FormatValueSeparation}
+	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: halting{pebblefs.Logger(o.Log), o.Halt}, FormatMajorVersion: pebble.FormatValueSeparation}
 	// The default scheduler wakes the process ten times a second, to see whether it
 	// may run more compactions at once. That never changes here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -264,4 +268,19 @@ func (w *tableWriter) finish() error {
 		w.table, w.bytes = nil, 0
 	}
 	return w.err
+}
+
+// halting is a logger that gives what is fatal to [Options.Halt].
+type halting struct {
+	pebble.Logger
+	halt func(error)
+}
+
+func (h halting) Fatalf(format string, args ...any) {
+	if h.halt != nil {
+		// Pebble formats an error with its stack, which says nothing to an operator.
+		cause, _, _ := strings.Cut(fmt.Sprintf(format, args...), "\n")
+		h.halt(fmt.Errorf("the disk has failed: %s; if it is sound and has room, %w", cause, errDamaged))
+	}
+	h.Logger.Fatalf(format, args...)
 }

@@ -40,6 +40,9 @@ type Options struct {
 	// to disk together.
 	SaveEvery time.Duration
 	Log       *slog.Logger
+	// Halt is told of a failure of the disk that Pebble cannot return as an error,
+	// on any goroutine, and must not return. If it is nil, such a failure is a panic.
+	Halt func(error)
 }
 
 // A Retention says how many heights before the newest stay readable, restarts or
