@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/config"
@@ -27,6 +29,8 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/signer"
 	"tidewater.example/megablock/internal/testnet"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // A failover goes wrong: a copy of validator 3 is started while the original runs on,
@@ -152,6 +156,32 @@ func TestPaymentsGoOnThroughAJunkFlood(t *testing.T) {
 	flood.Wait()
 	stop()
 	b.checkNewest(honest...)
+}
+
+func TestPaymentsGoOnThroughAFloodOfPolls(t *testing.T) {
+	n := startNetwork(t, 1)
+	v, b := n.nodes[0], &books{network: n}
+	ctx, cancel := context.WithCancel(t.Context())
+	var (
+		flood sync.WaitGroup
+		polls atomic.Int64
+	)
+	for range 64 {
+		poller := apiv1connect.NewNodeServiceClient(&http.Client{Transport: new(http.Transport)}, "http://"+v.API)
+		flood.Go(func() {
+			for ; ctx.Err() == nil; polls.Add(1) {
+				_, _ = poller.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+				_, _ = poller.GetReceipts(ctx, connect.NewRequest(&apiv1.GetReceiptsRequest{Ids: []string{format.ID{7: 99}.String()}}))
+			}
+		})
+	}
+	await(t, "the flood", func() bool { return polls.Load() > 1000 })
+	stop := b.keepPaying()
+	b.awaitMore(50)
+	stop()
+	b.checkReceipts(v)
+	cancel()
+	flood.Wait()
 }
 
 // sendJunk sends noise as a message and as a call, on every topic that a package may use.

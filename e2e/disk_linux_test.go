@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/internal/config"
+)
+
+func (v *node) dataDir() string { return string(v.home.Data(config.Default())) }
+
+func (p *process) ended() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// logs returns what the node and its ledger have written.
+func (v *node) logs() string {
+	node, _ := os.ReadFile(v.home.Path("node.log"))
+	ledger, _ := os.ReadFile(v.home.LogFile("ledger"))
+	return string(node) + string(ledger)
+}
+
+// smallDisk moves a node's data to a file system of its own, and returns the
+// functions that take all its free space and give it back.
+func (v *node) smallDisk() (fill, free func()) {
+	t, dir, saved := v.t, v.dataDir(), filepath.Join(v.t.TempDir(), "data")
+	check(t, os.CopyFS(saved, os.DirFS(dir)))
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"); err != nil {
+		t.Skipf("this machine cannot stage a full disk: %v", err)
+	}
+	t.Cleanup(func() { check(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	check(t, os.CopyFS(dir, os.DirFS(saved)))
+	ballast := filepath.Join(dir, "ballast")
+	fill = func() {
+		file, err := os.OpenFile(ballast, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		check(t, err)
+		defer file.Close()
+		for zeros := make([]byte, 1<<20); err == nil; {
+			_, err = file.Write(zeros)
+		}
+	}
+	return fill, func() { check(t, os.Remove(ballast)) }
+}
+
+func TestAFullDiskStopsANodeClearlyAndLosesNothing(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	fill, free := map[*node]func(){}, map[*node]func(){}
+	for _, v := range n.nodes {
+		fill[v], free[v] = v.smallDisk()
+	}
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+	b := &books{network: n}
+	stop := b.keepPaying()
+	// The others go on without the first, and wait for the second.
+	for _, v := range n.nodes[:2] {
+		b.awaitMore(20)
+		v.process.doomed.Store(true)
+		await(t, v.name+" to stop", func() bool { fill[v](); return v.process.ended() })
+		wantText(t, v.process.awaitExit(t), "exit status 1")
+		wantText(t, v.logs(), "no space left on device", "has room, and start again")
+	}
+	for _, v := range n.nodes[:2] {
+		free[v]()
+		start(v)
+	}
+	b.awaitMore(20)
+	stop()
+	awaitReady(n.nodes...)
+	b.checkReceipts(n.nodes...)
+	b.checkNewest(n.nodes...)
+}
+
+// Each file of the node's and of the ledger's is damaged in turn, in the state
+// in which a crash left them all.
+func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
+	n := startNetwork(t, 1, 1, 1, 1)
+	v, b, saved := n.nodes[3], &books{network: n}, filepath.Join(t.TempDir(), "data")
+	for range 2 { // a restart turns logs into tables
+		stop := b.keepPaying()
+		b.awaitMore(20)
+		stop()
+		v.awaitHeight(b.pay(n.client))
+		v.process.stop()
+		start(v)
+		awaitReady(v)
+	}
+	v.awaitHeight(b.pay(n.client))
+	kill(v)
+	n.client = n.connect(n.nodes[:3]...)
+	check(t, os.CopyFS(saved, os.DirFS(v.dataDir())))
+	check(t, fs.WalkDir(os.DirFS(saved), ".", func(path string, entry fs.DirEntry, err error) error {
+		content, _ := os.ReadFile(filepath.Join(saved, path))
+		if err != nil || len(content) == 0 || strings.HasPrefix(path, "app") && !strings.Contains(path, "ledger") {
+			return err
+		}
+		check(t, os.RemoveAll(v.dataDir()))
+		check(t, os.CopyFS(v.dataDir(), os.DirFS(saved)))
+		content[len(strings.TrimRight(string(content), "\x00"))/2] ^= 0x10
+		check(t, os.WriteFile(filepath.Join(v.dataDir(), path), content, 0o600))
+		start(v)
+		v.process.doomed.Store(true)
+		c, complaint := n.connect(v), ""
+		await(t, "a recovery from damage to "+path+", or a complaint", func() bool {
+			complaint = damageNamed.FindString(v.logs())
+			return complaint != "" || v.status().GetVoting() && b.servedBy(c)
+		})
+		t.Logf("%s: %.300s", path, complaint)
+		v.process.stop()
+		inspectLogs(t, filepath.Dir(string(v.home)))
+		check(t, os.RemoveAll(v.home.Path("logs")))
+		return os.Remove(v.home.Path("node.log"))
+	}))
+}
+
+var damageNamed = regexp.MustCompile(`(?ms)^megablock: .*(remove the directory|empty that directory)`)
+
+// servedBy reports whether a client gets every receipt and the newest state at
+// once. What it does get must be right.
+func (b *books) servedBy(c *client.Client) bool {
+	ctx, cancel := context.WithTimeout(b.t.Context(), 5*time.Second)
+	defer cancel()
+	newest := b.entries[len(b.entries)-1].Height
+	for _, e := range b.entries {
+		fate, err := c.Lookup(ctx, e.ID, client.ReadOptions{MinHeight: newest})
+		if err != nil {
+			return false
+		}
+		if fate.Receipt == nil || fate.Height != e.Height || fate.Receipt.Outcome != e.Outcome {
+			b.t.Fatalf("%s had a receipt at height %d, and now has %+v", e.ID, e.Height, fate)
+		}
+	}
+	answer, err := c.Query(ctx, client.Query{Application: "ledger", Key: accountKey(payee)}, client.ReadOptions{MinHeight: newest})
+	if err != nil {
+		return false
+	}
+	if usd, eur := b.balances(answer.Value); (tally{usd, usd, eur}) != b.tallyAt(answer.Height) {
+		b.t.Fatalf("the payee has %d USD and %d EUR, but the receipts say %+v", usd, eur, b.tallyAt(answer.Height))
+	}
+	return true
+}
