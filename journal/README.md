@@ -40,6 +40,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [block-interval](block-interval.md) | How short should blocks be, and how much may the lanes hold? |
 | [critical-path](critical-path.md) | What does the engine add to the three trips of a height, and what could go? |
 | **Testing** | |
+| [disks-and-clocks](disks-and-clocks.md) | Does a slow disk or a wrong clock slow the rest, and what does a full or damaged disk do? |
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |
 | [checker](checker.md) | How is every receipt and read checked while a run goes on? |
 | [adversaries](adversaries.md) | How are dishonest validators built, and what did they break? |

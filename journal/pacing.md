@@ -33,7 +33,7 @@ trips, 25 heights each, on a busy machine:
 | 33, scattered | 1.56 | 1,001 ms | 1,325 ms |
 
 This begins two heights after the failure. A proposer that dies within them, while its link
-still looks up, costs the full 1.4 s. So does one that votes and never proposes, every time.
+still looks up, cost the full 1.4 s at first, and [now mostly 0.3 s](disks-and-clocks.md). One that votes and never proposes cost 1.4 s every time.
 
 ## Whose turn
 

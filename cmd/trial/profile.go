@@ -23,7 +23,7 @@ func (p *part) takeProfiles(ctx context.Context) error {
 		return err
 	}
 	end := p.timeline.Now() + period
-	return writeFile(filepath.Join(p.profile, "trial.cpu.pprof"), func(w io.Writer) (err error) {
+	err := writeFile(filepath.Join(p.profile, "trial.cpu.pprof"), func(w io.Writer) (err error) {
 		if err := pprof.StartCPUProfile(w); err != nil {
 			return err
 		}
@@ -33,6 +33,7 @@ func (p *part) takeProfiles(ctx context.Context) error {
 		}
 		return errors.Join(err, p.timeline.Sleep(ctx, end))
 	})
+	return errors.Join(err, writeFile(filepath.Join(p.profile, "trial.heap.pprof"), pprof.WriteHeapProfile))
 }
 
 func heaviestPhase(w *workload.Workload) (heaviest int) {

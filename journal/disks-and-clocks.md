@@ -1,0 +1,52 @@
+# Slow, full and damaged disks, and wrong clocks
+
+"A slow disk or a wrong clock on under a third does not slow the rest" had been argued and never tried, and no test had filled
+a real disk or damaged a real node's files. The figures here are single runs on one 32-core machine that other work kept at a load of 20 to 70.
+
+## Staging them
+
+| A wrong clock by | |
+|---|---|
+| Setting the machine's | Hits every validator, and the clients that time them. |
+| A time namespace | Moves only the monotonic clocks. |
+| libfaketime | Go does not call the C library for the time. |
+| A clock that is passed in | A hook in the product, which CometBFT, TLS and Pebble would not see. |
+| **Building against another package `time`** | Chosen: one changed line, by `go build -overlay`, and an offset in shared memory. It needs the source, and a cold build took about 40 s. |
+
+For a slow disk we freeze the validator's own file system over and over. A cgroup's limits would change the machine's settings, and differ between
+the two versions of cgroups. Freezing delays no read, and a burst of writes can pass in one thaw, so it is a disk that stutters rather than one that is evenly slow.
+
+## Clocks: nothing to mend
+
+With one validator of 4, or two of 7, five minutes or ten hours off in either direction, by a jump or from its start, the p99 of the others'
+clients was 545 to 680 ms, against 550 and 590 ms before the fault. Every wait is monotonic, no node compares its clock with a header's, and peers pin keys
+rather than trust certificates' dates.
+
+## Slow disks: the worst is in the middle
+
+We expected a stopped disk to be the hard case. It costs nothing: its validator stops voting, and is soon not waited for. A disk of 200 to 500 ms
+is worse. Its validator still votes, late, so it counts as present, and its turn costs the whole 1.4 s. The p99 of requests that entered
+through the others, in ms, at 1,000 a second on 4 validators and 2,000 on 7:
+
+| Each stall | none | 50 ms | 200 ms | 500 ms | 3 s | for good |
+|---|---|---|---|---|---|---|
+| At first, 4 validators | 605 | 730 | not tried | 1,800 | 565 | 565 |
+| With probation | 600 | 630 | 1,400 | 530 | 525 | 530 |
+| And brief waits for one that lags | 600 | 650 | 660 | 550 | 545 | 545 |
+| The same, two of 7 | 565 | 620 | 765 | 555 | 555 | 550 |
+
+The first version of the workload allowed 2 s, which passed that 1,800 and showed nothing; it now allows 1 s. Probation spares every turn
+but the first. So a proposer that has not yet pushed its precommit for the height before now also gets the brief wait, of 300 ms. We also thought of letting
+a node time its own writes and pass its turn, but the write that is stuck is often inside CometBFT, and a paused node could not say so anyway.
+
+What remains: a disk that first stalls between its validator's precommit and its proposal costs the full wait, once. And the slow validator's own
+clients suffer until they retry: with them, the p99 was up to 2.1 s.
+
+## Full and damaged disks: two things found
+
+The tests fill a real file system, and flip one bit in each file of a crashed node in turn. No answer was ever wrong, but:
+
+- A damaged batch of a decided height left every application waiting for ever, behind a node that called itself ready and went on
+  voting on others' reports. It now stops, and names the remedy. Fetching the batch again would be kinder, but a disk that has lost one thing should be looked at.
+- Pebble reports some failures only through a call that must not return, so an application with a full disk or a damaged table ended in
+  a panic. It now ends with an error and the remedy. The node's own store still panics if that happens in the background, to its manifest.
