@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -19,6 +20,7 @@ var checks = []check{
 	{"reads", checkReads},
 	{"crash", checkCrash},
 	{"branches", checkBranches},
+	{"overlap", checkOverlap},
 	{"undo", checkUndo},
 	{"rewind", checkRewind},
 	{"proofs", checkProofs},
@@ -30,6 +32,8 @@ const (
 	fewHeights = 3
 	// snapshotHeights is how far a copy is driven before it must have a snapshot.
 	snapshotHeights = 2000
+	// overlapHeights is how many chances calls get to overlap.
+	overlapHeights = 20
 )
 
 // garbage stands for what anyone may send.
@@ -189,6 +193,37 @@ func checkBranches(t *trial) {
 	a.commit(stepwise.Version, 1)
 	_, err := a.app.Seal(t.ctx, rival.Version)
 	t.failsWith(err, protocol.ErrUnknownVersion, "Seal of a rival of the committed version")
+}
+
+// checkOverlap runs ahead of hashing, as a proposer does. At the first height the child
+// is done before its parent's Seal begins, and at the others the two calls race.
+func checkOverlap(t *trial) {
+	a := t.startUndoer()
+	want := t.start("reference").advance(2 * overlapHeights)
+	version := a.began.Version
+	for height := format.Height(1); height < 2*overlapHeights; height += 2 {
+		request := t.request(version, height, t.items())
+		request.Seal = false
+		parent := a.execute(request)
+
+		var (
+			child protocol.ExecuteResponse
+			calls sync.WaitGroup
+			errs  [2]error
+		)
+		calls.Go(func() { child, errs[0] = a.app.Execute(t.ctx, t.request(parent.Version, height+1, t.items())) })
+		if height == 1 {
+			calls.Wait()
+		}
+		parent.Root, errs[1] = a.app.Seal(t.ctx, parent.Version)
+		calls.Wait()
+		t.succeeds(errors.Join(errs[:]...), "Seal of a version, and Execute on it")
+		t.same(parent, want[height], "a version that is sealed beside an Execute on it")
+		t.same(child, want[height+1], "an Execute on a version that is not sealed yet")
+		a.commit(parent.Version, height)
+		a.commit(child.Version, height+1)
+		version = child.Version
+	}
 }
 
 func checkUndo(t *trial) {

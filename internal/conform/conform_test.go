@@ -31,6 +31,7 @@ var flaws = map[flaw]string{
 	"reads the newest height":    "reads",
 	"loses its disk":             "crash",
 	"answers for a dead version": "branches",
+	"builds only on a seal":      "overlap",
 	"ignores undo":               "undo",
 	"ignores rewind":             "rewind",
 	"damages proofs":             "proofs",
@@ -39,7 +40,8 @@ var flaws = map[flaw]string{
 
 type flawed struct {
 	protocol.Application
-	flaw flaw
+	flaw     flaw
+	unsealed *sync.Map // of versions
 }
 
 func (f flawed) Execute(ctx context.Context, r protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
@@ -52,10 +54,18 @@ func (f flawed) Execute(ctx context.Context, r protocol.ExecuteRequest) (protoco
 			return protocol.ExecuteResponse{}, err
 		}
 	}
-	return f.Application.Execute(ctx, r)
+	if _, unsealed := f.unsealed.Load(r.Parent); unsealed && f.flaw == "builds only on a seal" {
+		return protocol.ExecuteResponse{}, protocol.ErrUnknownVersion
+	}
+	response, err := f.Application.Execute(ctx, r)
+	if !r.Seal {
+		f.unsealed.Store(response.Version, nil)
+	}
+	return response, err
 }
 
 func (f flawed) Seal(ctx context.Context, version protocol.Version) (format.Hash, error) {
+	f.unsealed.Delete(version)
 	root, err := f.Application.Seal(ctx, version)
 	if f.flaw == "answers for a dead version" {
 		err = nil
@@ -118,7 +128,7 @@ func findings(t *testing.T, flaw flaw, purse ...format.Coin) map[string]conform.
 				options.Dir = ""
 			}
 			host, err := appkit.Open(counter, options)
-			return flawed{host, flaw}, sync.OnceFunc(func() { host.Close() }), err
+			return flawed{host, flaw, new(sync.Map)}, sync.OnceFunc(func() { host.Close() }), err
 		},
 	}, func(f conform.Finding) { found[f.Check] = f })
 	return found
