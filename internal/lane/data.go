@@ -102,12 +102,23 @@ func (l *Lanes) Transcript(ctx context.Context, digest format.Hash, proposer mes
 		if err := l.log.Put(s.found); err != nil {
 			return nil, err
 		}
-		l.mu.Lock()
-		l.logged = s.found
-		l.changed.Fire()
-		l.mu.Unlock()
+		l.noteLogged(s.found)
 	}
 	return s.found.Bytes, l.log.SyncEntries(digest)
+}
+
+// noteLogged remembers that the log has a transcript. Two heights' are in use at once,
+// and writing either again would put a sync before the next vote or receipt.
+func (l *Lanes) noteLogged(transcript batchlog.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.logged = transcript
+	for i, published := range l.transcripts {
+		if published.Digest == transcript.Digest {
+			l.transcripts[i] = transcript
+		}
+	}
+	l.changed.Fire()
 }
 
 func (l *Lanes) height() format.Height {

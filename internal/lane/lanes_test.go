@@ -385,6 +385,27 @@ func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
 	n.settle(n.submit(1, newTxs(10)), 0)
 }
 
+// The next height's transcript may be run ahead between the vote on this one and its decision.
+func TestOverlappingHeightsLogEachTranscriptOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3, 0, 0)
+	l, transcripts := n.nodes[2], []format.Transcript{{{}}, {{Bundle: format.Position{Index: 1}}}}
+	for proposer, transcript := range transcripts {
+		l.receiveTranscript(mesh.Peer(proposer), transcript.Encode())
+	}
+	var sizes [2]int64
+	for i := range sizes {
+		for proposer, transcript := range transcripts {
+			_, err := l.Transcript(t.Context(), transcript.Digest(), mesh.Peer(proposer))
+			n.must(err)
+		}
+		sizes[i] = l.log.Size()
+	}
+	if sizes[1] != sizes[0] {
+		t.Errorf("asked again, the log grew from %d to %d bytes", sizes[0], sizes[1])
+	}
+}
+
 func TestDataComesPastALiarAndASilentProposer(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
