@@ -85,7 +85,7 @@ func TestNeighboursNeverHoldTwoTurns(t *testing.T) {
 }
 
 func TestProbation(t *testing.T) {
-	p := probation{roster: newRoster(testGenesis(1, 1, 1, 1, 1))}
+	p := probation{roster: newRoster(testGenesis(1, 1, 1, 1))}
 	turnOf := func(validator int, height format.Height) wire.Turn {
 		turn := wire.Turn{Height: height}
 		for p.roster.proposer(turn) != validator {
@@ -107,11 +107,11 @@ func TestProbation(t *testing.T) {
 	p.failed(turnOf(2, 3), costlyRound)
 	expect("two slow ones", 4, 1, 2)
 	p.failed(turnOf(3, 4), costlyRound)
-	expect("never half of the power", 5, 2, 3)
+	expect("never a quorum", 5, 2, 3)
 	p.failed(turnOf(2, 5), costlyRound)
-	expect("a brief round does not renew the term", 3+5*probationTurns, 3)
+	expect("a brief round does not renew the term", 3+4*probationTurns, 3)
 	p.decided(turnOf(3, 4))
-	expect("a good round halves it", 4+5*probationTurns/2, 2)
+	expect("a good round halves it", 4+4*probationTurns/2, 2)
 }
 
 func TestAProposerLagsUntilItHasPrecommittedTheHeightBefore(t *testing.T) {

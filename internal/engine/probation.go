@@ -37,11 +37,11 @@ func (p *probation) failed(turn wire.Turn, took time.Duration) {
 	term := format.Height(probationTurns * p.roster.size())
 	p.blamed = append(p.blamed, blame{p.roster.proposer(turn), turn.Height + term})
 	p.blamed = slices.DeleteFunc(p.blamed, func(b blame) bool { return b.until <= turn.Height })
-	// If half of the power fails, the fault is the load's or the network's, and haste
-	// would only fail more rounds.
+	// The faulty third can make as many honest rounds fail. Beyond that the cause is the
+	// load or the network, and haste would only fail more rounds.
 	var power int64
 	for i, b := range slices.Backward(p.blamed) {
-		if power += p.roster.power(b.validator); 2*power >= p.roster.genesis.TotalPower() {
+		if power += p.roster.power(b.validator); power >= p.roster.quorum {
 			p.blamed = p.blamed[i+1:]
 			break
 		}
