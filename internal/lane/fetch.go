@@ -185,5 +185,5 @@ func (l *Lanes) shun(peer mesh.Peer) {
 func (l *Lanes) isShunned(peer mesh.Peer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int(peer) < len(l.shunned) && time.Now().Before(l.shunned[peer])
+	return time.Now().Before(l.shunned[peer])
 }

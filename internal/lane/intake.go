@@ -58,15 +58,22 @@ func newIntake(limits limits) *intake {
 // reserve returns the front of txs for which there is credit, given the unordered
 // weight of our lane and of the others. Each is checking until admit.
 func (in *intake) reserve(txs []*format.Tx, own, others int) []*format.Tx {
-	limits := in.limits
-	if in.flooded {
-		limits = limits.flooded()
-	}
-	credit := limits.credit(others) - own - in.waiting
+	credit := in.credit(others) - own - in.waiting
 	txs, _ = split(txs, min(credit, maxChecking)-in.checking)
 	in.checking += weighAll(txs)
 	return txs
 }
+
+// credit returns the weight that our lane may have beside the others'.
+func (in *intake) credit(others int) int {
+	if in.flooded {
+		return in.limits.flooded().credit(others)
+	}
+	return in.limits.credit(others)
+}
+
+// share returns the credit that our lane has whatever the others hold.
+func (in *intake) share() int { return in.credit(in.limits.total) }
 
 // waited notes how long the oldest of our batches in a cut had waited for it. A stall
 // makes one or two waits long, and a flood all of them.

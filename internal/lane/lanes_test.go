@@ -241,6 +241,16 @@ func TestReceiverBoundsALanesCredit(t *testing.T) {
 	}
 }
 
+func TestValidatorCannotCrowdOutAnothersClients(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 0, 100)
+	l := n.nodes[0].Lanes
+	junk := encodeTxs(newTxs(l.limits.total / txWeight))
+	l.receiveHandOff(3, junk)
+	_, _ = l.answerSubmit(t.Context(), 3, junk)
+	n.submit(0, newTxs(10))
+}
+
 func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 	t.Parallel()
 	for name, bad := range map[string]*format.Tx{"signature": forged(signAs("test", 1)), "network": signAs("other", 1)} {

@@ -161,8 +161,8 @@ func (l *Lanes) nextTaker(turn *int) int {
 	for range l.pool.lanes {
 		*turn = (*turn + 1) % len(l.pool.lanes)
 		lane := &l.pool.lanes[*turn]
-		if *turn != l.self && lane.weight < l.limits.share*3/4 && !lane.tainted && lane.stuck == 0 &&
-			now.Sub(l.reports.fetched[*turn]) >= complaintLife && now.After(l.shunned[*turn]) && l.network.Up(mesh.Peer(*turn)) {
+		trouble := lane.tainted || lane.stuck > 0 || now.Before(l.shunned[*turn]) || now.Sub(l.reports.fetched[*turn]) < complaintLife
+		if *turn != l.self && !trouble && lane.weight < l.intake.share()/2 && l.network.Up(mesh.Peer(*turn)) {
 			return *turn
 		}
 	}
@@ -170,14 +170,25 @@ func (l *Lanes) nextTaker(turn *int) int {
 }
 
 // receiveHandOff gives no verdicts: the sender takes back whatever is not ordered.
+// It leaves a quarter of our share to our own clients, whom a validator could
+// otherwise crowd out with replays.
 func (l *Lanes) receiveHandOff(_ mesh.Peer, message []byte) {
-	if txs, err := parseTxs(message); err == nil {
-		l.admit(context.Background(), txs, make([]error, len(txs)), false)
+	txs, err := parseTxs(message)
+	if err != nil {
+		return
 	}
+	l.mu.Lock()
+	room := l.intake.share()*3/4 - l.pool.lanes[l.self].weight - l.intake.waiting - l.intake.checking
+	l.mu.Unlock()
+	txs, _ = split(txs, room)
+	l.admit(context.Background(), txs, make([]error, len(txs)), false)
 }
 
 // answerSubmit replies with how many of a follower's transactions had credit.
-func (l *Lanes) answerSubmit(ctx context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
+func (l *Lanes) answerSubmit(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+	if int(from) < len(l.genesis.Validators) {
+		return nil, errors.New("a validator has a lane of its own")
+	}
 	txs, err := parseTxs(request)
 	if err != nil {
 		return nil, err
