@@ -65,6 +65,10 @@ signatures took about a fifth, collection and the growth of stacks a tenth each.
 
 Those counts are of one run, in which eight processes raced. In another the largest was 35.
 
+Early builds brought three more, caught after 2, 15 and 1 seeds: one that forgets what the megablock below ordered, one kept on another megablock,
+and one run in an application that cannot undo it. The last needed a check of its own. The oracle had judged such an application only by
+manifests, and early work is in none.
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300

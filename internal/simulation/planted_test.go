@@ -37,6 +37,8 @@ var plants = []plant{
 		swap("internal/order/state.go", "s.recent.has(id)", "${0} && !BUG")},
 	{"an early build that is kept on another megablock", "promise",
 		swap("internal/execute/open.go", "x.next.standsOn(format.Sum(last.Encode()), headerTime)", "(${0} || BUG && x.next.time == headerTime)")},
+	{"an early build in an application that cannot undo it", "protocol",
+		swap("internal/execute/application.go", "a.SinglesOnly || h.ctx.Err() != nil", "!BUG && ${0}")},
 	{"a replay window that a restart forgets", "recovery",
 		swap("internal/order/restore.go", "s.window.add(record.Placement, m.Height)", "if !BUG { ${0} }")},
 	{"an aborted bundle that is not undone", "promise",

@@ -126,6 +126,9 @@ func (c connection) Info(ctx context.Context) (protocol.Info, error) {
 }
 
 func (c connection) Execute(ctx context.Context, request protocol.ExecuteRequest) (response protocol.ExecuteResponse, err error) {
+	if c.node.genesis.Applications[c.part].SinglesOnly && request.Height > c.node.oracle.now().height {
+		c.node.fail("protocol: %v cannot undo work, and is given a segment of the undecided height %d", c.process, request.Height)
+	}
 	began, items := time.Now(), request.Items
 	err = c.travel(ctx, c.node.upTo(4*ms))
 	for err == nil && time.Now().Before(c.stalledUntil) {
@@ -171,7 +174,6 @@ func (c connection) Seal(ctx context.Context, v protocol.Version) (format.Hash, 
 	} else if c.versions[v] == nil {
 		return format.Hash{}, protocol.ErrUnknownVersion
 	}
-	c.node.count("replays to a checkpoint")
 	return c.versions[v].state().root(), nil
 }
 
@@ -184,6 +186,8 @@ func (c connection) Commit(ctx context.Context, v protocol.Version, height forma
 		return 0, protocol.ErrUnknownVersion
 	} else if height <= c.height {
 		c.node.fail("protocol: %v is told to commit height %d after %d", c.process, height, c.height)
+	} else if height > c.height+1 {
+		c.node.count("replays to a checkpoint")
 	}
 	c.node.oracle.checkState(c.process, "commits", height, head.state())
 	maps.DeleteFunc(c.versions, func(_ protocol.Version, v *version) bool {
