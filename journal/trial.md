@@ -53,7 +53,7 @@ It held 150,000 requests a second for 40 s on 7.4 cores, client and relays inclu
 With the checker, on 16 cores that others shared, it did not: 14% of such a flood left over 250 ms late. Signing was 44% of its
 CPU, at about 19 µs each, nearly all for the point of a fresh nonce. Signing the whole run ahead cannot be done, since expiries follow the chain. One
 nonce for all would be quickest, but a verifier could come to exploit that. So nonces now go up in equal steps, which makes each point one addition:
-3.3 µs for a signature that differs from every other, and gives away a key that was never secret. In three more runs 3.2%, 1.8% and under 1%
+3.3 µs for a signature that differs from every other, and gives away a key that was never secret. In four more runs 3.2%, 1.8% and twice under 1%
 were late, in the one that we traced mostly during a collection of 0.7 s, while the heap grew from 1 to 3 GB. Replaying a transaction in the model takes about 3 µs.
 
 ## Relays, not packet filters

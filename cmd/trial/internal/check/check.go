@@ -161,6 +161,7 @@ func sleep(ctx context.Context, d time.Duration) (whole bool) {
 type inbox[T any] struct {
 	mu    sync.Mutex
 	items []T
+	taken []T // by the last take, and to be filled after the next
 }
 
 func (b *inbox[T]) put(item T, f *findings) {
@@ -173,10 +174,11 @@ func (b *inbox[T]) put(item T, f *findings) {
 	b.items = append(b.items, item)
 }
 
+// take returns what has been put, which is valid until the next call. Calls must not overlap.
 func (b *inbox[T]) take() []T {
+	clear(b.taken)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	items := b.items
-	b.items = make([]T, 0, len(items))
-	return items
+	b.items, b.taken = b.taken[:0], b.items
+	return b.taken
 }
