@@ -12,6 +12,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | **Consensus** | |
 | [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |
 | [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
+| [probation](probation.md) | Why did a faulty third break the limits under load, and what should its turns cost? |
 | [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |
 | **Transactions on their way** | |
 | [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |

@@ -55,10 +55,8 @@ every other vote is needed. A verifier's wait now grows with the megablock. The 
 | The same, 250 ms blocks | 25,600 | 12,400 |
 | And the longer wait, two runs | **17,600 and 17,200** | 5,750 and 7,400 |
 
-**It still misses at that rate**, which is about three quarters of what the network holds with nobody attacking. It passes
-at 36,000. What remains: a lane that withholds from just under a third is never put in doubt, so those validators must
-fetch and verify its batches inside each round, and some honest proposals fail for that. Fetching as soon as others
-report a batch would cure it, and has not been built.
+**It still missed at that rate**, and passed at 36,000. We blamed lanes that withhold from just too few peers to be doubted.
+That was a wrong guess: [probation.md](probation.md) has the causes, and the credit as it is now.
 
 ## Next
 

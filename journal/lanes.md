@@ -25,11 +25,13 @@ go on proposing it. The suspicion has to travel, and once it does, tips are need
 
 A lane is doubted when over a third of the power complains, so liars cannot frame one by complaining. A lying
 proposer can, by inventing a batch for it that all must fetch. That costs the lane a report's trip for 15 s.
+Doubt used to lapse while a lane went on withholding; see [probation.md](probation.md).
 
 ## Credit
 
 Credit is a closed loop: it comes back when a cut is decided, so a network that is slow admits less. All lanes
-together may hold 100,000 transactions a second times the block interval plus 300 ms, and 32 MiB at most.
+together may hold two seconds of 100,000 transactions a second, and less in a flood. At first it was the block interval plus
+300 ms, to which the figures below belong; [block-interval.md](block-interval.md) and [probation.md](probation.md) say why it grew.
 
 An equal split would refuse traffic that enters through one of four validators: 30,000 a second needs 39,000
 unordered, and a quarter is 32,500. So a lane always has its share, and up to four shares while the others leave
@@ -50,16 +52,28 @@ Credit is first come, first served within a validator. Fairness among its client
 
 ## Hand-offs
 
-A validator that is sent 3,000 transactions a second would send 76 MB/s to 99 peers. Past its share of the capacity,
-which is about 25 MB/s of sending at any network size, it hands transactions to lanes with room. With fewer than eight validators it never does.
+A validator that is sent 3,000 transactions a second would send 76 MB/s to 99 peers. Past a quarter over its share of the capacity,
+which is about 30 MB/s of sending at any network size, it hands transactions to lanes with room. With fewer than eight validators it never does.
 
 A call with verdicts would put a round trip before the client's answer, and a liar would say yes anyway. So the
 gateway verifies, answers, and sends a plain message. It watches the cuts, takes back what is not ordered in time,
 and avoids that taker for 30 s. Verifying first is free, since it would verify the same bytes in the taker's batch.
 This is tested with eight validators. Its latency and bandwidth at 100 have not been measured.
 
+## The period
+
+A validator sends a batch at most every half millisecond times the number of validators, and no oftener than every 5 ms. That is 8 ms
+for 16 and 50 ms for 100, and 2,000 messages a second at most. A transaction that finds the lane idle leaves at once. The period was also
+held to a quarter of the block interval, which with short blocks would have made 3,200 messages a second at 100 validators. It no longer is.
+
+Verification does not yield to execution. Go has no priorities, and a thread with a lower one can hold the lanes' lock or
+delay a collection while others run. We did not try it: with a third faulty at 45,000 a second, the signatures that waited at a decision were mostly
+under a group's worth.
+
 ## What went wrong
 
+- A taker admitted hand-offs up to its whole credit, and any validator could pass on submissions as a follower does. So one validator could
+  keep every honest lane full of replays. Hand-offs now stop at three quarters of a lane's share. Found by reading, and shown by a test.
 - Batches and transcripts share a log, and a batch in the log counts as verified. A proposer could have named a
   batch with a bad signature as its transcript, and then in a cut. A transcript is now parsed before it is logged.
 - A peer that had been slow once was asked again only one time in 32. When it alone had the data, a test's fetch took
