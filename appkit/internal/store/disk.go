@@ -66,8 +66,8 @@ func openDisk(o Options) (*disk, error) {
 	options.CacheSize = 1 << 20
 	options.Levels[0].BlockSize = 64 << 10
 	// Nothing is read until the next start, so tables may pile up, and each
-	// rewrite of the level below pays for more of them.
-	options.L0CompactionThreshold = 16
+	// rewrite of the level below pays for more of them. Pebble counts a save twice.
+	options.L0CompactionThreshold = 64
 	options.L0StopWritesThreshold = 1000
 	options.EnsureDefaults()
 	db, err := pebble.Open(o.FS.PathJoin(o.Dir, "state"), options)
