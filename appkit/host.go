@@ -36,8 +36,8 @@ type Options struct {
 	// Dir holds its state. Without one, the state ends with the process.
 	Dir string
 	// Keep is how many heights before the newest can be read and proved, at a
-	// cost in memory that grows with their writes. Zero means 64, or as many as
-	// pass in 30 seconds if that is more.
+	// cost in memory that grows with their writes. Zero means 64, or up to as
+	// many as are due in 30 seconds if that is more.
 	Keep int
 	// Archive keeps every height readable, on disk.
 	Archive bool

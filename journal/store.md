@@ -51,7 +51,7 @@ rounds; most of the rest was cache misses, which are very slow on this machine. 
 plain loads and stores, since Go has no prefetch. The stores that were to warm reused nodes became the second hottest
 line. Seven instructions of assembly for a real prefetch, and layers without pointers, brought it to 130 ms under a heavier
 load and 95 in the table's runs. Vector hashing reached 52 ms in the earlier research, but wants inputs of exactly 64 bytes,
-which leaves no room to tell a leaf from an inner node.
+which leaves no room to tell a leaf from an inner node. [kit-speed.md](kit-speed.md) has a later way round that.
 
 A wrong guess: a leaf first hashed its value directly, to save a compression. Reading the ICS-23 verifier showed that it
 accepts any leaf prefix that *begins* as the specification says. With a value of free length, 32 bytes inside a value could
