@@ -64,7 +64,7 @@ alone. Running each item twice to learn them would cost more than the misses. Th
 address, and guesses that the next 32 items' addresses will be too.
 
 **Fresh pages.** Until old heights are freed, the ledger takes about 2 MB of new memory a height, and in a virtual machine
-the first touch was about 8 ms of a seal's CPU. A goroutine now touches it two huge pages ahead. That saves waiting, and no CPU.
+the first touch took about 8 ms of each seal's CPU, to judge by a profile. A goroutine now touches it two huge pages ahead. That saves waiting, and no CPU.
 
 ## Compactions
 
@@ -86,7 +86,7 @@ Keeping 30 s of heights meant keeping 240, however slowly they came. Under overl
 The kit now drops a height 30 s after it has left the last 64, if 240 have not passed by then.
 
 A validator had crept up by 0.2 GiB in 33 minutes. The exchange alone, over 14,000 heights, shows no leak: its live heap stayed
-between 61 and 125 MB, and it mapped 5 MB more in all. Its resident memory moved between 661 and 726 MB with the collector, so a dozen
+between 61 and 125 MB, and it mapped 6 MB more in all. Its resident memory moved between 661 and 726 MB with the collector, so a dozen
 such processes can show that much by chance. Also, the arena never shrinks, so the costliest moment so far, such as an export, sets its size.
 
 ## What failed, and wrong guesses
