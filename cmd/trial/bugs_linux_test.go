@@ -73,6 +73,8 @@ var bugs = []bug{
 		want: []finding{{record.RuleAgreement, "a stale read"}}},
 	{name: "differing-root", workload: calm, alone: true, api: misreportRoot,
 		want: []finding{{record.RuleAgreement, "differ between"}, {record.RuleAgreement, "from validator 1 are not the committed ones"}}},
+	{name: "double-signature", workload: calm, alone: true, api: reportDoubleSignature,
+		want: []finding{{record.RuleAgreement, "validator 1 signed twice"}}},
 }
 
 const plantedPrefix = "planted-"
@@ -180,6 +182,10 @@ var forgetReceipts = editReplies(apiv1connect.NodeServiceGetReceiptsProcedure, f
 
 var misreportRoot = editReplies(apiv1connect.NodeServiceGetRootsProcedure, func(reply *apiv1.GetRootsResponse) {
 	reply.Parts[2].StateRoot = format.Sum([]byte(reply.Parts[2].StateRoot)).String()
+})
+
+var reportDoubleSignature = editReplies(apiv1connect.NodeServiceGetStatusProcedure, func(reply *apiv1.GetStatusResponse) {
+	reply.Equivocations = []*apiv1.Equivocation{{Validator: reply.Validator, Height: 1, Kind: "prevote"}}
 })
 
 func editReplies[M proto.Message](procedure string, change func(M)) func(http.Handler) http.Handler {

@@ -135,9 +135,10 @@ func (c *Checker) auditValidator(ctx context.Context, v *validator, height forma
 	if err := c.awaitValidator(ctx, v, height); err != nil {
 		return err
 	}
-	// A validator may be far away, so the three audits overlap.
+	// A validator may be far away, so the audits overlap.
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(2 + lookupCalls)
+	group.SetLimit(3 + lookupCalls)
+	group.Go(func() error { return c.auditSigners(ctx, v) })
 	group.Go(func() error { return c.auditState(ctx, v, height) })
 	group.Go(func() error { return c.auditRoots(ctx, v, height) })
 	for receipts := range slices.Chunk(c.receipts.sample(auditReceipts/len(c.validators.all)), lookupIDs) {
@@ -207,6 +208,26 @@ func persist[T any](ctx context.Context, try func(context.Context) (T, error)) (
 			return result, err
 		}
 	}
+}
+
+// auditSigners looks for proof, held by an honest validator, that another has signed twice.
+// While few do that the chain is none the worse, so nothing else would show it.
+func (c *Checker) auditSigners(ctx context.Context, v *validator) error {
+	if !v.honest {
+		return nil
+	}
+	status, err := persist(ctx, func(ctx context.Context) (*apiv1.GetStatusResponse, error) {
+		return call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
+	})
+	for _, offence := range status.GetEquivocations() {
+		for _, signer := range c.validators.honest {
+			if c.config.Genesis.Validators[signer.index].Name == offence.GetValidator() {
+				c.findings.violate(record.RuleAgreement, "%s signed twice: %s holds two of its %ss for height %d, round %d",
+					signer, v, offence.GetKind(), offence.GetHeight(), offence.GetRound())
+			}
+		}
+	}
+	return err
 }
 
 // auditRoots compares the newest roots. The rig collects those of every height.

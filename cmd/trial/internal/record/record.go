@@ -62,7 +62,7 @@ const (
 	RuleModel                     // outcomes and reads equal a serial replay
 	RuleAtomicity                 // bundles apply wholly or not at all, and supply is conserved
 	RuleOnce                      // nothing applies twice, and nothing invalid or unsent applies
-	RuleAgreement                 // honest validators report the same roots, and no read is stale
+	RuleAgreement                 // honest validators report the same roots and never sign twice, and no read is stale
 	RuleSurvival                  // no process dies unless a fault caused it
 )
 
