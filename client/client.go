@@ -34,6 +34,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/wait"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -53,6 +54,11 @@ const (
 	// maxBatchRate a second.
 	defaultLinger = 2 * time.Millisecond
 	maxBatchRate  = 10_000
+
+	// Once all endpoints are avoided, each is asked this often whether it is ready
+	// again, and given this long to say so.
+	recallPeriod  = 250 * time.Millisecond
+	recallTimeout = time.Second
 )
 
 // A Config describes a client. Only Genesis is required.
@@ -96,7 +102,8 @@ type Route struct {
 // the attempt. It is sent again at once if the connection fails, the reply does
 // not verify, or the node is catching up or dissenting. Such an endpoint, or
 // one that does not reply at all, is avoided for 10 seconds. While all are
-// avoided the request waits, and uses up no tries.
+// avoided the request waits, and uses up no tries, and each is taken back as
+// soon as its status says that it is ready.
 type Retry struct {
 	After time.Duration // default 3 s
 	Tries int           // attempts in all; default 20
@@ -171,6 +178,7 @@ func New(config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.spawn(c.ringAlarms)
 	c.spawn(c.keepFresh)
+	c.spawn(c.recallEndpoints)
 	return c, nil
 }
 
@@ -287,3 +295,29 @@ func (c *Client) keepFresh() {
 
 // suspectStale makes keepFresh ask now.
 func (c *Client) suspectStale() { c.stale.Ring() }
+
+// recallEndpoints keeps a short outage of the whole network, or of the way to it,
+// from costing the client the whole time for which endpoints are avoided.
+func (c *Client) recallEndpoints() {
+	for wait.Sleep(c.life, recallPeriod) {
+		var asking sync.WaitGroup
+		for _, l := range c.links {
+			if c.roster.recallable(l.index, time.Now()) {
+				asking.Go(func() {
+					if l.ready(c.life) {
+						c.roster.recall(l.index, time.Now())
+					}
+				})
+			}
+		}
+		asking.Wait()
+	}
+}
+
+// ready reports an endpoint's own word that it takes submissions.
+func (l *link) ready(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, recallTimeout)
+	defer cancel()
+	status, err := l.service.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+	return err == nil && status.Msg.GetReady()
+}

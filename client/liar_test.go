@@ -69,6 +69,10 @@ func (l *liar) GetRoots(ctx context.Context, r *connect.Request[apiv1.GetRootsRe
 	return relay(ctx, l, r, l.honest.GetRoots)
 }
 
+func (l *liar) GetStatus(ctx context.Context, r *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	return relay(ctx, l, r, l.honest.GetStatus)
+}
+
 func (l *liar) GetReceipts(ctx context.Context, r *connect.Request[apiv1.GetReceiptsRequest]) (*connect.Response[apiv1.GetReceiptsResponse], error) {
 	return relay(ctx, l, r, l.honest.GetReceipts)
 }

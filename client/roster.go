@@ -28,6 +28,8 @@ type roster struct {
 	totalPower int64
 	// epoch anchors the members' times to the monotonic clock.
 	epoch time.Time
+	// strandedAt is when a request last found every endpoint avoided.
+	strandedAt atomic.Int64
 }
 
 type member struct {
@@ -56,6 +58,16 @@ func (r *roster) avoided(endpoint int, now time.Time) bool {
 	return int64(now.Sub(r.epoch)) < r.members[endpoint].avoidUntil.Load()
 }
 
+// recallable reports whether an endpoint is still avoided for a failure that, with
+// the others', left a request nowhere to go. All failing at once says little about each.
+func (r *roster) recallable(endpoint int, now time.Time) bool {
+	return r.avoided(endpoint, now) && r.members[endpoint].avoidUntil.Load()-int64(avoidFor) <= r.strandedAt.Load()
+}
+
+func (r *roster) recall(endpoint int, now time.Time) {
+	r.members[endpoint].avoidUntil.Store(int64(now.Sub(r.epoch)))
+}
+
 // choose picks the endpoint for a request's next attempt, or none if all are
 // avoided. The first attempt, which has no previous one, prefers entry. Later
 // ones prefer an endpoint that has not testified, then any but the previous.
@@ -68,6 +80,9 @@ func (r *roster) choose(entry []int, previous int, heard *testimony, now time.Ti
 	}
 	if endpoint == none {
 		endpoint = r.draw(r.everyone, now, nil)
+	}
+	if endpoint == none {
+		r.strandedAt.Store(int64(now.Sub(r.epoch)))
 	}
 	return endpoint
 }

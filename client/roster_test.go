@@ -55,3 +55,24 @@ func TestAvoidanceEarnsNoTrust(t *testing.T) {
 		t.Errorf("they got %d of %d retries, want an 81st", again, retries)
 	}
 }
+
+// A liar says that it is ready too, so its word helps it only when there is nobody else.
+func TestOnlyFailuresThatStrandARequestCanBeRecalled(t *testing.T) {
+	r := roster{members: make([]member, 2), everyone: []int{0, 1}, epoch: time.Unix(0, 0)}
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	r.avoid(0, at(1))
+	if r.choose(nil, none, new(testimony), at(2)); r.recallable(0, at(2)) {
+		t.Error("an endpoint can be recalled while another serves")
+	}
+	r.avoid(1, at(3))
+	if r.choose(nil, none, new(testimony), at(3)) != none || !r.recallable(0, at(4)) || !r.recallable(1, at(4)) {
+		t.Error("a request is stranded, and not all can be recalled")
+	}
+	r.recall(0, at(4))
+	if r.choose(nil, none, new(testimony), at(4)) != 0 || !r.recallable(1, at(4)) {
+		t.Error("the first to be recalled must serve, and the other must still be asked")
+	}
+	if r.avoid(0, at(5)); r.recallable(0, at(5)) {
+		t.Error("an endpoint that failed again can be recalled")
+	}
+}

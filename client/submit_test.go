@@ -121,6 +121,15 @@ func (r *run) heard() ([]client.Setback, []format.ID) {
 	return slices.Clone(r.setbacks), slices.Clone(r.signings)
 }
 
+func (r *run) ended() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // applied waits for the end, which must be the receipt of the last signing.
 func (r *run) applied(t *testing.T, signings int) {
 	t.Helper()
@@ -190,6 +199,18 @@ func TestUnfitValidatorIsLeftAtOnceAndAvoided(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The only node recovers when it is asked whether it has. A client that merely waits finds it no better.
+func TestAClientWithNowhereToGoAsksWhoIsReady(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.corrupt(t, lie(func(*apiv1.GetStatusRequest) { n.nodes[0].Set(apitest.Health{}) }))
+	c := n.client()
+	n.nodes[0].Set(apitest.Health{Unready: execute.ErrCatchingUp})
+	r := begin(t, c, client.Route{Retry: client.Retry{After: time.Second, Tries: 2}}, single)
+	apitest.Await(t, "it is offered, or given up", func() bool { return n.Offered() > 0 || r.ended() })
+	n.Commit(apitest.Plan{})
+	r.applied(t, 1)
 }
 
 func TestWhatADeadValidatorAdmittedIsSentAgain(t *testing.T) {
