@@ -1,0 +1,52 @@
+# Building the next megablock during the vote
+
+## The problem
+
+A transaction that just misses a cut waits a whole height for the next, and then for that one to be built and decided.
+A height took its build, 67 ms on 100 validators, plus three one-way trips. So the build counted twice in the p99, and at
+high rates it fed on itself: a longer height makes a larger cut, which takes longer to build. At 75,000 tx/s that, and
+not the CPU, ended the run.
+
+## Options
+
+- **Overlap the votes of two heights**, as chained protocols do. A block of CometBFT's carries the precommits for the
+  one before, so this means another consensus. Not tried.
+- **Vote on the order and execute afterwards.** That gives up the first rule: the root voted on is the height's own.
+- **Build on the megablock that has been accepted, while it is voted on.** Nearly every accepted megablock is decided, the
+  next one's time is in its header, and the applications keep a tree of versions already. This was built.
+
+The next height opens *tentatively* on each node that accepts a proposal. Its proposer may build there, and the others run
+its cut ahead. If another block is decided, all of it is dropped. Nobody votes on a tentative height, so a mistake in
+when to build can only cost time.
+
+4 validators with 4 cores each, 80 ms apart, 30,000 tx/s, `--block-interval 125ms --shorten 20`, alternately:
+
+| | p50, ms | p99, ms | Real period, ms | Build, ms | CPU a transaction, in stdlib verifications |
+|---|---|---|---|---|---|
+| Build after the decision (`fab4ff6`) | 406, 374, 388 | 595, 498, 530 | 200, 177, 189 | 60, 45, 59 | 0.97, 0.84, 0.78 |
+| Build during the vote (`0c2f662`) | 356, 356, 362 | 456, 456, 468 | 132, 132, 134 | 35, 33, 39 | 0.82, 0.76, 0.81 |
+
+The p99 also stopped following the machine's mood, since a slow build now eats slack and not the period.
+
+## When to begin
+
+Our first thought was to begin as soon as possible, on acceptance. That is wrong whenever the build is short: the cut is
+made two trips before the proposal can leave, and all that arrives meanwhile waits a height. The best moment is one build
+before the decision. An estimate of that from the time of acceptance is 40 ms off whenever the proposer was in the same
+region, but a validator's own precommit comes one trip before the decision wherever it is. So the build begins there, or on
+acceptance if this validator's last build took over one and a half trips, where the two cost the same on paper.
+
+## Two traps
+
+- A transcript names a bundle by its position, and a step was known by its cut and transcript. On top of two rival
+  megablocks the same position is two bundles, so a result would have been reused for other legs. Steps are now known by
+  the bundles' IDs too. `TestEarlyWorkOnALosingMegablockIsNotReused` commits a wrong root without that.
+- An ABCI application may run only what is decided, and a tentative height offers it a segment that is not. It runs nothing early.
+
+The first test of the engine's side passed with the check that it was meant for taken out: among four validators the
+proposer of round 1 is nearly always that of the next height, and proposing dropped the stale build by accident.
+
+## Sealing beside the passes
+
+Hashing was 45% of the ledger's time on a segment, and the proposer's passes need only the version, not its root. A segment
+of 256 transactions or more is therefore sealed by a call of its own, beside the passes and the hashing of its results.
