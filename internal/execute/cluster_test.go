@@ -152,8 +152,6 @@ func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batch
 	return batches, nil
 }
 
-func (c *cluster) Flush() {}
-
 func (c *cluster) Publish(transcript []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

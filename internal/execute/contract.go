@@ -54,9 +54,6 @@ type Lanes interface {
 	// [format.MaxCutBytes].
 	Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
 
-	// Flush sends this node's next batch at once.
-	Flush()
-
 	// Publish sends an encoded transcript to every validator. It does not wait.
 	Publish(transcript []byte)
 

@@ -45,8 +45,6 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	if m.Height != round.Height || m.Time != round.Time {
 		return fmt.Errorf("it is for height %d at time %d", m.Height, m.Time)
 	}
-	// The next proposer cuts when the prevotes reach it, so this batch is the last in time.
-	x.lanes.Flush()
 	deadline := time.Now().Add(verifyWait(round.Number))
 	forData, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -99,7 +99,6 @@ type Lanes struct {
 	gathering sync.Mutex    // held by the worker that waits for the next group
 	checkable wait.Bell     // a group may be due
 	sealable  wait.Bell     // transactions wait for a batch
-	flushed   wait.Bell     // and should not wait out the period
 
 	mu          sync.Mutex
 	pool        *pool
@@ -131,7 +130,6 @@ func New(config Config) *Lanes {
 		proven:      new(proven),
 		admitters:   make(chan *checker, (workers+1)/2),
 		checkable:   wait.NewBell(),
-		flushed:     wait.NewBell(),
 		sealable:    wait.NewBell(),
 		pool:        newPool(limits, n, config.Height),
 		reports:     newReports(g),

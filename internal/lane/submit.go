@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 // passOnTimeout bounds a follower's wait for a validator's verdicts.
@@ -131,17 +132,10 @@ func (l *Lanes) send(ctx context.Context) error {
 			return err
 		}
 		if len(made)+len(handOffs) > 0 {
-			select {
-			case <-ctx.Done():
-			case <-l.flushed:
-			case <-time.After(time.Until(next)):
-			}
+			wait.Sleep(ctx, time.Until(next))
 		}
 	}
 }
-
-// Flush sends what waits for a batch without the rest of the period.
-func (l *Lanes) Flush() { l.flushed.Ring() }
 
 // seal puts the batch after last in our lane, or returns nil if there is none to make.
 func (l *Lanes) seal(last *format.Batch) *held {

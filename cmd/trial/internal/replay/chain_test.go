@@ -92,8 +92,6 @@ type stage struct {
 	newest     atomic.Uint64
 }
 
-func (*stage) Flush() {}
-
 func (s *stage) Cut(int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }
