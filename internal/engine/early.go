@@ -14,14 +14,20 @@ import (
 // its manifest is ready at the decision. It belongs to the state machine's goroutine.
 //
 // A build that ends before the decision has cut the lanes sooner than it had to, and
-// one that ends after it holds up the chain. So it begins at this node's precommit,
-// one trip before the decision, or two trips before it if builds take that long.
+// one that ends after it holds up the chain. So it begins one build before the decision
+// is expected, and at this node's precommit at the latest.
 type early struct {
 	pending *earlyBuild // nil unless this node proposes next, on the block that it accepted last
 
-	precommit time.Time     // this node's last one
-	trip      time.Duration // from that to the decision
-	took      time.Duration // this node's last build
+	precommit, decision time.Time     // this node's last ones
+	trip                time.Duration // from a precommit to the decision, smoothed
+	took                time.Duration // this node's last build
+}
+
+// begin returns when to build on a block that was accepted at some time. Votes take two
+// trips from when most validators have it, which is a trip after the last decision at best.
+func (e *early) begin(accepted time.Time) time.Time {
+	return later(accepted, e.decision.Add(e.trip)).Add(2*e.trip - e.took)
 }
 
 // An earlyBuild is a call of [Chain.Propose] that counts only if a certain block is decided.
@@ -64,35 +70,34 @@ func (s *session) prepareEarly(accepted Round, manifest format.Hash, block []byt
 			return propose(ctx, s.chain, next)
 		}),
 	}
-	if s.early.took > s.early.trip*3/2 {
-		s.early.pending.start()
-	}
+	s.early.pending.start(s.early.begin(time.Now()))
 }
 
-// start has the build begin at its slot, or now if that has passed.
-func (b *earlyBuild) start() {
-	if b.timer == nil {
-		b.timer = time.AfterFunc(time.Until(b.slot), func() { b.result() })
+// start has the build begin at a time, but not before its slot.
+func (b *earlyBuild) start(at time.Time) {
+	if b.timer != nil {
+		b.timer.Stop()
 	}
+	b.timer = time.AfterFunc(time.Until(later(at, b.slot)), func() { b.result() })
 }
 
 func (e *early) precommitted(block []byte, now time.Time) {
 	if e.precommit = now; e.pending != nil && bytes.Equal(e.pending.below, block) {
-		e.pending.start()
+		e.pending.start(now)
 	}
 }
 
 func (e *early) decided(now time.Time) {
 	if !e.precommit.IsZero() {
-		e.trip, e.precommit = now.Sub(e.precommit), time.Time{}
+		e.trip += (now.Sub(e.precommit) - e.trip) / 4
 	}
+	e.precommit, e.decision = time.Time{}, now
 }
 
 func (e *early) drop() {
 	if b := e.pending; b != nil {
-		if b.cancel(); b.timer != nil {
-			b.timer.Stop()
-		}
+		b.cancel()
+		b.timer.Stop()
 		e.pending = nil
 	}
 }
