@@ -21,13 +21,16 @@ type early struct {
 
 	precommit, decision time.Time     // this node's last ones
 	trip                time.Duration // from a precommit to the decision, smoothed
+	period              time.Duration // between the last two decisions
 	took                time.Duration // this node's last build
 }
 
 // begin returns when to build on a block that was accepted at some time. Votes take two
 // trips from when most validators have it, which is a trip after the last decision at best.
+//
+// This node's last build may be long ago, so a slow last height also foretells a long one.
 func (e *early) begin(accepted time.Time) time.Time {
-	return later(accepted, e.decision.Add(e.trip)).Add(2*e.trip - e.took)
+	return later(accepted, e.decision.Add(e.trip)).Add(2*e.trip - max(e.took, e.period-e.trip*5/2))
 }
 
 // An earlyBuild is a call of [Chain.Propose] that counts only if a certain block is decided.
@@ -91,7 +94,7 @@ func (e *early) decided(now time.Time) {
 	if !e.precommit.IsZero() {
 		e.trip += (now.Sub(e.precommit) - e.trip) / 4
 	}
-	e.precommit, e.decision = time.Time{}, now
+	e.precommit, e.decision, e.period = time.Time{}, now, min(now.Sub(e.decision), maxWait)
 }
 
 func (e *early) drop() {
