@@ -39,6 +39,7 @@ type link struct {
 	accepted []*conn // dialled by the peer, oldest first
 	queue    []frame
 	bytes    int
+	waited   bool // the queue has seen a tick
 	calls    map[uint32]*call
 	lastCall uint32
 }
@@ -56,7 +57,7 @@ func newLink(p *peer, class Class) *link {
 }
 
 // push queues a frame, and reports whether there was a peer and room for it.
-// A frame that is not urgent waits for one that is, or for the next tick.
+// A frame that is not urgent waits for one that is, or for the second tick.
 func (l *link) push(f frame, urgent bool) bool {
 	size := len(f.body) + queuedFrameBytes
 	l.mu.Lock()
@@ -76,13 +77,16 @@ func (l *link) push(f frame, urgent bool) bool {
 	return true
 }
 
-// flush starts the writing of whatever is queued.
+// flush is called at each tick, and starts the writing of a queue that has waited
+// since the one before. A lane's batches can be over a tick apart, and a write of its
+// own would cost more than the report that it carries.
 func (l *link) flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) > 0 {
+	if l.waited {
 		l.wake.Ring()
 	}
+	l.waited = len(l.queue) > 0
 }
 
 // take empties the queue for c, leaving spare as the next one's storage.
@@ -93,7 +97,7 @@ func (l *link) take(c *conn, spare []frame) []frame {
 		return spare
 	}
 	frames := l.queue
-	l.queue, l.bytes = spare, 0
+	l.queue, l.bytes, l.waited = spare, 0, false
 	return frames
 }
 

@@ -17,7 +17,7 @@ import (
 // The mesh counts time in ticks of its own clock, which stands still while the
 // process does. A node that is starved of CPU therefore does not blame its peers.
 const (
-	tick           = 40 * time.Millisecond // also the longest that BroadcastSoon waits
+	tick           = 40 * time.Millisecond // BroadcastSoon waits two at most
 	heartbeatTicks = 6                     // an idle Votes connection carries a heartbeat this often
 	silenceTicks   = 25                    // after this long without proof of life, a peer is not up
 	resetTicks     = 75                    // after this long its connections are dialled afresh
