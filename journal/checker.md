@@ -77,11 +77,32 @@ same workloads must bring no finding without it.
 | skipped fsync | a seccomp filter makes every sync succeed at once; then a real power loss on all four | rule 1 |
 | stale read | the API ignores `min_height` | rule 5 |
 | differing root | one validator's API misreports one root | rule 5 |
+| double signature | one validator's status shows proof against an honest one | rule 5 |
 
 Nothing outside a node can make it order a transaction twice or split a bundle, so those and some twenty other forgeries are
 also in the checker's own tests, on chains made by hand. The skipped fsync is coarse: with no sync at all, history does not
 even open again. One missing sync among many would need the power to fail at the right moment, which the stores' own crash
 tests arrange and a trial does not.
+
+## Bugs inside the node
+
+Once blocks were short and syncs had left the critical path, we asked the same of single lines, changed in a copy of the source. Each ran once,
+on the phases of an audit workload that aim at it.
+
+| Bug | Workload | Verdict |
+|---|---|---|
+| The batch log never syncs | `flicker` | failed: rules 1 and 6 |
+| The signer does not sync | `flicker` | failed on its limits alone: the chain stopped at the first blackout |
+| An application commits before its results are synced | `flicker` | not run: no validator answered the audit's call for receipts |
+| A vote does not wait for its data's sync | `flicker` | **passed**. An earlier run failed, but only by [the client's own fault](client-trust.md#after-a-blackout). |
+| An early build is kept although another megablock was decided | `rivals` | failed: rule 6 |
+| An early build forgets what the megablock below ordered | `rivals` | failed: rule 4 |
+| An aborted bundle is not undone | `rivals` | failed: rule 2 |
+| A read ignores the height seen | `rivals` | failed: rule 5 |
+| A vote ignores the applications' results | `divergence` | failed: rule 5 |
+
+We had expected `slow_disk` to leave more unsynced at a power loss. It leaves less: a freeze flushes everything first.
+No rule looked for an honest validator that signs twice, which the chain survives unharmed. The final audit now asks each for its proofs of equivocation.
 
 ## Wrong guesses
 

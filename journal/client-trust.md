@@ -45,8 +45,25 @@ node's word would let one liar put the client beyond every honest node. So the c
 ## When a validator should refuse
 
 A validator cut off by a partition does not know that it is behind. If it admitted transactions, each would lose 3 s, and its admissions would keep it from being avoided.
-If it refused whenever it lacked a quorum, a network without one would have all its validators avoided, and clients would come back up to 10 s after it did.
+If it refused whenever it lacked a quorum, a network without one would have all its validators avoided, and clients would come back only after it did.
 So it refuses only when those whom it cannot reach are a quorum themselves. This was reasoned, not measured.
 
 Readiness answers another question, whether to send work here, and at first it said yes without a quorum. It now says no once a node reaches no quorum *and* a megablock is
 overdue. Links alone would not do: a follower keeps up through one validator.
+
+## After a blackout
+
+`workloads/audit/flicker.json` cuts the power of all seven validators every 5 s, for under a second. They were voting again about a second later, but a client avoids a failed
+node for 10 s, had come to avoid them all, and mostly came back just as they were starting again. A client with one endpoint lost 10 s to every restart in the same way.
+
+- **Avoid for less long.** That helps liars and paused nodes as much, at all times. Not tried.
+- **Send to an avoided node when there is no other.** A real outage would then use up a request's 20 tries. Not tried.
+- **Once a request finds all avoided, ask each for its status** four times a second, and take back whichever says that it is ready. This was built. A liar says so too, but only
+  gets back in when nobody else was left, and is avoided again at its next lie.
+
+| In that phase | Longest without a receipt | Receipts a second, of about 1,040 sent | p50 | p99 |
+|---|---|---|---|---|
+| Before | 20.1 s | 69 | 19 s | 38.6 s |
+| After | 3.2 s | 1,037 | 555 ms | 6.65 s |
+
+A request that is already waiting still sleeps until its next attempt is due, which is most of what remains.
