@@ -110,8 +110,9 @@ func (p *proposal) runSegments(ctx context.Context) {
 	p.x.each(func(a *application) {
 		// An application that held up the last round may be quick with this cut here,
 		// and yet stall those validators that its spike has not reached. It settles
-		// only what a quorum has already run.
-		if p.round > 0 && a.stalled(verifyWait(0)) {
+		// only what a quorum has already run. Its stall may have begun well into that round,
+		// on the next height's early work.
+		if p.round > 0 && a.stalled(verifyWait(0)/2) {
 			p.segments[a.part] = a.agreed(p.bases[a.part], segmentTasks(p.ordering.Runnable(a.part)))
 			return
 		}
