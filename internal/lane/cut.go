@@ -8,7 +8,8 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// doubtedPart is the part of a full cut that the lanes in doubt share: an eighth.
+// doubtedPart is the part of a cut that the lanes in doubt share for their backlog,
+// and that tainted lanes share for everything: an eighth.
 const doubtedPart = 8
 
 // pieces sorts a lane's valid, unordered batches that pass a test into chains,
@@ -50,17 +51,49 @@ func (p *pool) cut(round int, below []*format.Batch, reports *reports, now time.
 			return !taken[h.Digest] && (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
+	weight := p.limits.cut >> min(max(round-1, 0), 4)
 	// A lane that has withheld may release seconds of batches at once, which some voters
 	// must fetch and its clients have long since sent elsewhere. If most lanes are in
-	// doubt, the cause is overload or a lying proposer.
-	if lanes, minority := reports.count(doubted); minority {
+	// doubt, the cause is overload or a lying proposer. An honest lane can be framed, and
+	// where there is room must get more than a usual one, or its backlog would only grow.
+	if lanes, minority := reports.count(doubted); minority && lanes > 0 {
+		usual, all := weighUndoubted(offers, doubted)
+		allowed := p.limits.cut/doubtedPart/lanes + min(usual, max(weight-all, 0)/lanes)
 		for lane := range offers {
 			if doubted[lane] {
-				offers[lane] = trim(offers[lane], p.limits.cut/doubtedPart/lanes)
+				offers[lane] = trim(offers[lane], allowed)
 			}
 		}
 	}
-	return fairCut(offers, p.limits.cut>>min(max(round-1, 0), 4))
+	p.trimTainted(offers, weight/doubtedPart)
+	return fairCut(offers, weight)
+}
+
+// trimTainted makes the lanes whose owners are known to be faulty share a weight.
+func (p *pool) trimTainted(offers [][][]*held, weight int) {
+	var tainted []int
+	for lane := range p.lanes {
+		if p.lanes[lane].tainted {
+			tainted = append(tainted, lane)
+		}
+	}
+	for _, lane := range tainted {
+		offers[lane] = trim(offers[lane], weight/len(tainted))
+	}
+}
+
+// weighUndoubted returns the median and the sum of what the lanes not in doubt offer.
+// There must be one.
+func weighUndoubted(offers [][][]*held, doubted []bool) (median, sum int) {
+	var weights []int
+	for lane, chains := range offers {
+		if !doubted[lane] {
+			weight := weighHeld(slices.Concat(chains...))
+			weights, sum = append(weights, weight), sum+weight
+		}
+	}
+	slices.Sort(weights)
+	return weights[len(weights)/2], sum
 }
 
 // trim returns the front of the chains that has the given weight, or one batch more.

@@ -75,15 +75,22 @@ func (in *intake) credit(others int) int {
 // share returns the credit that our lane has whatever the others hold.
 func (in *intake) share() int { return in.credit(in.limits.total) }
 
+// weighed notes the weight of a cut. A flood leaves none light.
+func (in *intake) weighed(cut int) {
+	if cut < in.limits.cut/lightPart {
+		in.slowSince, in.flooded = time.Time{}, false
+	}
+}
+
 // waited notes how long the oldest of our batches in a cut had waited for it. A stall
-// makes one or two waits long, and a flood all of them.
+// makes a few waits long, and a flood all of them.
 func (in *intake) waited(wait time.Duration, now time.Time) {
 	switch {
 	case wait < longWait:
 		in.slowSince, in.flooded = time.Time{}, in.flooded && wait >= longWait/2
 	case in.slowSince.IsZero():
 		in.slowSince = now
-	case now.Sub(in.slowSince) >= longWait:
+	case now.Sub(in.slowSince) >= floodAfter:
 		in.flooded = true
 	}
 }

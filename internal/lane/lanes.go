@@ -189,6 +189,7 @@ func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 		if i := slices.IndexFunc(ordered, func(h *held) bool { return h.Lane == l.self }); i >= 0 {
 			l.intake.waited(now.Sub(ordered[i].arrived), now)
 		}
+		l.intake.weighed(weighHeld(ordered))
 		for _, peer := range l.intake.order(height, batches, l.own(ordered), l.own(stale)) {
 			l.shunned[peer] = now.Add(shunLife)
 		}

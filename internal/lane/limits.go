@@ -22,10 +22,13 @@ const (
 	// or it is refused although the next cuts have room.
 	leastCredit = 2 * time.Second
 	// In a flood all credit is a queue, and that much would make clients time out. So
-	// once batches have waited longWait to be ordered, cut after cut for as long again,
-	// the credit shrinks to floodPercent until the wait has halved.
+	// once batches have waited longWait to be ordered, cut after cut for floodAfter,
+	// the credit shrinks to floodPercent until the wait has halved, or a cut is light:
+	// under a quarter full.
 	longWait     = 2 * time.Second
+	floodAfter   = 4 * time.Second
 	floodPercent = 60
+	lightPart    = 4
 	// stuckAfter is how many cuts may pass a batch by before it stops counting
 	// against the credit of other lanes. Two may have been made before it came.
 	stuckAfter = 4
@@ -113,6 +116,13 @@ func weigh(tx *format.Tx) int { return max(len(tx.Bytes)+3, txWeight) }
 func weighAll(txs []*format.Tx) (weight int) {
 	for _, tx := range txs {
 		weight += weigh(tx)
+	}
+	return weight
+}
+
+func weighHeld(batches []*held) (weight int) {
+	for _, h := range batches {
+		weight += h.weight
 	}
 	return weight
 }

@@ -60,7 +60,6 @@ type pool struct {
 	all    map[format.Hash]*held
 	lanes  []laneState
 	weight int // of all unordered batches
-	stuck  int // of all lanes
 
 	cache       []*held // oldest first
 	cacheWeight int
@@ -140,7 +139,7 @@ func (p *pool) keep(b *format.Batch) *held {
 // order moves on to a height that ordered these batches. It returns the batches
 // that have left their lanes: those, and the stale ones.
 func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, stale []*held) {
-	p.height, p.stuck = height, 0
+	p.height = height
 	leaving := make(map[*held]bool, len(batches))
 	for _, b := range batches {
 		h := p.keep(b)
@@ -161,7 +160,7 @@ func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, st
 			case height >= h.height+p.limits.stale:
 				stale = append(stale, h)
 			case height >= h.height+stuckAfter:
-				lane.stuck, p.stuck = lane.stuck+h.weight, p.stuck+h.weight
+				lane.stuck += h.weight
 				return false
 			default:
 				return false
@@ -201,10 +200,14 @@ func shift[T any](queue *[]*T) *T {
 }
 
 // others returns the weight that counts against a lane's credit. It leaves out what
-// is stuck, or lanes that withhold or are invalid would use up the honest ones' room.
-func (p *pool) others(lane int) int {
-	own := &p.lanes[lane]
-	return p.weight - p.stuck - (own.weight - own.stuck)
+// is stuck or tainted, or faulty lanes would use up the honest ones' room.
+func (p *pool) others(lane int) (weight int) {
+	for i := range p.lanes {
+		if other := &p.lanes[i]; i != lane && !other.tainted {
+			weight += other.weight - other.stuck
+		}
+	}
+	return weight
 }
 
 // passedOver reports whether cuts have long left out a batch of the lane. Most

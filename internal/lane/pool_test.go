@@ -221,6 +221,47 @@ func TestLaneThatCutsPassOverStaysInDoubtAndIsCutSparingly(t *testing.T) {
 	}
 }
 
+// The limit on a doubted lane must not keep up the backlog that keeps it in doubt.
+func TestFramedLaneCatchesUpHoweverSlowTheHeights(t *testing.T) {
+	const perHeight, heights = 20, 12
+	p, rs := testPool(4)
+	txs, now := newTxs(1), epoch.Add(suspectAfter)
+	framed := newChain(3, (heights+1)*perHeight, txs)
+	p.limits.cut = doubtedPart * weighBatch(framed[0]) * perHeight * 3 / 4
+	p.addValid(framed[:perHeight]...)
+	rs.fetched[3] = now
+	for batches := range slices.Chunk(framed[perHeight:], perHeight) {
+		p.addValid(batches...)
+		for lane := range 3 {
+			p.addValid(newChain(lane, perHeight, txs)...)
+		}
+		r := rs.compose(p, now)
+		for from := range 3 {
+			rs.note(from, r, now)
+		}
+		p.order(p.height+1, p.named(p.cut(0, nil, rs, now)))
+	}
+	if p.weight != 0 {
+		t.Errorf("%d batches are left", len(p.lanes[3].unordered))
+	}
+}
+
+func TestTaintedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
+	p, rs := testPool(4)
+	txs := newTxs(1)
+	p.addValid(newChain(2, 100, txs)...)
+	honest := p.weight
+	p.addValid(newChain(3, 100, txs)...)
+	p.judge(p.extend(newChain(3, 1, txs)[0], epoch), false)
+	p.limits.cut = honest * 80 / 100
+	if cut := p.cut(0, nil, rs, epoch); len(cut) != 2 || cut[0].Count != 70 || cut[1].Count != 10 {
+		t.Errorf("cut %v", cut)
+	}
+	if got := p.others(0); got != honest {
+		t.Errorf("the others weigh %d, want %d", got, honest)
+	}
+}
+
 func TestGroups(t *testing.T) {
 	p, _ := testPool(3)
 	txs := newTxs(groupTxs / 4)
@@ -284,16 +325,20 @@ func TestIntakeKeepsItsCredit(t *testing.T) {
 func TestAFloodShrinksTheCreditAndAStallDoesNot(t *testing.T) {
 	limits := newLimits(4, 100*time.Millisecond, 100)
 	in, txs, now := newIntake(limits), newTxs(limits.most/txWeight), epoch
+	heavy := limits.cut / lightPart
 	for i, c := range []struct {
-		wait    time.Duration
-		percent int
+		wait         time.Duration
+		cut, percent int
 	}{
-		{5 * longWait, 100}, {longWait, 100}, {longWait - 1, 100}, // a stall
-		{longWait, 100}, {longWait, 100}, {longWait, floodPercent},
-		{longWait / 2, floodPercent}, {longWait/2 - 1, 100},
+		{5 * longWait, heavy, 100}, {longWait, heavy, 100}, {longWait - 1, heavy, 100}, // a stall
+		{longWait, heavy, 100}, {longWait, heavy, 100}, {longWait, heavy, floodPercent},
+		{longWait / 2, heavy, floodPercent}, {longWait/2 - 1, heavy, 100},
+		{longWait, heavy, 100}, {longWait, heavy - 1, 100}, // proposers that take little
+		{longWait, heavy, 100}, {longWait, heavy, 100}, {longWait, heavy, floodPercent}, {longWait, heavy - 1, 100},
 	} {
-		now = now.Add(longWait / 2)
+		now = now.Add(floodAfter / 2)
 		in.waited(c.wait, now)
+		in.weighed(c.cut)
 		if got := len(in.reserve(txs, 0, 0)); got != len(txs)*c.percent/100 {
 			t.Errorf("cut %d: credit for %d of %d", i, got, len(txs))
 		}
