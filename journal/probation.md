@@ -49,8 +49,9 @@ machines, and some were much slower than others, so the time of a standard-libra
 | Before | these two | 65 µs | **22,400** | **14,600** |
 | Probation, one fetch, lasting doubt, more credit | these two | 62 µs | 9,600 | 6,450 |
 | And early builds, the API's cure, the eighth | all | 73 µs | no verdict | no verdict |
+| And the cures in the next section | all | 73 µs | 5,900 | **16,900** |
 
-The cures in the next section came after these runs, and have unit tests but no run of this size behind them.
+The last run **failed** `lie` too, with 12,800 against 8,000. What was done about it is under [Two traps](#two-traps).
 
 ## What went wrong
 
@@ -65,7 +66,38 @@ proposers also pushed faulty ones off it.
 **More credit made a flood worse.** `overload.json` on 4 validators passed, with 72,640 receipts a second and 3.6 GiB, but
 1.9 million admitted transactions waited over 3 s. A stall makes one or two cuts late and a flood all of them, so credit now falls to
 1.2 s once a validator's own batches have waited 2 s, cut after cut.
-The one flood that was tried since, on a busy machine, starved its generator and gave no verdict.
+With that, it passed with 67,000 receipts a second, and 0.5 million waited over 3 s.
+
+## Two traps
+
+In the last run the faulty validators refused nearly everything, which costs a client 3 s. But honest ones refused a quarter too, and
+three attempts are too many. **We guessed wrong again**: that clients' retries had doubled the bytes received. Only 50,000 to 55,000 signatures
+a second were verified, and the extra bytes fit what the wedged faulty lanes sent again. So we made a scale model on one machine, of 16 validators with
+one core each and a quarter of the capacity, and logged every lane at every height.
+
+1. **An honest lane that was framed fell ever further behind.** It shared the eighth with five faulty ones, and got 300 transactions of a cut
+   in which its neighbours got 1,400. Now a doubted lane also gets what the median lane offers, if the cut has room.
+2. **Stalls passed for a flood.** Credit fell to 60% just when a backlog had to fit, and stayed there, since waits never fell under 1 s. Now the long
+   waits must last 4 s, and any cut under a quarter full ends the flood.
+3. Lanes that have sent an invalid batch take no credit from the others, and share an eighth of a cut, however many lanes are doubted.
+
+With a 160 ms round trip, the model's block intervals were near the failed run's: 720 ms in `inject` and 420 in `lie`, against 701 and 494.
+The phases were shortened. Each row is one run, and the p99 is in ms.
+
+| Code | tx/s | `inject` | `lie` | Honest validators' refusals in both |
+|---|---|---|---|---|
+| Before | 13,000 | 7,500 | 4,760 | 73,440 |
+| After | 13,000 | 6,200 | 4,720 | 7,261 |
+| Before | 14,000 | 7,100 | 4,920 | 10,016 |
+| After | 14,000 | 5,750 | 5,050 | 1,105 |
+
+**The model never failed as the large run did**, so it does not prove the cure. At 80 ms and 14,500 tx/s, a version that gave doubted lanes the median
+even in a full cut was worse than before in `inject`: 7,500 against 5,800. The flood of `overload.json` passed on 4 validators, with 85,000
+receipts a second, and 0.33 million waited over 3 s.
+
+**Unwedging the faulty lanes made it worse.** A cut takes a lane's four oldest chains, so stray batches block its traffic, until
+`lie` is half over or later. With the heaviest chain always among the four, those lanes admitted again, too slowly for their clients,
+and took up to half of a full cut. `inject` went from 5,450 to 8,900 at 12,000 tx/s and 80 ms. It was taken out.
 
 ## What is left
 
@@ -73,6 +105,9 @@ The p99 cannot fall below 3 s plus a second attempt. Clients choose their first 
 
 Fetching what others report was not built. Batches are not signed, so a liar could have everyone fetch and verify what it invents in
 another's name, and a lane that sends to one peer would still not be ordered.
+
+A retry is batched again although its first copy may wait in another lane. A lane that injects only valid replays is not tainted, and one that is
+stays so until the node restarts.
 
 A faulty proposer that delivers slowly but in time is never blamed. One that fails at every sixth turn stays mostly free.
 Probation was not measured with 100 validators, where the first turn of each of 33 costs the whole wait.
