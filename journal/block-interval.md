@@ -22,7 +22,7 @@ come twice as often, which doubles the messages, and no idle time is left to abs
 
 Over the full five minutes, later and on slower machines, 250 ms gave a p99 of 760 ms.
 
-250 ms is the default. It leaves a little slack, and costs:
+250 ms became the default, until [early builds](early-build.md) made it 125. It leaves a little slack, and costs:
 
 - a fifth more CPU, from smaller groups of signatures, less sharing among a block's writes, and four times the votes;
 - more heights in memory, since reads now reach 30 s back and not just 64 heights;
@@ -58,8 +58,8 @@ every other vote is needed. A verifier's wait now grows with the megablock. The 
 **It still missed at that rate**, and passed at 36,000. We blamed lanes that withhold from just too few peers to be doubted.
 That was a wrong guess: [probation.md](probation.md) has the causes, and the credit as it is now.
 
-## Next
+## Since then
 
-The p99 is now 40 ms to the validator, up to 50 for a batch, 45 to spread and verify it, up to 250 for a cut, 67 to
-build, 145 to decide and 40 back. Building the next megablock while this one is voted on would bring the period down to
-about 150 ms, and the p99 by about 100. It needs ordering on top of an undecided state, and has not been built.
+A height no longer waits for its build, and takes 130 to 140 ms. The default is 125 ms, just under that, so validators 80 ms apart go as fast
+as their votes, and nearer ones do not spend their CPU on tiny blocks. On 100 validators it gives a p99 of 510 ms for 44.8 µs a transaction,
+against 1,450 ms for 31.7 µs with one-second blocks. A lane's batch period no longer follows the interval.

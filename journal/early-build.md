@@ -33,8 +33,30 @@ The p99 also stopped following the machine's mood, since a slow build now eats s
 Our first thought was to begin as soon as possible, on acceptance. That is wrong whenever the build is short: the cut is
 made two trips before the proposal can leave, and all that arrives meanwhile waits a height. The best moment is one build
 before the decision. An estimate of that from the time of acceptance is 40 ms off whenever the proposer was in the same
-region, but a validator's own precommit comes one trip before the decision wherever it is. So the build begins there, or on
-acceptance if this validator's last build took over one and a half trips, where the two cost the same on paper.
+region, but a validator's own precommit comes one trip before the decision wherever it is. So at first the build began there, or on
+acceptance if this validator's last build had taken over one and a half trips.
+
+That was right for 4 validators, and too crude for 100. A build there takes 50 to 70 ms, so each height waited for the difference from a trip. And
+a validator's last build is 15 s old or has never happened, so under a rising load nearly all began late. Now the build begins one build before the
+decision is expected (`906e569`), and a slow last height counts as a sign of a long build. On 100 four-core virtual machines, one run each:
+
+| | 30,000 tx/s: height, p50, p99 | 60,000 | 75,000 |
+|---|---|---|---|
+| At the precommit, or on acceptance (`d95967d`; `b6a6820` for the higher rates) | 158, 428, 670 ms | 238, 595, 1,270 | 536, 1,190, 3,140 |
+| One build before the decision (`023723a`) | 139, 386, 510 ms | 164, 448, 710 | 211, 525, 1,340 |
+
+The credit is not all its own. The same machines were a tenth faster by then, and reports had stopped causing writes of their own (below). On 4 validators
+at 45,000 tx/s, where a build takes about one trip, the two rules cannot be told apart: 525, 474 and 464 ms against 470, 468 and 466.
+
+## A batch just in time: no gain
+
+With 100 validators a transaction waits up to 50 ms for its batch. The next cut comes about one trip after a proposal arrives, so we had each
+validator send its batch at that moment (`57d2134`), and expected 20 ms off the median. It was 434 ms with that and 428 without, in two runs of 30 s,
+with 4% more packets. The p99 was 600 against 670, but the longer runs with it had 5 s stretches on either side of both. Our guess is that a batch
+which arrives with the prevotes is not verified in time for the cut. It was removed (`a54db06`).
+
+Counting those writes found something better: 33 a second to each peer, for 20 batches. Reports were to ride on batches, but waited at most 40 ms
+for one that comes every 50. They now wait for the mesh's second tick, and a validator sends 7,450 packets a second, not 9,550.
 
 ## Two traps
 

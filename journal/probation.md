@@ -50,8 +50,10 @@ machines, and some were much slower than others, so the time of a standard-libra
 | Probation, one fetch, lasting doubt, more credit | these two | 62 µs | 9,600 | 6,450 |
 | And early builds, the API's cure, the eighth | all | 73 µs | no verdict | no verdict |
 | And the cures in the next section | all | 73 µs | 5,900 | **16,900** |
+| And those under [Two traps](#two-traps) (`023723a`), with equal and unequal power | all | 53 and 49 µs | 5,650 and 5,850 | 4,180 and 4,280 |
 
-The last run **failed** `lie` too, with 12,800 against 8,000. What was done about it is under [Two traps](#two-traps).
+The run before the last two **failed** `lie` too, with 12,800 against 8,000. The last two passed everything, but on faster machines, so they do not
+show how much of that is the cure.
 
 ## What went wrong
 
@@ -70,7 +72,7 @@ With that, it passed with 67,000 receipts a second, and 0.5 million waited over 
 
 ## Two traps
 
-In the last run the faulty validators refused nearly everything, which costs a client 3 s. But honest ones refused a quarter too, and
+In the run that failed `lie` the faulty validators refused nearly everything, which costs a client 3 s. But honest ones refused a quarter too, and
 three attempts are too many. **We guessed wrong again**: that clients' retries had doubled the bytes received. Only 50,000 to 55,000 signatures
 a second were verified, and the extra bytes fit what the wedged faulty lanes sent again. So we made a scale model on one machine, of 16 validators with
 one core each and a quarter of the capacity, and logged every lane at every height.
