@@ -36,16 +36,17 @@ before the decision. An estimate of that from the time of acceptance is 40 ms of
 region, but a validator's own precommit comes one trip before the decision wherever it is. So at first the build began there, or on
 acceptance if this validator's last build had taken over one and a half trips.
 
-That was right for 4 validators, and too crude for 100. A build there takes 50 to 70 ms, so each height waited for the difference from a trip. And
+That was right for 4 validators, and too crude for 100. A build there took 50 to 70 ms, so each height waited for the difference from a trip. And
 a validator's last build is 15 s old or has never happened, so under a rising load nearly all began late. Now the build begins one build before the
 decision is expected (`906e569`), and a slow last height counts as a sign of a long build. On 100 four-core virtual machines, one run each:
 
 | | 30,000 tx/s: height, p50, p99 | 60,000 | 75,000 |
 |---|---|---|---|
-| At the precommit, or on acceptance (`d95967d`; `b6a6820` for the higher rates) | 158, 428, 670 ms | 238, 595, 1,270 | 536, 1,190, 3,140 |
+| At the precommit, or on acceptance (`d95967d`; `b6a6820` for the higher rates) | 158, 428, 670 ms | 238, 595, 1,280 | 536, 1,190, 3,140 |
 | One build before the decision (`023723a`) | 139, 386, 510 ms | 164, 448, 710 | 211, 525, 1,340 |
 
-The credit is not all its own. The same machines were a tenth faster by then, and reports had stopped causing writes of their own (below). On 4 validators
+The credit is not all its own. The same machines were a tenth faster by then, and reports had stopped causing writes of their own (below). The mean build
+at 30,000 tx/s fell from 58 to 32 ms, more than the machines explain, and the runs differ in length. On 4 validators
 at 45,000 tx/s, where a build takes about one trip, the two rules cannot be told apart: 525, 474 and 464 ms against 470, 468 and 466.
 
 ## A batch just in time: no gain
@@ -63,7 +64,8 @@ for one that comes every 50. They now wait for the mesh's second tick, and a val
 - A transcript names a bundle by its position, and a step was known by its cut and transcript. On top of two rival
   megablocks the same position is two bundles, so a result would have been reused for other legs. Steps are now known by
   the bundles' IDs too. `TestEarlyWorkOnALosingMegablockIsNotReused` commits a wrong root without that.
-- An ABCI application may run only what is decided, and a tentative height offers it a segment that is not. It runs nothing early.
+- An ABCI application may run only what is decided, and a tentative height offers it a segment that is not. It runs nothing early,
+  so its segments settle at least two heights after their cut, not one. That delay was not measured.
 
 The first test of the engine's side passed with the check that it was meant for taken out: among four validators the
 proposer of round 1 is nearly always that of the next height, and proposing dropped the stale build by accident.
