@@ -147,6 +147,9 @@ func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batch
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, run := range cut {
+		if c.batches[run.Tip] == nil {
+			return nil, errors.New("no such batch")
+		}
 		batches = append(batches, c.batches[run.Tip])
 	}
 	return batches, nil
