@@ -5,8 +5,9 @@
 // been verified up to precommits of more than two thirds of the voting power.
 // What cannot be proven, such as that a transaction was never ordered, is
 // believed only from more than a third of the power, and that one only with their
-// signatures. The client verifies the height of every read, remembers the
-// highest, and accepts no read from below it.
+// signatures. A dry run and the answer of a named query are one node's word. The
+// client verifies the height of every read, remembers the highest, and accepts no
+// read from below it.
 //
 // A transaction takes effect at most once. Retries send the same bytes, and the
 // client signs anew only when the earlier signing can never run.

@@ -177,28 +177,30 @@ func (c *Client) confirm(ctx context.Context, l *link, height format.Height) err
 // A Query asks an application for the value of Key or, if that is empty, for
 // the answer of the named query Call. Applications written on appkit take a
 // [format.EncodeCall] for either.
+//
+// Only a key's value can be proven. The answer of a named query is computed by
+// code that the client does not have, so it is one node's word.
 type Query struct {
 	Application string
 	Key, Call   []byte
-	// Unproven takes one node's word for the value, for applications that give no
-	// proofs. The height is still verified.
+	// Unproven takes one node's word for a key too, for applications that give no
+	// proofs.
 	Unproven bool
 }
 
+func (q Query) provable() bool { return len(q.Key) > 0 && !q.Unproven }
+
 // An Answer is the reply to a [Query].
 type Answer struct {
+	// Height is one that the network has committed, even if Value is not proven.
 	Height format.Height
-	// Value is a key's proven value, or nil if it is proven absent. For a named
-	// query it is the node's own computation, and only the Reads behind it are
-	// proven.
+	// Value is nil if the key is absent.
 	Value []byte
-	Reads []Read
-	// Certificate is nil if the query was Unproven.
+	// Certificate is set if and only if Value is verified. Proof is then the
+	// ICS-23 proof that leads to the application's root in it.
 	Certificate *Certificate
+	Proof       []byte
 }
-
-// A Read is a key's value, or nil for its absence, with the ICS-23 proof.
-type Read struct{ Key, Value, Proof []byte }
 
 // Query reads an application's state.
 func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, error) {
@@ -211,7 +213,7 @@ func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, er
 	if request.Question = (&apiv1.QueryRequest_Key{Key: q.Key}); len(q.Key) == 0 {
 		request.Question = &apiv1.QueryRequest_Call{Call: q.Call}
 	}
-	if !q.Unproven {
+	if q.provable() {
 		request.Proof = r.proof()
 	}
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Answer, error) {
@@ -232,23 +234,23 @@ func (r reading) answer(q Query, part format.Part, reply *apiv1.QueryResponse) (
 	if err := r.check(reply.GetHeight()); err != nil {
 		return nil, err
 	}
-	if q.Unproven {
+	if !q.provable() {
 		return a, nil
 	}
-	var err error
-	if a.Certificate, err = r.certificate(reply.GetHeight(), reply.GetCertificate().GetEncoding()); err != nil {
-		return nil, err
-	}
-	sub, _ := a.Certificate.Manifest.SubBlock(part)
-	for _, read := range reply.GetReads() {
-		if err := proof.Verify(sub.Root, read.GetKey(), read.GetValue(), read.GetProof()); err != nil {
-			return nil, unverifiable("%s at height %d: %w", q.Application, a.Height, err)
-		}
-		a.Reads = append(a.Reads, Read{Key: read.GetKey(), Value: nilIfEmpty(read.GetValue()), Proof: read.GetProof()})
-	}
-	if len(q.Key) > 0 && (len(a.Reads) != 1 || !bytes.Equal(a.Reads[0].Key, q.Key) || !bytes.Equal(a.Reads[0].Value, a.Value)) {
+	reads := reply.GetReads()
+	if len(reads) != 1 || !bytes.Equal(reads[0].GetKey(), q.Key) || !bytes.Equal(reads[0].GetValue(), a.Value) {
 		return nil, unverifiable("the proof is not for the key that was asked and the value that was given")
 	}
+	certificate, err := r.certificate(reply.GetHeight(), reply.GetCertificate().GetEncoding())
+	if err != nil {
+		return nil, err
+	}
+	sub, _ := certificate.Manifest.SubBlock(part)
+	if err := proof.Verify(sub.Root, q.Key, a.Value, reads[0].GetProof()); err != nil {
+		return nil, unverifiable("%s at height %d: %w", q.Application, a.Height, err)
+	}
+	a.Certificate = certificate
+	a.Proof = reads[0].GetProof()
 	return a, nil
 }
 

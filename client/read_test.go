@@ -250,3 +250,27 @@ func TestDryRunSendsNoSignature(t *testing.T) {
 		t.Errorf("got %+v, %v", trace, err)
 	}
 }
+
+// The liar's reads are all proven, and say nothing about its answer.
+func TestANamedQueryIsNeverCertified(t *testing.T) {
+	for name, forge := range map[string]func(*apiv1.QueryResponse){
+		"with no reads":   func(r *apiv1.QueryResponse) { r.Value, r.Reads = []byte("x"), nil },
+		"with true reads": func(r *apiv1.QueryResponse) { r.Value = []byte("x") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := written(t)
+			n.corrupt(t, func(m proto.Message) {
+				lie(func(r *apiv1.QueryRequest) {
+					r.Question = &apiv1.QueryRequest_KeyText{KeyText: "note b"}
+					r.Proof = &apiv1.Proof{}
+				})(m)
+				lie(forge)(m)
+			})
+			q := client.Query{Application: apitest.Notes, Call: format.EncodeCall("total")}
+			a, err := n.client().Query(t.Context(), q, client.ReadOptions{Route: fromFirst})
+			if err != nil || string(a.Value) != "x" || a.Certificate != nil {
+				t.Errorf("got %+v, %v; want the liar's word, and no certificate", a, err)
+			}
+		})
+	}
+}

@@ -98,7 +98,7 @@ func tourTheCommands(t *testing.T, in func(line string) []string) {
 	sent := runJSON[receiptJSON](t, in("tx --from alice"+bundle)...)
 	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --min-height ", sent.Height))...), " 700 0 0 0 ")
 	wantText(t, run(t, in(fmt.Sprint("query lending account @dave --height ", sent.Height-1))...), "no such key")
-	wantText(t, run(t, in("query --call ledger balance @dave USD")...), "computed from")
+	wantText(t, run(t, in("query --call ledger balance @dave USD")...), "one node's word")
 	wantText(t, run(t, in(fmt.Sprint("block ", sent.Height))...), sent.ID, "@alice", bundle)
 	wantText(t, run(t, in(fmt.Sprint("roots ", sent.Height))...), "loyalty", "(combined)")
 	if found := runJSON[receiptJSON](t, in("receipt "+sent.ID)...); found.Status != "applied" || found.Height != sent.Height {

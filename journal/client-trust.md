@@ -34,6 +34,15 @@ is treated as a liar. At first that refusal could still come out, as the last se
 would sign anew while the liar held the bytes. It is now reported as a reply that does not verify. It cannot check "query rejected" or "pruned", so it asks on until a third agrees or its tries run out.
 Hints such as `retry_after_ms` are shown to the caller and not obeyed, since a liar chooses them.
 
+## Named queries
+
+At first the client checked the proofs of the reads behind a named query, and the command printed "verified: only the state that it was computed from". An attack on it
+sent an invented balance with no reads at all, and got that line. Asking for at least one read would mend nothing, since the liar chooses the reads, and nothing ties them to the answer.
+
+- **Run the query again on the proven reads.** That proves it, but needs the application's code in the client, and applications are programs in any language.
+- **Ask until more than a third of the power agrees**, as `Lookup` does. That is 34 calls at 100 validators, and unsigned, so no proof without TLS.
+- **Call it one node's word.** This was built. `Answer.Certificate` is set exactly when the value is proven, and the command prints a `verified` line for dry runs and fates too.
+
 ## Heights
 
 Only a verified certificate raises the client's height. A liar can still offer an old one to a new client, whose first transaction then expires on

@@ -16,12 +16,10 @@ import (
 )
 
 type answerView struct {
-	Height format.Height `json:"height"`
-	Found  bool          `json:"found"`
-	Value  string        `json:"value"`
-	// Computed marks the answer of a named query: only the reads behind it are proven.
-	Computed bool       `json:"computed,omitempty"`
-	Verified *proofView `json:"verified"`
+	Height   format.Height `json:"height"`
+	Found    bool          `json:"found"`
+	Value    string        `json:"value"`
+	Verified *proofView    `json:"verified"`
 }
 
 func (v answerView) writeText(w io.Writer) {
@@ -29,15 +27,7 @@ func (v answerView) writeText(w io.Writer) {
 	if !v.Found {
 		value = "none: there is no such key (for a named query, add --call)"
 	}
-	fmt.Fprintf(w, "value\t%s\nheight\t%d\n", value, v.Height)
-	switch {
-	case v.Verified == nil:
-		fmt.Fprintf(w, "verified\tno: this is one node's word\n")
-	case v.Computed:
-		fmt.Fprintf(w, "verified\tonly the state that it was computed from: %s\n", v.Verified)
-	default:
-		fmt.Fprintf(w, "verified\t%s\n", v.Verified)
-	}
+	fmt.Fprintf(w, "value\t%s\nheight\t%d\nverified\t%s\n", value, v.Height, v.Verified)
 }
 
 func (c *cli) queryCommand() *cobra.Command {
@@ -47,7 +37,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	)
 	cmd := c.asks(&cobra.Command{
 		Use:   "query APPLICATION KEY [ARGUMENT...]",
-		Short: "Read an application's state, and verify the proof",
+		Short: "Read an application's state, and verify a key's proof",
 		Long:  "A key is written like a leg of 'megablock tx'. docs/applications.md lists the keys and queries of the twelve.",
 		Example: `  megablock query ledger account @alice
   megablock query --height 12 exchange pool 0
@@ -74,10 +64,10 @@ func (c *cli) queryCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return answerView{answer.Height, call || answer.Value != nil, s.accounts.valueText(answer.Value), call, s.proof(answer.Certificate)}, nil
+		return answerView{answer.Height, call || answer.Value != nil, s.accounts.valueText(answer.Value), s.proof(answer.Certificate)}, nil
 	})
 	registerHeights(cmd, &options)
-	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key")
+	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")
 	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")
 	return cmd
 }

@@ -183,7 +183,7 @@ func registerHeights(cmd *cobra.Command, o *client.ReadOptions) {
 	cmd.MarkFlagsMutuallyExclusive("height", "min-height")
 }
 
-// A proofView says whose signatures were checked.
+// A proofView says whose signatures were checked. It is nil for what has no proof.
 type proofView struct {
 	Root       format.Hash `json:"combined_root"`
 	Signers    []string    `json:"signers"`
@@ -204,6 +204,9 @@ func (s *session) proof(certificate *client.Certificate) *proofView {
 }
 
 func (p *proofView) String() string {
+	if p == nil {
+		return "no: this is one node's word"
+	}
 	return fmt.Sprintf("root %.12s, signed by %d validators with %d of %d voting power", p.Root, len(p.Signers), p.Power, p.TotalPower)
 }
 

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -107,11 +110,20 @@ func viewOutcome(o format.Outcome) outcomeView {
 	return v
 }
 
+// outcomeText quotes a reason that could otherwise pass for further lines of output.
+func (v outcomeView) outcomeText() string {
+	o := v.outcome
+	if strings.ContainsFunc(o.Reason, unicode.IsControl) {
+		o.Reason = strconv.Quote(o.Reason)
+	}
+	return o.String()
+}
+
 func (v outcomeView) failure() error {
 	if v.outcome.Status == format.Applied {
 		return nil
 	}
-	return fmt.Errorf("the transaction changed nothing: %s", v.outcome)
+	return fmt.Errorf("the transaction changed nothing: %s", v.outcomeText())
 }
 
 type receiptView struct {
@@ -138,13 +150,14 @@ func (v receiptView) writeText(w io.Writer) {
 	for i, leg := range v.Legs {
 		fmt.Fprintf(w, "leg %d\t%s\n", i, leg)
 	}
-	fmt.Fprintf(w, "outcome\t%s\nheight\t%d\nverified\t%s\n", v.outcome, v.Height, v.Verified)
+	fmt.Fprintf(w, "outcome\t%s\nheight\t%d\nverified\t%s\n", v.outcomeText(), v.Height, v.Verified)
 }
 
 type traceView struct {
 	outcomeView
-	Height format.Height  `json:"height"`
-	Legs   []legTraceView `json:"legs"`
+	Height   format.Height  `json:"height"`
+	Legs     []legTraceView `json:"legs"`
+	Verified *proofView     `json:"verified"` // always nil
 }
 
 type legTraceView struct {
@@ -191,7 +204,7 @@ func (v traceView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "  purse\t%s\n", leg.Purse)
 		}
 	}
-	fmt.Fprintf(w, "dry run\t%s\nheight\t%d\n", v.outcome, v.Height)
+	fmt.Fprintf(w, "dry run\t%s\nheight\t%d\nverified\t%s\n", v.outcomeText(), v.Height, v.Verified)
 }
 
 // A signedView is the JSON form of the API's SubmitRequest.
@@ -215,15 +228,21 @@ func (s *session) signOnly(ctx context.Context, t client.Transaction) (view, err
 
 // A fateView describes a transaction that has no receipt.
 type fateView struct {
-	ID      format.ID     `json:"id"`
-	Status  string        `json:"status"`
-	Height  format.Height `json:"height"`
-	Certain bool          `json:"certain"`
-	Advice  string        `json:"advice"`
+	ID       format.ID     `json:"id"`
+	Status   string        `json:"status"`
+	Height   format.Height `json:"height"`
+	Certain  bool          `json:"certain"`
+	Advice   string        `json:"advice"`
+	Verified *proofView    `json:"verified"` // always nil
 }
 
 func (v fateView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "id\t%s\nstatus\t%s as of height %d\nadvice\t%s\n", v.ID, v.Status, v.Height, v.Advice)
+	witnesses := "at most"
+	if v.Certain {
+		witnesses = "more than"
+	}
+	fmt.Fprintf(w, "id\t%s\nstatus\t%s as of height %d\n", v.ID, v.Status, v.Height)
+	fmt.Fprintf(w, "verified\tno: this is the word of %s a third of the voting power\nadvice\t%s\n", witnesses, v.Advice)
 }
 
 func (c *cli) receiptCommand() *cobra.Command {

@@ -290,6 +290,23 @@ func TestReadsAreNeverStale(t *testing.T) {
 	}
 }
 
+func TestFinalReceiptsWaitForTheLeastHeight(t *testing.T) {
+	chain, node := start(t)
+	tx := chain.Sign(0, 5, sink)
+	chain.Offer(tx)
+	height := uint64(chain.Commit(apitest.Plan{}))
+	for _, ids := range [][]string{{tx.ID.String()}, nil} {
+		lookUp := func(least uint64) (uint64, error) {
+			return heightOf(node.Service.GetReceipts(t.Context(), connect.NewRequest(&apiv1.GetReceiptsRequest{Ids: ids, MinHeight: least})))
+		}
+		_, err := lookUp(height + 1)
+		wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
+		if got, err := lookUp(height); err != nil || got != height {
+			t.Errorf("got height %d, %v; want %d", got, err, height)
+		}
+	}
+}
+
 func heightOf[T any, P interface {
 	*T
 	GetHeight() uint64

@@ -105,6 +105,16 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		deadline = time.Now().Add(maxHeightWait)
 		lapses   [][]byte
 	)
+	// The reply states the node's height, even if it holds nothing that could be stale.
+	err = s.awaitHistory(ctx, least, deadline, reads, func() error {
+		if s.height() < least {
+			return history.ErrNotYet
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	for _, text := range request.Msg.GetIds() {
 		var id format.ID
 		if err := id.UnmarshalText([]byte(text)); err != nil {
