@@ -33,7 +33,7 @@ func (c *Client) Sign(t Transaction) (*format.Tx, error) {
 		return nil, errors.New("the transaction has no valid key")
 	}
 	return format.Draft{
-		Network: c.genesis.Network,
+		Genesis: c.genesisHash,
 		Salt:    rand.Uint64(),
 		Expiry:  c.Height() + (c.genesis.Window+1)/2,
 		Legs:    t.Legs,
@@ -153,7 +153,7 @@ func (c *Client) await(ctx context.Context, first *format.Tx, sign func() (*form
 // transaction itself.
 func (c *Client) admissible(encoded []byte) bool {
 	tx, err := format.ParseTx(encoded)
-	if err != nil || tx.Network() != c.genesis.Network {
+	if err != nil || tx.Genesis() != c.genesisHash {
 		return false
 	}
 	for _, leg := range tx.Legs {

@@ -25,19 +25,21 @@ func TestBadRequestsDisturbNothing(t *testing.T) {
 	stop := b.keepPaying()
 
 	sign := func(change func(*format.Draft)) []byte {
-		draft := format.Draft{Network: n.genesis.Network, Expiry: height + n.genesis.Window/2, Legs: tip().Legs}
+		draft := format.Draft{Genesis: n.genesis.Hash(), Expiry: height + n.genesis.Window/2, Legs: tip().Legs}
 		change(&draft)
 		tx, err := draft.Sign(alice)
 		check(t, err)
 		return slices.Clone(tx.Bytes)
 	}
+	successor := *n.genesis // the same in all but its time
+	successor.Time = successor.Time.Add(time.Hour)
 	forged := sign(func(*format.Draft) {})
 	forged[len(forged)-10] ^= 1
 	for want, tx := range map[apiv1.ErrorCode][]byte{
 		apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE:       forged,
 		apiv1.ErrorCode_ERROR_CODE_MALFORMED:           []byte("not a transaction"),
 		apiv1.ErrorCode_ERROR_CODE_TOO_LARGE:           append(sign(func(*format.Draft) {}), make([]byte, format.MaxTxBytes)...),
-		apiv1.ErrorCode_ERROR_CODE_WRONG_NETWORK:       sign(func(d *format.Draft) { d.Network = "elsewhere" }),
+		apiv1.ErrorCode_ERROR_CODE_WRONG_NETWORK:       sign(func(d *format.Draft) { d.Genesis = successor.Hash() }),
 		apiv1.ErrorCode_ERROR_CODE_EXPIRED:             sign(func(d *format.Draft) { d.Expiry = 1 }),
 		apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR:      sign(func(d *format.Draft) { d.Expiry = 1 << 40 }),
 		apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION: sign(func(d *format.Draft) { d.Legs = []format.Leg{client.Leg("casino", "bet")} }),

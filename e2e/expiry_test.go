@@ -62,7 +62,7 @@ func (s *submission) await(t *testing.T) *client.Receipt {
 // beginExpiring sends a transaction that expires at a height, and lets the client
 // sign it anew when it sees fit.
 func (n *network) beginExpiring(tx client.Transaction, expiry format.Height) *submission {
-	first, err := format.Draft{Network: n.genesis.Network, Salt: rand.Uint64(), Expiry: expiry, Legs: tx.Legs}.Sign(tx.Key)
+	first, err := format.Draft{Genesis: n.genesis.Hash(), Salt: rand.Uint64(), Expiry: expiry, Legs: tx.Legs}.Sign(tx.Key)
 	check(n.t, err)
 	return begin(n.client, client.Submission{Bytes: first.Bytes, Sign: func() (*format.Tx, error) { return n.client.Sign(tx) }})
 }

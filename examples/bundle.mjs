@@ -4,24 +4,11 @@
 //   node bundle.mjs GENESIS.json KEY_FILE ADDRESS
 import { createHash, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
 import { readFileSync } from "node:fs";
-
-const join = (...parts) => Buffer.concat(parts.flat().map((part) => Buffer.from(part)));
-const hex = (digits) => Buffer.from(digits, "hex");
-
-// Primitives. Amounts have 64 bits, so every integer is a BigInt.
-const u64be = (n) => hex(n.toString(16).padStart(16, "0"));
-const uint = (n) => (n < 128n ? Buffer.of(Number(n)) : join(Buffer.of(Number(n & 127n) | 128), uint(n >> 7n)));
-const bytes = (data) => join(uint(BigInt(Buffer.byteLength(data))), data);
-const list = (items) => join(uint(BigInt(items.length)), items);
-
-// Calls.
-const number = (n) => join(Buffer.of(1), uint(n));
-const text = (s) => join(Buffer.of(2), bytes(s));
-const address = (digits) => join(Buffer.of(3), hex(digits));
-const leg = (application, method, ...values) => join(bytes(application), bytes(join(bytes(method), values)));
+import { address, bytes, genesisHash, hex, join, leg, list, number, text, u64be } from "./encoding.mjs";
 
 const [genesisFile, keyFile, payee] = process.argv.slice(2);
-const genesis = JSON.parse(readFileSync(genesisFile, "utf8"));
+const genesisText = readFileSync(genesisFile, "utf8");
+const genesis = JSON.parse(genesisText);
 
 // A key file holds the seed in hexadecimal. Node.js wants it inside PKCS #8.
 const pkcs8 = hex("302e020100300506032b657004220420" + readFileSync(keyFile, "utf8").trim());
@@ -46,7 +33,7 @@ const legs = [
 ];
 const { height = 0 } = await call("GetStatus", {});
 const expiry = u64be(BigInt(height) + BigInt(genesis.window) / 2n);
-const signed = join("T", sender, randomBytes(8), expiry, bytes(genesis.network), list(legs), bytes("a memo"));
+const signed = join("T", sender, randomBytes(8), expiry, genesisHash(genesisText), list(legs), bytes("a memo"));
 
 // The ID is known before sending: with it, a lost reply can be asked for again.
 console.log(join(expiry, createHash("sha256").update(signed).digest().subarray(0, 24)).toString("hex"));

@@ -30,6 +30,7 @@ const (
 	tagTranscript = 'S'
 	tagManifest   = 'M'
 	tagLapse      = 'L'
+	// 'G' is the genesis, which package genesis encodes.
 )
 
 // Limits that are part of the formats.

@@ -25,9 +25,9 @@ var (
 	key  = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
 	call = format.EncodeCall("transfer", format.Address{0: 2}.Value(), format.Text("USD"), format.Uint(300), format.Bytes([]byte{0xff}))
 
-	single = must.Get(format.Draft{Network: "tidewater", Salt: 7, Expiry: 60, Legs: []format.Leg{{App: "ledger", Call: call}}}.Sign(key))
+	single = must.Get(format.Draft{Genesis: format.Hash{0: 6}, Salt: 7, Expiry: 60, Legs: []format.Leg{{App: "ledger", Call: call}}}.Sign(key))
 	bundle = must.Get(format.Draft{
-		Network: "tidewater", Salt: 8, Expiry: 300, Memo: []byte("memo"),
+		Genesis: format.Hash{0: 6}, Salt: 8, Expiry: 300, Memo: []byte("memo"),
 		Legs: []format.Leg{{App: "lending", Call: []byte{1}}, {App: "exchange", Call: []byte{2}}},
 	}.Sign(key))
 	batch = format.NewBatch(3, 1, format.Hash{0: 9}, []*format.Tx{single, bundle})
@@ -116,8 +116,8 @@ func fuzzCanonical[T any](f *testing.F, parse func([]byte) (T, error), encode fu
 func FuzzTx(f *testing.F) {
 	fuzzCanonical(f, format.ParseTx, func(tx *format.Tx) []byte {
 		tx.Verify()
-		// Signing the same network and legs must give the same bytes up to the memo.
-		again := must.Get(format.Draft{Network: tx.Network(), Expiry: tx.ID.Expiry(), Legs: tx.Legs}.Sign(key)).Signed()
+		// Signing the same genesis and legs must give the same bytes up to the memo.
+		again := must.Get(format.Draft{Genesis: tx.Genesis(), Expiry: tx.ID.Expiry(), Legs: tx.Legs}.Sign(key)).Signed()
 		const expiryAt = 41
 		return slices.Concat(tx.Bytes[:expiryAt], again[expiryAt:len(again)-1], tx.Bytes[len(again)-1:])
 	}, single.Bytes, bundle.Bytes)
@@ -186,11 +186,10 @@ func TestSignatureCoversEveryByte(t *testing.T) {
 func TestDraftLimits(t *testing.T) {
 	leg := format.Leg{App: "ledger"}
 	for want, draft := range map[string]format.Draft{
-		"no legs":              {Network: "n"},
-		"too many legs":        {Network: "n", Legs: slices.Repeat([]format.Leg{leg}, format.MaxLegs+1)},
-		"bad network name":     {Network: "a b", Legs: []format.Leg{leg}},
-		"bad application name": {Network: "n", Legs: []format.Leg{{}}},
-		"bytes, not":           {Network: "n", Legs: []format.Leg{leg}, Memo: make([]byte, format.MaxTxBytes)},
+		"no legs":              {},
+		"too many legs":        {Legs: slices.Repeat([]format.Leg{leg}, format.MaxLegs+1)},
+		"bad application name": {Legs: []format.Leg{{}}},
+		"bytes, not":           {Legs: []format.Leg{leg}, Memo: make([]byte, format.MaxTxBytes)},
 	} {
 		if _, err := draft.Sign(key); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

@@ -21,8 +21,9 @@ const (
 	senderAt   = 1
 	saltAt     = senderAt + len(Address{})
 	expiryAt   = saltAt + 8
-	networkAt  = expiryAt + 8
-	minTxBytes = networkAt + ed25519.SignatureSize
+	genesisAt  = expiryAt + 8
+	legsAt     = genesisAt + len(Hash{})
+	minTxBytes = legsAt + ed25519.SignatureSize
 )
 
 // A Leg is one call to one application. The node never looks inside Call.
@@ -38,7 +39,9 @@ func (l Leg) append(b []byte) []byte {
 
 // A Draft is a transaction before it is signed.
 type Draft struct {
-	Network string
+	// Genesis is the hash of the network's genesis. Its name would not do: a new
+	// genesis may keep the name, and its heights start again.
+	Genesis Hash
 	// Salt tells apart transactions that are otherwise equal.
 	Salt uint64
 	// Expiry is the last height that may order the transaction, and the last
@@ -59,7 +62,7 @@ func (d Draft) Sign(key ed25519.PrivateKey) (*Tx, error) {
 // Unsigned returns the bytes that the sender must sign, for a key that is kept
 // elsewhere. With the signature appended, they are the transaction.
 func (d Draft) Unsigned(sender Address) []byte {
-	size := minTxBytes + len(d.Network) + len(d.Memo) + 8
+	size := minTxBytes + len(d.Memo) + 8
 	for _, leg := range d.Legs {
 		size += len(leg.App) + len(leg.Call) + 4
 	}
@@ -67,7 +70,7 @@ func (d Draft) Unsigned(sender Address) []byte {
 	b = append(b, sender[:]...)
 	b = binary.BigEndian.AppendUint64(b, d.Salt)
 	b = binary.BigEndian.AppendUint64(b, uint64(d.Expiry))
-	b = codec.AppendBytes(b, d.Network)
+	b = append(b, d.Genesis[:]...)
 	b = codec.AppendList(b, d.Legs, Leg.append)
 	return codec.AppendBytes(b, d.Memo)
 }
@@ -98,8 +101,7 @@ func (tx *Tx) parse(b []byte) error {
 	tx.Bytes = b
 	r := codec.NewReader(tx.Signed())
 	r.Tag(tagTx, "a transaction")
-	r.Take(networkAt - senderAt)
-	readName(r, "network name")
+	r.Take(legsAt - senderAt)
 	switch n := r.Count(MaxLegs, 2, "too many legs"); n {
 	case 0:
 		r.Fail("no legs")
@@ -127,10 +129,8 @@ func (tx *Tx) IsBundle() bool { return len(tx.Legs) > 1 }
 // Sender returns the key that must have signed the transaction.
 func (tx *Tx) Sender() Address { return Address(tx.Bytes[senderAt:]) }
 
-// Network returns the name of the network that the transaction is meant for.
-func (tx *Tx) Network() string {
-	return codec.NewReader(tx.Bytes[networkAt:]).View(MaxNameBytes, "network name")
-}
+// Genesis returns the hash of the one genesis under which the transaction is valid.
+func (tx *Tx) Genesis() Hash { return Hash(tx.Bytes[genesisAt:]) }
 
 // Signed returns the bytes that the signature covers.
 func (tx *Tx) Signed() []byte { return tx.Bytes[:len(tx.Bytes)-ed25519.SignatureSize] }
@@ -139,10 +139,12 @@ func (tx *Tx) Signed() []byte { return tx.Bytes[:len(tx.Bytes)-ed25519.Signature
 func (tx *Tx) Signature() []byte { return tx.Bytes[len(tx.Bytes)-ed25519.SignatureSize:] }
 
 // Verify reports whether the signature is right under the rules of ZIP-215,
-// which give the same answer for one signature as for a group.
+// which give the same answer for one signature as for a group, and the sender is
+// not a point of small order. Anyone can sign for those, and the zero address is one.
 func (tx *Tx) Verify() bool { return verify(tx.Bytes[senderAt:saltAt], tx.Signed(), tx.Signature()) }
 
 func verify(key, signed, signature []byte) bool {
-	options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-	return voi.VerifyWithOptions(key, signed, signature, options)
+	rules := *voi.VerifyOptionsZIP_215
+	rules.AllowSmallOrderA = false
+	return voi.VerifyWithOptions(key, signed, signature, &voi.Options{Verify: &rules})
 }

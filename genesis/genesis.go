@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -135,11 +134,14 @@ func (g *Genesis) Save(path string) error {
 	if err := g.Validate(); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	data, err := json.MarshalIndent(g, "", "  ")
-	if err != nil {
+	var data bytes.Buffer
+	encoder := json.NewEncoder(&data)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false) // that would respell the configs, which are hashed as written
+	if err := encoder.Encode(g); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return os.WriteFile(path, data.Bytes(), 0o644)
 }
 
 // Validate returns what is wrong with the genesis, if anything.
@@ -228,17 +230,3 @@ func (g *Genesis) TotalPower() (total int64) {
 
 // Quorum returns the least power that is more than two thirds of the total.
 func (g *Genesis) Quorum() int64 { return 2*g.TotalPower()/3 + 1 }
-
-// Hash identifies the genesis. It covers everything but the validators' directions.
-func (g *Genesis) Hash() format.Hash {
-	bare := *g
-	bare.Time, bare.Validators = g.Time.UTC(), slices.Clone(g.Validators)
-	for i := range bare.Validators {
-		bare.Validators[i].Mesh, bare.Validators[i].API = "", ""
-	}
-	data, err := json.Marshal(&bare)
-	if err != nil {
-		panic(fmt.Sprintf("genesis: hash of an unchecked genesis: %v", err))
-	}
-	return format.Sum(data)
-}

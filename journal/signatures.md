@@ -29,6 +29,16 @@ all signatures of one sender share one term. With the cache, that saves a fifth 
 It is some 200 lines of code that decides who may spend, so tests and a fuzzer hold it to the library's
 single verification, on ZIP-215's small-order and non-canonical points too.
 
+**Senders of small order.** ZIP-215 lets anyone sign for the eight points of small order, and the zero address is one. Applications use
+it to mean nobody, and a flood could be sent from it without signing. We refuse such senders, by the library's option for one signature and its
+`IsSmallOrder` in a group. That takes 0.5 µs beside 17.6 for a sender that is not cached, and nothing for one that is. A table of
+their encodings would be faster still, but would be cryptography of our own.
+
+**What is signed.** Transactions first signed the network's name, so after a new genesis of the same name every old payment became valid again in
+its turn. They now carry the genesis hash, which is 22 bytes more than the name `tidewater`. Signing it without sending it would save all 32,
+but no ID or signature could then be computed from the bytes alone, and a wrong genesis file would look like a bad signature.
+The hash was that of Go's JSON, which nobody else could reproduce. RFC 8785 would round holdings above 2^53, so it is now an encoding like our others.
+
 **Group size.** From 256 to 1,024 saves 1.3 µs, or 4% of a core at 30,000 a second, and takes 25 ms longer
 to gather. A group therefore goes at 384 signatures or after a fiftieth of the block interval, 10 ms at most.
 In the warm-up of 16 validators at 45,000 a second, with 250 ms blocks, a group averaged 287 signatures and took 5.3 ms. Batches that a proposal

@@ -130,7 +130,7 @@ type Write struct {
 // transaction applied, its writes.
 func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Write) {
 	n.height++
-	tx := must(format.Draft{Network: n.genesis.Network, Expiry: n.height, Legs: legs}.Sign(n.key(sender)))
+	tx := must(format.Draft{Expiry: n.height, Legs: legs}.Sign(n.key(sender)))
 	b, outcome := bundle.New(n.genesis, format.Position{}, tx)
 	switch {
 	case b == nil:

@@ -170,7 +170,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 			return c.show(genesisView{[]string{home.GenesisFile(), home.Path(g.Accounts.File)}, g.Hash()})
 		},
 	}
-	cmd.Flags().StringVar(&name, "network", "", "the network's name, which every transaction signs")
+	cmd.Flags().StringVar(&name, "network", "", "the network's name")
 	cmd.Flags().StringVar(&out, "out", "genesis", "the `directory` to create")
 	cmd.Flags().DurationVar(&interval, "block-interval", genesis.DefaultBlockInterval, "the least time between megablocks")
 	cmd.Flags().StringSliceVar(&fund, "fund", nil, "the `addresses` that start with money; the first is the applications' operator")

@@ -208,7 +208,7 @@ func (d *duel) value(app, word string) format.Value {
 // run runs a transaction on both, and compares the outcomes and what either wrote.
 func (d *duel) run(t *testing.T, sender string, legs ...format.Leg) {
 	address := d.real.Address(sender)
-	tx, err := format.Draft{Network: "duel", Legs: legs}.Sign(append(make(ed25519.PrivateKey, ed25519.SeedSize), address[:]...))
+	tx, err := format.Draft{Legs: legs}.Sign(append(make(ed25519.PrivateKey, ed25519.SeedSize), address[:]...))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -254,7 +254,7 @@ func BenchmarkModel(b *testing.B) {
 				b.StopTimer()
 				for i := range txs {
 					sender := random.IntN(count)
-					txs[i] = modeltest.Tx(accounts[sender], 0, 0, drawLegs(maker, random, sender, count)...)
+					txs[i] = modeltest.Tx(accounts[sender], drawLegs(maker, random, sender, count)...)
 				}
 				b.StartTimer()
 				for _, tx := range txs {

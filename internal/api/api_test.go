@@ -62,7 +62,7 @@ func TestSubmitRefusals(t *testing.T) {
 	good := chain.Sign(0, 5, sink).Bytes
 	forged := bytes.Clone(good)
 	forged[len(forged)-40] ^= 1
-	foreign, _ := format.Draft{Network: "other", Expiry: 5, Legs: []format.Leg{sink}}.Sign(apitest.Key)
+	foreign, _ := format.Draft{Genesis: format.Hash{1}, Expiry: 5, Legs: []format.Leg{sink}}.Sign(apitest.Key)
 	backlog := &execute.TurnedAwayError{Outcome: format.Outcome{Status: format.Refused}}
 
 	const never, later, elsewhere = apiv1.Retry_RETRY_NEVER, apiv1.Retry_RETRY_LATER, apiv1.Retry_RETRY_ELSEWHERE

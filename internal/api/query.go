@@ -183,7 +183,7 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 	if why.refused() {
 		return nil, why
 	}
-	if tx.Network() != s.genesis.Network {
+	if tx.Genesis() != s.genesisHash {
 		return nil, execute.ErrWrongNetwork
 	}
 	if s.behind() {

@@ -130,7 +130,7 @@ func (s *Server) refusalFor(err error) refusal {
 	case errors.Is(err, execute.ErrUnavailable):
 		return errUnavailable
 	case errors.Is(err, execute.ErrWrongNetwork), errors.Is(err, lane.ErrWrongNetwork):
-		return refuse(apiv1.ErrorCode_ERROR_CODE_WRONG_NETWORK, "this network is %s; check the genesis file", s.genesis.Network)
+		return refuse(apiv1.ErrorCode_ERROR_CODE_WRONG_NETWORK, "this network is %s, with the genesis %s; check the genesis file", s.genesis.Network, s.genesisHash)
 	case errors.Is(err, execute.ErrTooEarly):
 		return refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR, "an expiry may lie at most %d heights ahead", s.genesis.Window)
 	case errors.Is(err, protocol.ErrBadQuery):

@@ -89,7 +89,7 @@ func (m *market) bundles(b *testing.B, n int, least func(r *rand.Rand, amount ui
 	r := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for i := range n {
 		amount := 100_000 + r.Uint64N(900_000)
-		draft := format.Draft{Network: "bench", Salt: uint64(i), Legs: apps.BorrowSwapRepay(amount, least(r, amount))}
+		draft := format.Draft{Salt: uint64(i), Legs: apps.BorrowSwapRepay(amount, least(r, amount))}
 		tx, err := draft.Sign(m.keys[r.IntN(len(m.keys))])
 		check(b, err)
 		one, _ := bundle.New(m.genesis, format.Position{Index: i}, tx)

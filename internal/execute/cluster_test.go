@@ -73,7 +73,7 @@ func newCluster(t testingT, g *genesis.Genesis) *cluster {
 func (c *cluster) submit(legs ...[]format.Leg) (ids []format.ID) {
 	var txs []*format.Tx
 	for _, legs := range legs {
-		tx := must.Get(format.Draft{Network: "test", Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
+		tx := must.Get(format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
 		txs, ids, c.txs[tx.ID] = append(txs, tx), append(ids, tx.ID), tx
 	}
 	batch := format.NewBatch(0, 1, format.Hash{}, txs)

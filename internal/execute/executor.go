@@ -31,6 +31,7 @@ const (
 // An Executor is the execution half of a node. It is safe for concurrent use.
 type Executor struct {
 	genesis     *genesis.Genesis
+	genesisHash format.Hash
 	history     History
 	source      Source
 	network     mesh.Network
@@ -66,9 +67,10 @@ func New(c Config) (*Executor, error) {
 	x := &Executor{
 		genesis: c.Genesis, history: c.History, source: c.Source, network: c.Network, lanes: c.Lanes, proposes: c.Proposes,
 		archive: c.Archive, evidenceDir: c.EvidenceDir, log: c.Logger,
-		decided:    decidedBlocks{genesis: c.Genesis, history: c.History},
-		notices:    make([]atomic.Int32, len(c.Genesis.Validators)),
-		reportable: wait.NewBell(),
+		decided:     decidedBlocks{genesis: c.Genesis, history: c.History},
+		genesisHash: c.Genesis.Hash(),
+		notices:     make([]atomic.Int32, len(c.Genesis.Validators)),
+		reportable:  wait.NewBell(),
 	}
 	for part, spec := range c.Genesis.Applications {
 		x.apps = append(x.apps, &application{

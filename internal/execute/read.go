@@ -34,7 +34,7 @@ func (x *Executor) Admit(txs []*format.Tx) []error {
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {
 		switch expiry := tx.ID.Expiry(); {
-		case tx.Network() != x.genesis.Network:
+		case tx.Genesis() != x.genesisHash:
 			errs[i] = ErrWrongNetwork
 		case unready != nil:
 			errs[i] = unready

@@ -49,7 +49,7 @@ func benchmarkLanes(b *testing.B, rate int, badShare float64) {
 	for i := range loads {
 		clients.Go(func() {
 			for range b.N / validators {
-				tx := signAs("test", int(math.Pow(2e6, rand.Float64())/2+0.5)) // Zipf's law
+				tx := signAs(n.genesisHash, int(math.Pow(2e6, rand.Float64())/2+0.5)) // Zipf's law
 				if rand.Float64() < badShare {
 					tx = forged(tx)
 				}

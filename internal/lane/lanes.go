@@ -84,15 +84,16 @@ type Config struct {
 // Lanes is one node's view of every lane. A follower has no lane and is sent no
 // batches: it only passes submissions on. It is safe for concurrent use.
 type Lanes struct {
-	genesis  *genesis.Genesis
-	network  mesh.Network
-	log      *batchlog.Log
-	self     int
-	limits   limits
-	workers  int
-	logger   *slog.Logger
-	warnings rate.Sometimes
-	metrics  *metrics
+	genesis     *genesis.Genesis
+	genesisHash format.Hash
+	network     mesh.Network
+	log         *batchlog.Log
+	self        int
+	limits      limits
+	workers     int
+	logger      *slog.Logger
+	warnings    rate.Sometimes
+	metrics     *metrics
 
 	proven    *proven
 	admitters chan *checker // idle checkers for submissions
@@ -119,6 +120,7 @@ func New(config Config) *Lanes {
 	workers := min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers)
 	l := &Lanes{
 		genesis:     g,
+		genesisHash: g.Hash(),
 		network:     config.Network,
 		log:         config.Log,
 		self:        int(config.Network.Self()),

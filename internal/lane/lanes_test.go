@@ -25,11 +25,12 @@ import (
 type network struct {
 	testing.TB
 	*meshtest.Cluster
-	genesis  *genesis.Genesis
-	capacity int
-	nodes    []*node
-	height   format.Height
-	ordered  map[format.ID]int // how often
+	genesis     *genesis.Genesis
+	genesisHash format.Hash
+	capacity    int
+	nodes       []*node
+	height      format.Height
+	ordered     map[format.ID]int // how often
 }
 
 type node struct {
@@ -55,11 +56,21 @@ func newNetwork(t testing.TB, validators, followers, capacity int) *network {
 		TB: t, Cluster: meshtest.New(t, validators, followers), capacity: capacity,
 		genesis: testGenesis(validators, time.Second), ordered: map[format.ID]int{},
 	}
+	n.genesisHash = n.genesis.Hash()
 	for i := range validators + followers {
 		n.nodes = append(n.nodes, n.run(i, t.TempDir()))
 	}
 	n.Start()
 	return n
+}
+
+func (n *network) newTxs(count int) []*format.Tx { return newTxsFor(n.genesisHash, count) }
+
+// foreign returns a transaction for a network that has this one's name and a later genesis.
+func (n *network) foreign() *format.Tx {
+	successor := *n.genesis
+	successor.Time = successor.Time.Add(time.Hour)
+	return signAs(successor.Hash(), 1)
 }
 
 func (n *network) run(i int, dir string) *node {
@@ -161,7 +172,7 @@ func TestAdmittedTransactionsAreOrderedOnce(t *testing.T) {
 	n := newNetwork(t, 4, 0, 0)
 	var txs []*format.Tx
 	for i := range 4 {
-		txs = append(txs, n.submit(i, n.submit(i, newTxs(500)))...)
+		txs = append(txs, n.submit(i, n.submit(i, n.newTxs(500)))...)
 	}
 	n.awaitCut(2, len(txs))
 	n.decide(2)
@@ -177,8 +188,8 @@ func TestVerdicts(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, 1, 0)
 	for i := range 2 {
-		good := signAs("test", 1)
-		got := n.nodes[i].Submit(t.Context(), []*format.Tx{forged(good), good, signAs("other", 1), forged(good), good})
+		good := signAs(n.genesisHash, 1)
+		got := n.nodes[i].Submit(t.Context(), []*format.Tx{forged(good), good, n.foreign(), forged(good), good})
 		if want := []error{ErrBadSignature, nil, ErrWrongNetwork, ErrBadSignature, nil}; !slices.Equal(got, want) {
 			t.Errorf("node %d: %v", i, got)
 		}
@@ -192,7 +203,7 @@ func TestVerdicts(t *testing.T) {
 func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
-	txs := newTxs(1)
+	txs := n.newTxs(1)
 	for i := range 4 {
 		n.submit(i, txs)
 		n.awaitCut(0, i+1)
@@ -208,7 +219,7 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	n := newNetwork(t, 4, 0, capacity)
 	// A lane that is alone may hold all the credit.
 	credit := int(capacity * leastCredit / time.Second)
-	txs := newTxs(credit + 70)
+	txs := n.newTxs(credit + 70)
 	for i, verdict := range n.nodes[0].Submit(t.Context(), txs) {
 		refusal, refused := errors.AsType[*OverloadedError](verdict)
 		if i < credit && verdict != nil || i >= credit && (!refused || refusal.RetryAfter <= 0) {
@@ -221,7 +232,7 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	if got := value(n.nodes[0].metrics.signatures); got != credit {
 		t.Errorf("verified %d signatures", got)
 	}
-	n.submit(1, newTxs(30)) // another lane keeps its share
+	n.submit(1, n.newTxs(30)) // another lane keeps its share
 	n.settle(txs[:credit], 0)
 	n.submit(0, txs[credit:credit+50])
 }
@@ -230,10 +241,10 @@ func TestReceiverBoundsALanesCredit(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 100)
 	l := n.nodes[0].Lanes
-	for _, b := range newChain(3, 200, newTxs(50)) {
+	for _, b := range newChain(3, 200, n.newTxs(50)) {
 		l.receiveBatch(3, b.Bytes)
 	}
-	l.receiveBatch(2, newChain(1, 1, newTxs(1))[0].Bytes)
+	l.receiveBatch(2, newChain(1, 1, n.newTxs(1))[0].Bytes)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pool.weight > 2*l.limits.most+2*format.MaxTxBytes || l.pool.lanes[1].weight > 0 {
@@ -245,20 +256,23 @@ func TestValidatorCannotCrowdOutAnothersClients(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 100)
 	l := n.nodes[0].Lanes
-	junk := encodeTxs(newTxs(l.limits.total / txWeight))
+	junk := encodeTxs(n.newTxs(l.limits.total / txWeight))
 	l.receiveHandOff(3, junk)
 	_, _ = l.answerSubmit(t.Context(), 3, junk)
-	n.submit(0, newTxs(10))
+	n.submit(0, n.newTxs(10))
 }
 
 func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 	t.Parallel()
-	for name, bad := range map[string]*format.Tx{"signature": forged(signAs("test", 1)), "network": signAs("other", 1)} {
+	for name, bad := range map[string]func(*network) *format.Tx{
+		"signature": func(n *network) *format.Tx { return forged(n.newTxs(1)[0]) },
+		"network":   (*network).foreign,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, 4, 0, 0)
-			b := newChain(3, 1, append(newTxs(20), bad))[0]
-			good := n.submit(1, newTxs(20))
+			b := newChain(3, 1, append(n.newTxs(20), bad(n)))[0]
+			good := n.submit(1, n.newTxs(20))
 			n.nodes[0].receiveBatch(3, b.Bytes)
 			n.await("the lane to be tainted", 0, func(l *Lanes) bool { return l.pool.lanes[3].tainted })
 
@@ -274,7 +288,7 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 			if _, err := n.nodes[2].Transcript(t.Context(), b.Digest, 0); !errors.Is(err, ErrInvalid) {
 				t.Errorf("as a transcript: %v", err)
 			}
-			if n.settle(append(good, n.submit(3, newTxs(5))...), 0); n.ordered[b.Txs[0].ID] > 0 {
+			if n.settle(append(good, n.submit(3, n.newTxs(5))...), 0); n.ordered[b.Txs[0].ID] > 0 {
 				t.Error("part of an invalid batch was ordered")
 			}
 		})
@@ -284,10 +298,10 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 func TestInvalidCuts(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 0, 0)
-	b := newChain(1, 1, newTxs(100))[0]
+	b := newChain(1, 1, n.newTxs(100))[0]
 	n.nodes[0].receiveBatch(1, b.Bytes)
 	run := format.Run{Lane: 1, Tip: b.Digest, Count: 1}
-	txs := newTxs(1000)
+	txs := n.newTxs(1000)
 	long := newChain(1, format.MaxCutBytes/maxRuns/(len(txs)*len(txs[0].Bytes))+1, txs)
 	for _, b := range long {
 		n.nodes[0].receiveBatch(1, b.Bytes)
@@ -312,7 +326,7 @@ func TestInvalidCuts(t *testing.T) {
 func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
-	chain := newChain(3, 6, newTxs(1))
+	chain := newChain(3, 6, n.newTxs(1))
 	for _, b := range chain[:3] {
 		n.nodes[0].receiveBatch(3, b.Bytes)
 	}
@@ -334,7 +348,7 @@ func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
 func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
-	n.nodes[0].receiveBatch(3, newChain(3, 1, newTxs(1))[0].Bytes)
+	n.nodes[0].receiveBatch(3, newChain(3, 1, n.newTxs(1))[0].Bytes)
 	n.awaitCut(0, 1)
 	cut := n.nodes[0].Cut(0, nil)
 	over, cancel := context.WithCancel(t.Context())
@@ -351,9 +365,9 @@ func TestLaneCatchesUpAfterAPartition(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	n.Isolate(3)
-	n.submit(3, newTxs(10))
+	n.submit(3, n.newTxs(10))
 	meshtest.Await(t, "the links to go down", func() bool { return !n.Mesh(3).Up(0) && !n.Mesh(0).Up(3) })
-	n.submit(3, newTxs(10))
+	n.submit(3, n.newTxs(10))
 	n.Heal()
 	n.awaitCut(0, 20)
 }
@@ -363,7 +377,7 @@ func TestLostBatchesAreSentAgain(t *testing.T) {
 	for _, heights := range []format.Height{0, 1000} {
 		n := newNetwork(t, 4, 0, 0)
 		n.nodes[3].mute.Store(true)
-		txs := n.submit(3, newTxs(10))
+		txs := n.submit(3, n.newTxs(10))
 		n.awaitCut(3, len(txs))
 		n.nodes[3].mute.Store(false)
 		n.height += heights // a long skip makes them stale, and they are batched anew
@@ -375,7 +389,7 @@ func TestLostBatchesAreSentAgain(t *testing.T) {
 func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 3, 0, 0)
-	n.awaitCut(0, len(n.submit(1, newTxs(10))))
+	n.awaitCut(0, len(n.submit(1, n.newTxs(10))))
 	cut, transcript := n.nodes[0].Cut(0, nil), format.Transcript{{}}
 	n.nodes[0].Publish(transcript.Encode())
 	_, err := n.nodes[2].Batches(t.Context(), cut, 0)
@@ -392,7 +406,7 @@ func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
 	if err != nil || len(batches[0].Txs) != 10 || !bytes.Equal(got, transcript.Encode()) {
 		t.Errorf("got %v, %x, %v", batches, got, err)
 	}
-	n.settle(n.submit(1, newTxs(10)), 0)
+	n.settle(n.submit(1, n.newTxs(10)), 0)
 }
 
 // The next height's transcript may be run ahead between the vote on this one and its decision.
@@ -419,7 +433,7 @@ func TestOverlappingHeightsLogEachTranscriptOnce(t *testing.T) {
 func TestDataComesPastALiarAndASilentProposer(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
-	txs := newTxs(300)
+	txs := n.newTxs(300)
 	var cut format.Cut
 	for lane := range 2 {
 		chain := newChain(lane, 40, txs) // more than one reply holds
@@ -447,7 +461,7 @@ func TestDataComesPastALiarAndASilentProposer(t *testing.T) {
 func TestWhatOneWalkFetchesServesTheOthers(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 0, 0)
-	chain := newChain(1, 3, newTxs(1))
+	chain := newChain(1, 3, n.newTxs(1))
 	l, cut := n.nodes[0].Lanes, format.Cut{{Lane: 1, Tip: chain[2].Digest, Count: 3}}
 	advance := func(offered ...[]byte) []want {
 		w, err := l.newWalk(cut)
@@ -465,7 +479,7 @@ func TestWhatOneWalkFetchesServesTheOthers(t *testing.T) {
 func TestOldBatchThatIsNamedAgainOutlivesPruning(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, 0, 0)
-	n.awaitCut(0, len(n.submit(0, newTxs(1))))
+	n.awaitCut(0, len(n.submit(0, n.newTxs(1))))
 	cut := n.nodes[0].Cut(0, nil)
 	n.decide(0)
 	n.height = 5000
@@ -483,7 +497,7 @@ func TestGatewayHandsOffAndTakesBack(t *testing.T) {
 	n := newNetwork(t, handOffValidators, 0, 4000)
 	var swallowed atomic.Int64
 	n.Mesh(2).Handle(TopicHandOff, func(mesh.Peer, []byte) { swallowed.Add(1) })
-	txs := n.submit(0, newTxs(1500))
+	txs := n.submit(0, n.newTxs(1500))
 	meshtest.Await(t, "a hand-off to be lost", func() bool { return swallowed.Load() > 0 })
 	n.settle(txs, 1)
 	if got := value(n.nodes[0].metrics.handedOff); got < len(txs)/4 {

@@ -29,9 +29,9 @@ func testGenesis(validators int, interval time.Duration) *genesis.Genesis {
 	return g
 }
 
-func signAs(network string, sender int) *format.Tx {
+func signAs(genesis format.Hash, sender int) *format.Tx {
 	seed := format.Sum(fmt.Append(nil, sender))
-	draft := format.Draft{Network: network, Salt: salt.Add(1), Expiry: 1 << 40, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
+	draft := format.Draft{Genesis: genesis, Salt: salt.Add(1), Expiry: 1 << 40, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
 	tx, err := draft.Sign(ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:])))
 	if err != nil {
 		panic(err)
@@ -39,9 +39,12 @@ func signAs(network string, sender int) *format.Tx {
 	return tx
 }
 
-func newTxs(n int) (txs []*format.Tx) {
+// newTxs returns transactions for a pool or an intake, which do not look at their genesis.
+func newTxs(n int) []*format.Tx { return newTxsFor(format.Hash{}, n) }
+
+func newTxsFor(genesis format.Hash, n int) (txs []*format.Tx) {
 	for i := range n {
-		txs = append(txs, signAs("test", i))
+		txs = append(txs, signAs(genesis, i))
 	}
 	return txs
 }

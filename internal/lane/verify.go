@@ -140,7 +140,7 @@ func (l *Lanes) allValid(c *checker, batches ...*held) bool {
 	return !slices.ContainsFunc(txs, l.isForeign) && c.all(txs)
 }
 
-func (l *Lanes) isForeign(tx *format.Tx) bool { return tx.Network() != l.genesis.Network }
+func (l *Lanes) isForeign(tx *format.Tx) bool { return tx.Genesis() != l.genesisHash }
 
 // awaitGroup returns the next group, or nil once ctx has ended. One worker waits
 // at a time, so that an arrival wakes only one.

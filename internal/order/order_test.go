@@ -26,7 +26,7 @@ var network = &genesis.Genesis{
 var key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func newTx(salt uint64, expiry format.Height, memoBytes int, apps ...string) *format.Tx {
-	draft := format.Draft{Network: "test", Salt: salt, Expiry: expiry, Memo: make([]byte, memoBytes)}
+	draft := format.Draft{Salt: salt, Expiry: expiry, Memo: make([]byte, memoBytes)}
 	for _, app := range apps {
 		draft.Legs = append(draft.Legs, format.Leg{App: app})
 	}

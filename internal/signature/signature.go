@@ -1,6 +1,6 @@
 // Package signature checks the signatures of many transactions at once.
 //
-// It gives the answers of [format.Tx.Verify], the rules of ZIP-215, in well under
+// It gives the answers of [format.Tx.Verify] in well under
 // half the time. The arithmetic is curve25519-voi's. What this package adds to
 // that library's batch verifier is that a sender's key is decoded once and
 // enters a group's equation once, however many of its transactions are there.
@@ -130,7 +130,7 @@ func (v *Verifier) sift(claims []claim, right []bool) (bad int) {
 	return bad
 }
 
-// decode fills v.claims, leaving out the signatures and keys that do not decode.
+// decode fills v.claims, leaving out the signatures and keys that can never be right.
 func (v *Verifier) decode(txs []*format.Tx) {
 	v.claims, v.senders = v.claims[:0], v.senders[:0]
 	clear(v.known)
@@ -157,7 +157,8 @@ func (v *Verifier) decode(txs []*format.Tx) {
 	}
 }
 
-// sender returns an address's index in v.senders, and whether it is a point at all.
+// sender returns an address's index in v.senders, and whether it can sign: it
+// must be a point, and not one of small order.
 func (v *Verifier) sender(address format.Address) (int, bool) {
 	if i, ok := v.known[address]; ok {
 		return i, true
@@ -166,7 +167,8 @@ func (v *Verifier) sender(address format.Address) (int, bool) {
 	if !cached.filled || cached.address != address {
 		cached.address = address
 		_, err := cached.point.SetCompressedY((*curve.CompressedEdwardsY)(&cached.address))
-		if cached.filled = err == nil; !cached.filled {
+		cached.filled = err == nil && !cached.point.IsSmallOrder()
+		if !cached.filled {
 			return 0, false
 		}
 	}

@@ -22,7 +22,7 @@ import (
 func sign(t testing.TB, sender, salt int) *format.Tx {
 	t.Helper()
 	seed := format.Sum(fmt.Append(nil, sender))
-	draft := format.Draft{Network: "test", Salt: uint64(salt), Expiry: 1, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
+	draft := format.Draft{Salt: uint64(salt), Expiry: 1, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
 	tx, err := draft.Sign(ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:])))
 	if err != nil {
 		t.Fatal(err)
@@ -78,10 +78,8 @@ func TestAgreesWithVerify(t *testing.T) {
 	}
 }
 
-// ZIP-215 accepts points of small order and encodings that are not canonical,
-// where other rules differ from it and from each other.
-func TestEdgesOfZIP215(t *testing.T) {
-	var points []format.Address
+// smallOrder returns every encoding of a point of small order, canonical or not.
+func smallOrder() (points []format.Address) {
 	for _, point := range curve.EIGHT_TORSION {
 		var compressed curve.CompressedEdwardsY
 		points = append(points, format.Address(*compressed.SetEdwardsPoint(point)))
@@ -91,22 +89,23 @@ func TestEdgesOfZIP215(t *testing.T) {
 		b, _ := hex.DecodeString(text)
 		points = append(points, format.Address(b))
 	}
-	var txs []*format.Tx
-	for _, sender := range points {
-		for _, r := range points {
+	return points
+}
+
+// ZIP-215 alone would accept all of these.
+func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
+	txs := []*format.Tx{rewrite(t, sign(t, 0, 0), format.Address{2}, make([]byte, 64))} // no point at all
+	for _, sender := range smallOrder() {
+		for _, r := range smallOrder() {
 			txs = append(txs, rewrite(t, sign(t, 0, 0), sender, append(r[:], make([]byte, 32)...)))
 		}
 	}
 	v := signature.NewVerifier()
-	if !v.All(txs) {
-		t.Error("refused signatures that ZIP-215 accepts")
+	for i, right := range v.Each(txs) {
+		if right || txs[i].Verify() || v.All(txs[i:i+1]) {
+			t.Fatalf("anyone can sign for %s", txs[i].Sender())
+		}
 	}
-	order := make([]byte, scalar.ScalarSize)
-	if err := scalar.BASEPOINT_ORDER.ToBytes(order); err != nil {
-		t.Fatal(err)
-	}
-	unreduced := rewrite(t, txs[0], points[0], append(points[0][:], order...))
-	agree(t, v, append(txs, unreduced, rewrite(t, txs[0], format.Address{2}, txs[0].Signature())))
 }
 
 // The cases of "Taming the many EdDSAs": a part of small order in the key, in R or in
@@ -137,7 +136,9 @@ func TestMixedOrders(t *testing.T) {
 				right = append(right, forge(sender, r, r, nonce))
 			}
 		}
-		right = append(right, forge(sender, negativeZero, negativeZero, scalar.New()))
+		for _, r := range smallOrder() {
+			right = append(right, forge(sender, r, r, scalar.New()))
+		}
 		wrong = append(wrong, forge(sender, negativeZero, identity, scalar.New()), addOrder(t, right[len(right)-2], 1), addOrder(t, right[len(right)-2], 8))
 	}
 	v := signature.NewVerifier()

@@ -103,13 +103,14 @@ func (a *adversary) crookedBatch() *format.Batch {
 		}
 	}
 	if a.does(forgesSignatures, 2) {
-		draft := format.Draft{Network: pick(a.dice, a.genesis.Network, a.genesis.Network, "other"), Salt: a.Uint64(), Legs: a.clients.drawLegs()}
+		ours := a.genesis.Hash()
+		draft := format.Draft{Genesis: pick(a.dice, ours, ours, format.Hash{}), Salt: a.Uint64(), Legs: a.clients.drawLegs()}
 		draft.Expiry = a.oracle.now().height + 3
 		forged := must.Get(draft.Sign(clientKey))
 		if len(a.clients.sent) > 0 && a.oneIn(2) { // its ID is that of one that others have verified
 			forged = must.Get(format.ParseTx(bytes.Clone(a.clients.recent().Bytes)))
 		}
-		if forged.Network() == a.genesis.Network {
+		if forged.Genesis() == ours {
 			forged.Signature()[40] ^= 1
 		}
 		txs = append(txs, forged)

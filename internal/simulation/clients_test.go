@@ -56,7 +56,7 @@ func (c *clients) drawLegs() []format.Leg {
 }
 
 func (c *clients) sign(expiry format.Height, legs []format.Leg) *format.Tx {
-	tx := must.Get(format.Draft{Network: c.genesis.Network, Salt: uint64(len(c.sent)), Expiry: expiry, Legs: legs}.Sign(clientKey))
+	tx := must.Get(format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.sent)), Expiry: expiry, Legs: legs}.Sign(clientKey))
 	c.sent, c.genuine[string(tx.Bytes)] = append(c.sent, tx), true
 	return tx
 }

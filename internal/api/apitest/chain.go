@@ -56,6 +56,8 @@ type Chain struct {
 	Genesis *genesis.Genesis
 	History *history.Store
 
+	genesisHash format.Hash
+
 	t    testing.TB
 	log  *batchlog.Log
 	host *appkit.Host
@@ -76,7 +78,7 @@ func NewChain(t testing.TB, powers ...int64) *Chain {
 		Validators:    certificatetest.Validators(powers...),
 		Applications:  []genesis.Application{{Name: Notes}, {Name: Sink}},
 	}
-	c := &Chain{Genesis: g, t: t, state: order.New(g)}
+	c := &Chain{Genesis: g, genesisHash: g.Hash(), t: t, state: order.New(g)}
 	fs := vfs.NewMem()
 	c.log = must.Get(batchlog.Open("log", batchlog.Options{FS: fs}))
 	t.Cleanup(func() { check(c.log.Close()) })
@@ -122,7 +124,7 @@ func Await(t testing.TB, what string, holds func() bool) {
 
 // Sign returns a transaction of [Key].
 func (c *Chain) Sign(salt uint64, expiry format.Height, legs ...format.Leg) *format.Tx {
-	return must.Get(format.Draft{Network: c.Genesis.Network, Salt: salt, Expiry: expiry, Legs: legs}.Sign(Key))
+	return must.Get(format.Draft{Genesis: c.genesisHash, Salt: salt, Expiry: expiry, Legs: legs}.Sign(Key))
 }
 
 // Write returns a leg that writes a note.

@@ -102,7 +102,7 @@ func (x executor) Admit(txs []*format.Tx) []error {
 	errs, state, unready := make([]error, len(txs)), x.chain.state, x.health.Load().Unready
 	for i, tx := range txs {
 		switch outcome := state.Admit(tx); {
-		case tx.Network() != x.chain.Genesis.Network:
+		case tx.Genesis() != x.chain.genesisHash:
 			errs[i] = execute.ErrWrongNetwork
 		case unready != nil:
 			errs[i] = unready

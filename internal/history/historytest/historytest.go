@@ -68,9 +68,9 @@ func (c *Chain) Tx(expiry format.Height, parts ...format.Part) *format.Tx {
 	shape := string(parts)
 	template := c.templates[shape]
 	if template == nil || c.Signed {
-		draft := format.Draft{Network: c.Genesis.Network, Salt: c.salt, Expiry: expiry}
+		draft := format.Draft{Genesis: c.Genesis.Hash(), Salt: c.salt, Expiry: expiry}
 		for _, part := range parts {
-			draft.Legs = append(draft.Legs, format.Leg{App: fmt.Sprint("app", part), Call: make([]byte, 74)})
+			draft.Legs = append(draft.Legs, format.Leg{App: fmt.Sprint("app", part), Call: make([]byte, 47)})
 		}
 		template = must.Get(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
 		c.templates[shape] = template

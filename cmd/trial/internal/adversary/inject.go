@@ -64,7 +64,7 @@ func (a *adversary) poisoned() []*format.Tx {
 	case 1: // a new salt under the old signature, which would pay twice
 		b[1+len(format.Address{})] ^= 1
 	default:
-		foreign, err := format.Draft{Network: "elsewhere", Expiry: txs[i].ID.Expiry(), Legs: txs[i].Legs}.Sign(a.key)
+		foreign, err := format.Draft{Genesis: format.Sum([]byte("elsewhere")), Expiry: txs[i].ID.Expiry(), Legs: txs[i].Legs}.Sign(a.key)
 		must(err)
 		b = foreign.Bytes
 	}

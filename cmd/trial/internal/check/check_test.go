@@ -46,7 +46,11 @@ func newStory(t testing.TB, adjust func(*Config)) *story {
 
 func (s *story) sign(legs ...format.Leg) *format.Tx {
 	s.salt++
-	return modeltest.Tx(s.alice, s.salt, s.height+10, legs...)
+	return s.tx(s.salt, s.height+10, legs...)
+}
+
+func (s *story) tx(salt uint64, expiry format.Height, legs ...format.Leg) *format.Tx {
+	return modeltest.Unsigned(s.alice, format.Draft{Genesis: s.genesis.Hash(), Salt: salt, Expiry: expiry, Legs: legs})
 }
 
 func (s *story) send(tx *format.Tx, sent record.Sent) *format.Tx {
@@ -187,10 +191,13 @@ var forgeries = []struct {
 	{record.RuleOnce, "sign it anew", func(s *story, first, _ *draft) { s.send(s.transfer(), record.Sent{Replaces: first.singles[0].tx.ID}) }},
 	{record.RuleOnce, "sign it anew", func(s *story, _, d *draft) { s.send(s.transfer(), record.Sent{Replaces: d.singles[0].tx.ID}) }},
 	{record.RuleOnce, "outside the window", func(s *story, _, d *draft) {
-		d.add(s.send(modeltest.Tx(s.alice, 0, 1, s.transfer().Legs...), record.Sent{}))
+		d.add(s.send(s.tx(0, 1, s.transfer().Legs...), record.Sent{}))
+	}},
+	{record.RuleOnce, "another genesis", func(s *story, _, d *draft) {
+		d.add(s.send(modeltest.Unsigned(s.alice, format.Draft{Expiry: 5, Legs: s.transfer().Legs}), record.Sent{}))
 	}},
 	{record.RuleOnce, "after its expiry", func(s *story, _, d *draft) {
-		d.bundles[0].tx, d.transcript[0].Bundle.Ordered = s.send(modeltest.Tx(s.alice, 0, 1, d.bundles[0].tx.Legs...), record.Sent{}), 1
+		d.bundles[0].tx, d.transcript[0].Bundle.Ordered = s.send(s.tx(0, 1, d.bundles[0].tx.Legs...), record.Sent{}), 1
 	}},
 	{record.RuleOnce, "after one of 1", func(_ *story, _, d *draft) { d.ordered = 1 }},
 }
@@ -284,7 +291,7 @@ func TestExactlyOneShareAnswersForATransaction(t *testing.T) {
 	for share := range shares {
 		s := newStory(t, func(c *Config) { c.Share, c.Shares = share, shares })
 		d := s.empty()
-		d.add(modeltest.Tx(s.alice, salt, 5, s.transfer().Legs...))
+		d.add(s.tx(salt, 5, s.transfer().Legs...))
 		if s.commit(d); share == salt%shares {
 			s.want(record.RuleOnce, "which nobody sent")
 		} else {

@@ -13,10 +13,11 @@ import (
 // A replay runs the committed order in the model, and judges results and reads
 // by it. It does no I/O, and serves one goroutine.
 type replay struct {
-	genesis  *genesis.Genesis
-	findings *findings
-	model    *model.Model
-	outbox   *outbox
+	genesis     *genesis.Genesis
+	genesisHash format.Hash
+	findings    *findings
+	model       *model.Model
+	outbox      *outbox
 
 	// times and roots have an entry for each height, from 1.
 	times    []int64
@@ -33,7 +34,7 @@ func newReplay(config Config, f *findings) (*replay, error) {
 	g := config.Genesis
 	m, err := model.New(g, config.Accounts)
 	return &replay{
-		genesis: g, findings: f, model: m, outbox: newOutbox(config, f),
+		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f),
 		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, len(g.Applications)),
 		waiting: map[format.Height][]reading{},
 	}, err
@@ -163,6 +164,9 @@ func legsRun(bundle settled) int {
 func (r *replay) run(block *megablock, s settled, ordered format.Height, time int64) *model.Effect {
 	r.counts.transactions++
 	r.checkWindow(s.tx.ID, ordered)
+	if s.tx.Genesis() != r.genesisHash {
+		r.findings.violate(record.RuleOnce, "height %d ran %s, which was signed for another genesis, %s", block.manifest.Height, s.tx.ID, s.tx.Genesis())
+	}
 	r.outbox.ran(s, block)
 	effect := r.model.Run(s.tx, time)
 	if !sameOutcome(effect.Outcome, s.outcome) {

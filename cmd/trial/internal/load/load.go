@@ -63,18 +63,19 @@ type Config struct {
 // A Generator sends one share of the load.
 type Generator struct {
 	Config
-	streams []string
-	books   [maxWorkers]book
-	earlier earlier
-	pending atomic.Int64 // counted requests that may yet be answered
-	reads   atomic.Int64 // in flight
+	genesisHash format.Hash
+	streams     []string
+	books       [maxWorkers]book
+	earlier     earlier
+	pending     atomic.Int64 // counted requests that may yet be answered
+	reads       atomic.Int64 // in flight
 	// following counts what may still call the witness.
 	following sync.WaitGroup
 }
 
 // New returns a generator.
 func New(config Config) *Generator {
-	g := &Generator{Config: config, streams: config.Workload.StreamNames()}
+	g := &Generator{Config: config, genesisHash: config.Genesis.Hash(), streams: config.Workload.StreamNames()}
 	for i := range g.books {
 		g.books[i].open(len(config.Workload.Phases))
 	}

@@ -85,7 +85,7 @@ func newGenerator(t testing.TB, witness record.Witness) *Generator {
 	w := parse(t)
 	accounts := NewAccounts(w)
 	nodes := slices.Repeat([]testnet.NodeSpec{{Power: 1, Mesh: "127.0.0.1:1", API: "127.0.0.1:1"}}, w.Validators)
-	network, err := testnet.New(testnet.Spec{Nodes: nodes, Applications: apps.Genesis(w.Accounts)})
+	network, err := testnet.New(testnet.Spec{Seed: "load", Nodes: nodes, Applications: apps.Genesis(w.Accounts)})
 	if err != nil {
 		t.Fatal(err)
 	}

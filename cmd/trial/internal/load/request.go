@@ -55,7 +55,7 @@ func (r *request) draft() format.Draft {
 	r.salt++
 	shares := uint64(g.Shares)
 	return format.Draft{
-		Network: g.Genesis.Network,
+		Genesis: g.genesisHash,
 		Salt:    r.salt%(math.MaxUint64/shares)*shares + uint64(g.Share),
 		Expiry:  g.height() + (g.Genesis.Window+1)/2,
 		Legs:    r.legs,

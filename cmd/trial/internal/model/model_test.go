@@ -31,7 +31,7 @@ func newFixture(t testing.TB) fixture {
 // height commits one transaction from Alice, or none.
 func (f fixture) height(legs ...format.Leg) (outcome format.Outcome) {
 	if len(legs) > 0 {
-		outcome = f.Run(modeltest.Tx(f.alice, 0, 0, legs...), 1000).Outcome
+		outcome = f.Run(modeltest.Tx(f.alice, legs...), 1000).Outcome
 	}
 	if err := f.Commit(); err != nil {
 		f.t.Fatal(err)
@@ -103,7 +103,7 @@ func TestTheAuditNoticesMoneyFromNowhere(t *testing.T) {
 				accounts.set(format.Address{7}, trader{Balance: dollars(1)})
 			}
 		})
-		if f.Run(modeltest.Tx(f.alice, 0, 0, modeltest.Leg(app, "conjure")), 0); f.Commit() == nil {
+		if f.Run(modeltest.Tx(f.alice, modeltest.Leg(app, "conjure")), 0); f.Commit() == nil {
 			t.Errorf("%s made money unnoticed", app)
 		}
 	}

@@ -61,7 +61,7 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 	meshtest.Await(b, "the genesis roots", executor.Ready)
 
 	cuts := make(chan []*format.Batch, 1)
-	go newSenders(w, g.Network, accounts).send(cuts, last)
+	go newSenders(w, g.Hash(), accounts).send(cuts, last)
 	for height, now := format.Height(1), g.Time.UnixMilli(); height <= last; height, now = height+1, now+1000 {
 		s.batches = <-cuts
 		manifest := must.Get(format.ParseManifest(must.Get(executor.Propose(m.ctx, engine.Round{Height: height, Time: now}))))
@@ -129,7 +129,7 @@ func (s *stage) Results(context.Context, *format.Manifest, format.Part) (format.
 // noise, since a replay relies on the certificates instead.
 type senders struct {
 	workload.Stream
-	network  string
+	genesis  format.Hash
 	accounts []format.Address
 	tag      byte // a transaction's first
 	random   *rand.Rand
@@ -137,10 +137,10 @@ type senders struct {
 	from, to *workload.Picker
 }
 
-func newSenders(w *workload.Workload, network string, accounts []format.Address) *senders {
-	s := &senders{Stream: w.Streams["main"], network: network, accounts: accounts, random: w.Rand("replay")}
+func newSenders(w *workload.Workload, genesis format.Hash, accounts []format.Address) *senders {
+	s := &senders{Stream: w.Streams["main"], genesis: genesis, accounts: accounts, random: w.Rand("replay")}
 	s.maker, s.from, s.to = traffic.New(accounts, s.random), w.Picker(s.Senders, "senders"), w.Picker(s.Targets, "targets")
-	sample := format.Draft{Network: network, Legs: s.legs(0)}
+	sample := format.Draft{Legs: s.legs(0)}
 	s.tag = must.Get(sample.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))).Bytes[0]
 	return s
 }
@@ -166,7 +166,7 @@ func (s *senders) transaction(expiry format.Height) *format.Tx {
 	sender := s.from.Pick(s.random, 0)
 	b := append(append(make([]byte, 0, 256), s.tag), s.accounts[sender][:]...)
 	b = binary.BigEndian.AppendUint64(s.noise(b, 8), uint64(expiry))
-	b = codec.AppendList(codec.AppendBytes(b, s.network), s.legs(sender), func(leg format.Leg, b []byte) []byte {
+	b = codec.AppendList(append(b, s.genesis[:]...), s.legs(sender), func(leg format.Leg, b []byte) []byte {
 		return codec.AppendBytes(codec.AppendBytes(b, leg.App), leg.Call)
 	})
 	b = codec.AppendBytes(b, s.noise(nil, int(s.Payload[0][0])))

@@ -3,6 +3,7 @@
 package modeltest
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"time"
 
@@ -34,19 +35,14 @@ func Genesis(count int) (*genesis.Genesis, []format.Address) {
 	return g, accounts
 }
 
-// Tx returns a transaction with a worthless signature.
-func Tx(sender format.Address, salt uint64, expiry format.Height, legs ...format.Leg) *format.Tx {
-	b := append([]byte("T"), sender[:]...)
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, salt), uint64(expiry))
-	field := func(data []byte) { b = append(binary.AppendUvarint(b, uint64(len(data))), data...) }
-	field([]byte("test"))
-	b = append(b, byte(len(legs)))
-	for _, leg := range legs {
-		field([]byte(leg.App))
-		field(leg.Call)
-	}
-	field(nil)
-	tx, err := format.ParseTx(append(b, make([]byte, 64)...))
+// Tx returns a transaction for the model, which looks at neither its genesis nor its signature.
+func Tx(sender format.Address, legs ...format.Leg) *format.Tx {
+	return Unsigned(sender, format.Draft{Legs: legs})
+}
+
+// Unsigned returns the draft with a worthless signature.
+func Unsigned(sender format.Address, draft format.Draft) *format.Tx {
+	tx, err := format.ParseTx(append(draft.Unsigned(sender), make([]byte, ed25519.SignatureSize)...))
 	if err != nil {
 		panic(err)
 	}

@@ -1,0 +1,89 @@
+package genesis_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/must"
+)
+
+const vectorFile = "testdata/genesis.json"
+
+func frozenHash() string {
+	return strings.TrimSpace(string(must.Get(os.ReadFile("testdata/hash.txt"))))
+}
+
+func TestHashVector(t *testing.T) {
+	g := must.Get(genesis.Load(vectorFile))
+	if got := g.Hash().String(); got != frozenHash() {
+		t.Errorf("the hash has changed to %s", got)
+	}
+	saved := filepath.Join(t.TempDir(), "genesis.json")
+	if err := g.Save(saved); err != nil {
+		t.Fatal(err)
+	}
+	if must.Get(genesis.Load(saved)).Hash() != g.Hash() {
+		t.Error("saving changes the hash")
+	}
+}
+
+func TestJavaScriptComputesTheSameHash(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("it needs Node.js")
+	}
+	const script = `
+		import { readFileSync } from "node:fs";
+		import { genesisHash } from "../examples/encoding.mjs";
+		process.stdout.write(genesisHash(readFileSync(process.argv[1], "utf8")).toString("hex"));`
+	got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script, vectorFile).CombinedOutput()
+	if err != nil || string(got) != frozenHash() {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+// A field that is added to the genesis and not to its hash fails this test.
+func TestHashCoversEveryFieldButDirections(t *testing.T) {
+	directions := []string{".Validators.Mesh", ".Validators.API", ".Accounts.File"}
+	g := must.Get(genesis.Load(vectorFile))
+	before := g.Hash()
+	covered := map[string]bool{}
+	changeEachField("", reflect.ValueOf(g).Elem(), func(path string) {
+		covered[path] = covered[path] || g.Hash() != before
+	})
+	for path, is := range covered {
+		if is == slices.Contains(directions, path) {
+			t.Errorf("%s: covered is %t; the vector must set each field, and the hash include it", path, is)
+		}
+	}
+}
+
+// changeEachField calls changed while each field of v in turn is zero, or for a time, later.
+func changeEachField(path string, v reflect.Value, changed func(path string)) {
+	other := reflect.New(v.Type()).Elem()
+	switch {
+	case v.Type() == reflect.TypeFor[time.Time]():
+		other.Set(reflect.ValueOf(v.Interface().(time.Time).Add(time.Nanosecond)))
+	case v.Kind() == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() {
+				changeEachField(path+"."+field.Name, value, changed)
+			}
+		}
+		return
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Struct:
+		for i := range v.Len() {
+			changeEachField(path, v.Index(i), changed)
+		}
+	}
+	original := reflect.ValueOf(v.Interface())
+	v.Set(other)
+	changed(path)
+	v.Set(original)
+}
