@@ -49,4 +49,15 @@ The tests fill a real file system, and flip one bit in each file of a crashed no
 - A damaged batch of a decided height left every application waiting for ever, behind a node that called itself ready and went on
   voting on others' reports. It now stops, and names the remedy. Fetching the batch again would be kinder, but a disk that has lost one thing should be looked at.
 - Pebble reports some failures only through a call that must not return, so an application with a full disk or a damaged table ended in
-  a panic. It now ends with an error and the remedy. The node's own store still panics if that happens in the background, to its manifest.
+  a panic. It now ends with an error and the remedy.
+
+## A failed write in history
+
+History caught Pebble's panic on the caller's goroutine, but Pebble writes most of its files on its own. We failed each kind of write in turn.
+
+| Way | |
+|---|---|
+| Recover from the panic | Impossible on Pebble's goroutines. We expected it to work on ours, but a log that cannot be created panics through a deferred unlock of a lock that is not held, which ends the process. |
+| Let the fatal call return | Pebble would go on writing after it has lost track of the disk. A table that cannot be written is retried for ever, and writers stall. |
+| End the process there, as the kit does | The node would not stop its applications, nor name the remedy. |
+| **Stop the goroutine in the file system, before Pebble sees the error** | Chosen. The disk stays as after a crash. Calls that may wait for that goroutine run on one of their own, and return the failure. |

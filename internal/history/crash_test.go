@@ -3,8 +3,13 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -160,6 +165,55 @@ func TestAFailedSyncIsNeverTakenBack(t *testing.T) {
 	h := chain.Next(nil)
 	if first == nil || f.Sync() == nil || f.Append(h.Megablock, h.Record, nil) == nil || f.Durable() != 0 {
 		t.Errorf("the store went on after a sync that ended in %v", first)
+	}
+}
+
+// Pebble writes most of its files in the background, where it has nobody to return an error to.
+func TestAFailedWriteOfAnyFileEndsRunWithAnError(t *testing.T) {
+	writes := []errorfs.OpKind{errorfs.OpFileWrite}
+	syncs := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}
+	creations := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpReuseForWrite}
+	for name, c := range map[string]struct {
+		file  string
+		kinds []errorfs.OpKind
+	}{
+		"writing the manifest": {"MANIFEST", writes},
+		"syncing the manifest": {"MANIFEST", syncs},
+		"creating a table":     {".sst", creations},
+		"writing a table":      {".sst", writes},
+		"creating a log":       {".log", creations},
+		"writing a log":        {".log", writes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var failing atomic.Bool
+			memory := vfs.NewCrashableMem()
+			disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && path.Dir(op.Path) == "/history" && strings.Contains(op.Path, c.file) && slices.Contains(c.kinds, op.Kind) {
+					return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+				}
+				return nil
+			}))
+			g := historytest.Genesis(4, 3, window)
+			chain, f := historytest.NewChain(g), open(t, g, disk, Retention{})
+			saved := f.add(chain.Next(chain.Traffic(6)))
+			f.check(f.Sync())
+
+			// Heights this large soon fill a memtable, which is then flushed.
+			failing.Store(true)
+			for err := error(nil); err == nil; {
+				if chain.Height() > 1000 {
+					t.Fatal("the store goes on")
+				}
+				h := chain.Next(chain.Traffic(2000))
+				h.Log(t, f.log)
+				err = f.Append(h.Megablock, h.Record, h.NodeResults)
+			}
+			if err := f.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "no space left") {
+				t.Errorf("Run returned %v", err)
+			}
+			f.close()
+			open(t, g, memory.CrashClone(vfs.CrashCloneCfg{}), Retention{}).expect(saved.Batches[0].Txs[0].ID, Final)
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -61,21 +60,28 @@ const (
 )
 
 // A database is Pebble, with failures that are errors and that last.
+//
+// Pebble answers a failed write with a panic, or by retrying for ever, and often on
+// a goroutine of its own. So the goroutine that meets a failure is stopped where it
+// is, with whatever locks it holds, and the disk stays as a crash would have left it.
+// What may write, or wait for those locks, must go through [database.call].
 type database struct {
 	pebble  *pebble.DB
 	failure atomic.Pointer[error]
 	written atomic.Uint64 // commits so far
 
+	halting sync.Once
+	halted  chan struct{} // closed once no call into Pebble can be expected to return
+
 	syncing sync.Mutex
 	synced  uint64
 }
 
-func openDatabase(dir string, fs vfs.FS, logger *slog.Logger) (db *database, err error) {
-	db = new(database)
-	defer db.catch(&err)
+func openDatabase(dir string, fs vfs.FS, logger *slog.Logger) (*database, error) {
+	db := &database{halted: make(chan struct{})}
 	options := &pebble.Options{
-		FS:                 pebblefs.Ordered(cmp.Or(fs, vfs.Default)),
-		Logger:             pebblefs.Logger(logger),
+		FS:                 pebblefs.Guarded(pebblefs.Ordered(fs), db.halt),
+		Logger:             pebblefs.Halting(logger, db.halt),
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		MemTableSize:       memTableBytes,
 		CacheSize:          blockCacheBytes,
@@ -84,21 +90,21 @@ func openDatabase(dir string, fs vfs.FS, logger *slog.Logger) (db *database, err
 		L0StopWritesThreshold:       64,
 		// Corruption is an error for whoever reads it, not the end of the process.
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { logger.Error("history's store failed in the background", "error", err) },
+			BackgroundError: db.halt,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = db.fail(info.Details) },
 		},
 	}
 	// Hashes do not compress. The filter spares a large block for each missing result.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db.pebble, err = pebble.Open(dir, options)
-	return db, err
+	return db, db.call(func() (err error) {
+		db.pebble, err = pebble.Open(dir, options)
+		return err
+	})
 }
 
-func (db *database) close() (err error) {
-	defer db.catch(&err)
-	return db.pebble.Close()
-}
+// close releases the database. One that has halted is released when the process ends.
+func (db *database) close() error { return db.call(db.pebble.Close) }
 
 // fail records err if it is the first, and returns the first, which may be nil.
 func (db *database) fail(err error) error {
@@ -112,51 +118,77 @@ func (db *database) fail(err error) error {
 	return nil
 }
 
-// catch turns a panic with a [pebblefs.FatalError] into a failure. It is deferred.
-func (db *database) catch(err *error) {
-	switch cause := recover().(type) {
-	case nil:
-	case pebblefs.FatalError:
-		*err = db.fail(cause)
+// halt fails the database from within Pebble, and never returns.
+func (db *database) halt(err error) {
+	_ = db.fail(err)
+	db.halting.Do(func() { close(db.halted) })
+	select {}
+}
+
+// call returns what f returns, or the failure if the database halts first.
+func (db *database) call(f func() error) error {
+	select {
+	case <-db.halted:
+		return db.fail(nil)
 	default:
-		panic(cause)
+	}
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	select {
+	case err := <-done:
+		return err
+	case <-db.halted:
+		return db.fail(nil)
 	}
 }
 
-// commit applies all that fill writes, or none of it. It does not wait for the disk.
-func (db *database) commit(fill func(*pebble.Batch)) (err error) {
+// write is [database.call] for what changes the database, and so may fail it.
+func (db *database) write(f func() error) error {
 	if err := db.fail(nil); err != nil {
 		return err
 	}
-	defer db.catch(&err)
+	return db.fail(db.call(f))
+}
+
+// commit applies all that fill writes, or none of it. It does not wait for the disk.
+func (db *database) commit(fill func(*pebble.Batch)) error {
 	b := db.pebble.NewBatch()
 	fill(b)
-	err = errors.Join(b.Commit(pebble.NoSync), b.Close())
-	db.written.Add(1)
-	return db.fail(err)
+	defer db.written.Add(1)
+	return db.write(func() error { return errors.Join(b.Commit(pebble.NoSync), b.Close()) })
 }
 
 // sync makes durable every commit that has returned.
-func (db *database) sync() (err error) {
+func (db *database) sync() error {
 	needed := db.written.Load()
 	db.syncing.Lock()
 	defer db.syncing.Unlock()
 	if err := db.fail(nil); err != nil || db.synced >= needed {
 		return err
 	}
-	defer db.catch(&err)
 	covered := db.written.Load()
-	if err := db.pebble.LogData(nil, pebble.Sync); err != nil {
-		return db.fail(err)
+	if err := db.write(func() error { return db.pebble.LogData(nil, pebble.Sync) }); err != nil {
+		return err
 	}
 	db.synced = covered
 	return nil
 }
 
 // dropBelow deletes the keys of all heights below floor, and frees their files at once.
-func (db *database) dropBelow(floor format.Height) (err error) {
-	defer db.catch(&err)
-	return db.fail(db.pebble.Excise(context.Background(), pebble.KeyRange{Start: key(0), End: key(floor)}))
+func (db *database) dropBelow(floor format.Height) error {
+	return db.write(func() error {
+		return db.pebble.Excise(context.Background(), pebble.KeyRange{Start: key(0), End: key(floor)})
+	})
+}
+
+// size returns the bytes that the database takes on disk, or zero once it has halted.
+func (db *database) size() int64 {
+	var bytes atomic.Uint64
+	_ = db.call(func() error { // Run reports the failure.
+		bytes.Store(db.pebble.Metrics().DiskSpaceUsage())
+		return nil
+	})
+	return int64(bytes.Load())
 }
 
 // view calls read with a key's value, which is valid only during the call.

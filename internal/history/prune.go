@@ -31,6 +31,8 @@ func (s *Store) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-s.db.halted:
+			return s.db.fail(nil)
 		case <-ticker.C:
 		}
 		if err := errors.Join(s.db.fail(nil), s.Prune()); err != nil {
@@ -40,7 +42,7 @@ func (s *Store) Run(ctx context.Context) error {
 }
 
 // Size returns the bytes that the store and the batch log take on disk.
-func (s *Store) Size() int64 { return int64(s.db.pebble.Metrics().DiskSpaceUsage()) + s.log.Size() }
+func (s *Store) Size() int64 { return s.db.size() + s.log.Size() }
 
 // Prune deletes the oldest heights, if history has outgrown its retention.
 //

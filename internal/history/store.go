@@ -114,7 +114,7 @@ type extent struct {
 // Open opens the store in the configured directory, creating it if need be.
 func Open(config Config) (*Store, error) {
 	logger, apps := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), len(config.Genesis.Applications)
-	db, err := openDatabase(config.Dir, config.FS, logger)
+	db, err := openDatabase(config.Dir, cmp.Or(config.FS, vfs.Default), logger)
 	if err != nil {
 		return nil, fmt.Errorf("open history in %s: %w", config.Dir, err)
 	}

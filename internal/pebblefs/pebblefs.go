@@ -1,5 +1,5 @@
 // Package pebblefs adapts Pebble's surroundings for every store in the module: a
-// file system that survives a power loss, and a log.
+// file system that survives a power loss, one that stops at a failed write, and a log.
 package pebblefs
 
 import (

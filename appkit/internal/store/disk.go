@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -84,7 +83,7 @@ func openDisk(o Options) (*disk, error) {
 }
 
 func pebbleOptions(o Options) *pebble.Options {
-	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: halting{pebblefs.Logger(o.Log), o.Halt}, FormatMajorVersion: pebble.FormatValueSeparation}
+	options := &pebble.Options{FS: pebblefs.Ordered(o.FS), Logger: pebblefs.Halting(o.Log, o.halt), FormatMajorVersion: pebble.FormatValueSeparation}
 	// The default scheduler wakes the process ten times a second, to see whether it
 	// may run more compactions at once. That never changes here.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
@@ -270,17 +269,9 @@ func (w *tableWriter) finish() error {
 	return w.err
 }
 
-// halting is a logger that gives what is fatal to [Options.Halt].
-type halting struct {
-	pebble.Logger
-	halt func(error)
-}
-
-func (h halting) Fatalf(format string, args ...any) {
-	if h.halt != nil {
-		// Pebble formats an error with its stack, which says nothing to an operator.
-		cause, _, _ := strings.Cut(fmt.Sprintf(format, args...), "\n")
-		h.halt(fmt.Errorf("the disk has failed: %s; if it is sound and has room, %w", cause, errDamaged))
+// halt gives a failure that Pebble cannot return to [Options.Halt].
+func (o Options) halt(cause error) {
+	if o.Halt != nil {
+		o.Halt(fmt.Errorf("the disk has failed: %w; if it is sound and has room, %w", cause, errDamaged))
 	}
-	h.Logger.Fatalf(format, args...)
 }
