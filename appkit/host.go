@@ -144,8 +144,8 @@ func (h *Host) Commit(ctx context.Context, version protocol.Version, height form
 }
 
 // Export returns one chunk of the state at a committed height.
-func (h *Host) Export(_ context.Context, height format.Height, index int) (protocol.Chunk, error) {
-	return h.store.Export(height, index)
+func (h *Host) Export(_ context.Context, height format.Height, index, importer int) (protocol.Chunk, error) {
+	return h.store.Export(height, index, importer)
 }
 
 // Import takes one chunk of another state, and commits that state once it is whole.

@@ -60,6 +60,9 @@ will take some snapshots that a replay would have beaten.
 - **"Pruned" is believed from over a third of the peers' power.** If it took all of them, one that always says "not
   yet" would keep a node from its snapshot for ever.
 - **The three peers of the survey must differ.** As first written, a quick liar could be asked twice and make the median.
+- **A lease is its importer's.** An application keeps four heights for exports. At first the least recently used gave way, so one peer
+  could end every other's import by asking for four heights. Each peer now has one lease, which nobody else can end. Four hostile peers can
+  still take all four, and an import must then finish within the heights that are kept anyway: more leases would let them take memory instead.
 
 ## What a crash costs
 

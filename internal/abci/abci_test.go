@@ -266,7 +266,7 @@ func (r rig) importFrom(source rig, change func([]byte) []byte) error {
 	want := source.info()
 	progress, err := r.Import(r.t.Context(), want.Height, want.Root, nil)
 	for err == nil && !progress.Done {
-		chunk, exportErr := source.Export(r.t.Context(), want.Height, progress.Missing[0])
+		chunk, exportErr := source.Export(r.t.Context(), want.Height, progress.Missing[0], 0)
 		check(r.t, exportErr)
 		progress, err = r.Import(r.t.Context(), want.Height, want.Root, change(chunk.Data))
 	}

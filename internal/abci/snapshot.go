@@ -87,7 +87,7 @@ func readPiece(r *codec.Reader) (p piece) {
 
 // Export implements [protocol.Application]. Applications return the same chunks
 // if they take the same snapshots.
-func (a *Adapter) Export(ctx context.Context, height format.Height, index int) (protocol.Chunk, error) {
+func (a *Adapter) Export(ctx context.Context, height format.Height, index, _ int) (protocol.Chunk, error) {
 	a.gate.RLock()
 	app := a.process.snapshot
 	a.gate.RUnlock()

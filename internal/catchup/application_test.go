@@ -135,7 +135,7 @@ func (m *mortal) Import(ctx context.Context, height format.Height, root format.H
 func TestAnImportResumesAfterACrashAtEveryChunk(t *testing.T) {
 	t.Parallel()
 	n := startWithApplication(t)
-	chunks := must.Get(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0)).Count
+	chunks := must.Get(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0, 0)).Count
 	if chunks < 3 {
 		t.Fatalf("only %d chunks", chunks)
 	}
@@ -165,6 +165,23 @@ func TestAnImportStartsAnewWhenPeersHaveMovedOn(t *testing.T) {
 	if info := n.expectRestored(n.host("", false)); info.Height <= stale {
 		t.Errorf("restored at height %d", info.Height)
 	}
+}
+
+func TestAPeerThatAsksForEveryHeightCannotSpoilAnImport(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	const exporter, hostile = 1, 2
+	export := func(to int, height format.Height) error {
+		_, err := n.nodes[to].peers.call(n.ctx, exporter, request{kind: kindChunk, height: height})
+		return err
+	}
+	begun := n.chain.Height()
+	n.check(export(0, begun))
+	for range 8 {
+		n.grow(16, 0) // in all, twice the heights that an application keeps
+		n.check(export(hostile, n.chain.Height()))
+	}
+	n.check(export(0, begun))
 }
 
 func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {

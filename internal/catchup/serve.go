@@ -65,7 +65,7 @@ func (s *server) answer(ctx context.Context, from mesh.Peer, message []byte) ([]
 
 	var reply page
 	err = throttle.do(ctx, from, func() (cost int, err error) {
-		reply, cost, err = s.read(ctx, q)
+		reply, cost, err = s.read(ctx, from, q)
 		return max(cost, len(reply.payload)), err
 	})
 	_, pruned := errors.AsType[*history.PrunedError](err)
@@ -106,7 +106,7 @@ func (s *server) await(ctx context.Context, q request, limit time.Duration) {
 }
 
 // read returns a page, and how many bytes it had to handle if that is more than the page's.
-func (s *server) read(ctx context.Context, q request) (_ page, cost int, err error) {
+func (s *server) read(ctx context.Context, from mesh.Peer, q request) (_ page, cost int, err error) {
 	var whole []byte
 	switch q.kind {
 	case kindCertificate:
@@ -137,7 +137,7 @@ func (s *server) read(ctx context.Context, q request) (_ page, cost int, err err
 		results, err = s.history.Results(q.height, q.part)
 		whole = results.Append(nil)
 	case kindChunk:
-		reply, err := s.chunk(ctx, q)
+		reply, err := s.chunk(ctx, from, q)
 		return reply, 0, err
 	}
 	start := min(q.cursor, len(whole))
@@ -177,12 +177,12 @@ func (s *server) batches(q request) (page, error) {
 	return reply, nil
 }
 
-func (s *server) chunk(ctx context.Context, q request) (page, error) {
+func (s *server) chunk(ctx context.Context, from mesh.Peer, q request) (page, error) {
 	if int(q.part) >= len(s.applications) {
 		return page{}, fmt.Errorf("there is no application %d", q.part)
 	}
 	app := s.applications[q.part]
-	chunk, err := app.Export(ctx, q.height, q.cursor)
+	chunk, err := app.Export(ctx, q.height, q.cursor, int(from))
 	if errors.Is(err, protocol.ErrHeightNotKept) {
 		if info, err := app.Info(ctx); err == nil && info.Height < q.height {
 			return page{verdict: notYet}, nil

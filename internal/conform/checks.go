@@ -282,7 +282,7 @@ func checkSnapshots(t *trial) {
 	for errors.Is(err, protocol.ErrHeightNotKept) && height < snapshotHeights {
 		height += fewHeights
 		a.advance(height)
-		_, err = a.app.Export(t.ctx, height, 0)
+		_, err = a.app.Export(t.ctx, height, 0, 0)
 	}
 	t.succeeds(err, "Export")
 	root := a.info().Root
@@ -294,7 +294,7 @@ func checkSnapshots(t *trial) {
 	progress, err := b.app.Import(t.ctx, height, root, nil)
 	for err == nil && !progress.Done {
 		index := slices.Max(progress.Missing)
-		chunk, exportErr := a.app.Export(t.ctx, height, index)
+		chunk, exportErr := a.app.Export(t.ctx, height, index, 0)
 		t.succeeds(exportErr, "Export")
 		progress, err = b.app.Import(t.ctx, height, root, chunk.Data)
 		t.require(!slices.Contains(progress.Missing, index), "chunk %d is still missing after its import", index)

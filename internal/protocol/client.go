@@ -193,12 +193,13 @@ func (c *Client) Query(ctx context.Context, q QueryRequest) (QueryResponse, erro
 }
 
 // Export implements [Application].
-func (c *Client) Export(ctx context.Context, height format.Height, index int) (Chunk, error) {
+func (c *Client) Export(ctx context.Context, height format.Height, index, importer int) (Chunk, error) {
 	if index < 0 || index > math.MaxInt32 {
 		return Chunk{}, fmt.Errorf("no chunk %d", index)
 	}
 	var r pb.ExportResponse
-	if err := c.call(ctx, "Export", &pb.ExportRequest{Height: uint64(height), Index: uint32(index)}, &r); err != nil {
+	request := &pb.ExportRequest{Height: uint64(height), Index: uint32(index), Importer: uint32(importer)}
+	if err := c.call(ctx, "Export", request, &r); err != nil {
 		return Chunk{}, err
 	}
 	if len(r.Chunk) == 0 || len(r.Chunk) > MaxChunkBytes || int(r.Count) <= index {

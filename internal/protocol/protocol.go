@@ -40,9 +40,9 @@ type Application interface {
 	Query(ctx context.Context, request QueryRequest) (QueryResponse, error)
 
 	// Export returns one chunk of the state at a committed height, and keeps
-	// that height for a while, for the calls to come. Every application with the
-	// same state returns the same chunks.
-	Export(ctx context.Context, height format.Height, index int) (Chunk, error)
+	// that height for a while, for the importer's calls to come, whatever other
+	// importers ask for. Every application with the same state returns the same chunks.
+	Export(ctx context.Context, height format.Height, index, importer int) (Chunk, error)
 
 	// Import takes one chunk of the state whose root is root, in any order. With
 	// a nil chunk it only reports progress, which survives a crash. When nothing

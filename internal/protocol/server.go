@@ -110,7 +110,7 @@ func (s server) query(ctx context.Context, r *pb.QueryRequest) (*pb.QueryRespons
 }
 
 func (s server) export(ctx context.Context, r *pb.ExportRequest) (*pb.ExportResponse, error) {
-	chunk, err := s.app.Export(ctx, format.Height(r.Height), int(r.Index))
+	chunk, err := s.app.Export(ctx, format.Height(r.Height), int(r.Index), int(r.Importer))
 	return &pb.ExportResponse{Chunk: chunk.Data, Count: uint32(chunk.Count)}, err
 }
 

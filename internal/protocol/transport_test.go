@@ -56,8 +56,8 @@ func (e echo) Query(_ context.Context, q QueryRequest) (QueryResponse, error) {
 	return QueryResponse{Reads: []Read{{Key: q.Key, Proof: fmt.Append(nil, q)}}}, e.err
 }
 
-func (e echo) Export(_ context.Context, height format.Height, index int) (Chunk, error) {
-	return Chunk{bytes.Repeat([]byte{byte(index)}, MaxChunkBytes), int(height)}, e.err
+func (e echo) Export(_ context.Context, height format.Height, index, importer int) (Chunk, error) {
+	return Chunk{bytes.Repeat([]byte{byte(index + 16*importer)}, MaxChunkBytes), int(height)}, e.err
 }
 
 func (e echo) Import(_ context.Context, height format.Height, root format.Hash, chunk []byte) (ImportProgress, error) {
@@ -109,7 +109,7 @@ func TestCallsCrossUnchanged(t *testing.T) {
 			must.Get(app.Seal(ctx, 5)),
 			must.Get(app.Commit(ctx, 5, 7)),
 			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true})),
-			must.Get(app.Export(ctx, 7, 3)),
+			must.Get(app.Export(ctx, 7, 3, 2)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, nil)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, []byte{})),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, make([]byte, MaxChunkBytes))),

@@ -205,11 +205,11 @@ func (c connection) Commit(ctx context.Context, v protocol.Version, height forma
 }
 
 func (c connection) Query(ctx context.Context, request protocol.QueryRequest) (protocol.QueryResponse, error) {
-	chunk, err := c.Export(ctx, request.Height, 0)
+	chunk, err := c.Export(ctx, request.Height, 0, 0)
 	return protocol.QueryResponse{Value: chunk.Data}, err
 }
 
-func (c connection) Export(ctx context.Context, height format.Height, _ int) (protocol.Chunk, error) {
+func (c connection) Export(ctx context.Context, height format.Height, _, _ int) (protocol.Chunk, error) {
 	if err := c.travel(ctx, c.node.upTo(ms)); err != nil {
 		return protocol.Chunk{}, err
 	}

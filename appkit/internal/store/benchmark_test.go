@@ -180,7 +180,7 @@ func BenchmarkStart(b *testing.B) {
 		other, root := must.Get(Open(options)), must.Get(s.Info()).Root
 		for progress := must.Get(other.Import(1, root, nil)); !progress.Done; {
 			var chunk protocol.Chunk
-			export.time(func() { chunk = must.Get(s.Export(0, progress.Missing[0])) })
+			export.time(func() { chunk = must.Get(s.Export(0, progress.Missing[0], 0)) })
 			imports.time(func() { progress = must.Get(other.Import(1, root, chunk.Data)) })
 		}
 		must.Get(0, s.Close())

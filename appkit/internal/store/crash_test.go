@@ -134,9 +134,9 @@ func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
 	const height = 9
 	old, imported := model{"old": "1", "bulk1": "old"}, bulk(5, "x")
 	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()
-	chunks := make([][]byte, must.Get(source.Export(0, 0)).Count)
+	chunks := make([][]byte, must.Get(source.Export(0, 0, 0)).Count)
 	for i := range chunks {
-		chunks[i] = must.Get(source.Export(0, i)).Data
+		chunks[i] = must.Get(source.Export(0, i, 0)).Data
 	}
 	all := crashes(func(fs vfs.FS, kept *atomic.Int64) {
 		s := must.Get(Open(optionsFor(fs, old)))
@@ -178,11 +178,11 @@ func TestImportReplacesALiveState(t *testing.T) {
 	reader, release, _ := s.Read(5)
 	defer release()
 
-	if _, err := s.Import(3, root, must.Get(s.Export(5, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
+	if _, err := s.Import(3, root, must.Get(s.Export(5, 0, 0)).Data); !errors.Is(err, protocol.ErrBadChunk) {
 		t.Errorf("a chunk of another state returns %v", err)
 	}
 	for progress := must.Get(s.Import(3, root, nil)); !progress.Done; {
-		progress = must.Get(s.Import(3, root, must.Get(source.Export(0, slices.Max(progress.Missing))).Data))
+		progress = must.Get(s.Import(3, root, must.Get(source.Export(0, slices.Max(progress.Missing), 0)).Data))
 	}
 	if _, _, err := draft.Finish(); !errors.Is(err, protocol.ErrUnknownVersion) {
 		t.Errorf("a draft on the old state finishes with %v", err)

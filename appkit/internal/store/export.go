@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -13,23 +12,25 @@ const (
 	// leaseTime is how long a height stays after its last export: long enough for
 	// the importer to restart.
 	leaseTime = 2 * time.Minute
-	// maxLeases bounds the heights kept for export, each of which may come to
-	// cost as much memory as the state. The least recently used gives way.
-	maxLeases = 4
+	// maxLeasedHeights bounds the heights kept for export, each of which may come to
+	// cost as much memory as the state.
+	maxLeasedHeights = 4
 )
 
-// A lease keeps a height for the rest of an export.
+// A lease keeps a height for the rest of an export. An importer has at most one,
+// and nothing that another importer asks for ends it.
 type lease struct {
 	state
 	expiry *time.Timer
 }
 
-// Export returns one chunk of a height that is in memory, and leases that height.
-func (s *Store) Export(height format.Height, index int) (protocol.Chunk, error) {
+// Export returns one chunk of a height that is in memory, and leases that height
+// to the importer if there is room.
+func (s *Store) Export(height format.Height, index, importer int) (protocol.Chunk, error) {
 	s.mu.Lock()
 	tree, err := s.treeAt(height)
 	if err == nil {
-		s.lease(state{height, tree})
+		s.lease(importer, state{height, tree})
 	}
 	s.mu.Unlock()
 	if err != nil {
@@ -42,25 +43,34 @@ func (s *Store) Export(height format.Height, index int) (protocol.Chunk, error) 
 	return protocol.Chunk{Data: tree.Chunk(index), Count: tree.Chunks()}, nil
 }
 
-// lease replaces any lease of the state by a new one.
-func (s *Store) lease(of state) {
-	if i := slices.IndexFunc(s.leases, func(l *lease) bool { return l.height == of.height }); i >= 0 {
-		s.endLease(s.leases[i])
-	} else if len(s.leases) == maxLeases {
-		s.endLease(s.leases[0])
+// lease moves an importer's lease to a state, or ends it if others have leased as
+// many other heights as there may be.
+func (s *Store) lease(importer int, of state) {
+	s.endLease(importer)
+	heights := map[format.Height]bool{of.height: true}
+	for _, l := range s.leases {
+		heights[l.height] = true
+	}
+	if len(heights) > maxLeasedHeights {
+		return
 	}
 	l := &lease{state: state{of.height, of.tree.Hold()}}
 	l.expiry = time.AfterFunc(leaseTime, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.endLease(l)
+		if s.leases[importer] == l {
+			s.endLease(importer)
+		}
 	})
-	s.leases = append(s.leases, l)
+	if s.leases == nil {
+		s.leases = map[int]*lease{}
+	}
+	s.leases[importer] = l
 }
 
-func (s *Store) endLease(l *lease) {
-	if i := slices.Index(s.leases, l); i >= 0 {
-		s.leases = slices.Delete(s.leases, i, i+1)
+func (s *Store) endLease(importer int) {
+	if l, ok := s.leases[importer]; ok {
+		delete(s.leases, importer)
 		l.expiry.Stop()
 		l.tree.Release()
 	}

@@ -77,7 +77,7 @@ type Store struct {
 	committedID protocol.Version
 	kept        []keptState // held, by rising height; the last is the committed one
 	past        []pastState // those before the first that is kept, after a restart
-	leases      []*lease
+	leases      map[int]*lease // by importer
 }
 
 // A state is a committed height and its tree.
@@ -127,8 +127,8 @@ func (s *Store) abandon() {
 	for _, k := range s.kept {
 		k.tree.Release()
 	}
-	for len(s.leases) > 0 {
-		s.endLease(s.leases[0])
+	for importer := range s.leases {
+		s.endLease(importer)
 	}
 	s.forest.Close()
 	s.committed, s.kept, s.past = nil, nil, nil

@@ -410,7 +410,7 @@ func bulk(keys int, fill string) model {
 
 func TestMemoryStaysFlatUnderALease(t *testing.T) {
 	s := open(t, optionsFor(vfs.NewMem(), bulk(3, "0")))
-	must.Get(s.Export(0, 0))
+	must.Get(s.Export(0, 0, 0))
 	var settled int
 	for height := range 100 {
 		if commit(t, s, bulk(3, fmt.Sprint(height%10))); height == 10 {
@@ -421,6 +421,31 @@ func TestMemoryStaysFlatUnderALease(t *testing.T) {
 		t.Errorf("memory grew from %d to %d bytes", settled, now)
 	}
 	must.Get(0, checkHeight(s, 0, bulk(3, "0")))
+}
+
+func TestAnImporterCannotEndAnothersLease(t *testing.T) {
+	const honest, hostile = 1, 2
+	s := open(t, optionsFor(vfs.NewMem(), nil))
+	must.Get(s.Export(0, 0, honest))
+	for height := format.Height(1); height < 40; height++ {
+		commit(t, s, model{"a": fmt.Sprint(height)})
+		// At first one importer asks for every height, and then each height has its own.
+		importer := max(hostile, int(height)-20)
+		must.Get(s.Export(height, 0, importer))
+		if _, err := s.Export(height, -1, importer); err == nil {
+			t.Fatal("there is a chunk -1")
+		}
+	}
+	if _, err := s.Export(0, 0, honest); err != nil {
+		t.Errorf("the first importer cannot go on: %v", err)
+	}
+	leased := map[format.Height]bool{}
+	for _, l := range s.leases {
+		leased[l.height] = true
+	}
+	if len(leased) != maxLeasedHeights {
+		t.Errorf("the heights %v are leased", leased)
+	}
 }
 
 func TestSlowHeightsAreKeptByTime(t *testing.T) {
@@ -461,16 +486,16 @@ func TestLeasesAndSavesKeepTime(t *testing.T) {
 		options := optionsFor(vfs.NewMem(), nil)
 		options.SaveEvery = time.Second
 		s := open(t, options)
-		must.Get(s.Export(0, 0))
+		must.Get(s.Export(0, 0, 0))
 		for range 10 {
 			commit(t, s, nil)
 		}
 		for range 3 {
 			time.Sleep(leaseTime - time.Second)
-			must.Get(s.Export(0, 0))
+			must.Get(s.Export(0, 0, 0))
 		}
 		time.Sleep(leaseTime + time.Second)
-		if _, err := s.Export(0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+		if _, err := s.Export(0, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
 			t.Errorf("after its lease an export returns %v", err)
 		}
 		if durable := must.Get(s.Info()).Durable; durable != 10 {

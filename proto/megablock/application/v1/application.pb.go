@@ -1222,9 +1222,12 @@ func (x *Read) GetProof() []byte {
 }
 
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Index  uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Which of the node's peers asks. It needs one height at a time, and may be
+	// hostile, so its calls should not end the keeping of another's height.
+	Importer      uint32 `protobuf:"varint,3,opt,name=importer,proto3" json:"importer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1272,13 @@ func (x *ExportRequest) GetHeight() uint64 {
 func (x *ExportRequest) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetImporter() uint32 {
+	if x != nil {
+		return x.Importer
 	}
 	return 0
 }
@@ -1525,10 +1535,11 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"=\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"Y\n" +
 	"\rExportRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"<\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1a\n" +
+	"\bimporter\x18\x03 \x01(\rR\bimporter\"<\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"`\n" +
