@@ -100,6 +100,7 @@ func TestStartNamesTheRemedy(t *testing.T) {
 	}
 
 	startFails("another node is using")
+	withEdit(v.home.ConfigFile(), "data = 'data'", "data = 'other'", "another node is using")
 	b.pay(n.client)
 	v.process.stop()
 
@@ -110,6 +111,7 @@ func TestStartNamesTheRemedy(t *testing.T) {
 		squatter.Close()
 	}
 	withEdit(v.home.ConfigFile(), "archive =", "archiv =", `unknown key "history.archiv"`)
+	withEdit(v.home.ConfigFile(), "record = 'signer'", "record = 'data/signer'", "which a repair may delete")
 	withEdit(v.home.GenesisFile(), `"testnet"`, `"another"`, "belongs to genesis")
 	withEdit(v.home.GenesisFile(), n.genesis.Validators[0].NodeKey.String(), payee.String(), "no validator with this home's keys")
 	check(t, os.Chmod(v.home.ConsensusKeyFile(), 0o644))

@@ -12,10 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/client"
-	"tidewater.example/megablock/internal/config"
 )
-
-func (v *node) dataDir() string { return string(v.home.Data(config.Default())) }
 
 func (p *process) ended() bool {
 	select {

@@ -79,7 +79,7 @@ func (v *node) sawItsKeyElsewhere() bool {
 
 // hasAbstained reads the signer's file of a node that has stopped.
 func (v *node) hasAbstained() bool {
-	s, err := signer.Open(config.Data(v.home.Path("data")).SignerFile(), nil, nil)
+	s, err := signer.Open(filepath.Join(v.signerDir(), "record"), nil, nil)
 	check(v.t, err)
 	defer s.Close()
 	record := s.Record()

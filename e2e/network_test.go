@@ -258,6 +258,9 @@ func (v *node) awaitHeight(height format.Height) {
 	await(v.t, v.name+" to reach a height", func() bool { return v.status().GetHeight() >= uint64(height) })
 }
 
+func (v *node) dataDir() string   { return string(v.home.Data(config.Default())) }
+func (v *node) signerDir() string { return v.home.SignerDir(config.Default()) }
+
 func (v *node) configure(change func(*config.Config)) {
 	c, err := config.Load(v.home.ConfigFile())
 	check(v.t, err)

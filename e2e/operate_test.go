@@ -71,6 +71,7 @@ func TestAValidatorComesBackFromAnEmptyDisk(t *testing.T) {
 
 	wiped.process.stop()
 	check(t, os.RemoveAll(data))
+	check(t, os.RemoveAll(wiped.signerDir()))
 	b.awaitMore(20)
 	start(wiped)
 	awaitReady(wiped)

@@ -29,7 +29,7 @@ const (
 // A Config holds what an operator may choose without the other validators'
 // agreement. Everything else is in the genesis. Relative paths start at the home.
 type Config struct {
-	Data       string        `toml:"data" comment:"Everything that the node and its applications write. If it is lost, the node fetches it again."`
+	Data       string        `toml:"data" comment:"History and the applications' state. If it is lost, the node fetches it again."`
 	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
 
 	Log     Log     `toml:"log"`
@@ -37,7 +37,7 @@ type Config struct {
 	API     API     `toml:"api" comment:"The public service: gRPC and JSON."`
 	Admin   Admin   `toml:"admin" comment:"Metrics and profiling."`
 	History History `toml:"history"`
-	Signer  Signer  `toml:"signer" comment:"A remote signer, such as tmkms or Horcrux, in place of the consensus key in keys/."`
+	Signer  Signer  `toml:"signer" comment:"How a validator signs its votes."`
 
 	Applications map[string]Application `toml:"applications,omitempty" comment:"How to reach each application of the genesis. One that is not listed runs as 'megablock app NAME'."`
 }
@@ -74,9 +74,10 @@ type History struct {
 	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay."`
 }
 
-// Signer configures a remote signer, which dials the node.
+// Signer configures the signer's record and any remote signer, which dials the node.
 type Signer struct {
-	Listen string `toml:"listen" comment:"As CometBFT's priv_validator_laddr: tcp://HOST:PORT or unix://PATH. Empty means none."`
+	Record string `toml:"record" comment:"The directory that records what the key has signed, outside the data. Every vote syncs it. Never delete, copy or restore it."`
+	Listen string `toml:"listen" comment:"For a remote signer, such as tmkms or Horcrux, in place of keys/consensus.key: tcp://HOST:PORT or unix://PATH. Empty means none."`
 	// Key, if it is set, is the only identity accepted from a signer over TCP.
 	Key format.Address `toml:"key,omitzero"`
 }
@@ -114,6 +115,7 @@ func Default() Config {
 		API:     API{Listen: fmt.Sprintf("127.0.0.1:%d", APIPort)},
 		Admin:   Admin{Listen: fmt.Sprintf("127.0.0.1:%d", AdminPort)},
 		History: History{Retention: Retention{Bytes: 50 << 30}, Snapshots: true},
+		Signer:  Signer{Record: "signer"},
 	}
 }
 
@@ -173,6 +175,7 @@ func (c Config) check() error {
 		}
 	}
 	require(c.Data != "", "data must name a directory")
+	require(c.Signer.Record != "", "signer.record must name a directory")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")
 	require(c.Admin.Listen == "" || isLoopback(c.Admin.Listen),

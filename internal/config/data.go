@@ -3,16 +3,13 @@ package config
 import "path/filepath"
 
 // Data is a node's data directory. A node that starts on an empty one fetches
-// everything from its peers, and does not vote where it may have voted before.
+// everything from its peers. It never holds the signer's record, which no peer has.
 type Data string
 
 // Data returns the data directory that a configuration names.
 func (h Home) Data(c Config) Data { return Data(h.Path(c.Data)) }
 
 func (d Data) path(name string) string { return filepath.Join(string(d), name) }
-
-// SignerFile returns the path of the record of what the consensus key has signed.
-func (d Data) SignerFile() string { return d.path("signer") }
 
 // Engine returns the directory of the consensus engine's blocks and log.
 func (d Data) Engine() string { return d.path("engine") }

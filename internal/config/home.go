@@ -17,6 +17,7 @@ import (
 //	keys/node.key       authenticates the node's connections
 //	keys/consensus.key  signs its votes; a follower has none
 //	keys/accounts/      keys that sign transactions, by name
+//	signer/             what that key has signed; never delete, copy or restore it
 //	data/               all that can be fetched again; config.toml may move it
 //	seen/               the highest height that a command has verified
 //	logs/NAME.log       each application's output
@@ -44,6 +45,9 @@ func (h Home) NodeKeyFile() string { return h.Path("keys/node.key") }
 
 // ConsensusKeyFile returns the path of the validator's voting key.
 func (h Home) ConsensusKeyFile() string { return h.Path("keys/consensus.key") }
+
+// SignerDir returns the directory of the record of what the voting key has signed.
+func (h Home) SignerDir(c Config) string { return h.Path(c.Signer.Record) }
 
 // AccountKeyFile returns the path of a named account's private key.
 func (h Home) AccountKeyFile(name string) string { return h.Path("keys/accounts/" + name + ".key") }

@@ -120,7 +120,7 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 	if _, ok := s.genesis.Part(name); !ok {
 		return fmt.Errorf("the genesis in %s has no application %q", s.home, name)
 	}
-	unlock, err := s.lock()
+	unlock, err := s.lock(ctx)
 	if err != nil {
 		return err
 	}

@@ -9,14 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/durable"
 	"tidewater.example/megablock/internal/keyfile"
-	"tidewater.example/megablock/internal/supervise"
 )
 
 // settings is the checked content of a home.
@@ -25,6 +23,8 @@ type settings struct {
 	config  config.Config
 	data    config.Data
 	genesis *genesis.Genesis
+
+	signerDir string
 
 	nodeKey      ed25519.PrivateKey
 	consensusKey ed25519.PrivateKey // nil on a follower, and with a remote signer
@@ -52,6 +52,13 @@ func loadSettings(home config.Home) (*settings, error) {
 		return nil, err
 	}
 	s.data = s.home.Data(s.config)
+	s.signerDir = s.home.SignerDir(s.config)
+	if within(string(s.data), s.signerDir) {
+		return nil, errors.New("signer.record lies in the data directory, which a repair may delete: name another in config.toml")
+	}
+	if within(string(s.data), dir) || within(s.signerDir, dir) {
+		return nil, errors.New("data and signer.record must each be a directory of its own, and not the home: correct config.toml")
+	}
 	if s.genesis, err = genesis.Load(s.home.GenesisFile()); err != nil {
 		return nil, fmt.Errorf("%w: copy the network's genesis there", err)
 	}
@@ -69,6 +76,12 @@ func loadSettings(home config.Home) (*settings, error) {
 		}
 	}
 	return s, nil
+}
+
+// within reports whether path is dir, or lies under it. Both are absolute.
+func within(dir, path string) bool {
+	relative, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 func (s *settings) loadKeys() (err error) {
@@ -96,32 +109,6 @@ func (s *settings) loadKeys() (err error) {
 	}
 	s.validator = s.genesis.Validators[i]
 	return nil
-}
-
-// lock keeps a second node out of the home and the data directory, which would
-// otherwise vote with the same key. It writes the pid file.
-func (s *settings) lock() (unlock func() error, err error) {
-	if err := errors.Join(os.MkdirAll(s.home.RunDir(), 0o700), os.MkdirAll(string(s.data), 0o700)); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(string(s.data))
-	if err != nil {
-		return nil, err
-	}
-	if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		err = fmt.Errorf("another node is using %s: stop it first (see %s)", s.data, s.home.NodePIDFile())
-	}
-	if err == nil {
-		err = supervise.WritePID(s.home.NodePIDFile(), os.Getpid())
-	}
-	if err != nil {
-		dir.Close()
-		return nil, err
-	}
-	return func() error {
-		os.Remove(s.home.NodePIDFile())
-		return dir.Close()
-	}, nil
 }
 
 // claimData ties the data directory to the genesis, or checks that it is tied.

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -68,7 +69,12 @@ func Run(ctx context.Context, options Options) (err error) {
 		debug.SetGCPercent(GCPercent)
 	}
 	n := &node{settings: s, options: options, log: options.Logger, metrics: newRegistry()}
-	for _, step := range []func() error{n.claimHome, n.openPorts, n.openStores, n.startApplications, n.connectMesh, n.assemble} {
+	unlock, err := n.lock(ctx)
+	if err != nil {
+		return err
+	}
+	n.onClose(unlock)
+	for _, step := range []func() error{n.claimData, n.openPorts, n.openStores, n.startApplications, n.connectMesh, n.assemble} {
 		if err := step(); err != nil {
 			return errors.Join(err, n.close())
 		}
@@ -111,15 +117,6 @@ func (n *node) close() (err error) {
 		err = errors.Join(err, close())
 	}
 	return err
-}
-
-func (n *node) claimHome() error {
-	unlock, err := n.lock()
-	if err != nil {
-		return err
-	}
-	n.onClose(unlock)
-	return n.claimData()
 }
 
 // openPorts comes early, so that a port in use is found before anything starts.
@@ -208,7 +205,7 @@ func (n *node) assemble() error {
 		if err != nil {
 			return err
 		}
-		engineConfig.Key, engineConfig.SignerFile = key, n.data.SignerFile()
+		engineConfig.Key, engineConfig.SignerFile = key, filepath.Join(n.signerDir, "record")
 	}
 	consensus, err := engine.New(engineConfig)
 	if err != nil {
@@ -310,6 +307,10 @@ func (n *node) run(ctx context.Context) error {
 
 // withRemedy explains a failure of a service that owns some of the data directory.
 func (n *node) withRemedy(service string, err error) error {
-	return fmt.Errorf("%s: %w\nCheck that the disk under %s is sound and has room, and start again. "+
-		"If this repeats and the other validators are well, empty that directory: the node then fetches everything from them", service, err, n.data)
+	remedy := fmt.Sprintf("Check that the disk under %s is sound and has room, and start again. "+
+		"If this repeats and the other validators are well, empty that directory: the node then fetches everything from them", n.data)
+	if n.isValidator() {
+		remedy += fmt.Sprintf(". The disk under %s must be sound too, but leave that directory as it is: it records what the key has signed", n.signerDir)
+	}
+	return fmt.Errorf("%s: %w\n%s", service, err, remedy)
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -143,7 +144,7 @@ func listenAt(address string) string {
 }
 
 // WriteHome writes node i's home. It refuses a home that already has keys.
-// The data directory may exist, and should be mounted by now if it is a mount.
+// The directories of the data and the signer may exist, and their disks should be mounted by now.
 func (n *Network) WriteHome(i int, home config.Home) error {
 	if err := n.Nodes[i].Write(home); err != nil {
 		return err
@@ -156,8 +157,7 @@ func (n Node) Write(home config.Home) error {
 	if _, err := os.Stat(home.NodeKeyFile()); err == nil {
 		return fmt.Errorf("%s already holds a node: choose another directory, or remove this one if its keys are of no value", home)
 	}
-	data := home.Data(n.Config)
-	if err := os.MkdirAll(string(data), 0o700); err != nil {
+	if err := os.MkdirAll(string(home.Data(n.Config)), 0o700); err != nil {
 		return err
 	}
 	if err := keyfile.Save(home.NodeKeyFile(), n.NodeKey); err != nil {
@@ -167,7 +167,7 @@ func (n Node) Write(home config.Home) error {
 		if err := keyfile.Save(home.ConsensusKeyFile(), n.ConsensusKey); err != nil {
 			return err
 		}
-		if err := signer.Create(data.SignerFile()); err != nil {
+		if err := signer.Create(filepath.Join(home.SignerDir(n.Config), "record")); err != nil {
 			return err
 		}
 	}

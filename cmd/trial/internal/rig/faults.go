@@ -116,7 +116,7 @@ func (k *Keeper) strike(f *fault) (before uint64, err error) {
 	case workload.Wipe:
 		kill(k.family.all()...)
 		k.deeds[f]++
-		err = empty(k.data)
+		err = empty(k.stored)
 	}
 	if f.strikes(k.index) {
 		k.log.Debug("struck", "fault", f.Fault)

@@ -32,13 +32,16 @@ const (
 // HomeVariable names the validator's home in the environment of its processes.
 const HomeVariable = "MEGABLOCK_HOME"
 
+// storedDir is the directory, in a home, that stands for the validator's disk.
+const storedDir = "disk"
+
 // A Keeper runs one validator through a workload. Call [Keeper.AwaitReady],
 // [Keeper.Run] and [Keeper.Close] in that order.
 type Keeper struct {
 	plan   *Plan
 	index  int
 	home   config.Home
-	data   string
+	stored string // holds the data and the signer's record, which every fault of a disk strikes alike
 	log    *slog.Logger
 	faults faults
 	http   *http.Client
@@ -87,9 +90,11 @@ func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error
 
 func (k *Keeper) setUp() (err error) {
 	c := &k.plan.Network.Nodes[k.index].Config
-	k.data = k.home.Path(c.Data)
+	k.stored = k.home.Path(storedDir)
+	c.Data = storedDir + "/data"
+	c.Signer.Record = storedDir + "/signer"
 	if len(k.faults.on(k.index, workload.PowerLoss, workload.SlowDisk)) > 0 {
-		if k.disk, err = machine.NewDisk(k.home.Path("disk.img"), k.data); err != nil {
+		if k.disk, err = machine.NewDisk(k.home.Path("disk.img"), k.stored); err != nil {
 			return err
 		}
 	}

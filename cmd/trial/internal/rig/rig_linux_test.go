@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/testnet"
 )
 
@@ -30,32 +32,35 @@ exec sleep 600
 // keep starts validator 0 of a workload with the given faults, and waits for its ledger.
 func keep(t *testing.T, list ...workload.Fault) *Keeper {
 	t.Helper()
-	w := &workload.Workload{Validators: 4, Network: workload.Network{Regions: 1}, Phases: []workload.Phase{{Faults: list}}}
-	plan := &Plan{Workload: w, Product: filepath.Join(t.TempDir(), "node"), Log: slog.New(slog.DiscardHandler)}
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	must(os.WriteFile(plan.Product, []byte(idleNode), 0o700))
-	var err error
-	plan.Sites, err = LocalSites(w.Validators)
-	must(err)
+	return keepAt(t, must.Get(LocalSites(4)), list...)
+}
+
+func keepAt(t *testing.T, sites []Site, list ...workload.Fault) *Keeper {
+	t.Helper()
+	w := &workload.Workload{Validators: len(sites), Network: workload.Network{Regions: 1}, Phases: []workload.Phase{{Faults: list}}}
+	plan := &Plan{Workload: w, Sites: sites, Product: filepath.Join(t.TempDir(), "node"), Log: slog.New(slog.DiscardHandler)}
+	check(t, os.WriteFile(plan.Product, []byte(idleNode), 0o700))
 	spec := testnet.Spec{Applications: apps.Genesis(1)}
 	for _, site := range plan.Sites {
 		spec.Nodes = append(spec.Nodes, testnet.NodeSpec{Power: 1, Mesh: site.Mesh, API: site.API})
 	}
-	plan.Network, err = testnet.New(spec)
-	must(err)
+	plan.Network = must.Get(testnet.New(spec))
 	k, err := Start(plan, 0, config.Home(t.TempDir()), nil)
-	must(err)
+	check(t, err)
 	t.Cleanup(func() {
 		awaitLedger(k)
 		_, err := k.Close()
-		must(err)
+		check(t, err)
 	})
 	awaitLedger(k)
 	return k
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func awaitLedger(k *Keeper) {
@@ -67,7 +72,7 @@ func awaitLedger(k *Keeper) {
 func TestFaultsMayOverlapAndCauseNoViolation(t *testing.T) {
 	k := keep(t, workload.Fault{Action: workload.Pause}, workload.Fault{Action: workload.Kill}, workload.Fault{Action: workload.Wipe})
 	pause, kill, wipe := k.faults[0], k.faults[1], k.faults[2]
-	first, ledger, left := k.family.node.pid, k.family.apps[0].pid, filepath.Join(k.data, "state")
+	first, ledger, left := k.family.node.pid, k.family.apps[0].pid, filepath.Join(k.stored, "state")
 	_ = os.WriteFile(left, nil, 0o600)
 	for _, f := range []*fault{pause, kill, wipe} {
 		if _, err := k.strike(f); err != nil {
@@ -91,6 +96,60 @@ func TestFaultsMayOverlapAndCauseNoViolation(t *testing.T) {
 	if err := k.undo(pause); err != nil || k.takeStock(record.Sample{}) != nil || len(k.record.Violations) > 0 {
 		t.Errorf("%v, %v", err, k.record.Violations)
 	}
+}
+
+// inBothModes runs a test on the sites of a run on one machine, and of one on many.
+func inBothModes(t *testing.T, test func(*testing.T, []Site)) {
+	t.Run("one machine", func(t *testing.T) { test(t, must.Get(LocalSites(4))) })
+	t.Run("many machines", func(t *testing.T) {
+		test(t, must.Get(HostSites([]string{"a.example", "b.example", "c.example", "d.example"})))
+	})
+}
+
+// signersFiles returns the files of the signer's record, where the node would look for them.
+func signersFiles(k *Keeper) []string {
+	dir := k.home.SignerDir(must.Get(config.Load(k.home.ConfigFile())))
+	return must.Get(filepath.Glob(filepath.Join(dir, "*")))
+}
+
+func TestAWipeDeletesTheSignersRecord(t *testing.T) {
+	inBothModes(t, func(t *testing.T, sites []Site) {
+		k := keepAt(t, sites, workload.Fault{Action: workload.Wipe})
+		if len(signersFiles(k)) == 0 {
+			t.Fatal("there is no record to begin with")
+		}
+		must.Get(k.strike(k.faults[0]))
+		if left := signersFiles(k); len(left) > 0 {
+			t.Errorf("the wipe left %v", left)
+		}
+	})
+}
+
+func TestAPowerLossDropsTheSignersUnsyncedWrites(t *testing.T) {
+	dir := t.TempDir()
+	disk, err := machine.NewDisk(filepath.Join(dir, "image"), filepath.Join(dir, "disk"))
+	if err != nil {
+		t.Skipf("this machine cannot stage a power loss: %v", err)
+	}
+	check(t, disk.Close())
+
+	inBothModes(t, func(t *testing.T, sites []Site) {
+		k := keepAt(t, sites, workload.Fault{Action: workload.PowerLoss})
+		path := signersFiles(k)[0]
+		synced := must.Get(os.ReadFile(path))
+		before := must.Get(os.Stat(path)).Sys().(*syscall.Stat_t).Ino
+		file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
+		must.Get(file.WriteString("never synced"))
+		check(t, file.Close())
+
+		must.Get(k.strike(k.faults[0]))
+		if !bytes.Equal(must.Get(os.ReadFile(path)), synced) {
+			t.Error("the record is not what was last synced")
+		}
+		if must.Get(os.Stat(path)).Sys().(*syscall.Stat_t).Ino != before {
+			t.Error("the record is another file now, which the signer would take for a copy")
+		}
+	})
 }
 
 func TestAnUnexpectedDeathIsAViolation(t *testing.T) {
