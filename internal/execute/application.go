@@ -44,6 +44,8 @@ type application struct {
 	unsent []report.Report
 	prints []printed
 
+	lateness lateness
+
 	// dissent is the committed height that this node's copy got wrong, or zero.
 	dissent format.Height
 	alarm   *Alarm
@@ -93,6 +95,7 @@ func (a *application) ran(st *step, prints []byte) {
 	if len(a.unsent) < report.MaxReports {
 		a.unsent = append(a.unsent, report.Report{Input: st.input, Result: st.Result})
 	}
+	a.lateness.ran(st.task, a.x.genesis.Window)
 	a.x.metrics.step.WithLabelValues(a.Name).Observe(st.took.Seconds())
 	a.x.reportable.Ring()
 	a.changed.Fire()
@@ -195,11 +198,15 @@ func (a *application) appendAgreed(products []product, b base, tasks []*task) []
 	return products
 }
 
-// agreed returns how many of the first tasks a quorum reports.
-func (a *application) agreed(b base, tasks []*task) int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.appendAgreed(nil, b, tasks))
+// awaitAgreed is like await, but takes only what a quorum reports. With a ctx that
+// has ended it returns what is known now.
+func (a *application) awaitAgreed(ctx context.Context, b base, tasks []*task) (products []product) {
+	a.changed.Await(ctx, &a.mu, func() bool {
+		a.steps(b, tasks) // This node's report may be one that the quorum needs.
+		products = a.appendAgreed(nil, b, tasks)
+		return len(products) == len(tasks)
+	})
+	return products
 }
 
 // ripe returns how many tasks of a backlog other validators can be expected to
@@ -232,13 +239,6 @@ func (a *application) version(ctx context.Context, b base, tasks []*task) (s *se
 		return s != nil
 	})
 	return s, version
-}
-
-// stalled reports whether this node's copy has had some work for longer than that.
-func (a *application) stalled(longer time.Duration) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.session != nil && a.session.head.overdue(time.Now().Add(-longer))
 }
 
 // genesisRoot returns the root of this node's copy, if that is at genesis.

@@ -214,6 +214,9 @@ type node struct {
 	stop      func()
 
 	handlers, services sync.Map // by topic
+	unreachable        atomic.Bool
+	// lie, if set, may change a message that the node sends.
+	lie atomic.Pointer[func(to mesh.Peer, topic mesh.Topic, message []byte) []byte]
 
 	mu      sync.Mutex
 	blocks  []*execute.Megablock
@@ -320,10 +323,13 @@ func (n *node) AddResults(height format.Height, part format.Part, results format
 	return nil
 }
 
-func (n *node) Self() mesh.Peer   { return n.self }
-func (n *node) Up(mesh.Peer) bool { return true }
+func (n *node) Self() mesh.Peer        { return n.self }
+func (n *node) Up(peer mesh.Peer) bool { return !n.cluster.nodes[peer].unreachable.Load() }
 
 func (n *node) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	if lie := n.lie.Load(); lie != nil {
+		message = (*lie)(to, topic, message)
+	}
 	time.AfterFunc(linkDelay, func() {
 		if handler, ok := n.cluster.nodes[to].handlers.Load(topic); ok {
 			handler.(func(mesh.Peer, []byte))(n.self, message)
@@ -362,6 +368,7 @@ type process struct {
 	stalledUntil atomic.Int64 // Unix nanoseconds
 	sealTime     atomic.Int64 // added to each Seal
 	refuseLegs   atomic.Bool
+	hangOnLegs   atomic.Bool
 	tamper       atomic.Pointer[func(*protocol.Result)]
 
 	singles, legCalls, seals atomic.Int64
@@ -378,6 +385,10 @@ func (p *process) Execute(ctx context.Context, request protocol.ExecuteRequest) 
 		case <-ctx.Done():
 			return protocol.ExecuteResponse{}, ctx.Err()
 		}
+	}
+	if p.hangOnLegs.Load() && !request.Items[0].Single {
+		<-ctx.Done()
+		return protocol.ExecuteResponse{}, ctx.Err()
 	}
 	if request.Items[0].Single {
 		p.singles.Add(int64(len(request.Items)))

@@ -62,6 +62,7 @@ type proposal struct {
 	batches  []*format.Batch
 	ordering *order.Ordering
 
+	reliance []reliance // by application
 	segments []int      // by application: how many the megablock settles
 	branches []branch   // by application: the version that its legs start from
 	forLegs  bundle.Set // the applications that can run legs
@@ -107,23 +108,15 @@ func (p *proposal) draft() format.Manifest {
 func (p *proposal) runSegments(ctx context.Context) {
 	defer p.x.metrics.time(stageSegments)()
 	p.segments, p.branches = make([]int, len(p.x.apps)), make([]branch, len(p.x.apps))
+	p.reliance = make([]reliance, len(p.x.apps))
 	p.x.each(func(a *application) {
-		// An application that held up the last round may be quick with this cut here,
-		// and yet stall those validators that its spike has not reached. It settles
-		// only what a quorum has already run. Its stall may have begun well into that round,
-		// on the next height's early work.
-		if p.round > 0 && a.stalled(verifyWait(0)/2) {
-			p.segments[a.part] = a.agreed(p.bases[a.part], segmentTasks(p.ordering.Runnable(a.part)))
-			return
-		}
+		p.reliance[a.part] = a.reliance(p.open.height, p.round)
 		tasks := p.worthWaitingFor(a)
-		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
-		defer cancel()
-		p.segments[a.part] = a.awaitRun(wait, p.bases[a.part], tasks)
-		if p.segments[a.part] < len(p.ordering.Queues[a.part]) || a.SinglesOnly {
+		p.segments[a.part] = p.awaitSegments(ctx, a, tasks)
+		if p.segments[a.part] < len(p.ordering.Queues[a.part]) || a.SinglesOnly || !p.reliance[a.part].takesNewWork() {
 			return
 		}
-		wait, cancel = context.WithTimeout(ctx, grace)
+		wait, cancel := context.WithTimeout(ctx, grace)
 		defer cancel()
 		s, version := a.version(wait, p.bases[a.part], tasks)
 		p.branches[a.part] = branch{session: s, version: version}
@@ -135,6 +128,23 @@ func (p *proposal) runSegments(ctx context.Context) {
 		if p.segments[part] < len(p.ordering.Runnable(format.Part(part))) {
 			p.x.metrics.leftOut.WithLabelValues(p.x.apps[part].Name).Inc()
 		}
+	}
+}
+
+// awaitSegments returns how many of the first tasks an application settles.
+func (p *proposal) awaitSegments(ctx context.Context, a *application, tasks []*task) int {
+	ctx, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
+	defer cancel()
+	switch p.reliance[a.part] {
+	case onOwnCopy:
+		return a.awaitRun(ctx, p.bases[a.part], tasks)
+	case onNewReports:
+		return len(a.awaitAgreed(ctx, p.bases[a.part], tasks))
+	case onOldReports:
+		cancel()
+		return len(a.awaitAgreed(ctx, p.bases[a.part], tasks))
+	default:
+		return 0
 	}
 }
 
@@ -210,7 +220,11 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 		b, tasks := p.bases[a.part], plan.tasks[a.part]
 		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks[max(len(tasks)-2, 0):])))
 		defer cancel()
-		products := a.await(wait, b, tasks)
+		await := a.await
+		if p.reliance[a.part] != onOwnCopy {
+			await = a.awaitAgreed
+		}
+		products := await(wait, b, tasks)
 		p.segments[a.part] = min(p.segments[a.part], len(products))
 		if len(products) == len(tasks) {
 			m.Apps[a.part], confirmed[a.part] = summarize(b.root, tasks, products)

@@ -35,8 +35,9 @@ func (x *Executor) sendReports(ctx context.Context) error {
 			time.Sleep(gatherReports)
 		}
 		var standings []report.Standing
+		ready := x.Ready()
 		for _, a := range x.apps {
-			if standing := a.standing(repeat); repeat || len(standing.Reports) > 0 {
+			if standing := a.standing(repeat, ready); repeat || len(standing.Reports) > 0 {
 				standings = append(standings, standing)
 			}
 			if repeat {
@@ -51,10 +52,11 @@ func (x *Executor) sendReports(ctx context.Context) error {
 
 // standing returns what this node has to say, and counts it in its own tally.
 // That is the new reports, or with repeat all that are about unsettled work.
-func (a *application) standing(repeat bool) report.Standing {
+func (a *application) standing(repeat, nodeReady bool) report.Standing {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	standing := report.Standing{Part: a.part, Epoch: a.epoch, Dissenting: a.dissent != 0}
+	standing := report.Standing{Part: a.part, Epoch: a.epoch, Dissenting: a.dissent != 0, Missed: a.lateness.missed}
+	standing.Late = !nodeReady || a.session == nil || a.lateness.lasts
 	if !repeat {
 		standing.Reports, a.unsent = a.unsent, nil
 	} else if a.session != nil {

@@ -41,7 +41,6 @@ type session struct {
 // A step is a task run on the version of its parent.
 type step struct {
 	task     *task
-	asked    time.Time
 	children []*step
 	ctx      context.Context // ends when the step is dropped
 	drop     context.CancelFunc
@@ -62,7 +61,7 @@ func newSession(ctx context.Context, app *application, info protocol.Info) *sess
 }
 
 func (s *session) newStep(t *task) *step {
-	st := &step{task: t, asked: time.Now(), done: make(chan struct{})}
+	st := &step{task: t, done: make(chan struct{})}
 	st.ctx, st.drop = context.WithCancel(s.ctx)
 	return st
 }
@@ -243,13 +242,6 @@ func (s *session) reports() (reports []report.Report) {
 		level = next
 	}
 	return reports
-}
-
-// overdue reports whether a step below st was asked for before then, and is not finished.
-func (st *step) overdue(then time.Time) bool {
-	return slices.ContainsFunc(st.children, func(child *step) bool {
-		return !child.finished() && child.asked.Before(then) || child.overdue(then)
-	})
 }
 
 // path returns the steps from below st down to the finished one with that input.

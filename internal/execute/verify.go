@@ -91,6 +91,9 @@ func (a *application) verify(ctx context.Context, b base, tasks []*task, want fo
 		return errors.New("validators disagree on its results")
 	}
 	if len(products) < len(tasks) {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			a.miss(b.open.height, tasks[len(tasks)-1].segment == nil)
+		}
 		return errors.New("its result is late")
 	}
 	got, truthful := summarize(b.root, tasks, products)

@@ -98,7 +98,7 @@ func TestLiarsUnderAThirdDecideNothing(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(report.Encode([]report.Standing{says(input, 7), {Part: 3, Epoch: 1 << 60, Dissenting: true}}))
+	f.Add(report.Encode([]report.Standing{says(input, 7), {Part: 3, Epoch: 1 << 60, Dissenting: true, Late: true, Missed: 9}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		standings, err := report.Parse(b)
 		if err != nil {

@@ -23,6 +23,8 @@ type sender struct {
 	power      int64
 	epoch      uint64
 	dissenting bool
+	late       bool
+	missed     format.Height
 	polls      []*poll // those it is in, oldest first
 }
 
@@ -58,6 +60,7 @@ func (t *Tally) Add(validator int, standing Standing) (agreed bool) {
 		}
 	}
 	s.epoch, s.dissenting = standing.Epoch, standing.Dissenting
+	s.late, s.missed = standing.Late, standing.Missed
 	for _, report := range standing.Reports {
 		p := t.polls[report.Input]
 		if p == nil {
@@ -114,6 +117,25 @@ func (t *Tally) Agreed(input format.Hash) (Result, bool) {
 		}
 	}
 	return Result{}, false
+}
+
+// QuorumOnTime reports whether more than two thirds of the power are present and
+// do not say that their copies are late. Liars can make it true at will, but with
+// under a third of the power they cannot make it false by themselves.
+func (t *Tally) QuorumOnTime(present func(validator int) bool) bool {
+	var power int64
+	for i, s := range t.senders {
+		if !s.late && present(i) {
+			power += s.power
+		}
+	}
+	return power >= t.quorum
+}
+
+// Missed reports whether any validator, honest or not, says that it refused a
+// proposal at height for want of the application's result.
+func (t *Tally) Missed(height format.Height) bool {
+	return slices.ContainsFunc(t.senders, func(s sender) bool { return s.missed == height })
 }
 
 // Disputed returns, sorted, the inputs on which no result could reach a quorum
