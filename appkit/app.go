@@ -47,6 +47,11 @@ type App struct {
 	Name string
 	// Version is shown to operators. It is in no root.
 	Version string
+	// RulesFrom is for a release that no longer gives the results that earlier ones
+	// gave. For each network, by name, it holds the first height that this release
+	// ran there: the upgrade's halt height plus one. A node that needs an earlier
+	// height then takes a snapshot instead.
+	RulesFrom map[string]format.Height
 
 	// Genesis writes the first state. It may be nil.
 	Genesis func(*Genesis) error

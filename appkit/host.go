@@ -58,9 +58,10 @@ type Options struct {
 // those that a node calls, and are described in application.proto. An author
 // needs only [Main], or package appkittest.
 type Host struct {
-	app   App
-	log   *slog.Logger
-	store *store.Store
+	app     App
+	network string
+	log     *slog.Logger
+	store   *store.Store
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -80,6 +81,7 @@ func Open(app App, options Options) (*Host, error) {
 	}
 	h := &Host{
 		app:        app,
+		network:    options.Genesis.Network,
 		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		executions: make(running, maxRunning),
 		queries:    make(running, maxRunning),
@@ -130,6 +132,7 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
 	info.Bundles, info.Proofs, info.Snapshots = true, true, true
+	info.RulesFrom = h.app.RulesFrom[h.network]
 	return info, err
 }
 

@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 		panic(serveSnapshottingApp(address, os.Getenv("ABCI_DATA")))
 	}
 	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
-		appkit.Main(counter(os.Getenv("COUNTER_IS_FAULTY") != ""))
+		appkit.Main(upgraded(counter(os.Getenv("COUNTER_IS_FAULTY") != ""), os.Getenv("COUNTER_RULES_FROM")))
 		return
 	}
 	dir, err := os.MkdirTemp("", "megablock-e2e-")

@@ -72,8 +72,10 @@ type Config struct {
 	// Address is where the application listens: unix://PATH or tcp://HOST:PORT.
 	Address string
 	// GRPC selects that transport instead of the socket protocol.
-	GRPC   bool
-	Logger *slog.Logger
+	GRPC bool
+	// RulesFrom is the application's [protocol.Info.RulesFrom].
+	RulesFrom format.Height
+	Logger    *slog.Logger
 }
 
 // An Adapter is an ABCI application as a [protocol.Application].
@@ -267,7 +269,7 @@ func (a *Adapter) Info(context.Context) (protocol.Info, error) {
 	defer a.mu.Unlock()
 	settled := a.spans.last()
 	return protocol.Info{
-		Name: a.config.Name, Release: "ABCI 2.0", Snapshots: a.settings.Snapshots,
+		Name: a.config.Name, Release: "ABCI 2.0", Snapshots: a.settings.Snapshots, RulesFrom: a.config.RulesFrom,
 		Version: a.base + protocol.Version(settled.block), Root: a.root,
 		Height: settled.last, Durable: settled.last, Oldest: a.spans[0].first,
 	}, context.Cause(a.life)

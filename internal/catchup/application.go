@@ -30,24 +30,21 @@ const (
 func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error) {
 	name := s.config.Genesis.Applications[part].Name
 	for resume := true; ; resume = false {
-		base := s.config.History.Base()
-		must := height < base
-		if !must && !s.importFaster(part, height) {
-			s.progress.setObstacle(part, "")
-			return false, nil
-		}
 		info, err := app.Info(ctx)
 		if err != nil {
 			return false, err
 		}
-		if able := s.config.Snapshots && info.Snapshots; !able && must {
-			obstacle := fmt.Sprintf("%s is at height %d, history starts at %d, and it may not or cannot import a snapshot: "+
-				"allow snapshots, or start from an empty data directory beside an archive", name, height, base+1)
+		// base is the lowest height from which this program can replay history.
+		base := max(s.config.History.Base(), max(info.RulesFrom, 1)-1)
+		must, able := height < base, s.config.Snapshots && info.Snapshots
+		switch {
+		case !must && (!able || !s.importFaster(part, height)):
+			s.progress.setObstacle(part, "")
+			return false, nil
+		case !able || base > s.Newest():
+			obstacle := s.whyStuck(name, info, height)
 			s.obstruct(part, obstacle)
 			return false, errors.New(obstacle)
-		} else if !able {
-			s.pauseImports(part)
-			return false, nil
 		}
 
 		target := max(base, height+1, max(s.Newest(), importLag)-importLag)
@@ -65,7 +62,11 @@ func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app p
 			s.pauseImports(part)
 			return false, nil
 		default:
-			s.obstruct(part, "no peer exports a snapshot of "+name)
+			obstacle := "no peer exports a snapshot of " + name
+			if info.LacksRules() {
+				obstacle += ". If none ever does, " + earlierProgram(info)
+			}
+			s.obstruct(part, obstacle)
 			if !wait.Sleep(ctx, stuckPause) {
 				return false, ctx.Err()
 			}
@@ -73,10 +74,31 @@ func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app p
 	}
 }
 
+// whyStuck tells the operator what to do about an application at height that can
+// neither replay history nor import a snapshot.
+func (s *Source) whyStuck(name string, info protocol.Info, height format.Height) string {
+	if base := s.config.History.Base(); height < base && info.RulesFrom <= s.Newest()+1 {
+		return fmt.Sprintf("%s is at height %d, history starts at %d, and it may not or cannot import a snapshot: "+
+			"allow snapshots, or start from an empty data directory beside an archive", name, height, base+1)
+	}
+	why := "this node is an archive or has snapshots turned off"
+	if info.RulesFrom > s.Newest()+1 {
+		why = "the chain is not known to have come that far"
+	} else if !info.Snapshots {
+		why = "it cannot import a snapshot"
+	}
+	return fmt.Sprintf("%s is at height %d, its program has the rules from height %d on, and %s: %s",
+		name, height, info.RulesFrom, why, earlierProgram(info))
+}
+
+func earlierProgram(info protocol.Info) string {
+	return fmt.Sprintf("run its earlier program with halt_height = %d, and upgrade once the node has stopped", info.RulesFrom-1)
+}
+
 // importFaster reports whether an application at height had better skip history.
 func (s *Source) importFaster(part format.Part, height format.Height) bool {
 	last, _ := s.config.History.Last()
-	if !s.config.Snapshots || last <= height+s.config.Genesis.Window {
+	if last <= height+s.config.Genesis.Window {
 		return false
 	}
 	s.mu.Lock()

@@ -184,6 +184,30 @@ func TestAPeerThatAsksForEveryHeightCannotSpoilAnImport(t *testing.T) {
 	n.check(export(0, begun))
 }
 
+// A later program lacks the rules of the heights below some height.
+type later struct {
+	protocol.Application
+	info protocol.Info
+}
+
+func (l later) Info(context.Context) (protocol.Info, error) { return l.info, nil }
+
+func TestAProgramThatLacksRulesAndCannotImportIsReported(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.grow(5, 8)
+	o := n.nodes[0]
+	n.follow(o)
+	for want, info := range map[string]protocol.Info{
+		"cannot import a snapshot: run its earlier program with halt_height = 3": {RulesFrom: 4},
+		"come that far: run its earlier program with halt_height = 8":            {RulesFrom: 9, Snapshots: true},
+	} {
+		if _, err := o.RestoreApplication(n.ctx, 0, later{info: info}, 0); err == nil || !strings.Contains(o.Status().Detail, want) {
+			t.Errorf("%v; status %+v, want %q", err, o.Status(), want)
+		}
+	}
+}
+
 func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {
 	t.Parallel()
 	n := startWithApplication(t)

@@ -191,7 +191,10 @@ func (c *cluster) Newest() format.Height {
 	return format.Height(len(c.blocks))
 }
 
-func (c *cluster) RestoreApplication(context.Context, format.Part, protocol.Application, format.Height) (bool, error) {
+func (c *cluster) RestoreApplication(_ context.Context, _ format.Part, app protocol.Application, _ format.Height) (bool, error) {
+	if p, ok := app.(*process); ok {
+		p.offered.Store(true)
+	}
 	return false, nil
 }
 
@@ -369,6 +372,7 @@ type process struct {
 	sealTime     atomic.Int64 // added to each Seal
 	refuseLegs   atomic.Bool
 	hangOnLegs   atomic.Bool
+	offered      atomic.Bool // to the source, for a snapshot
 	tamper       atomic.Pointer[func(*protocol.Result)]
 
 	singles, legCalls, seals atomic.Int64

@@ -34,6 +34,8 @@ type Config struct {
 	// under way or about to be. Only its cuts are worth running ahead.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
 
+	// HaltHeight, unless it is zero, is the last height that an application commits.
+	HaltHeight format.Height
 	// Archive makes every height queryable, at the price of a slower replay.
 	Archive     bool
 	EvidenceDir string // where disagreements are written down
@@ -93,8 +95,8 @@ type Source interface {
 
 	// RestoreApplication is told of an application that is behind, and stands at
 	// height. It imports a snapshot into it, at a height that is in history or
-	// soon will be, if history cannot bring it up or that is the faster way.
-	// Otherwise it returns at once.
+	// soon will be, if history cannot bring it up, if its program lacks the rules
+	// of the next height, or if that is the faster way. Otherwise it returns at once.
 	RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error)
 
 	// Results fetches a sub-block's results from a peer.

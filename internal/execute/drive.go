@@ -73,14 +73,18 @@ func (a *application) runSession(ctx context.Context) error {
 	}
 	a.mu.Lock()
 	a.committed = info.Height
+	a.changed.Fire()
 	a.mu.Unlock()
 	if err := a.x.Await(ctx, info.Height); err != nil {
 		return err
 	}
 	if info.Height < a.x.Height() {
-		if restored, err := a.x.source.RestoreApplication(ctx, a.part, a.process, info.Height); restored || err != nil {
+		if restored, err := a.restore(ctx, info.Height, info.RulesFrom); restored || err != nil {
 			return err
 		}
+	}
+	if info.LacksRules() {
+		return fmt.Errorf("it is at height %d, and its program has the rules from height %d on", info.Height, info.RulesFrom)
 	}
 	if err := a.checkStart(ctx, info); err != nil {
 		return err
@@ -95,6 +99,20 @@ func (a *application) runSession(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// restore lets the source replace the process's state at height by a snapshot.
+//
+// A snapshot would end a dissent without showing that the application is mended.
+// So a dissenting copy must run the height that it got wrong again, unless it
+// cannot get there, or its operator has deleted its data.
+func (a *application) restore(ctx context.Context, height, rulesFrom format.Height) (restored bool, err error) {
+	if height > 0 && height < a.dissenting() && height+1 >= rulesFrom {
+		if _, err := a.x.decided.get(height + 1); err == nil {
+			return false, nil
+		}
+	}
+	return a.x.source.RestoreApplication(ctx, a.part, a.process, height)
 }
 
 // checkStart fails unless the process starts from a committed state.
@@ -124,19 +142,19 @@ func (a *application) checkStart(ctx context.Context, info protocol.Info) error 
 func (a *application) follow(s *session) error {
 	// careful is how far to hash every height, after a replay has gone wrong.
 	careful := a.dissenting()
-	for {
+	for s.height < a.x.haltHeight {
 		if err := a.awaitHeight(s, s.height+1); err != nil {
 			return err
 		}
 		if a.x.Height() > s.height+restoreLag {
-			if restored, err := a.x.source.RestoreApplication(s.ctx, a.part, a.process, s.height); restored || err != nil {
+			if restored, err := a.restore(s.ctx, s.height, s.rulesFrom); restored || err != nil {
 				return err
 			}
 		}
 		var err error
 		newest, whole := a.x.source.Newest(), a.x.genesis.ReadHeights()
 		if newest > s.height+whole+1 && s.height >= careful && !a.SinglesOnly && !a.x.archive {
-			last := min(s.height+checkpointHeights, newest-whole-1)
+			last := min(s.height+checkpointHeights, newest-whole-1, a.x.haltHeight)
 			if err = a.replay(s, last); errors.Is(err, errDiffers) {
 				careful, err = last, nil
 			}
@@ -147,6 +165,7 @@ func (a *application) follow(s *session) error {
 			return err
 		}
 	}
+	return a.awaitRestart(s.ctx, s.head.version)
 }
 
 // awaitHeight waits until the node has applied a height. Meanwhile it watches

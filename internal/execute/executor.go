@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Executor struct {
 	lanes       Lanes
 	proposes    func(mesh.Peer, format.Height, int) bool
 	archive     bool
+	haltHeight  format.Height // the highest there is, if none is set
 	evidenceDir string
 	log         *slog.Logger
 	metrics     *metrics
@@ -67,6 +69,7 @@ func New(c Config) (*Executor, error) {
 	x := &Executor{
 		genesis: c.Genesis, history: c.History, source: c.Source, network: c.Network, lanes: c.Lanes, proposes: c.Proposes,
 		archive: c.Archive, evidenceDir: c.EvidenceDir, log: c.Logger,
+		haltHeight:  cmp.Or(c.HaltHeight, math.MaxUint64),
 		decided:     decidedBlocks{genesis: c.Genesis, history: c.History},
 		genesisHash: c.Genesis.Hash(),
 		notices:     make([]atomic.Int32, len(c.Genesis.Validators)),
@@ -216,6 +219,15 @@ func (x *Executor) Height() format.Height { return x.current().height - 1 }
 // Await waits until [Executor.Height] has reached height.
 func (x *Executor) Await(ctx context.Context, height format.Height) error {
 	if !x.changed.Await(ctx, &x.mu, func() bool { return x.open.height > height }) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// AwaitCommitted waits until this node's copy of an application has committed height.
+func (x *Executor) AwaitCommitted(ctx context.Context, part format.Part, height format.Height) error {
+	a := x.apps[part]
+	if !a.changed.Await(ctx, &a.mu, func() bool { return a.committed >= height }) {
 		return ctx.Err()
 	}
 	return nil

@@ -358,6 +358,28 @@ func TestDissentOutlivesTheNode(t *testing.T) {
 	})
 }
 
+func TestNoSnapshotEndsADissent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		for range 20 {
+			c.decide(0)
+		}
+
+		odd.stop()
+		odd.process("a").offered.Store(false)
+		odd.start()
+		time.Sleep(5 * time.Second)
+		if odd.process("a").offered.Load() || odd.Ready() {
+			t.Errorf("the dissenter may skip what it got wrong; its status is %+v", odd.Status())
+		}
+	})
+}
+
 func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 	for _, quarantine := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

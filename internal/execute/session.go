@@ -29,9 +29,10 @@ const sealApartItems = 256
 //
 // The application's lock guards sessions and steps.
 type session struct {
-	app  *application
-	ctx  context.Context
-	fail context.CancelCauseFunc
+	app       *application
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	rulesFrom format.Height // see [protocol.Info]
 
 	head    *step         // the state after height
 	height  format.Height // a decided one
@@ -54,7 +55,7 @@ type step struct {
 }
 
 func newSession(ctx context.Context, app *application, info protocol.Info) *session {
-	s := &session{app: app, height: info.Height}
+	s := &session{app: app, rulesFrom: info.RulesFrom, height: info.Height}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	s.head = s.given(info.Version, info.Root)
 	return s

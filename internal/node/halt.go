@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -11,21 +12,38 @@ import (
 	"tidewater.example/megablock/internal/wait"
 )
 
-// errHalted ends a node that has saved its halt height.
-var errHalted = errors.New("halt height reached")
+var (
+	// errHalted ends a node that has saved its halt height.
+	errHalted = errors.New("halt height reached")
+	// errStillHalted ends one whose history had that height when it started.
+	errStillHalted = errors.New("once the upgrade is in place, set halt_height to 0 in config.toml")
+)
 
-// haltLinger is how long a node stays after its halt height, for its
-// applications to commit that height and for peers and clients to learn of it.
+// haltLinger is how long a node stays after its halt height, for peers and clients
+// to learn of it.
 const haltLinger = 5 * time.Second
 
-func (n *node) awaitHalt(ctx context.Context, executor *execute.Executor) error {
-	if err := executor.Await(ctx, n.config.HaltHeight); err != nil {
+// awaitHalt returns once the node, which started at a height, is ready for its
+// upgrade. That includes every application, since the next program may be unable
+// to run what this one leaves undone.
+func (n *node) awaitHalt(ctx context.Context, executor *execute.Executor, start format.Height) error {
+	halt := n.config.HaltHeight
+	if err := executor.Await(ctx, halt); err != nil {
 		return err
+	}
+	n.log.Info("waiting for every application to commit the halt height", "height", halt)
+	for part := range n.genesis.Applications {
+		if err := executor.AwaitCommitted(ctx, format.Part(part), halt); err != nil {
+			return err
+		}
+	}
+	if start >= halt {
+		return fmt.Errorf("the node stands at height %d, and every application has reached height %d: %w", start, halt, errStillHalted)
 	}
 	if err := n.history.Sync(); err != nil {
 		return err
 	}
-	n.log.Info("saved the halt height", "height", n.config.HaltHeight)
+	n.log.Info("saved the halt height", "height", halt)
 	wait.Sleep(ctx, haltLinger)
 	return errHalted
 }

@@ -165,10 +165,6 @@ func (n *node) openStores() (err error) {
 	}
 	n.onClose(n.history.Close)
 	n.add("history", n.history.Run)
-
-	if last, _ := n.history.Last(); n.config.HaltHeight != 0 && last >= n.config.HaltHeight {
-		return fmt.Errorf("the node stands at height %d: once the upgrade is in place, set halt_height to 0 in config.toml", last)
-	}
 	return nil
 }
 
@@ -227,7 +223,7 @@ func (n *node) assemble() error {
 
 	executorConfig := execute.Config{
 		Genesis: n.genesis, Applications: n.applications, History: n.history, Source: n.haltSource(source),
-		Archive: n.config.History.Archive, EvidenceDir: n.data.Evidence(), Logger: n.log, Metrics: n.metrics,
+		HaltHeight: n.config.HaltHeight, Archive: n.config.History.Archive, EvidenceDir: n.data.Evidence(), Logger: n.log, Metrics: n.metrics,
 	}
 	if n.isValidator() {
 		executorConfig.Network, executorConfig.Lanes, executorConfig.Proposes = n.network, lanes, consensus.Proposes
@@ -251,7 +247,7 @@ func (n *node) assemble() error {
 	n.add("API", func(ctx context.Context) error { return server.Run(ctx, n.apiPort, handler) })
 	n.add("consensus", func(ctx context.Context) error { return consensus.Run(ctx, chain) })
 	if n.config.HaltHeight != 0 {
-		n.add("halt", func(ctx context.Context) error { return n.awaitHalt(ctx, executor) })
+		n.add("halt", func(ctx context.Context) error { return n.awaitHalt(ctx, executor, last) })
 	}
 	return nil
 }
@@ -275,7 +271,7 @@ func (n *node) run(ctx context.Context) error {
 			switch {
 			case running.Err() != nil:
 				return nil
-			case errors.Is(err, errHalted):
+			case errors.Is(err, errHalted), errors.Is(err, errStillHalted):
 				return err
 			case err == nil:
 				err = errors.New("ended by itself")

@@ -69,6 +69,9 @@ type Info struct {
 	// Bundles, Proofs and Snapshots are its abilities: to undo work, to prove a
 	// read, and to export and import.
 	Bundles, Proofs, Snapshots bool
+	// RulesFrom is the first height that this program computes as the network did,
+	// or zero if it computes all of them.
+	RulesFrom format.Height
 
 	Version Version       // the committed state
 	Height  format.Height // its height
@@ -76,6 +79,10 @@ type Info struct {
 	Durable format.Height // the newest height that would survive a power loss
 	Oldest  format.Height // the oldest height that can be queried
 }
+
+// LacksRules reports whether the height after the committed one is below
+// RulesFrom. Only a snapshot, or the earlier program, can then move the state on.
+func (i Info) LacksRules() bool { return i.Height+1 < i.RulesFrom }
 
 // An ExecuteRequest asks for a new version.
 type ExecuteRequest struct {

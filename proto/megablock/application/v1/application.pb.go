@@ -79,7 +79,10 @@ type InfoResponse struct {
 	// The newest height that would survive a power loss.
 	DurableHeight uint64 `protobuf:"varint,9,opt,name=durable_height,json=durableHeight,proto3" json:"durable_height,omitempty"`
 	// The oldest height that can be queried.
-	OldestHeight  uint64 `protobuf:"varint,10,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	OldestHeight uint64 `protobuf:"varint,10,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	// The first height that this program computes as the network did, or zero if
+	// it computes all of them. The node never has it run an earlier one.
+	RulesFrom     uint64 `protobuf:"varint,11,opt,name=rules_from,json=rulesFrom,proto3" json:"rules_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +183,13 @@ func (x *InfoResponse) GetDurableHeight() uint64 {
 func (x *InfoResponse) GetOldestHeight() uint64 {
 	if x != nil {
 		return x.OldestHeight
+	}
+	return 0
+}
+
+func (x *InfoResponse) GetRulesFrom() uint64 {
+	if x != nil {
+		return x.RulesFrom
 	}
 	return 0
 }
@@ -1458,7 +1468,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\x9e\x02\n" +
+	"\vInfoRequest\"\xbd\x02\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1470,7 +1480,9 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x04root\x18\b \x01(\fR\x04root\x12%\n" +
 	"\x0edurable_height\x18\t \x01(\x04R\rdurableHeight\x12#\n" +
 	"\roldest_height\x18\n" +
-	" \x01(\x04R\foldestHeight\"\x95\x02\n" +
+	" \x01(\x04R\foldestHeight\x12\x1d\n" +
+	"\n" +
+	"rules_from\x18\v \x01(\x04R\trulesFrom\"\x95\x02\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +

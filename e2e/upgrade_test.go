@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/must"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// upgraded returns the counter's second release, which adds a hundred to each sum,
+// if it is told from which height that runs.
+func upgraded(app appkit.App, from string) appkit.App {
+	if from == "" {
+		return app
+	}
+	app.RulesFrom = map[string]format.Height{"testnet": format.Height(must.Get(strconv.Atoi(from)))}
+	first := app.Run
+	app.Run = func(leg *appkit.Leg) error {
+		count.Set(leg, count.Get(leg)+100)
+		return first(leg)
+	}
+	return app
+}
+
+// An upgrade is a young network whose counter changes its rules after a height.
+type upgrade struct {
+	*network
+	halt format.Height
+	sums map[format.Height]uint64 // the count at the height of each addition
+	sum  uint64
+}
+
+// add has seven added, which makes the count grow by step.
+func (u *upgrade) add(step uint64) {
+	receipt, err := u.client.Submit(patient(u.t), addSeven)
+	check(u.t, err)
+	u.sum += step
+	u.sums[receipt.Height] = u.sum
+}
+
+// runToHalt runs the first release until the nodes stop by themselves.
+func (u *upgrade) runToHalt(nodes ...*node) {
+	for _, v := range nodes {
+		v.serveCounter(self(u.t))
+		v.configure(func(c *config.Config) { c.HaltHeight = u.halt })
+		start(v)
+		v.process.doomed.Store(true)
+	}
+	for _, v := range nodes {
+		v.process.awaitExit(u.t)
+	}
+}
+
+// startUpgraded starts the second release, with more variables in its environment.
+func (u *upgrade) startUpgraded(v *node, variables ...string) {
+	v.serveCounter(slices.Concat([]string{"env", fmt.Sprint("COUNTER_RULES_FROM=", u.halt+1)}, variables, []string{self(u.t)})...)
+	v.configure(func(c *config.Config) { c.HaltHeight = 0 })
+	start(v)
+}
+
+// expectBack checks that a node runs the next addition as the others do, and has
+// never raised an alarm.
+func (u *upgrade) expectBack(v *node) {
+	u.t.Helper()
+	height := u.highest()
+	await(u.t, v.name+"'s counter to catch up", func() bool {
+		if log, _ := os.ReadFile(v.home.Path("node.log")); strings.Contains(string(log), "ALARM") {
+			u.t.Fatalf("%s raised an alarm", v.name)
+		}
+		return slices.ContainsFunc(v.status().GetApplications(), func(a *apiv1.ApplicationStatus) bool {
+			return a.Connected && a.Height >= uint64(height)
+		})
+	})
+	awaitReady(v)
+	u.add(107)
+	u.expectCount(v, client.ReadOptions{MinHeight: u.highest()}, u.sum)
+}
+
+func (u *upgrade) expectCount(v *node, at client.ReadOptions, want uint64) {
+	u.t.Helper()
+	answer, err := u.connect(v).Query(patient(u.t), countQuery, at)
+	check(u.t, err)
+	if !slices.Equal(answer.Value, format.Uint(want).Append(nil)) {
+		u.t.Errorf("%s counts %x at %+v, want %d", v.name, answer.Value, at, want)
+	}
+}
+
+func TestNodesComeBackAfterAnUpgrade(t *testing.T) {
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 1, 1, 1, 0, 0)
+	validators, late, follower, archive := n.nodes[:3], n.nodes[3], n.nodes[4], n.nodes[5]
+	u := &upgrade{network: n, sums: map[format.Height]uint64{}}
+	for _, v := range n.nodes[:4] {
+		v.serveCounter(self(t))
+		start(v)
+	}
+	awaitReady(n.nodes[:4]...)
+	u.add(7)
+	late.process.stop()
+	u.add(7)
+
+	validators[0].process.stop() // without a quorum, the halt height cannot pass meanwhile
+	u.halt = n.highest() + 5
+	validators[1].process.stop()
+	validators[2].process.stop()
+	u.runToHalt(validators...)
+	for _, v := range validators {
+		u.startUpgraded(v)
+	}
+	u.add(107)
+
+	t.Log("a validator that was behind at the upgrade, and a new follower")
+	for _, v := range []*node{late, follower} {
+		u.startUpgraded(v)
+		u.expectBack(v)
+	}
+
+	for _, lost := range []string{late.home.Data(config.Default()).Application("counter"), late.home.Path("data")} {
+		t.Log("a validator that lost", lost)
+		late.process.stop()
+		check(t, os.RemoveAll(lost))
+		u.startUpgraded(late)
+		u.expectBack(late)
+	}
+
+	t.Log("an archive may skip nothing, so it needs the first release")
+	archive.configure(func(c *config.Config) { c.History.Archive = true })
+	u.startUpgraded(archive)
+	await(t, "the archive to say what it needs", func() bool {
+		return strings.Contains(archive.status().GetDetail(), fmt.Sprint("earlier program with halt_height = ", u.halt))
+	})
+	archive.awaitHeight(n.highest())
+	archive.process.stop()
+	u.runToHalt(archive)
+	u.startUpgraded(archive)
+	u.expectBack(archive)
+	for height, sum := range u.sums {
+		u.expectCount(archive, client.ReadOptions{Height: height}, sum)
+	}
+
+	t.Log("a second release that is faulty takes its snapshot too, and is found out")
+	follower.process.stop()
+	check(t, os.RemoveAll(follower.home.Path("data")))
+	u.startUpgraded(follower, "COUNTER_IS_FAULTY=yes")
+	await(t, "the dissent", func() bool {
+		u.add(107)
+		return follower.shows(apiv1.Disagreement_KIND_DISSENT)
+	})
+}
+
+func TestANodeHaltsOnlyWithItsApplications(t *testing.T) {
+	const halt = 3
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 3, 1)
+	v, gate := n.nodes[1], n.nodes[1].home.Path("gate")
+	n.nodes[0].serveCounter(self(t))
+	v.serveCounter("sh", "-c", fmt.Sprintf("test -e %q && exec %q", gate, self(t)))
+	v.configure(func(c *config.Config) { c.HaltHeight = halt })
+	start(n.nodes...)
+	v.process.doomed.Store(true)
+
+	// By this height a node that did not wait would have gone, since heights are paced.
+	n.nodes[0].awaitHeight(halt + 50)
+	check(t, os.WriteFile(gate, nil, 0o600))
+	wantText(t, v.process.awaitExit(t), "exit status 0")
+
+	host, err := appkit.Open(counter(false), appkit.Options{Genesis: n.genesis, Dir: v.home.Data(config.Default()).Application("counter")})
+	check(t, err)
+	defer host.Close()
+	if info := must.Get(host.Info(t.Context())); info.Height != halt {
+		t.Errorf("the application stopped at height %d, want %d", info.Height, halt)
+	}
+}
