@@ -11,7 +11,7 @@ import (
 // It is a [Writer]. It must not be used after the method returns.
 type Leg struct {
 	Method string
-	Sender Address // whose signature has been checked
+	Sender Address // whose signature has been checked; never the zero address, but in a dry run
 	Height format.Height
 	Now    uint64 // the megablock's time, in Unix seconds
 

@@ -2,6 +2,7 @@ package apps_test
 
 import (
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,19 +90,35 @@ func books(network *appkittest.Network, app string) map[string]uint64 {
 	noun := map[string]string{
 		"exchange": "pool", "escrow": "deal", "auction": "lot", "invoices": "invoice", "vesting": "grant", "loyalty": "card",
 	}[app]
-	for id := uint64(0); noun != "" && id < 1100; id++ {
-		switch object := record(network, app, noun, format.Uint(id)); {
+	for _, id := range objectIDs(network, noun) {
+		switch object := record(network, app, noun, id...); {
 		case object == nil:
 		case noun == "pool":
 			sum[object[0].Data] += object[3].Uint
 			sum[object[1].Data] += object[4].Uint
 		case noun == "grant":
-			sum["USD"] += object[3].Uint - object[5].Uint
+			sum["USD"] += object[4].Uint - object[6].Uint
 		default:
 			sum["USD"] += object[len(object)-1].Uint
 		}
 	}
 	return sum
+}
+
+// objectIDs returns every ID that a script can give to an object called noun.
+func objectIDs(network *appkittest.Network, noun string) (ids []format.Values) {
+	for _, n := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 1000, 99999999999, 1 << 63, math.MaxUint64} {
+		switch noun {
+		case "":
+		case "pool", "card":
+			ids = append(ids, format.Values{format.Uint(n)})
+		default:
+			for _, name := range everyone {
+				ids = append(ids, format.Values{network.Address(name).Value(), format.Uint(n)})
+			}
+		}
+	}
+	return ids
 }
 
 func record(network *appkittest.Network, app, table string, key ...format.Value) format.Values {
@@ -161,21 +178,6 @@ func TestBorrowSwapRepay(t *testing.T) {
 		t.Error("it made no profit")
 	}
 	audit(t, network)
-}
-
-func TestDraftsLapseUnlessFunded(t *testing.T) {
-	network := start(t)
-	for i := range 4098 {
-		network.Send("bob", "escrow open @carol @alice 0")
-		if i == 0 {
-			network.Send("bob", "ledger withdraw USD 5", "escrow fund 1024 all")
-		}
-	}
-	network.Play(t, `
-		read escrow deal 0 => @alice @alice @alice 0 0
-		read escrow deal 1024 => @bob @carol @alice 0 5
-		read escrow deal 1025 => absent
-		read escrow deal 1026 => @bob @carol @alice 0 0`)
 }
 
 func TestGenesisRefusesHoldingsThatDoNotMatchItsBooks(t *testing.T) {

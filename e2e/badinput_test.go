@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/rand"
 	"io"
 	"net"
@@ -48,6 +49,13 @@ func TestBadRequestsDisturbNothing(t *testing.T) {
 		if errorCode(err) != want {
 			t.Errorf("Submit() = %v, want %v", err, want)
 		}
+	}
+
+	// ZIP-215 alone would take zeros as the signature of the zero address.
+	draft := format.Draft{Genesis: n.genesis.Hash(), Expiry: height + n.genesis.Window/2, Legs: tip().Legs}
+	fromNobody := append(draft.Unsigned(format.Address{}), make([]byte, ed25519.SignatureSize)...)
+	if _, err := ask(v.raw.Submit, &apiv1.SubmitRequest{Transaction: fromNobody}); errorCode(err) != apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE {
+		t.Errorf("Submit() from the zero address = %v", err)
 	}
 
 	for _, v := range n.nodes {

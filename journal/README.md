@@ -29,7 +29,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [application-protocol](application-protocol.md) | What crosses the process boundary, and how often? |
 | [kit-api](kit-api.md) | How little can an application's author write? |
 | [store](store.md) | How does the kit hash, branch, prove and save its state in time? |
-| [money](money.md) | Where do the twelve applications keep their balances? |
+| [money](money.md) | Where do the twelve applications keep their balances, and how does a payment find the right object? |
 | [abci](abci.md) | How does an ABCI application, which cannot branch, take part? |
 | **Operating** | |
 | [processes](processes.md) | Who starts a validator's thirteen processes, and how do they end? |

@@ -47,11 +47,37 @@ looks poorer than it is. The node's holdings still bound what can be out at once
 The first draft had no way to end a bundle in a swap: `ledger`, then `exchange` could only deposit, and so never touched the hot pool that the
 workload meant it to. Writing the generator showed that, and `sell` was added.
 
+## Whose object is it
+
+Deals, lots, invoices and grants first took serial numbers, and one that held no money was deleted once 4,096 newer existed. Both halves were wrong, and an
+attack showed it. A leg returns nothing, so opening and funding a deal meant guessing its number: a key with no money that opened 20 deals a second got 20 of 20 payments.
+And "holds no money" is also true of a part-paid invoice once collected, so 256 free bundles erased a debt. We had rejected IDs of the sender's choice, for fear that a payment would reach
+whoever had just replaced a draft. That is true only if strangers share one space of IDs.
+
+| ID | Verdict |
+|---|---|
+| A serial number, handed from leg to leg | Needs results from legs, and still cannot be quoted to a payer beforehand |
+| A hash of the creator, a reference and the terms | Safe even if used again, but every client, and a person at the command line, must compute it |
+| The creator and a counter for each creator | Never used twice, but a record for each sender for ever, and a sender must know its own counter |
+| The creator and a reference of its choice | Chosen |
+
+Only the creator can use such an ID again. That matters where the money can go to somebody else, so `escrow fund` names the payee and the arbiter, and grants are never deleted.
+
+The same question, "what can run just before this payment?", found three more in the other applications. Rent went to whoever had registered a name as it expired, so `extend`
+names the owner. A paid vote could land in the poll's next round, or be wiped in its own, so `vote` names the round, which must end before the next. A liquidator who came second paid in
+full for whatever collateral was left, and is now rejected. `docs/applications.md` ends with what remains. We did not limit how fast lending's prices may move: a thief with the
+key would only have to wait, and an honest price that lags a crash makes bad debt. That needs several keys.
+
 ## Bounded state without iteration
 
-The store is a hashed trie with no range scan, so nothing can be found by age. Escrows, lots and invoices take serial numbers, and an unfunded one is deleted
-when 4,096 newer exist. Letting the sender pick the slot was simpler, but a payment could then reach whoever had just replaced the draft. Names go round a queue:
-each new one has two examined. The queue's length settles near the number of live names.
+The store is a hashed trie with no range scan, so nothing can be found by age. A name expires, and an object that was never paid into lapses, at a time that its creator
+chose. Their keys go round a queue, in which each new one has two examined. The queue only reclaims space, so its speed decides no outcome.
+
+The load's deals, lots and invoices stay open for 10 s, and its payments go to objects that stand from genesis. At 800 new deals a second, about what 30,000 transactions a second bring,
+the queue held 9,754 after a minute and 9,756 at every later look, up to two hours of chain time. The old rule kept 4,096.
+
+The queue has a price: creating an object takes 2.3 to 2.5 µs to execute, where it took 0.5, and seven writes where it took three. In one shortened run each of `hot.json`, on 4 validators at
+4,000 a second and a busy machine, a validator's CPU for a transaction went from 186 µs in both phases to 189 and 196, and its peak memory from 1,316 to 1,345 MiB.
 
 For a race, a double spend would be the natural test, but it empties the account and makes the next race unwinnable. Races register one new name instead.
 

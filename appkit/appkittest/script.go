@@ -38,8 +38,8 @@ func (n *Network) Query(query string) (string, error) {
 // says after its arrow. There are four kinds of line, and comments:
 //
 //	# A transaction has a sender and legs. Without an arrow it must apply.
-//	alice: ledger withdraw USD 5; names extend shop all
-//	alice: ledger withdraw USD 5; names extend gone all => not_found at 1
+//	alice: ledger withdraw USD 5; names extend shop @alice all
+//	alice: ledger withdraw USD 5; names extend gone @alice all => not_found at 1
 //	alice: ledger transfer @bob USD 0 => invalid
 //	read names name gone => absent
 //	query ledger balance @bob USD => 100

@@ -1,10 +1,11 @@
 // Package auction runs all-pay auctions, as charities do: the seller keeps every
 // bid, and the highest wins the lot. No bid is refunded, so a lot is one record
-// however many bid on it.
+// however many bid on it. Once it has a bid it stays for good, to say who won.
 package auction
 
 import (
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/owned"
 	"tidewater.example/megablock/apps/internal/registry"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
@@ -15,8 +16,8 @@ var App = appkit.App{
 	Name: "auction", Version: "1", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"list":    appkit.Method(list),
-		"bid":     registry.Method(lots, bid),
-		"collect": registry.Method(lots, collect),
+		"bid":     owned.Method(lots, bid),
+		"collect": owned.Method(lots, collect),
 	}).Run,
 }
 
@@ -27,26 +28,29 @@ type lot struct {
 	best, held uint64
 }
 
-var lots = registry.New[lot]("lot")
+var lots = owned.NewTable[lot]("lot")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
-	lots.Open(g, lot{seller: operator, end: registry.Far, leader: operator})
+	lots.Fill(g, operator, lot{seller: operator, end: registry.Far, leader: operator})
 }
 
-func list(leg *appkit.Leg, a struct{ seconds, tip uint64 }) error {
-	if err := rule.Positive("the duration", a.seconds); err != nil {
+func list(leg *appkit.Leg, a struct{ reference, seconds, tip uint64 }) error {
+	end, err := owned.After(leg, a.seconds)
+	if err != nil {
 		return err
 	}
-	listed := lot{seller: leg.Sender, end: appkit.Add(leg.Now, a.seconds), leader: leg.Sender}
-	lots.Draft(leg, listed, func(l lot) bool { return l.held == 0 })
+	if err := lots.Create(leg, a.reference, end, lot{seller: leg.Sender, end: end, leader: leg.Sender}); err != nil {
+		return err
+	}
 	return till.Tip(leg, a.tip)
 }
 
-func bid(leg *appkit.Leg, l *lot, portion appkit.Portion) error {
+func bid(leg *appkit.Leg, o *owned.Object[lot], portion appkit.Portion) error {
+	l := &o.Value
 	if err := rule.Before(leg, l.end); err != nil {
 		return err
 	}
-	amount, err := leg.Take(till.Asset, portion)
+	amount, err := o.Take(leg, till.Asset, portion)
 	if err != nil {
 		return err
 	}
@@ -57,7 +61,8 @@ func bid(leg *appkit.Leg, l *lot, portion appkit.Portion) error {
 	return nil
 }
 
-func collect(leg *appkit.Leg, l *lot, _ struct{}) error {
+func collect(leg *appkit.Leg, o *owned.Object[lot], _ struct{}) error {
+	l := &o.Value
 	if leg.Now < l.end {
 		return appkit.Reject(rule.Early, "bidding goes on until %d", l.end)
 	}

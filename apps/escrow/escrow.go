@@ -1,10 +1,11 @@
 // Package escrow holds a payment until the payer or an arbiter releases it, or
-// the payee or the arbiter sends it back.
+// the payee or the arbiter sends it back. A deal whose arbiter is the zero
+// address has none, since nobody can send from it.
 package escrow
 
 import (
 	"tidewater.example/megablock/appkit"
-	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/owned"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
 )
@@ -14,10 +15,10 @@ var App = appkit.App{
 	Name: "escrow", Version: "1", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"open":    appkit.Method(open),
-		"fund":    registry.Method(deals, fund),
-		"release": registry.Method(deals, release),
-		"refund":  registry.Method(deals, refund),
-		"collect": appkit.Method(collect),
+		"fund":    owned.Method(deals, fund),
+		"release": owned.Method(deals, release),
+		"refund":  owned.Method(deals, refund),
+		"collect": owned.Method(deals, collect),
 	}).Run,
 }
 
@@ -32,32 +33,49 @@ type deal struct {
 	state, held           uint64
 }
 
-var deals = registry.New[deal]("deal")
+var deals = owned.NewTable[deal]("deal")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
-	deals.Open(g, deal{payer: operator, payee: operator, arbiter: operator})
+	deals.Fill(g, operator, deal{payer: operator, payee: operator, arbiter: operator})
 }
 
 func open(leg *appkit.Leg, a struct {
+	reference      uint64
 	payee, arbiter appkit.Address
-	tip            uint64
+	seconds, tip   uint64
 }) error {
-	deals.Draft(leg, deal{payer: leg.Sender, payee: a.payee, arbiter: a.arbiter}, func(d deal) bool { return d.held == 0 })
+	lapses, err := owned.After(leg, a.seconds)
+	if err != nil {
+		return err
+	}
+	if err := deals.Create(leg, a.reference, lapses, deal{payer: leg.Sender, payee: a.payee, arbiter: a.arbiter}); err != nil {
+		return err
+	}
 	return till.Tip(leg, a.tip)
 }
 
 var errDecided = appkit.Reject(rule.Closed, "the deal is decided")
 
-func fund(leg *appkit.Leg, d *deal, portion appkit.Portion) error {
+// fund names the other parties, or the payer could end the deal just before
+// somebody funds it, and open another under its ID.
+func fund(leg *appkit.Leg, o *owned.Object[deal], a struct {
+	payee, arbiter appkit.Address
+	portion        appkit.Portion
+}) error {
+	d := &o.Value
+	if d.payee != a.payee || d.arbiter != a.arbiter {
+		return appkit.Reject(rule.Changed, "the deal has another payee or arbiter")
+	}
 	if d.state != undecided {
 		return errDecided
 	}
-	amount, err := leg.Take(till.Asset, portion)
+	amount, err := o.Take(leg, till.Asset, a.portion)
 	rule.Credit(&d.held, amount)
 	return err
 }
 
-func release(leg *appkit.Leg, d *deal, _ struct{}) error {
+func release(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
+	d := &o.Value
 	if d.state != undecided {
 		return errDecided
 	}
@@ -65,7 +83,8 @@ func release(leg *appkit.Leg, d *deal, _ struct{}) error {
 	return rule.Only(leg, "payer or the arbiter", d.payer, d.arbiter)
 }
 
-func refund(leg *appkit.Leg, d *deal, _ struct{}) error {
+func refund(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
+	d := &o.Value
 	if d.state != undecided {
 		return errDecided
 	}
@@ -73,13 +92,13 @@ func refund(leg *appkit.Leg, d *deal, _ struct{}) error {
 	return rule.Only(leg, "payee or the arbiter", d.payee, d.arbiter)
 }
 
-func collect(leg *appkit.Leg, id uint64) error {
-	d, err := deals.Find(leg, id)
-	switch {
-	case err != nil:
-	case d.state == released:
+func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
+	d := &o.Value
+	var err error
+	switch d.state {
+	case released:
 		err = rule.Only(leg, "payee", d.payee)
-	case d.state == refunded:
+	case refunded:
 		err = rule.Only(leg, "payer", d.payer)
 	default:
 		err = appkit.Reject(rule.Early, "the deal is not decided")
@@ -87,7 +106,7 @@ func collect(leg *appkit.Leg, id uint64) error {
 	if err != nil {
 		return err
 	}
-	deals.Delete(leg, id)
 	leg.Give(till.Asset, d.held)
+	o.Delete()
 	return nil
 }

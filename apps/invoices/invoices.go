@@ -4,7 +4,7 @@ package invoices
 
 import (
 	"tidewater.example/megablock/appkit"
-	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/owned"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
 )
@@ -14,9 +14,9 @@ var App = appkit.App{
 	Name: "invoices", Version: "1", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"issue":   appkit.Method(issue),
-		"pay":     registry.Method(invoices, pay),
-		"waive":   registry.Method(invoices, waive),
-		"collect": appkit.Method(collect),
+		"pay":     owned.Method(invoices, pay),
+		"waive":   owned.Method(invoices, waive),
+		"collect": owned.Method(invoices, collect),
 	}).Run,
 }
 
@@ -25,27 +25,35 @@ type invoice struct {
 	due, held     uint64
 }
 
-var invoices = registry.New[invoice]("invoice")
+var invoices = owned.NewTable[invoice]("invoice")
 
 const standingDue = 1_000_000_000_000_000
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
-	invoices.Open(g, invoice{seller: operator, buyer: operator, due: standingDue})
+	invoices.Fill(g, operator, invoice{seller: operator, buyer: operator, due: standingDue})
 }
 
 func issue(leg *appkit.Leg, a struct {
-	buyer       appkit.Address
-	amount, tip uint64
+	reference            uint64
+	buyer                appkit.Address
+	amount, seconds, tip uint64
 }) error {
 	if err := rule.Positive("the amount", a.amount); err != nil {
 		return err
 	}
-	invoices.Draft(leg, invoice{seller: leg.Sender, buyer: a.buyer, due: a.amount}, func(i invoice) bool { return i.held == 0 })
+	lapses, err := owned.After(leg, a.seconds)
+	if err != nil {
+		return err
+	}
+	if err := invoices.Create(leg, a.reference, lapses, invoice{seller: leg.Sender, buyer: a.buyer, due: a.amount}); err != nil {
+		return err
+	}
 	return till.Tip(leg, a.tip)
 }
 
-func pay(leg *appkit.Leg, i *invoice, portion appkit.Portion) error {
-	amount, err := leg.Take(till.Asset, portion)
+func pay(leg *appkit.Leg, o *owned.Object[invoice], portion appkit.Portion) error {
+	i := &o.Value
+	amount, err := o.Take(leg, till.Asset, portion)
 	if err != nil {
 		return err
 	}
@@ -56,14 +64,19 @@ func pay(leg *appkit.Leg, i *invoice, portion appkit.Portion) error {
 	return nil
 }
 
-func waive(leg *appkit.Leg, i *invoice, a struct{ amount uint64 }) error {
+func waive(leg *appkit.Leg, o *owned.Object[invoice], a struct{ amount uint64 }) error {
+	i := &o.Value
 	if err := rule.Only(leg, "seller", i.seller); err != nil {
 		return err
 	}
 	if err := rule.Positive("the amount", a.amount); err != nil {
 		return err
 	}
-	return i.lower(a.amount)
+	if err := i.lower(a.amount); err != nil {
+		return err
+	}
+	deleteIfSettled(o)
+	return nil
 }
 
 func (i *invoice) lower(amount uint64) error {
@@ -74,11 +87,8 @@ func (i *invoice) lower(amount uint64) error {
 	return nil
 }
 
-func collect(leg *appkit.Leg, id uint64) error {
-	i, err := invoices.Find(leg, id)
-	if err != nil {
-		return err
-	}
+func collect(leg *appkit.Leg, o *owned.Object[invoice], _ struct{}) error {
+	i := &o.Value
 	if err := rule.Only(leg, "seller", i.seller); err != nil {
 		return err
 	}
@@ -86,10 +96,13 @@ func collect(leg *appkit.Leg, id uint64) error {
 		return appkit.Reject(rule.Funds, "there is nothing to collect")
 	}
 	leg.Give(till.Asset, i.held)
-	if i.held = 0; i.due == 0 {
-		invoices.Delete(leg, id)
-	} else {
-		invoices.Set(leg, id, i)
-	}
+	i.held = 0
+	deleteIfSettled(o)
 	return nil
+}
+
+func deleteIfSettled(o *owned.Object[invoice]) {
+	if o.Value.due == 0 && o.Value.held == 0 {
+		o.Delete()
+	}
 }

@@ -152,8 +152,11 @@ func liquidate(leg *appkit.Leg, a struct {
 		return err
 	}
 	worth := appkit.MulDiv(appkit.MulDiv(a.Amount, m.price, seized.price), liquidationBonus, 100)
-	shares := min(borrower.shares[seizedID], appkit.MulDiv(worth, seized.shares, seized.value()))
-	borrower.shares[seizedID] -= shares
+	shares := appkit.MulDiv(worth, seized.shares, seized.value())
+	// Settling for what is left would rob a liquidator whom another has just beaten to it.
+	if err := rule.Debit(&borrower.shares[seizedID], shares); err != nil {
+		return err
+	}
 	rule.Credit(&sender.shares[seizedID], shares)
 	books.Set(leg, b)
 	accounts.Set(leg, a.borrower, borrower)
@@ -212,11 +215,13 @@ func flash(leg *appkit.Leg, a asset.Sum) error {
 		return err
 	}
 	b := books.Get(leg)
-	if err := b.markets[id].covers(a.Amount); err != nil {
+	earlier, _ := leg.Discharge(a.Asset)
+	loan := appkit.Add(earlier, a.Amount)
+	if err := b.markets[id].covers(loan); err != nil {
 		return err
 	}
 	leg.Give(a.Asset, a.Amount)
-	leg.Oblige(a.Asset, a.Amount)
+	leg.Oblige(a.Asset, loan)
 	return nil
 }
 

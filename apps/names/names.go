@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/expiry"
 	"tidewater.example/megablock/apps/internal/registry"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
@@ -25,8 +26,6 @@ var App = appkit.App{
 }
 
 const (
-	codeTaken = "taken"
-
 	alphabet     = "abcdefghijklmnopqrstuvwxyz0123456789-"
 	maxNameBytes = 32
 	maxFreeTerm  = 24 * 60 * 60
@@ -39,17 +38,15 @@ type lease struct {
 }
 
 var (
-	leases = appkit.NewTable[string, lease]("name")
-	// State cannot be iterated, so registered names also go round a queue, where
-	// the expired ones are found.
-	queue  = appkit.NewCell[struct{ head, tail uint64 }]("queue")
-	queued = appkit.NewTable[uint64, string]("queued")
+	leases   = appkit.NewTable[string, lease]("name")
+	expiring = expiry.NewQueue[string]()
 )
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
 	for i := range registry.Standing {
 		leases.Set(g, fmt.Sprint("name-", i), lease{owner: operator, expiry: registry.Far})
 	}
+	expiring.Start(g)
 }
 
 type term struct {
@@ -76,35 +73,19 @@ func register(leg *appkit.Leg, a struct {
 	}
 	old, known := leases.Lookup(leg, a.name)
 	if leg.Now < old.expiry {
-		return appkit.Reject(codeTaken, "%s is taken until %d", a.name, old.expiry)
+		return appkit.Reject(rule.Taken, "%s is taken until %d", a.name, old.expiry)
 	}
 	leases.Set(leg, a.name, lease{owner: leg.Sender, expiry: appkit.Add(leg.Now, a.seconds)})
 	if !known {
-		enqueue(leg, a.name)
+		expiring.Add(leg, a.name, func(oldest string) bool {
+			if leg.Now < leases.Get(leg, oldest).expiry {
+				return true
+			}
+			leases.Delete(leg, oldest)
+			return false
+		})
 	}
 	return till.Tip(leg, a.tip)
-}
-
-// enqueue adds a name and examines two, so expired names leave faster than new
-// ones arrive, and the state stays in proportion to the live ones.
-func enqueue(leg *appkit.Leg, name string) {
-	q := queue.Get(leg)
-	push := func(name string) {
-		queued.Set(leg, q.tail, name)
-		q.tail++
-	}
-	push(name)
-	for range 2 {
-		oldest := queued.Get(leg, q.head)
-		queued.Delete(leg, q.head)
-		q.head++
-		if leg.Now < leases.Get(leg, oldest).expiry {
-			push(oldest)
-		} else {
-			leases.Delete(leg, oldest)
-		}
-	}
-	queue.Set(leg, q)
 }
 
 func renew(leg *appkit.Leg, a term) error {
@@ -121,13 +102,19 @@ func renew(leg *appkit.Leg, a term) error {
 	return nil
 }
 
+// extend names the owner, or the payment could lengthen the lease of whoever
+// registered the name the moment that it expired.
 func extend(leg *appkit.Leg, a struct {
 	name    string
+	owner   appkit.Address
 	portion appkit.Portion
 }) error {
 	l, err := live(leg, leg.Now, a.name)
 	if err != nil {
 		return err
+	}
+	if l.owner != a.owner {
+		return appkit.Reject(rule.Changed, "%s belongs to @%s", a.name, l.owner)
 	}
 	seconds, err := till.Collect(leg, a.portion)
 	if err != nil {

@@ -4,6 +4,7 @@ package vesting
 
 import (
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/owned"
 	"tidewater.example/megablock/apps/internal/registry"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
@@ -14,9 +15,9 @@ var App = appkit.App{
 	Name: "vesting", Version: "1", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"grant":   appkit.Method(create),
-		"fund":    registry.Method(grants, fund),
-		"release": registry.Method(grants, release),
-		"claim":   registry.Method(grants, claim),
+		"fund":    owned.Method(grants, fund),
+		"release": owned.Method(grants, release),
+		"claim":   owned.Method(grants, claim),
 	}).Run,
 	Query: appkit.Queries{"vested": appkit.Answer(vested)}.Run,
 }
@@ -32,13 +33,15 @@ func (g *grant) vested(now uint64) uint64 {
 	return appkit.MulDiv(g.total, min(g.seconds, max(now, g.start)-g.start), g.seconds)
 }
 
-var grants = registry.New[grant]("grant")
+// A grant is never deleted, so its ID always means the same beneficiary.
+var grants = owned.NewTable[grant]("grant")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
-	grants.Open(g, grant{beneficiary: operator, seconds: registry.Far})
+	grants.Fill(g, operator, grant{beneficiary: operator, seconds: registry.Far})
 }
 
 func create(leg *appkit.Leg, a struct {
+	reference   uint64
 	beneficiary appkit.Address
 	seconds     uint64
 	portion     appkit.Portion
@@ -50,23 +53,24 @@ func create(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
-	grants.Create(leg, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
-	return nil
+	return grants.Create(leg, a.reference, owned.Never, grant{beneficiary: a.beneficiary, start: leg.Now, seconds: a.seconds, total: amount})
 }
 
-func fund(leg *appkit.Leg, g *grant, portion appkit.Portion) error {
-	amount, err := leg.Take(till.Asset, portion)
-	rule.Credit(&g.total, amount)
+func fund(leg *appkit.Leg, o *owned.Object[grant], portion appkit.Portion) error {
+	amount, err := o.Take(leg, till.Asset, portion)
+	rule.Credit(&o.Value.total, amount)
 	return err
 }
 
-func release(leg *appkit.Leg, g *grant, a struct{ tip uint64 }) error {
+func release(leg *appkit.Leg, o *owned.Object[grant], a struct{ tip uint64 }) error {
+	g := &o.Value
 	g.released = max(g.released, g.vested(leg.Now))
 	g.releases++
 	return till.Tip(leg, a.tip)
 }
 
-func claim(leg *appkit.Leg, g *grant, _ struct{}) error {
+func claim(leg *appkit.Leg, o *owned.Object[grant], _ struct{}) error {
+	g := &o.Value
 	if err := rule.Only(leg, "beneficiary", g.beneficiary); err != nil {
 		return err
 	}
@@ -78,8 +82,8 @@ func claim(leg *appkit.Leg, g *grant, _ struct{}) error {
 	return nil
 }
 
-func vested(q *appkit.Query, id uint64) (uint64, error) {
-	g, err := grants.Find(q, id)
+func vested(q *appkit.Query, id owned.ID) (uint64, error) {
+	g, err := grants.Find(q, q.Now, id)
 	if err != nil {
 		return 0, err
 	}

@@ -26,7 +26,7 @@ const choices = 4
 
 type poll struct {
 	chair          appkit.Address
-	end            uint64
+	round, end     uint64
 	signals, votes [choices]uint64
 }
 
@@ -54,10 +54,14 @@ func signal(leg *appkit.Leg, p *poll, a struct{ choice, tip uint64 }) error {
 	return till.Tip(leg, a.tip)
 }
 
+// vote names the round, or a late vote could be spent on the next question.
 func vote(leg *appkit.Leg, p *poll, a struct {
-	choice  uint64
-	portion appkit.Portion
+	round, choice uint64
+	portion       appkit.Portion
 }) error {
+	if a.round != p.round {
+		return appkit.Reject(rule.Changed, "the poll is in round %d", p.round)
+	}
 	if err := p.accepts(leg, a.choice); err != nil {
 		return err
 	}
@@ -66,6 +70,8 @@ func vote(leg *appkit.Leg, p *poll, a struct {
 	return err
 }
 
+// restart begins the next round. It cannot wipe out the votes of one that is still
+// running, save round 0, which stands from genesis and asks nothing.
 func restart(leg *appkit.Leg, p *poll, a struct{ seconds uint64 }) error {
 	if err := rule.Only(leg, "chair", p.chair); err != nil {
 		return err
@@ -73,7 +79,10 @@ func restart(leg *appkit.Leg, p *poll, a struct{ seconds uint64 }) error {
 	if err := rule.Positive("the duration", a.seconds); err != nil {
 		return err
 	}
-	*p = poll{chair: p.chair, end: appkit.Add(leg.Now, a.seconds)}
+	if p.round > 0 && leg.Now < p.end {
+		return appkit.Reject(rule.Early, "round %d goes on until %d", p.round, p.end)
+	}
+	*p = poll{chair: p.chair, round: p.round + 1, end: appkit.Add(leg.Now, a.seconds)}
 	return nil
 }
 

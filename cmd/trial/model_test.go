@@ -103,15 +103,16 @@ func newDuel(t *testing.T, seed uint64, methods [][]string, applied map[string]b
 }
 
 // open reaches the states that chance would not: an auction that has ended with
-// a bid, drafts that lapse, a swap whose output is spent, and a card with a hundred visits.
+// a bid, lots that lapse, a swap whose output is spent, and a card with a hundred visits.
 func (d *duel) open(t *testing.T) {
 	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
-	d.run(t, "bob", leg("auction", "list", n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", n(1024), all))
-	d.wait(time.Minute)
-	for range 4100 {
-		d.run(t, "bob", leg("auction", "list", n(60), n(0)))
+	bob := d.real.Address("bob").Value()
+	d.run(t, "bob", leg("auction", "list", n(1), n(60), n(0)), leg("ledger", "withdraw", usd, n(5)), leg("auction", "bid", bob, n(1), all))
+	for reference := range uint64(200) {
+		d.run(t, "bob", leg("auction", "list", n(2+reference), n(60), n(0)))
+		d.wait(time.Second)
 	}
-	d.run(t, "bob", leg("auction", "collect", n(1024)), leg("auction", "sponsor", all))
+	d.run(t, "bob", leg("auction", "collect", bob, n(1)), leg("auction", "sponsor", all))
 	d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), leg("exchange", "swap", n(0), usd, all, n(0)), leg("exchange", "sell", n(1), format.Text("EUR"), all, n(0)))
 	for range 101 {
 		d.run(t, "bob", leg("loyalty", "visit", n(0), n(1000)), leg("loyalty", "purchase", n(0), all))
@@ -141,7 +142,7 @@ func (d *duel) transaction() []format.Leg {
 	}
 	switch d.IntN(8) {
 	case 0, 1, 2:
-		to, asset := d.value("ledger", "@to"), "USD"
+		to, asset := d.value("@to"), "USD"
 		if words[0] == "exchange" {
 			asset = pick(d, "USD", "USD", "EUR", "GBP", "CHF")
 		}
@@ -158,7 +159,7 @@ func (d *duel) leg(words []string) format.Leg {
 		if d.IntN(200) == 0 {
 			word = pick(d, "@to", "#digest", "name", "amount")
 		}
-		args = append(args, d.value(words[0], word))
+		args = append(args, d.value(word))
 	}
 	call := format.EncodeCall(words[1], args...)
 	if d.IntN(200) == 0 {
@@ -167,13 +168,7 @@ func (d *duel) leg(words []string) format.Leg {
 	return format.Leg{App: words[0], Call: call}
 }
 
-// newest returns the number of an application's last object.
-func (d *duel) newest(app string) uint64 {
-	next, _, _ := format.CutValue(d.real.Get(app, format.EncodeCall("next")))
-	return next.Uint - 1
-}
-
-func (d *duel) value(app, word string) format.Value {
+func (d *duel) value(word string) format.Value {
 	amount := pick[uint64](d, 0, 1, 1, 7, 100, 100, 999, 1e6, 1e9, 1e10, 2e10, 1e11, 1e12, math.MaxUint64, d.Uint64()>>d.IntN(64))
 	switch word = strings.TrimRight(strings.ToLower(word), "01"); {
 	case word[0] == '@':
@@ -186,11 +181,13 @@ func (d *duel) value(app, word string) format.Value {
 		return format.Text(pick(d, "name-1", "name-01", "name-1024", "Bad", "", strings.Repeat("x", 33), fmt.Sprint("n", d.IntN(3)), fmt.Sprint("n", d.IntN(50))))
 	case word == "portion" && d.IntN(4) > 0:
 		return format.Text("all")
-	case word == "id":
+	case word == "id", word == "reference":
 		if d.IntN(10) == 0 {
-			d.id = pick(d, 0, d.Uint64N(20), 1023, 1024+d.Uint64N(40), d.newest(app), d.newest(app))
+			d.id = pick(d, 0, d.Uint64N(20), d.Uint64N(20), 1023, 1024+d.Uint64N(40))
 		}
 		amount = d.id
+	case word == "round":
+		amount = d.Uint64N(3)
 	case word == "p", word == "q", word == "choice":
 		amount = d.Uint64N(7)
 	case word == "tip", word == "least", word == "low":

@@ -13,6 +13,8 @@ import (
 const (
 	Invalid  = "invalid"   // an argument could never be right
 	NotFound = "not_found" // the object does not exist
+	Taken    = "taken"     // the name or ID is in use
+	Changed  = "changed"   // the object is not what the sender took it for
 	Denied   = "denied"    // the sender may not do this
 	Funds    = "funds"     // a balance is too small
 	Limit    = "limit"     // an amount is beyond a bound

@@ -148,7 +148,7 @@ func foundLending(app *application) {
 	})
 	app.on("flash asset amount", func(l *leg) {
 		asset, amount := l.asset(0), l.positive(1)
-		require(amount <= x.markets.load().Of[asset].Cash, "liquidity")
+		require(add(l.purse.Loans[asset], amount) <= x.markets.load().Of[asset].Cash, "liquidity")
 		l.give(asset, amount)
 		raise(&l.purse.Loans[asset], amount)
 	})
@@ -177,8 +177,8 @@ func (x lending) liquidate(v *visit, l *leg) {
 	v.payOff(&debtor)
 	from := v.markets.Of[seized]
 	worth := floor(floor(v.amount, v.market().Price, from.Price), 105, 100)
-	shares := min(debtor.Shares[seized], floor(worth, from.Shares, from.value()))
-	debtor.Shares[seized] -= shares
+	shares := floor(worth, from.Shares, from.value())
+	debit(&debtor.Shares[seized], shares)
 	raise(&v.account.Shares[seized], shares)
 	x.accounts.set(address, debtor)
 }

@@ -2,7 +2,6 @@ package model
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"tidewater.example/megablock/cmd/trial/internal/model/modeltest"
@@ -78,18 +77,6 @@ func TestARejectedBundleLeavesNoTrace(t *testing.T) {
 	if keys, _ := f.Sample(1000); len(keys) > 0 {
 		t.Errorf("it wrote %v", keys)
 	}
-}
-
-func TestDraftsLapseUnlessTheyHoldMoney(t *testing.T) {
-	f := newFixture(t)
-	list := modeltest.Leg("auction", "list", format.Uint(9), format.Uint(0))
-	f.height(list)
-	f.height(list, modeltest.Leg("ledger", "withdraw", dollar, format.Uint(5)), modeltest.Leg("auction", "bid", format.Uint(1025), format.Uint(5)))
-	for range draftLife {
-		f.height(list)
-	}
-	f.want(Key{"auction", format.EncodeCall("lot", format.Uint(1024))}, f.Height(), "")
-	f.want(Key{"auction", format.EncodeCall("lot", format.Uint(1025))}, f.Height(), fmt.Sprintf("@%v 10 @%[1]v 5 5", f.alice))
 }
 
 func TestTheAuditNoticesMoneyFromNowhere(t *testing.T) {

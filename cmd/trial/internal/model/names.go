@@ -12,13 +12,10 @@ type registration struct {
 	Expiry, Renewals uint64
 }
 
-type queue struct{ Head, Tail uint64 }
-
 type names struct {
-	till   till
-	names  *table[string, registration]
-	queue  cell[queue]
-	queued *table[uint64, string]
+	till  till
+	names *table[string, registration]
+	queue queue[string]
 }
 
 func foundNames(app *application) {
@@ -31,8 +28,7 @@ func foundNames(app *application) {
 		names: newTable(app, "name", func(name string) (registration, bool) {
 			return registration{app.model.operator, far, 0}, first[name]
 		}, nil),
-		queue:  newCell(app, "queue", queue{}, nil),
-		queued: newTable(app, "queued", func(uint64) (string, bool) { return "", false }, nil),
+		queue: newQueue[string](app),
 	}
 	app.on("register name seconds tip", x.register)
 	app.on("renew name seconds", func(l *leg) {
@@ -42,9 +38,10 @@ func foundNames(app *application) {
 		raise(&r.Renewals, 1)
 		x.names.set(name, r)
 	})
-	app.on("extend name portion", func(l *leg) {
+	app.on("extend name @owner portion", func(l *leg) {
 		name, r := x.live(l)
-		n := l.portion(1, usd)
+		require(r.Owner == l.address(1), "changed")
+		n := l.portion(2, usd)
 		raise(&r.Expiry, n)
 		x.till.receive(n)
 		x.names.set(name, r)
@@ -79,28 +76,14 @@ func (x names) register(l *leg) {
 	require(l.now >= old.Expiry, "taken")
 	x.names.set(name, registration{l.sender, add(l.now, seconds), 0})
 	if !recorded {
-		x.push(name)
+		x.queue.push(name)
 		for range 2 {
-			if oldest := x.pop(); l.now < x.names.get(oldest).Expiry {
-				x.push(oldest)
+			if oldest := x.queue.pop(); l.now < x.names.get(oldest).Expiry {
+				x.queue.push(oldest)
 			} else {
 				x.names.delete(oldest)
 			}
 		}
 	}
 	x.till.tip(l)
-}
-
-func (x names) push(name string) {
-	q := x.queue.load()
-	x.queued.set(q.Tail, name)
-	x.queue.store(queue{q.Head, q.Tail + 1})
-}
-
-func (x names) pop() string {
-	q := x.queue.load()
-	name := x.queued.get(q.Head)
-	x.queued.delete(q.Head)
-	x.queue.store(queue{q.Head + 1, q.Tail})
-	return name
 }

@@ -14,33 +14,35 @@ func foundEscrow(app *application) {
 		State, Held           uint64
 	}
 	till, operator := newTill(app), app.model.operator
-	deals := newObjects(app, "deal", deal{operator, operator, operator, open, 0}, func(d deal) Amounts { return dollars(d.Held) })
-	create := creator(deals, true)
-	app.on("open @payee @arbiter tip", func(l *leg) {
-		create(deal{l.sender, l.address(0), l.address(1), open, 0})
+	deals := newOwned(app, "deal", deal{operator, operator, operator, open, 0}, func(d deal) Amounts { return dollars(d.Held) })
+	app.on("open reference @payee @arbiter seconds tip", func(l *leg) {
+		deals.create(l, add(l.now, l.positive(3)), deal{l.sender, l.address(1), l.address(2), open, 0})
 		till.tip(l)
 	})
-	app.on("fund id portion", update(deals, func(l *leg, d *deal) {
+	app.on("fund @payer reference @payee @arbiter portion", deals.update(func(l *leg, d *deal) bool {
+		require(d.Payee == l.address(2) && d.Arbiter == l.address(3), "changed")
 		require(d.State == open, "closed")
-		raise(&d.Held, l.portion(1, usd))
+		raise(&d.Held, l.portion(4, usd))
+		return true
 	}))
-	app.on("release id", update(deals, func(l *leg, d *deal) {
+	app.on("release @payer reference", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payer || l.sender == d.Arbiter, "denied")
 		d.State = released
+		return true
 	}))
-	app.on("refund id", update(deals, func(l *leg, d *deal) {
+	app.on("refund @payer reference", deals.update(func(l *leg, d *deal) bool {
 		require(d.State == open, "closed")
 		require(l.sender == d.Payee || l.sender == d.Arbiter, "denied")
 		d.State = refunded
+		return true
 	}))
-	app.on("collect id", func(l *leg) {
-		d := deals.find(l.uint(0))
+	app.on("collect @payer reference", deals.update(func(l *leg, d *deal) bool {
 		require(d.State != open, "early")
 		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
 		l.give(usd, d.Held)
-		deals.delete(l.uint(0))
-	})
+		return false
+	}))
 }
 
 func foundAuction(app *application) {
@@ -51,25 +53,27 @@ func foundAuction(app *application) {
 		Best, Held uint64
 	}
 	till, operator := newTill(app), app.model.operator
-	lots := newObjects(app, "lot", lot{operator, far, operator, 0, 0}, func(o lot) Amounts { return dollars(o.Held) })
-	create := creator(lots, true)
-	app.on("list seconds tip", func(l *leg) {
-		create(lot{l.sender, add(l.now, l.positive(0)), l.sender, 0, 0})
+	lots := newOwned(app, "lot", lot{operator, far, operator, 0, 0}, func(o lot) Amounts { return dollars(o.Held) })
+	app.on("list reference seconds tip", func(l *leg) {
+		end := add(l.now, l.positive(1))
+		lots.create(l, end, lot{l.sender, end, l.sender, 0, 0})
 		till.tip(l)
 	})
-	app.on("bid id portion", update(lots, func(l *leg, o *lot) {
+	app.on("bid @seller reference portion", lots.update(func(l *leg, o *lot) bool {
 		require(l.now < o.End, "closed")
-		n := l.portion(1, usd)
+		n := l.portion(2, usd)
 		if raise(&o.Held, n); n > o.Best {
 			o.Leader, o.Best = l.sender, n
 		}
+		return true
 	}))
-	app.on("collect id", update(lots, func(l *leg, o *lot) {
+	app.on("collect @seller reference", lots.update(func(l *leg, o *lot) bool {
 		require(l.now >= o.End, "early")
 		require(l.sender == o.Seller, "denied")
 		require(o.Held != 0, "funds")
 		l.give(usd, o.Held)
 		o.Held = 0
+		return true
 	}))
 }
 
@@ -80,33 +84,32 @@ func foundInvoices(app *application) {
 		Due, Held     uint64
 	}
 	till, operator := newTill(app), app.model.operator
-	invoices := newObjects(app, "invoice", invoice{operator, operator, firstDue, 0}, func(i invoice) Amounts { return dollars(i.Held) })
-	create := creator(invoices, true)
-	app.on("issue @buyer amount tip", func(l *leg) {
-		create(invoice{l.sender, l.address(0), l.positive(1), 0})
+	invoices := newOwned(app, "invoice", invoice{operator, operator, firstDue, 0}, func(i invoice) Amounts { return dollars(i.Held) })
+	app.on("issue reference @buyer amount seconds tip", func(l *leg) {
+		due := l.positive(2)
+		invoices.create(l, add(l.now, l.positive(3)), invoice{l.sender, l.address(1), due, 0})
 		till.tip(l)
 	})
-	app.on("pay id portion", update(invoices, func(l *leg, i *invoice) {
-		n := l.portion(1, usd)
+	app.on("pay @seller reference portion", invoices.update(func(l *leg, i *invoice) bool {
+		n := l.portion(2, usd)
 		require(n <= i.Due, "limit")
 		i.Due -= n
 		raise(&i.Held, n)
+		return true
 	}))
-	app.on("waive id amount", update(invoices, func(l *leg, i *invoice) {
+	app.on("waive @seller reference amount", invoices.update(func(l *leg, i *invoice) bool {
 		require(l.sender == i.Seller, "denied")
-		require(l.positive(1) <= i.Due, "limit")
-		i.Due -= l.uint(1)
+		require(l.positive(2) <= i.Due, "limit")
+		i.Due -= l.uint(2)
+		return i.Due != 0 || i.Held != 0
 	}))
-	app.on("collect id", func(l *leg) {
-		i := invoices.find(l.uint(0))
+	app.on("collect @seller reference", invoices.update(func(l *leg, i *invoice) bool {
 		require(l.sender == i.Seller, "denied")
 		require(i.Held != 0, "funds")
 		l.give(usd, i.Held)
 		i.Held = 0
-		if invoices.set(l.uint(0), i); i.Due == 0 {
-			invoices.delete(l.uint(0))
-		}
-	})
+		return i.Due != 0
+	}))
 }
 
 func foundVesting(app *application) {
@@ -115,23 +118,27 @@ func foundVesting(app *application) {
 		Start, Seconds, Total, Released, Claimed, Releases uint64
 	}
 	till := newTill(app)
-	grants := newObjects(app, "grant", grant{Beneficiary: app.model.operator, Seconds: far},
+	grants := newOwned(app, "grant", grant{Beneficiary: app.model.operator, Seconds: far},
 		func(g grant) Amounts { return dollars(g.Total - g.Claimed) })
-	create := creator(grants, false)
-	app.on("grant @beneficiary seconds portion", func(l *leg) {
-		create(grant{Beneficiary: l.address(0), Start: l.now, Seconds: l.positive(1), Total: l.portion(2, usd)})
+	app.on("grant reference @beneficiary seconds portion", func(l *leg) {
+		grants.create(l, 0, grant{Beneficiary: l.address(1), Start: l.now, Seconds: l.positive(2), Total: l.portion(3, usd)})
 	})
-	app.on("fund id portion", update(grants, func(l *leg, g *grant) { raise(&g.Total, l.portion(1, usd)) }))
-	app.on("release id tip", update(grants, func(l *leg, g *grant) {
+	app.on("fund @grantor reference portion", grants.update(func(l *leg, g *grant) bool {
+		raise(&g.Total, l.portion(2, usd))
+		return true
+	}))
+	app.on("release @grantor reference tip", grants.update(func(l *leg, g *grant) bool {
 		g.Released = max(g.Released, floor(g.Total, min(g.Seconds, max(l.now, g.Start)-g.Start), g.Seconds))
 		raise(&g.Releases, 1)
 		till.tip(l)
+		return true
 	}))
-	app.on("claim id", update(grants, func(l *leg, g *grant) {
+	app.on("claim @grantor reference", grants.update(func(l *leg, g *grant) bool {
 		require(l.sender == g.Beneficiary, "denied")
 		require(g.Released > g.Claimed, "funds")
 		l.give(usd, g.Released-g.Claimed)
 		g.Claimed = g.Released
+		return true
 	}))
 }
 
@@ -163,28 +170,31 @@ func foundOracle(app *application) {
 func foundVoting(app *application) {
 	type poll struct {
 		Chair          format.Address
-		End            uint64
+		Round, End     uint64
 		Signals, Votes [4]uint64
 	}
 	till := newTill(app)
 	polls := newObjects(app, "poll", poll{Chair: app.model.operator, End: far}, nil)
-	choose := func(l *leg, p *poll) uint64 {
+	choose := func(l *leg, p *poll, choice uint64) uint64 {
 		require(l.now < p.End, "closed")
-		require(l.uint(1) < 4, "invalid")
-		return l.uint(1)
+		require(choice < 4, "invalid")
+		return choice
 	}
 	app.on("signal id choice tip", update(polls, func(l *leg, p *poll) {
-		raise(&p.Signals[choose(l, p)], 1)
+		raise(&p.Signals[choose(l, p, l.uint(1))], 1)
 		till.tip(l)
 	}))
-	app.on("vote id choice portion", update(polls, func(l *leg, p *poll) {
-		choice, n := choose(l, p), l.portion(2, usd)
+	app.on("vote id round choice portion", update(polls, func(l *leg, p *poll) {
+		require(l.uint(1) == p.Round, "changed")
+		choice, n := choose(l, p, l.uint(2)), l.portion(3, usd)
 		raise(&p.Votes[choice], n)
 		till.receive(n)
 	}))
 	app.on("restart id seconds", update(polls, func(l *leg, p *poll) {
 		require(l.sender == p.Chair, "denied")
-		*p = poll{Chair: p.Chair, End: add(l.now, l.positive(1))}
+		seconds := l.positive(1)
+		require(p.Round == 0 || l.now >= p.End, "early")
+		*p = poll{Chair: p.Chair, Round: p.Round + 1, End: add(l.now, seconds)}
 	}))
 }
 

@@ -5,7 +5,6 @@ import "tidewater.example/megablock/format"
 const (
 	tillFunding = 1_000_000_000_000_000
 	maxTip      = 1000
-	draftLife   = 4096 // in objects created since
 )
 
 type tillRecord struct {
@@ -57,21 +56,5 @@ func update[R any](t *table[uint64, R], steps func(*leg, *R)) func(*leg) {
 		*object = t.find(l.uint(0))
 		steps(l, object)
 		t.set(l.uint(0), *object)
-	}
-}
-
-// creator returns the function that creates an application's objects. If they
-// lapse, it deletes an old one that holds no money.
-func creator[R any](t *table[uint64, R], lapse bool) func(R) {
-	next := newCell(t.app, "next", uint64(objects), nil)
-	return func(object R) {
-		number := next.load()
-		t.set(number, object)
-		next.store(number + 1)
-		if lapse && number >= objects+draftLife {
-			if old, present := t.lookup(number - draftLife); present && t.worth(old) == (Amounts{}) {
-				t.delete(number - draftLife)
-			}
-		}
 	}
 }

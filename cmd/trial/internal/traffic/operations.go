@@ -6,9 +6,10 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// How long names are registered for, in seconds. The names alive at any time are
-// the rate of registration times these.
+// How long names are registered for, and deals, lots and invoices stay open, in
+// seconds. Those alive at any time are the rate of their creation times these.
 const (
+	offerTerm = 10
 	shortTerm = 30
 	raceTerm  = 600
 )
@@ -75,13 +76,13 @@ func (m *Maker) earn(app App, target int, amount uint64) format.Leg {
 	case Names:
 		return register(m.freshName(), shortTerm, amount)
 	case Escrow:
-		return app.call("open", party, m.accounts[0].Value(), tip)
+		return app.call("open", m.freshReference(), party, m.operator(), format.Uint(offerTerm), tip)
 	case Auction:
-		return app.call("list", format.Uint(m.between(60, 3600)), tip)
+		return app.call("list", m.freshReference(), format.Uint(offerTerm), tip)
 	case Invoices:
-		return app.call("issue", party, format.Uint(m.amount()), tip)
+		return app.call("issue", m.freshReference(), party, format.Uint(m.amount()), format.Uint(offerTerm), tip)
 	case Vesting:
-		return app.call("release", id, tip)
+		return app.call("release", m.operator(), id, tip)
 	case Oracle:
 		return app.call("report", id, format.Uint(m.between(990_000, 1_010_000)), tip)
 	case Voting:
@@ -95,16 +96,21 @@ func (m *Maker) earn(app App, target int, amount uint64) format.Leg {
 // spend returns the operation of an application with a till that takes a portion
 // from the purse.
 func (m *Maker) spend(app App, target int, portion format.Value) format.Leg {
-	id := number(target % objects)
+	id, operator := number(target%objects), m.operator()
 	switch app {
 	case Names:
-		return app.call("extend", standingName(target), portion)
+		return app.call("extend", standingName(target), operator, portion)
+	case Escrow:
+		return app.call("fund", operator, id, operator, operator, portion)
 	case Auction:
-		return app.call("bid", id, portion)
+		return app.call("bid", operator, id, portion)
 	case Invoices:
-		return app.call("pay", id, portion)
+		return app.call("pay", operator, id, portion)
+	case Vesting:
+		return app.call("fund", operator, id, portion)
 	case Voting:
-		return app.call("vote", id, number(m.random.IntN(4)), portion)
+		const round = 0
+		return app.call("vote", id, number(round), number(m.random.IntN(4)), portion)
 	case Notary:
 		return app.call("certify", id, m.digest(), portion)
 	case Loyalty:

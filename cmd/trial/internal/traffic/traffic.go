@@ -76,7 +76,7 @@ type Maker struct {
 
 // New returns a maker for a network whose genesis funds accounts, of which there
 // must be at least two. Makers that feed one network need different seeds, or
-// they will ask for the same names.
+// they will ask for the same names and references.
 func New(accounts []format.Address, random *rand.Rand) *Maker {
 	return &Maker{accounts, random}
 }
@@ -147,6 +147,9 @@ func (m *Maker) Key(app App, target int) []byte {
 		Escrow: "deal", Auction: "lot", Invoices: "invoice", Vesting: "grant",
 		Oracle: "feed", Voting: "poll", Notary: "book", Loyalty: "card",
 	}
+	if app <= Vesting {
+		return format.EncodeCall(nouns[app], m.operator(), number(target%objects))
+	}
 	return format.EncodeCall(nouns[app], number(target%objects))
 }
 
@@ -157,6 +160,11 @@ func (m *Maker) other(sender, target int) format.Value {
 	}
 	return m.accounts[target].Value()
 }
+
+// operator returns the owner of all that stands from genesis.
+func (m *Maker) operator() format.Value { return m.accounts[0].Value() }
+
+func (m *Maker) freshReference() format.Value { return format.Uint(m.random.Uint64()) }
 
 func (m *Maker) freshName() format.Value {
 	return format.Text("n" + strconv.FormatUint(m.random.Uint64(), 36))

@@ -157,12 +157,11 @@ func TestTheLongestChainsHaveMoneyLeft(t *testing.T) {
 }
 
 func TestStateStopsGrowing(t *testing.T) {
-	const drafts = 4096
 	for _, app := range []App{Names, Escrow, Auction, Invoices} {
 		t.Run(app.String(), func(t *testing.T) {
 			w, keys := newWorld(t, 2), map[string]bool{}
 			m := w.maker(1)
-			for range drafts + 500 {
+			for range 4600 {
 				for _, write := range w.run(request{legs: []format.Leg{m.Single(app, 0, 1, false)}, failAt: NoFailure}) {
 					if keys[string(write.Key)] = true; write.Value == nil {
 						delete(keys, string(write.Key))
@@ -170,8 +169,8 @@ func TestStateStopsGrowing(t *testing.T) {
 				}
 				w.Wait(100 * time.Millisecond)
 			}
-			// About 100 names are live at a time, and each takes two keys.
-			if most := choose(app == Names, 500, drafts+1); len(keys) > most {
+			// About 100 are live at a time, and each takes two keys.
+			if most := 500; len(keys) > most {
 				t.Errorf("%d keys were written and kept, want at most %d", len(keys), most)
 			}
 		})

@@ -1,0 +1,51 @@
+// Package expiry finds the records whose time is up. State cannot be iterated, so
+// their keys go round a queue.
+//
+// It only reclaims space. An application must treat an expired record as absent
+// whether or not the queue has reached it, or other people's traffic would decide
+// how long a record lives.
+package expiry
+
+import "tidewater.example/megablock/appkit"
+
+// examined is how many keys each new one pays to have looked at. With more than
+// one, expired keys leave faster than new ones arrive, and the queue stays in
+// proportion to the live ones.
+const examined = 2
+
+type ends struct{ head, tail uint64 }
+
+// A Queue holds keys of type K. An application has at most one.
+type Queue[K any] struct {
+	ends appkit.Cell[ends]
+	keys *appkit.Table[uint64, K]
+}
+
+// NewQueue returns the application's queue.
+func NewQueue[K any]() Queue[K] {
+	return Queue[K]{appkit.NewCell[ends]("queue"), appkit.NewTable[uint64, K]("queued")}
+}
+
+// Start stores the empty queue.
+func (q Queue[K]) Start(g *appkit.Genesis) { q.ends.Set(g, ends{}) }
+
+// Add adds the key of a record that has yet to expire, and passes the oldest keys
+// to examine. That deletes the record if it has expired, and reports whether it
+// may still do so later.
+func (q Queue[K]) Add(leg *appkit.Leg, key K, examine func(K) (again bool)) {
+	at := q.ends.Get(leg)
+	push := func(key K) {
+		q.keys.Set(leg, at.tail, key)
+		at.tail++
+	}
+	push(key)
+	for range examined {
+		oldest := q.keys.Get(leg, at.head)
+		q.keys.Delete(leg, at.head)
+		at.head++
+		if examine(oldest) {
+			push(oldest)
+		}
+	}
+	q.ends.Set(leg, at)
+}

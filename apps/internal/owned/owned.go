@@ -1,0 +1,138 @@
+// Package owned keeps the objects that anyone may create: deals, lots, invoices
+// and grants. It holds two rules.
+//
+// An object's ID is its creator's address and a number of the creator's choice.
+// So the ID is known before the object exists, and nobody else can take it: a
+// payment cannot reach a stranger's object, whatever runs before it.
+//
+// An object lapses at the time that its creator chose, and only if it has never
+// been paid into. Nothing that a stranger does brings that time nearer.
+package owned
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/expiry"
+	"tidewater.example/megablock/apps/internal/registry"
+	"tidewater.example/megablock/apps/internal/rule"
+)
+
+// An ID is the arguments "@creator reference". Once an object is gone its creator
+// may use the ID again, so a payment that can go to anyone else must name them too.
+type ID struct {
+	creator   appkit.Address
+	reference uint64
+}
+
+// Never is the time at which an object lapses if it does not.
+const Never = 0
+
+type record[R any] struct {
+	lapses uint64
+	object R
+}
+
+func (r *record[R]) lapsed(now uint64) bool { return r.lapses != Never && now >= r.lapses }
+
+// A Table holds objects of type R. An application has at most one.
+type Table[R any] struct {
+	noun    string
+	records *appkit.Table[ID, record[R]]
+	lapsing expiry.Queue[ID] // has the ID of every record that can lapse
+}
+
+// NewTable returns the table whose objects are called noun, in keys and in reasons.
+func NewTable[R any](noun string) Table[R] {
+	return Table[R]{noun, appkit.NewTable[ID, record[R]](noun), expiry.NewQueue[ID]()}
+}
+
+// Fill stores the operator's standing objects.
+func (t Table[R]) Fill(g *appkit.Genesis, operator appkit.Address, object R) {
+	for reference := range uint64(registry.Standing) {
+		t.records.Set(g, ID{operator, reference}, record[R]{Never, object})
+	}
+	t.lapsing.Start(g)
+}
+
+// After returns the time that is so many seconds after the leg's. It rejects zero.
+func After(leg *appkit.Leg, seconds uint64) (uint64, error) {
+	return appkit.Add(leg.Now, seconds), rule.Positive("the duration", seconds)
+}
+
+// Create stores an object of the sender's, or rejects if the reference is in use.
+// It lapses at a time from [After], or [Never].
+func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) error {
+	id := ID{leg.Sender, reference}
+	old, stored := t.records.Lookup(leg, id)
+	if stored && !old.lapsed(leg.Now) {
+		return appkit.Reject(rule.Taken, "the sender already has %s %d", t.noun, reference)
+	}
+	t.records.Set(leg, id, record[R]{lapses, object})
+	if stored || lapses == Never {
+		return nil
+	}
+	t.lapsing.Add(leg, id, func(oldest ID) bool {
+		r := t.records.Get(leg, oldest)
+		if r.lapsed(leg.Now) {
+			t.records.Delete(leg, oldest)
+			return false
+		}
+		return r.lapses != Never
+	})
+	return nil
+}
+
+// Find returns an object, or rejects.
+func (t Table[R]) Find(state appkit.Reader, now uint64, id ID) (R, error) {
+	r, err := t.find(state, now, id)
+	return r.object, err
+}
+
+func (t Table[R]) find(state appkit.Reader, now uint64, id ID) (record[R], error) {
+	r, stored := t.records.Lookup(state, id)
+	if !stored || r.lapsed(now) {
+		return record[R]{}, appkit.Reject(rule.NotFound, "@%s has no %s %d", id.creator, t.noun, id.reference)
+	}
+	return r, nil
+}
+
+// An Object is what a [Method] works on.
+type Object[R any] struct {
+	Value   R
+	lapses  uint64
+	deleted bool
+}
+
+// Take takes a portion of an asset from the purse as a payment into the object,
+// which then never lapses. It returns the amount.
+func (o *Object[R]) Take(leg *appkit.Leg, asset string, portion appkit.Portion) (uint64, error) {
+	o.lapses = Never
+	return leg.Take(asset, portion)
+}
+
+// Delete deletes the object when the method returns.
+func (o *Object[R]) Delete() { o.deleted = true }
+
+// Method returns a method whose first arguments are an [ID]. It finds the object,
+// lets change alter it given the other arguments, and stores it.
+func Method[R, A any](t Table[R], change func(*appkit.Leg, *Object[R], A) error) func(*appkit.Leg) error {
+	type identified struct {
+		id   ID
+		rest A
+	}
+	return appkit.Method(func(leg *appkit.Leg, a identified) error {
+		r, err := t.find(leg, leg.Now, a.id)
+		if err != nil {
+			return err
+		}
+		o := Object[R]{Value: r.object, lapses: r.lapses}
+		if err := change(leg, &o, a.rest); err != nil {
+			return err
+		}
+		if o.deleted {
+			t.records.Delete(leg, a.id)
+		} else {
+			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
+		}
+		return nil
+	})
+}
