@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/testnet"
 )
@@ -160,6 +161,45 @@ func TestOperatorsAssembleANetwork(t *testing.T) {
 	stranger := filepath.Join(dir, "stranger")
 	run(t, "init", "--home", stranger)
 	runFailing(t, "do not have the genesis", "roots", "--home", stranger, "--node", specs[0].API, "--timeout", patience.String())
+}
+
+func TestTestnetTakesABasePort(t *testing.T) {
+	t.Parallel()
+	wantText(t, run(t, "testnet", "--out", t.TempDir(), "--base-port", "30000", "--json"), "127.0.0.1:30001", "127.0.0.1:30034/metrics")
+	runFailing(t, "check --base-port", "testnet", "--out", t.TempDir(), "--base-port", "65510")
+}
+
+func TestTheCommandsExplainThemselves(t *testing.T) {
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter", SinglesOnly: true}}, 1)
+	v := n.nodes[0]
+	in := func(line string) []string { return append(strings.Fields(line), "--home", string(v.home)) }
+	t.Run("an application that nobody can run", func(t *testing.T) {
+		runFailing(t, "under [applications.counter]", in("start")...)
+	})
+	v.serveCounter(self(t))
+	start(v)
+	awaitReady(v)
+	run(t, in("keys new dave")...)
+	wait := fmt.Sprint(" --timeout ", patience)
+
+	t.Run("a memo", func(t *testing.T) {
+		sent := addSeven
+		sent.Memo = []byte("invoice 42\n")
+		receipt, err := n.client.Submit(patient(t), sent)
+		check(t, err)
+		wantText(t, run(t, in(fmt.Sprint("block ", receipt.Height, wait))...), `(memo "invoice 42\n")`)
+		wantText(t, run(t, in(fmt.Sprint("block --json ", receipt.Height, wait))...), `"memo":"invoice 42\n"`)
+		wantText(t, body(t)(http.Get(fmt.Sprint("http://", v.API, "/page/transactions/", receipt.ID))), "invoice 42")
+	})
+	t.Run("a height that is far off", func(t *testing.T) {
+		runFailing(t, "there is no height 999999 yet", in("block 999999"+wait)...)
+	})
+	t.Run("a bundle that can never settle", func(t *testing.T) {
+		_, stderr, _ := try(t, in("tx --from dave counter 0x01, counter 0x02"+wait)...)
+		if !strings.Contains(stderr, "takes no part in bundles") || strings.Contains(stderr, "may yet settle") {
+			t.Error(stderr)
+		}
+	})
 }
 
 func TestTestnetRepeatsFromASeed(t *testing.T) {

@@ -109,7 +109,8 @@ func TestTheOperatorsHandbook(t *testing.T) {
 		machines = append(machines, m)
 	}
 	treasury := newMachine("treasury")
-	treasury.run(strings.Replace(h.block("megablock genesis"), "--network", fmt.Sprint("--block-interval ", blockInterval, " --network"), 1))
+	assemble := strings.Replace(h.block("megablock genesis"), "--network", fmt.Sprint("--block-interval ", blockInterval, " --network"), 1)
+	wantText(t, treasury.run(assemble), "demonstration money")
 	treasury.run(h.block(".applications +="))
 	together(machines, h.block("cp genesis/"))
 	pay := fmt.Sprintf("megablock tx --timeout %v --from treasurer ledger burn USD 1, tips add 1", patience)
@@ -164,4 +165,5 @@ func installUnderARoot(t *testing.T, block string) {
 		systemd-analyze verify ./megablock.service`); strings.Contains(warnings, "megablock") {
 		t.Error(warnings)
 	}
+	shell(t, root, "systemd-analyze security --offline=true --threshold=29 ./megablock.service") // an exposure under 3
 }

@@ -132,6 +132,16 @@ func (tx *Tx) Sender() Address { return Address(tx.Bytes[senderAt:]) }
 // Genesis returns the hash of the one genesis under which the transaction is valid.
 func (tx *Tx) Genesis() Hash { return Hash(tx.Bytes[genesisAt:]) }
 
+// Memo returns the sender's memo. It decodes that anew, since a node never needs it.
+func (tx *Tx) Memo() []byte {
+	r := codec.NewReader(tx.Signed()[legsAt:])
+	for range r.Count(MaxLegs, 2, "too many legs") {
+		r.Bytes(MaxTxBytes, "application name")
+		r.Bytes(MaxTxBytes, "call")
+	}
+	return r.Bytes(MaxTxBytes, "memo")
+}
+
 // Signed returns the bytes that the signature covers.
 func (tx *Tx) Signed() []byte { return tx.Bytes[:len(tx.Bytes)-ed25519.SignatureSize] }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -167,6 +168,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 			if err := saveGenesis(home, g, funded); err != nil {
 				return err
 			}
+			c.note("warning: the twelve applications start with demonstration money, which anyone can draw on: see docs/operations.md")
 			return c.show(genesisView{[]string{home.GenesisFile(), home.Path(g.Accounts.File)}, g.Hash()})
 		},
 	}
@@ -193,6 +195,7 @@ func (c *cli) testnetCommand() *cobra.Command {
 	var (
 		spec                  testnet.Spec
 		validators, followers int
+		basePort              int
 		hosts                 []string
 		powers                []int64
 		out                   string
@@ -213,7 +216,11 @@ func (c *cli) testnetCommand() *cobra.Command {
 				return errors.Join(err, errors.New("check --validators, --powers and --hosts"))
 			}
 			for i, power := range powers {
-				spec.Nodes = append(spec.Nodes, nodeOn(hosts[i%len(hosts)], i/len(hosts), power))
+				shift := basePort - config.MeshPort + portsApart*(i/len(hosts))
+				if basePort < 1 || config.AdminPort+shift > math.MaxUint16 {
+					return fmt.Errorf("ports run from 1 to %d: check --base-port", math.MaxUint16)
+				}
+				spec.Nodes = append(spec.Nodes, nodeOn(hosts[i%len(hosts)], shift, power))
 			}
 			view, err := writeNetwork(out, spec, nil)
 			if err != nil {
@@ -227,6 +234,7 @@ func (c *cli) testnetCommand() *cobra.Command {
 	flags.IntVar(&validators, "validators", 4, "how many validators, unless --hosts or --powers says")
 	flags.IntVar(&followers, "followers", 0, "how many followers")
 	flags.StringSliceVar(&hosts, "hosts", []string{"127.0.0.1"}, "the machines' names or addresses")
+	flags.IntVar(&basePort, "base-port", config.MeshPort, "the mesh `port` of each host's first node; its API is 1 above, and its metrics 4")
 	flags.Int64SliceVar(&powers, "powers", nil, "each validator's voting power (default equal)")
 	flags.StringVar(&spec.Name, "network", "testnet", "the network's name")
 	flags.StringVar(&spec.Seed, "seed", "", "derive every key from this text, so that any machine can repeat the command")
@@ -249,9 +257,12 @@ func nodePowers(validators, followers int, powers []int64) ([]int64, error) {
 	return append(powers, make([]int64, followers)...), nil
 }
 
-// nodeOn places the nth node of a host.
-func nodeOn(host string, nth int, power int64) testnet.NodeSpec {
-	at := func(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port+10*nth)) }
+// portsApart separates the nodes that share a host.
+const portsApart = 10
+
+// nodeOn places a node on a host, with shift added to each of the usual ports.
+func nodeOn(host string, shift int, power int64) testnet.NodeSpec {
+	at := func(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port+shift)) }
 	return testnet.NodeSpec{
 		Power: power,
 		Mesh:  at(host, config.MeshPort),

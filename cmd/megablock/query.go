@@ -60,7 +60,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		if call {
 			q.Key, q.Call = nil, question.Call
 		}
-		answer, err := s.Query(ctx, q, options)
+		answer, err := s.Query(ctx, q, s.reading(options))
 		if err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (c *cli) rootsCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		certificate, err := s.Roots(ctx, options)
+		certificate, err := s.Roots(ctx, s.reading(options))
 		if err != nil {
 			return nil, err
 		}
@@ -151,12 +151,17 @@ type settledView struct {
 	outcomeView
 	Sender string   `json:"sender,omitempty"` // empty if it never ran
 	Legs   []string `json:"legs,omitempty"`
+	Memo   string   `json:"memo,omitempty"`
 }
 
 func (v blockView) writeText(w io.Writer) {
 	v.headerView.writeText(w)
 	for _, tx := range v.Transactions {
-		fmt.Fprintf(w, "%s\t%s\t%.13s\t%s\n", tx.ID, tx.Status, tx.Sender, strings.Join(tx.Legs, ", "))
+		fmt.Fprintf(w, "%s\t%s\t%.13s\t%s", tx.ID, tx.Status, tx.Sender, strings.Join(tx.Legs, ", "))
+		if tx.Memo != "" {
+			fmt.Fprintf(w, "  (memo %q)", tx.Memo)
+		}
+		fmt.Fprintln(w)
 	}
 	fmt.Fprintf(w, "transactions: %d\n", len(v.Transactions))
 }
@@ -172,7 +177,7 @@ func (c *cli) blockCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		block, err := s.Megablock(ctx, true, options)
+		block, err := s.Megablock(ctx, true, s.reading(options))
 		if err != nil {
 			return nil, err
 		}
@@ -182,6 +187,7 @@ func (c *cli) blockCommand() *cobra.Command {
 				tx := settledView{ID: settled.ID, outcomeView: viewOutcome(settled.Outcome)}
 				if settled.Tx != nil {
 					tx.Sender, tx.Legs = s.accounts.withNames(settled.Tx.Sender().Value().String()), s.legTexts(settled.Tx.Legs)
+					tx.Memo = string(settled.Tx.Memo())
 				}
 				v.Transactions = append(v.Transactions, tx)
 			}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,10 @@ type session struct {
 	prober   prober
 	seen     seenDir
 	floor    format.Height // what was seen when the session began
+
+	// The question and its diagnosis, which run at once, share these.
+	wanted     atomic.Uint64 // the height that a read names, or zero
+	belowFloor atomic.Bool   // no node says that it has reached the floor
 }
 
 // dialFlags say how to reach a network.
@@ -158,17 +163,41 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 
 // floorHint explains a wait that may be for a height which no node has.
 func (s *session) floorHint() string {
-	if s.Height() >= s.floor {
+	if s.Height() >= s.floor || !s.belowFloor.Load() {
 		return ""
 	}
 	return fmt.Sprintf("\nNo node has shown what an earlier command saw, height %d. If the network was started afresh, delete %s", s.floor, s.seen)
 }
 
-// diagnose returns an error if no node answers, or if all that do have another genesis.
+// reading notes the height that a read is about to wait for, and returns its options.
+func (s *session) reading(options client.ReadOptions) client.ReadOptions {
+	s.wanted.Store(uint64(max(options.Height, options.MinHeight)))
+	return options
+}
+
+// checkReachable fails if a chain at height cannot reach the wanted one before ctx ends.
+func (s *session) checkReachable(ctx context.Context, height uint64) error {
+	deadline, _ := ctx.Deadline()
+	due := uint64(max(time.Until(deadline), 0)/s.genesis.BlockInterval.Duration) + 1
+	if wanted := s.wanted.Load(); wanted > height && wanted-height > due {
+		return fmt.Errorf("there is no height %d yet: the nodes say that the newest is %d", wanted, height)
+	}
+	return nil
+}
+
+// diagnose returns an error if no node answers, if all that do have another genesis,
+// or if the question is about a height too far ahead of them.
 func (s *session) diagnose(ctx context.Context) error {
 	all, ours := s.prober.probe(ctx), s.genesis.Hash().String()
 	if all.count(func(n nodeStatus) bool { return n.GetGenesisHash() == ours }) > 0 {
-		return nil
+		var newest uint64
+		for _, n := range all {
+			if n.GetGenesisHash() == ours {
+				newest = max(newest, n.GetHeight(), n.GetNetworkHeight())
+			}
+		}
+		s.belowFloor.Store(newest < uint64(s.floor))
+		return s.checkReachable(ctx, newest)
 	}
 	if err := all.silence(); err != nil {
 		return err

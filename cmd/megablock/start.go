@@ -23,7 +23,10 @@ func (c *cli) nodeOptions() (node.Options, error) {
 		return node.Options{}, err
 	}
 	self, err := os.Executable()
-	return node.Options{Home: c.home, Logger: c.logger(settings.Log), Release: release(), AppCommand: []string{self, "app"}}, err
+	return node.Options{
+		Home: c.home, Logger: c.logger(settings.Log), Release: release(),
+		AppCommand: []string{self, "app"}, BuiltIn: apps.Names(),
+	}, err
 }
 
 func (c *cli) startCommand() *cobra.Command {

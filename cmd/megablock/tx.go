@@ -52,7 +52,7 @@ The command fails unless the transaction applies.`,
 		return receipt, receipt.failure()
 	})
 	cmd.Flags().StringVar(&from, "from", "", "the `name` of the key that signs")
-	cmd.Flags().StringVar(&memo, "memo", "", "text to sign and store with it")
+	cmd.Flags().StringVar(&memo, "memo", "", "public text to sign and store with it, which 'megablock block' and the web page show")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what each leg would do, and send nothing")
 	cmd.Flags().BoolVar(&signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
 	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
@@ -77,6 +77,9 @@ func (s *session) readTransaction(from string, args []string) (t client.Transact
 	for _, leg := range t.Legs {
 		if err := s.checkApplication(leg.App); err != nil {
 			return t, err
+		}
+		if part, _ := s.genesis.Part(leg.App); len(t.Legs) > 1 && s.genesis.Applications[part].SinglesOnly {
+			return t, fmt.Errorf("%s takes no part in bundles: send its leg alone", leg.App)
 		}
 	}
 	return t, nil

@@ -30,7 +30,7 @@ const (
 
 // link returns where an application listens, and the process to run for it,
 // which is nil if the operator runs it.
-func (s *settings) link(name string, defaultCommand []string) (protocol.Endpoint, *supervise.Process, error) {
+func (s *settings) link(name string, options Options) (protocol.Endpoint, *supervise.Process, error) {
 	app := s.config.Applications[name]
 	if path, ok := strings.CutPrefix(app.Address, "unix:"); ok {
 		return protocol.Endpoint{Address: "unix:" + s.home.Path(path)}, nil, nil
@@ -40,7 +40,11 @@ func (s *settings) link(name string, defaultCommand []string) (protocol.Endpoint
 	}
 	command := app.Command
 	if len(command) == 0 {
-		command = append(slices.Clone(defaultCommand), name)
+		if !slices.Contains(options.BuiltIn, name) {
+			return protocol.Endpoint{}, nil, fmt.Errorf(
+				"the genesis has the application %s, which is not built in: give it a command or an address under [applications.%[1]s] in %s", name, s.home.ConfigFile())
+		}
+		command = append(slices.Clone(options.AppCommand), name)
 	}
 	return Command(s.home, s.config, s.home.GenesisFile(), name, command)
 }
@@ -89,7 +93,7 @@ func (n *node) startApplications() error {
 		return nil
 	})
 	for _, app := range n.genesis.Applications {
-		endpoint, process, err := n.link(app.Name, n.options.AppCommand)
+		endpoint, process, err := n.link(app.Name, n.options)
 		if err != nil {
 			return err
 		}
@@ -125,7 +129,7 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 		return err
 	}
 	defer unlock()
-	endpoint, process, err := s.link(name, options.AppCommand)
+	endpoint, process, err := s.link(name, options)
 	if err != nil {
 		return err
 	}

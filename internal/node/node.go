@@ -47,9 +47,9 @@ type Options struct {
 	Home    config.Home
 	Logger  *slog.Logger
 	Release string // reported in its status
-	// AppCommand, with a name appended, serves each application that the
-	// configuration does not mention.
-	AppCommand []string
+	// AppCommand, with a name appended, serves each of the BuiltIn applications that
+	// the configuration does not mention.
+	AppCommand, BuiltIn []string
 
 	// The decorators are optional.
 	WrapNetwork func(mesh.Network) mesh.Network

@@ -65,6 +65,7 @@ type transaction struct {
 	// An expired bundle lacks these, since nothing records which height ordered it.
 	Sender format.Address `json:"sender,omitzero"`
 	Legs   []leg          `json:"legs,omitempty"`
+	Memo   string         `json:"memo,omitempty"` // its start, quoted
 }
 
 type leg struct {
@@ -181,6 +182,9 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 	for _, batch := range cut {
 		if at := slices.IndexFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
 			t.Sender, t.Legs = batch.Txs[at].Sender(), describeLegs(batch.Txs[at].Legs, purses)
+			if memo := batch.Txs[at].Memo(); len(memo) > 0 {
+				t.Memo = readableMemo(memo)
+			}
 			break
 		}
 	}
@@ -203,6 +207,14 @@ func describeLegs(legs []format.Leg, purses []format.Purse) []leg {
 		described[i].Purse = held
 	}
 	return described
+}
+
+// readableMemo quotes the start of a memo, with every control character escaped.
+func readableMemo(memo []byte) string {
+	if len(memo) > maxCallBytes {
+		return strconv.Quote(string(memo[:maxCallBytes])) + "…"
+	}
+	return strconv.Quote(string(memo))
 }
 
 // readable returns the start of a call as the command line would take it, with

@@ -118,6 +118,7 @@ async function transaction(id) {
     card(heading, facts({
       'ID': html('code', t.id),
       'Sender': t.sender && accountLink(t.sender),
+      'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
       'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), ' Nothing that it did was kept.'],
     })),
