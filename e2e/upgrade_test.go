@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -178,4 +179,30 @@ func TestANodeHaltsOnlyWithItsApplications(t *testing.T) {
 	if info := must.Get(host.Info(t.Context())); info.Height != halt {
 		t.Errorf("the application stopped at height %d, want %d", info.Height, halt)
 	}
+}
+
+func TestAnABCIApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
+	n := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"snapshots": true}`)}}, 1, 0)
+	validator, follower := n.nodes[0], n.nodes[1]
+	serve := func(v *node, rulesFrom format.Height) {
+		command := []string{megablock, "abci", fmt.Sprint("--rules-from=", rulesFrom), self(t)}
+		v.configure(func(c *config.Config) { c.Applications = map[string]config.Application{"kv": {Command: command}} })
+		start(v)
+		awaitReady(v)
+	}
+	serve(validator, 0)
+	var height format.Height
+	for value := 1; value <= 5; value++ { // enough for a snapshot
+		receipt, err := n.client.Submit(patient(t), signedBy(alice, format.Leg{App: "kv", Call: fmt.Append(nil, "count=", value)}))
+		check(t, err)
+		height = receipt.Height
+	}
+
+	serve(follower, height+1)
+	answer, err := n.connect(follower).Query(patient(t), client.Query{Application: "kv", Key: []byte("count"), Unproven: true}, client.ReadOptions{MinHeight: height})
+	check(t, err)
+	if string(answer.Value) != "5" {
+		t.Errorf("count is %q, want 5", answer.Value)
+	}
+	wantText(t, readFile(t, follower.home.Path("node.log")), "restored an application")
 }
