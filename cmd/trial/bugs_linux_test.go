@@ -27,6 +27,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/node"
+	"tidewater.example/megablock/internal/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -40,7 +41,7 @@ type bug struct {
 	app     func(app string, leg *appkit.Leg, run func(*appkit.Leg) error) error
 	api     func(http.Handler) http.Handler
 	process func() error
-	client  func(record.Witness, check.Config) record.Witness
+	client  func(record.Witness, check.Config, *testnet.Network) record.Witness
 
 	want []finding
 	also []record.Rule // that it may break as well
@@ -230,7 +231,7 @@ func (c careless) Sent(s record.Sent)         { c.sent(s) }
 func (c careless) Received(r record.Received) { c.received(r) }
 
 // acceptHalf takes one receipt as final when only half the power has precommitted.
-func acceptHalf(w record.Witness, _ check.Config) record.Witness {
+func acceptHalf(w record.Witness, _ check.Config, _ *testnet.Network) record.Witness {
 	var count atomic.Int64
 	return careless{w, w.Sent, func(r record.Received) {
 		if decision, err := comet.Decode(r.Certificate); err == nil && count.Add(1) == 100 {
@@ -242,7 +243,7 @@ func acceptHalf(w record.Witness, _ check.Config) record.Witness {
 }
 
 // sendBehindTheBack gets one transaction on the chain that is not in the record.
-func sendBehindTheBack(w record.Witness, _ check.Config) record.Witness {
+func sendBehindTheBack(w record.Witness, _ check.Config, _ *testnet.Network) record.Witness {
 	var count atomic.Int64
 	return careless{w, func(s record.Sent) {
 		if s.Invalid || count.Add(1) != 100 {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/megablock/cmd/trial/internal/check"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/report"
 )
@@ -42,7 +43,10 @@ func (b bug) run(t *testing.T) *report.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &part{clients: true, shares: 1, validators: []int{0, 1, 2, 3}, tamper: b.client}
+	p := &part{clients: true, shares: 1, validators: []int{0, 1, 2, 3}}
+	if b.client != nil {
+		p.tamper = func(w record.Witness, config check.Config) record.Witness { return b.client(w, config, p.plan.Network) }
+	}
 	p.binary, p.overrides.BlockInterval = filepath.Join(t.TempDir(), plantedPrefix+b.name), "200ms"
 	if err := os.Symlink(self, p.binary); err != nil {
 		t.Fatal(err)

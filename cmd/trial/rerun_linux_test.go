@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,24 +15,26 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // rerun records a real run, and after its audit shows it to a second checker.
 // Nothing outside a node can make it order a transaction twice, so that bug goes
-// into the recording, and validators whose keys the test has certify it.
-func rerun(repeat bool) func(record.Witness, check.Config) record.Witness {
-	return func(w record.Witness, config check.Config) record.Witness {
-		return &recording{Witness: w, config: config, repeat: repeat}
+// into the recording, and the test certifies it with the validators' own keys.
+func rerun(repeat bool) func(record.Witness, check.Config, *testnet.Network) record.Witness {
+	return func(w record.Witness, config check.Config, network *testnet.Network) record.Witness {
+		return &recording{Witness: w, config: config, network: network, repeat: repeat}
 	}
 }
 
 type recording struct {
 	record.Witness
 	apiv1connect.UnimplementedNodeServiceHandler
-	config check.Config
-	repeat bool
+	config  check.Config
+	network *testnet.Network
+	repeat  bool
 
 	mu       sync.Mutex
 	sent     []record.Sent
@@ -59,7 +62,7 @@ func (r *recording) Audit(ctx context.Context) record.Testimony {
 func (r *recording) replay(ctx context.Context, heights int) ([]record.Violation, error) {
 	source := apiv1connect.NewNodeServiceClient(http.DefaultClient, r.config.Genesis.Validators[0].API)
 	g := *r.config.Genesis
-	g.Validators = certificatetest.Validators(1)
+	key := func(validator int) ed25519.PrivateKey { return r.network.Nodes[validator].ConsensusKey }
 	var last *format.Manifest
 	for height := range uint64(heights) {
 		reply, err := source.GetMegablock(ctx, connect.NewRequest(&apiv1.GetMegablockRequest{Height: height + 1, MinHeight: height + 1, WithTransactions: true}))
@@ -74,7 +77,7 @@ func (r *recording) replay(ctx context.Context, heights int) ([]record.Violation
 		if err != nil {
 			return nil, err
 		}
-		block.Certificate = certificatetest.Sign(&g, decided.Manifest, decided.Time)
+		block.Certificate = certificatetest.SignWith(key, &g, decided.Manifest, decided.Time)
 		r.blocks, last = append(r.blocks, block), decided.Manifest
 	}
 
@@ -84,7 +87,10 @@ func (r *recording) replay(ctx context.Context, heights int) ([]record.Violation
 	_, handler := apiv1connect.NewNodeServiceHandler(r)
 	server := httptest.NewServer(handler)
 	defer server.Close()
-	g.Validators[0].API = server.URL
+	g.Validators = slices.Clone(g.Validators)
+	for i := range g.Validators {
+		g.Validators[i].API = server.URL
+	}
 	config := r.config
 	config.Genesis, config.Honest = &g, []int{0}
 	checker, err := check.New(config)

@@ -35,6 +35,11 @@ func Validators(powers ...int64) []genesis.Validator {
 // milliseconds. The genesis must have its validators from [Validators]. Those
 // named sign, or all if none is named.
 func Sign(g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signers ...int) []byte {
+	return SignWith(Key, g, manifest, headerTime, signers...)
+}
+
+// SignWith is [Sign] for any genesis, given each validator's consensus key.
+func SignWith(key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signers ...int) []byte {
 	network, encoded := comet.NewNetwork(g), manifest.Encode()
 	header := &types.Header{
 		Version:         cmtversion.Consensus{Block: version.BlockProtocol},
@@ -62,7 +67,7 @@ func Sign(g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signe
 			ValidatorAddress: network.Validators.Validators[seat].Address,
 			Timestamp:        header.Time,
 		}
-		commit.Signatures[seat].Signature = ed25519.Sign(Key(i), commit.VoteSignBytes(network.ChainID, seat))
+		commit.Signatures[seat].Signature = ed25519.Sign(key(i), commit.VoteSignBytes(network.ChainID, seat))
 	}
 	return comet.Decision{SignedHeader: types.SignedHeader{Header: header, Commit: commit}, Manifest: encoded}.Encode()
 }
