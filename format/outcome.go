@@ -18,7 +18,7 @@ type Status uint8
 const (
 	Applied  Status = iota // it took effect in every application that it names
 	Rejected               // it broke a rule, and left no trace
-	Refused                // it was ordered when an application's backlog was full
+	Refused                // it was ordered, and the backlog had no room for it
 	Expired                // it is a bundle that waited past its expiry
 )
 
@@ -33,6 +33,7 @@ func (s Status) String() string {
 const (
 	CodeUnknownApplication = "unknown_application" // the leg names no application of this network
 	CodeSinglesOnly        = "singles_only"        // the leg's application takes no part in bundles
+	CodeTooLarge           = "too_large"           // with this leg, the calls of a bundle pass [MaxBundleCallBytes]
 	CodePurseNotEmpty      = "purse_not_empty"     // coins were left after the last leg
 	CodeUnpaidObligation   = "unpaid_obligation"   // an obligation was left after the last leg
 	CodeForeignObligation  = "foreign_obligation"  // the leg added or removed another application's obligation

@@ -14,6 +14,9 @@ import (
 const (
 	MaxTxBytes = 128 << 10
 	MaxLegs    = 16
+	// MaxBundleCallBytes bounds all the calls of a bundle together, since a proposer
+	// may send them many times. A bundle with more is well-formed, and is rejected.
+	MaxBundleCallBytes = 16 << 10
 )
 
 // The fixed-width front of a transaction, and its smallest size.

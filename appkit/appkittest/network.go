@@ -148,8 +148,7 @@ func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Writ
 
 // runBundle finds the transcript as a proposer does, and applies it as a verifier.
 func (n *Network) runBundle(b *bundle.Bundle) (format.Outcome, []Write) {
-	resolver := bundle.NewResolver(n.holdings)
-	resolver.Add(b)
+	resolver := bundle.NewResolver(n.holdings, []*bundle.Bundle{b}, nil)
 	for passes := 0; !resolver.Done(); passes++ {
 		if passes > 4*format.MaxLegs {
 			panic("appkittest: the bundle's legs are not deterministic")

@@ -74,6 +74,7 @@ func TestSubmitRefusals(t *testing.T) {
 	}{
 		{"MALFORMED", never, good[1:], apitest.Health{}},
 		{"TOO_LARGE", never, make([]byte, format.MaxTxBytes+1), apitest.Health{}},
+		{"TOO_LARGE", never, chain.Sign(0, 5, sink, format.Leg{App: sink.App, Call: make([]byte, format.MaxBundleCallBytes+1)}).Bytes, apitest.Health{}},
 		{"WRONG_NETWORK", never, foreign.Bytes, apitest.Health{}},
 		{"UNKNOWN_APPLICATION", never, chain.Sign(0, 5, format.Leg{App: "nobody"}).Bytes, apitest.Health{}},
 		{"BAD_SIGNATURE", never, forged, apitest.Health{}},

@@ -117,6 +117,9 @@ func (s *Server) refusalFor(err error) refusal {
 		if turned.Outcome.Status == format.Refused {
 			return refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)
 		}
+		if turned.Outcome.Code == format.CodeTooLarge {
+			return refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "%s", turned.Outcome.Reason)
+		}
 		return refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "%s", turned.Outcome.Reason)
 	}
 	if pruned, ok := errors.AsType[*history.PrunedError](err); ok {

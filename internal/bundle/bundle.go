@@ -34,22 +34,36 @@ type Bundle struct {
 	Tx       *format.Tx
 	Parts    []format.Part // each leg's application
 	Apps     Set
+	// Cost is the work of resolving it, as far as that can be told beforehand: it
+	// takes a pass for each leg, and each pass carries every leg and its bytes.
+	Cost int
 }
 
-// New finds the applications of a transaction's legs. If one cannot run its
-// leg, the bundle is nil and the outcome says why.
+// legBytes is the bytes of calls that cost as much as a leg.
+const legBytes = 128
+
+// Payer returns who answers for what the bundle costs.
+func (b *Bundle) Payer() format.Address { return b.Tx.Sender() }
+
+// New finds the applications of a transaction's legs. If some leg cannot be
+// run, the bundle is nil and the outcome says why.
 func New(g *genesis.Genesis, at format.Position, tx *format.Tx) (*Bundle, format.Outcome) {
 	b := &Bundle{Position: at, Tx: tx, Parts: make([]format.Part, len(tx.Legs))}
+	callBytes := 0
 	for i, leg := range tx.Legs {
+		callBytes += len(leg.Call)
 		part, ok := g.Part(leg.App)
 		switch {
 		case !ok:
 			return nil, format.Reject(i, format.CodeUnknownApplication, "there is no application "+leg.App)
 		case tx.IsBundle() && g.Applications[part].SinglesOnly:
 			return nil, format.Reject(i, format.CodeSinglesOnly, leg.App+" takes no part in bundles")
+		case tx.IsBundle() && callBytes > format.MaxBundleCallBytes:
+			return nil, format.Reject(i, format.CodeTooLarge, fmt.Sprintf("a bundle's calls have at most %d bytes", format.MaxBundleCallBytes))
 		}
 		b.Parts[i], b.Apps = part, b.Apps.With(part)
 	}
+	b.Cost = len(b.Parts) * (len(b.Parts) + callBytes/legBytes)
 	return b, format.Outcome{}
 }
 

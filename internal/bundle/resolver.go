@@ -8,39 +8,56 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// The window is the bundles that one pass runs. A pass costs a round trip plus
-// its legs, and a round trip is worth about 50 legs, so a window below the least
-// saves nothing and one above the most gains nothing.
+// The window is the bundles that one pass runs, and its size is their [Bundle.Cost].
+// A pass costs a round trip plus its legs, and a round trip is worth about 50 legs, so
+// a window below the least saves nothing and one above the most gains nothing.
 const (
-	leastWindow = 8
-	firstWindow = 512
-	mostWindow  = 4096
+	leastBundles = 8 // whatever they cost, unless time has run short
+	leastWindow  = leastBundles * 2 * 2
+	firstWindow  = 512 * 3 * 3
+	mostWindow   = 4096 * 3 * 3 // with at most 2.25 MiB of calls
 
-	// lap is the passes that a window may take before it shrinks. Ordinary
+	// A lap is the passes that a window may take before it shrinks. Ordinary
 	// chains need one pass a leg, and two more for the effects of their aborts.
-	lap = 8
+	leastLap = 8
+	lapSlack = 2
 )
 
-// A Resolver finds the transcript of a list of bundles.
+// A Resolver finds a transcript for as many as it can of a queue of bundles.
 //
 // It guesses each bundle's entry, has all applications run a window of bundles
 // on those guesses at once, and corrects the guesses from what they return. The
 // bundles before the first correction ran exactly as they would have one after
 // another, and are settled. Since the first unsettled bundle always starts from
 // the true state, each pass gets at least one more of its legs right.
+//
+// That bundle also holds up all those behind it. So it is charged for the pass, and
+// those who run up too much are deferred: see [accounts].
 type Resolver struct {
-	bundles  []*Bundle
-	guesses  []guess
+	queue    []*job
 	holdings Holdings // after the settled bundles
 
-	settled int // bundles[:settled] are final
-	end     int // bundles[settled:end] are the window
+	settled int // queue[:settled] are final; the rest are in order of rank
+	end     int // queue[settled:end] are the window, and have one rank
 	window  int // the size of the next window
+	least   int // the bundles that it has at least
+	lap     int // passes that this lap may take
 	passes  int // passes in this lap
 	lapFrom int // what was settled when this lap began
 
 	tails []tail // by application
 	dealt []Set  // by bundle of the window: the applications that have an item of it
+
+	accounts  accounts
+	abandoned Set
+	overruns  []format.Position
+}
+
+// A job is a bundle in the queue.
+type job struct {
+	*Bundle
+	rank  rank
+	guess guess // set when it first enters a window
 }
 
 // A guess is an entry whose purses may be wrong. Those from known on were never
@@ -63,27 +80,38 @@ type Call struct {
 	Items  []protocol.Item
 }
 
-// NewResolver returns a resolver that starts from the given holdings.
-func NewResolver(holdings Holdings) *Resolver {
-	return &Resolver{holdings: holdings.clone(), window: firstWindow, tails: make([]tail, len(holdings.apps))}
-}
-
-// Add appends bundles to the list.
-func (r *Resolver) Add(bundles ...*Bundle) {
-	for _, b := range bundles {
-		entry := format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))}
-		r.bundles, r.guesses = append(r.bundles, b), append(r.guesses, guess{Entry: entry})
+// NewResolver returns a resolver that starts from the given holdings. Its queue is
+// the bundles, and after them the retries, which are bundles that have overrun before.
+func NewResolver(holdings Holdings, bundles, retries []*Bundle) *Resolver {
+	r := &Resolver{
+		holdings: holdings.clone(), window: firstWindow, least: leastBundles,
+		tails: make([]tail, len(holdings.apps)), accounts: newAccounts(len(holdings.apps)),
 	}
+	jobs := make([]job, len(bundles)+len(retries))
+	for i, b := range slices.Concat(bundles, retries) {
+		jobs[i].Bundle = b
+		if i >= len(bundles) {
+			jobs[i].rank = retried
+		}
+		r.queue = append(r.queue, &jobs[i])
+	}
+	return r
 }
 
-// Done reports whether every bundle is settled.
-func (r *Resolver) Done() bool { return r.settled == len(r.bundles) }
+// Done reports whether every bundle is settled or given up.
+func (r *Resolver) Done() bool { return r.settled == len(r.queue) }
+
+// Retrying reports whether the next pass runs one of the retries. Each runs alone.
+func (r *Resolver) Retrying() bool { return r.queue[r.settled].rank == retried }
+
+// Overruns returns the bundles that were given up for taking a whole call's time.
+func (r *Resolver) Overruns() []format.Position { return r.overruns }
 
 // Transcript returns the entries of the settled bundles.
 func (r *Resolver) Transcript() format.Transcript {
 	transcript := make(format.Transcript, r.settled)
 	for i := range transcript {
-		transcript[i] = r.guesses[i].Entry
+		transcript[i] = r.queue[i].guess.Entry
 	}
 	return transcript
 }
@@ -95,8 +123,8 @@ func (r *Resolver) Pass() []Call {
 	r.resize()
 	items := make([][]protocol.Item, len(r.tails))
 	r.dealt = r.dealt[:0]
-	for i := r.settled; i < r.end; i++ {
-		r.dealt = append(r.dealt, r.bundles[i].deal(r.guesses[i].Entry, items))
+	for _, j := range r.queue[r.settled:r.end] {
+		r.dealt = append(r.dealt, j.deal(j.guess.Entry, items))
 	}
 	var calls []Call
 	for part, want := range items {
@@ -114,37 +142,120 @@ func (r *Resolver) Pass() []Call {
 func (r *Resolver) resize() {
 	switch {
 	case r.settled == r.end:
-		if r.passes > 0 && r.passes < lap {
+		if r.passes > 0 && r.passes < r.lap {
 			r.window = min(2*r.window, mostWindow)
+			r.least = min(2*r.least, leastBundles)
 		}
-		r.end = min(r.settled+r.window, len(r.bundles))
-	case r.passes == lap:
-		r.window = max(min(r.settled-r.lapFrom, r.window/2), leastWindow)
-		r.end = min(r.settled+r.window, r.end)
-	default:
-		return
+		r.beginLap(r.queue[r.settled:])
+	case r.passes == r.lap:
+		r.window = max(min(cost(r.queue[r.lapFrom:r.settled]), r.window/2), leastWindow)
+		r.beginLap(r.queue[r.settled:r.end])
 	}
-	r.passes, r.lapFrom = 0, r.settled
 }
 
-// Bundle returns the bundle that an item of this pass belongs to.
-func (r *Resolver) Bundle(part format.Part, item int) *Bundle {
-	for i, dealt := range r.dealt {
-		if dealt.Has(part) {
-			if item == 0 {
-				return r.bundles[r.settled+i]
-			}
-			item--
-		}
+// beginLap makes a window of the first of the unsettled jobs.
+func (r *Resolver) beginLap(jobs []*job) {
+	r.end, r.lapFrom = r.settled, r.settled
+	r.passes, r.lap = 0, leastLap
+	if r.Retrying() {
+		jobs = jobs[:1]
 	}
-	panic("bundle: no such item in this pass")
+	room := r.window
+	for i, j := range jobs {
+		room -= j.Cost
+		if j.rank != jobs[0].rank || room < 0 && i >= r.least {
+			return
+		}
+		if j.guess.Purses == nil {
+			j.guess.Entry = format.Entry{Bundle: j.Position, Purses: make([]format.Purse, len(j.Parts))}
+		}
+		r.lap = max(r.lap, len(j.Parts)+lapSlack)
+		r.end++
+	}
 }
 
-// Observe takes the results of a pass: results[i] answers every item of calls[i].
-func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) {
+// Fit says that there is time for only so many more passes like the last. If the
+// window may need more it is halved, since one that is cut off settles nothing.
+func (r *Resolver) Fit(passes int) {
+	if size := r.end - r.settled; size > 1 && passes < r.lap-r.passes {
+		r.shorten(size / 2)
+	}
+}
+
+// shorten keeps only the first bundles of the window, and makes the next smaller too.
+func (r *Resolver) shorten(size int) {
+	r.end = r.settled + size
+	r.window = max(cost(r.queue[r.settled:r.end]), r.window/4, 1)
+	r.least = min(max(size, 1), leastBundles)
+}
+
+func cost(jobs []*job) (sum int) {
+	for _, j := range jobs {
+		sum += j.Cost
+	}
+	return sum
+}
+
+// Abandon says that an application's call of this pass has failed. [Resolver.Observe]
+// then gives up the unsettled bundles that touch it, and blames none of them.
+func (r *Resolver) Abandon(part format.Part) { r.abandoned = r.abandoned.With(part) }
+
+// Observe takes the results of a pass. results[i] answers the first items of
+// calls[i], which are all of them unless the call ran out of time. The window then
+// ends before the first bundle that did not finish.
+//
+// It reports whether the passes are being wasted: only deferred bundles are left,
+// some have settled, and they have now run up as much again.
+func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) (wasted bool) {
+	var overran []*job
+	finished := len(r.dealt)
 	for i, call := range calls {
-		r.tails[call.Part].results = results[i]
+		done := len(results[i])
+		r.tails[call.Part] = tail{call.Items[:done], results[i]}
+		if done == len(call.Items) {
+			continue
+		}
+		begun, last := r.firstItems(call.Part, done+1)
+		finished = min(finished, last)
+		if r.abandoned.Has(call.Part) {
+			continue
+		}
+		r.accounts.chargeTimeout(call.Part, begun)
+		if done == 0 && !slices.Contains(overran, begun[0]) {
+			overran = append(overran, begun[0])
+		}
 	}
+	if finished < len(r.dealt) {
+		r.dealt = r.dealt[:finished]
+		r.shorten(finished)
+	}
+
+	front := r.queue[r.settled].rank
+	r.settle()
+	r.passes++
+	if r.settled < r.end {
+		r.accounts.chargePass(r.queue[r.settled])
+	}
+	r.giveUp(overran)
+	again := r.deferDebtors(front)
+	return again && r.settled > 0 && r.queue[r.settled-1].rank > retried
+}
+
+// firstItems returns the jobs behind an application's first n items of this pass,
+// and the place of the last in the window.
+func (r *Resolver) firstItems(part format.Part, n int) (jobs []*job, last int) {
+	for i := 0; len(jobs) < n; i++ {
+		if r.dealt[i].Has(part) {
+			jobs = append(jobs, r.queue[r.settled+i])
+			last = i
+		}
+	}
+	return jobs, last
+}
+
+// settle corrects the window's guesses from the tails, and settles those at its
+// front that were right.
+func (r *Resolver) settle() {
 	var (
 		first    = r.settled
 		holdings = r.holdings.clone()
@@ -158,13 +269,14 @@ func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) {
 				next[part]++
 			}
 		}
-		old := r.guesses[first+i]
-		corrected, sure := correct(holdings.begin(r.bundles[first+i]), old, seen)
-		r.guesses[first+i] = corrected
-		if sure && r.settled == first+i && sameEntry(old.Entry, corrected.Entry) {
+		j := r.queue[first+i]
+		corrected, sure := correct(holdings.begin(j.Bundle), j.guess, seen)
+		if sure && r.settled == first+i && sameEntry(j.guess.Entry, corrected.Entry) {
 			r.settled++
 			copy(r.holdings.amounts, holdings.amounts)
+			r.accounts.credit(j)
 		}
+		j.guess = corrected
 	}
 	for _, dealt := range r.dealt[:r.settled-first] {
 		for part, t := range r.tails {
@@ -173,7 +285,44 @@ func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) {
 			}
 		}
 	}
-	r.passes++
+}
+
+// giveUp drops the jobs that overran, and those of applications that were abandoned.
+func (r *Resolver) giveUp(overran []*job) {
+	if len(overran) == 0 && r.abandoned == 0 {
+		return
+	}
+	for _, j := range overran {
+		r.overruns = append(r.overruns, j.Position)
+	}
+	left := slices.DeleteFunc(r.queue[r.settled:], func(j *job) bool {
+		return j.Apps&r.abandoned != 0 || slices.Contains(overran, j)
+	})
+	r.queue = r.queue[:r.settled+len(left)]
+	r.abandoned = 0
+	r.closeWindow()
+}
+
+// deferDebtors sends the bundles of those who owe too much to the back. It reports
+// whether that was where the pass had found them.
+func (r *Resolver) deferDebtors(front rank) (again bool) {
+	deferral, ok := r.accounts.collect()
+	if !ok {
+		return false
+	}
+	left := r.queue[r.settled:]
+	for _, j := range left {
+		j.rank = deferral.rank(j)
+	}
+	slices.SortStableFunc(left, func(a, b *job) int { return int(a.rank - b.rank) })
+	r.closeWindow()
+	return deferral.repeats(front)
+}
+
+// closeWindow has the next pass open a new window, since the queue has changed.
+func (r *Resolver) closeWindow() {
+	r.end = r.settled
+	r.passes = 0
 }
 
 // correct returns the guess that follows from the results of running old, and

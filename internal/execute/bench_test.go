@@ -98,14 +98,14 @@ func (m *market) bundles(b *testing.B, n int, least func(r *rand.Rand, amount ui
 	return bundles
 }
 
-func (m *market) passes() *passes {
-	return newPasses(1, m.genesis.Time.UnixMilli(), bundle.NewHoldings(m.genesis), m.branches)
+func (m *market) passes(bundles ...*bundle.Bundle) *passes {
+	return newPasses(1, m.genesis.Time.UnixMilli(), bundle.NewResolver(bundle.NewHoldings(m.genesis), bundles, nil), m.branches)
 }
 
 func (m *market) byPasses(ctx context.Context, bundles []*bundle.Bundle) (format.Transcript, int) {
-	p := m.passes()
+	p := m.passes(bundles...)
 	defer p.release()
-	p.resolve(ctx, bundles, time.Now().Add(time.Hour), func(int) time.Duration { return time.Hour })
+	p.resolve(ctx, allowance{total: time.Hour, spare: time.Hour, call: time.Hour})
 	return p.resolver.Transcript(), p.count
 }
 

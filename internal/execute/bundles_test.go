@@ -228,6 +228,7 @@ func TestBadInputIsRejectedWithoutTrace(t *testing.T) {
 			{"0 unknown_application", []format.Leg{leg("nobody", "touch", 0, 0)}},
 			{"1 unknown_application", []format.Leg{touch, leg("nobody", "touch", 0, 0)}},
 			{"1 malformed", []format.Leg{touch, {App: "b", Call: []byte{0xff}}}},
+			{"1 too_large", []format.Leg{touch, {App: "b", Call: make([]byte, format.MaxBundleCallBytes)}}},
 			{"2 overflow", []format.Leg{touch, leg("mint", "lend", 0, 1<<63), leg("mint", "lend", 0, 1<<63)}},
 			{"1 purse_not_empty", []format.Leg{leg("b", "give", 0, 1), touch}},
 			{"0 purse_not_empty", []format.Leg{leg("b", "give", 0, 1)}},

@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"os"
@@ -70,10 +71,12 @@ func newCluster(t testingT, g *genesis.Genesis) *cluster {
 }
 
 // submit puts one transaction for each list of legs in a batch.
-func (c *cluster) submit(legs ...[]format.Leg) (ids []format.ID) {
+func (c *cluster) submit(legs ...[]format.Leg) []format.ID { return c.submitAs(clientKey, legs...) }
+
+func (c *cluster) submitAs(key ed25519.PrivateKey, legs ...[]format.Leg) (ids []format.ID) {
 	var txs []*format.Tx
 	for _, legs := range legs {
-		tx := must.Get(format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(clientKey))
+		tx := must.Get(format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(key))
 		txs, ids, c.txs[tx.ID] = append(txs, tx), append(ids, tx.ID), tx
 	}
 	batch := format.NewBatch(0, 1, format.Hash{}, txs)
@@ -370,6 +373,7 @@ type process struct {
 	host         atomic.Pointer[appkit.Host]
 	stalledUntil atomic.Int64 // Unix nanoseconds
 	sealTime     atomic.Int64 // added to each Seal
+	callTime     atomic.Int64 // added to each Execute
 	refuseLegs   atomic.Bool
 	hangOnLegs   atomic.Bool
 	offered      atomic.Bool // to the source, for a snapshot
@@ -390,6 +394,7 @@ func (p *process) Execute(ctx context.Context, request protocol.ExecuteRequest) 
 			return protocol.ExecuteResponse{}, ctx.Err()
 		}
 	}
+	time.Sleep(time.Duration(p.callTime.Load()))
 	if p.hangOnLegs.Load() && !request.Items[0].Single {
 		<-ctx.Done()
 		return protocol.ExecuteResponse{}, ctx.Err()

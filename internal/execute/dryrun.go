@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// dryRunBudget bounds each call of a dry run.
+	// dryRunBudget bounds each call of a dry run, and dryRunTime all of them.
 	dryRunBudget = 250 * time.Millisecond
+	dryRunTime   = time.Second
 	// dryRunTries bounds the attempts, since a commit may take the state away.
 	dryRunTries = 3
 )
@@ -75,14 +76,15 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 		branches[part] = branch{session: s, version: version}
 	}
 
-	p := newPasses(height+1, h.time, holdings, branches)
+	p := newPasses(height+1, h.time, bundle.NewResolver(holdings, []*bundle.Bundle{b}, nil), branches)
 	p.trace = true
 	defer p.release()
-	p.resolve(ctx, []*bundle.Bundle{b}, time.Time{}, func(int) time.Duration { return dryRunBudget })
-	if !p.resolver.Done() {
+	p.resolve(ctx, allowance{total: dryRunTime, call: dryRunBudget, hang: grace})
+	transcript := p.resolver.Transcript()
+	if len(transcript) == 0 {
 		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))
 	}
-	return traceOf(height, b, p.resolver.Transcript()[0], p.branches), nil
+	return traceOf(height, b, transcript[0], p.branches), nil
 }
 
 func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, branches []branch) Trace {

@@ -197,7 +197,7 @@ func TestCostlyLegWaitsAloneAndExpires(t *testing.T) {
 		if m := c.decide(0); len(m.Overruns) != 1 || m.Overruns[0].Index != 0 {
 			t.Errorf("overruns %v", m.Overruns)
 		}
-		c.expect(c.nodes[0], ids, "pending", "applied", "applied")
+		c.expect(c.nodes[0], ids, "applied", "applied", "applied")
 		for i := range 20 {
 			c.expect(c.nodes[0], costly, "pending")
 			ids = append(ids[:1], c.submit(touching("a", "b"))...)

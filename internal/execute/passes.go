@@ -13,9 +13,21 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// leastPasses is how many passes run whatever the deadline: enough to settle the
-// longest bundle, so that a slow machine still makes progress.
-const leastPasses = format.MaxLegs + 2
+// An allowance is the time that passes may take. They end within total + call + hang.
+type allowance struct {
+	total time.Duration // no pass begins after this
+	spare time.Duration // nor after this, once only those who waste passes are left
+	call  time.Duration // the budget of each call
+	hang  time.Duration // how long past its budget a call is taken to hang
+}
+
+// proposerAllowance leaves a height its pace whatever the bundles are, and lets it
+// run over only for passes that settle many.
+func proposerAllowance(interval time.Duration, round int) allowance {
+	total := min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond)
+	// The three calls that get a stalled application deferred leave time for the others.
+	return allowance{total: total, spare: interval / 4, call: total / 5, hang: patience(round, 0)}
+}
 
 // A branch is a line of versions outside the session's tree, which nobody commits.
 type branch struct {
@@ -36,46 +48,59 @@ type passes struct {
 	count    int
 }
 
-func newPasses(height format.Height, time int64, holdings bundle.Holdings, from []branch) *passes {
-	return &passes{resolver: bundle.NewResolver(holdings), height: height, time: time, branches: slices.Clone(from)}
+func newPasses(height format.Height, time int64, resolver *bundle.Resolver, from []branch) *passes {
+	return &passes{resolver: resolver, height: height, time: time, branches: slices.Clone(from)}
 }
 
-// resolve settles bundles after those settled before, until the deadline. If a
-// call fails or runs out of its budget, it stops and returns the applications at
-// fault, with the bundles that they were running if they could say.
-func (p *passes) resolve(
-	ctx context.Context, bundles []*bundle.Bundle, deadline time.Time, budget func(items int) time.Duration,
-) (stalled bundle.Set, culprits []format.Position) {
-	p.resolver.Add(bundles...)
-	for n := 0; !p.resolver.Done() && (n < leastPasses || time.Now().Before(deadline)); n++ {
-		calls := p.resolver.Pass()
-		results, errs := make([][]protocol.Result, len(calls)), make([]error, len(calls))
-		var wg sync.WaitGroup
-		for i, call := range calls {
-			wg.Go(func() { results[i], errs[i] = p.call(ctx, call, budget(len(call.Items))) })
+// resolve runs passes until the resolver is done or the allowance is spent. What has
+// settled by then stands, whichever calls have failed or run out of time.
+func (p *passes) resolve(ctx context.Context, allowed allowance) {
+	ctx, cancel := context.WithTimeout(ctx, allowed.total+allowed.call+allowed.hang)
+	defer cancel()
+	for spent := time.Duration(0); spent < allowed.total && !p.resolver.Done() && ctx.Err() == nil; {
+		budget := allowed.call
+		if p.resolver.Retrying() {
+			budget = max(budget, allowed.total-spent)
 		}
-		wg.Wait()
-		p.count++
-
-		for i, call := range calls {
-			if len(results[i]) < len(call.Items) {
-				if stalled = stalled.With(call.Part); errs[i] == nil {
-					culprits = append(culprits, p.resolver.Bundle(call.Part, len(results[i])).Position)
-				}
-			}
+		began := time.Now()
+		wasted, failed := p.pass(ctx, budget, allowed.hang)
+		if failed {
+			continue // A process that hangs must not use up the others' time.
 		}
-		if stalled != 0 {
-			break
+		took := time.Since(began)
+		spent += took
+		if wasted && spent >= allowed.spare {
+			return
 		}
-		p.resolver.Observe(calls, results)
+		if took > 0 {
+			p.resolver.Fit(int((allowed.total - spent) / took))
+		}
 	}
-	return stalled, culprits
+}
+
+// pass runs one pass. It returns what [bundle.Resolver.Observe] does, and whether a call failed.
+func (p *passes) pass(ctx context.Context, budget, hang time.Duration) (wasted, failed bool) {
+	// The budget is the application's to keep. The timeout is for one that cannot.
+	ctx, cancel := context.WithTimeout(ctx, budget+hang)
+	defer cancel()
+	calls := p.resolver.Pass()
+	results, errs := make([][]protocol.Result, len(calls)), make([]error, len(calls))
+	var wg sync.WaitGroup
+	for i, call := range calls {
+		wg.Go(func() { results[i], errs[i] = p.call(ctx, call, budget) })
+	}
+	wg.Wait()
+	p.count++
+	for i, err := range errs {
+		if err != nil {
+			p.resolver.Abandon(calls[i].Part)
+			failed = true
+		}
+	}
+	return p.resolver.Observe(calls, results), failed
 }
 
 func (p *passes) call(ctx context.Context, call bundle.Call, budget time.Duration) ([]protocol.Result, error) {
-	// The budget is the application's to keep. The timeout is for one that cannot.
-	ctx, cancel := context.WithTimeout(ctx, budget+grace)
-	defer cancel()
 	b := &p.branches[call.Part]
 	request := protocol.ExecuteRequest{
 		Parent: b.version, Rewind: call.Rewind, Height: p.height, Time: p.time, Items: call.Items, Budget: budget, Trace: p.trace,
@@ -102,7 +127,7 @@ func (p *passes) release() {
 	}
 }
 
-// overruns remembers the bundles that stalled a proposer, and when. It is a hint
+// overruns remembers the bundles that took a whole call's budget, and when. It is a hint
 // and decides no result. The zero value is ready.
 type overruns struct {
 	mu    sync.Mutex
@@ -128,7 +153,7 @@ func (o *overruns) note(height, window format.Height, bundles ...format.Position
 // sort takes the bundles that have overrun out of a list, and returns apart those
 // of them that are due for another try: 1, 2, 4, 8 and so on heights later. One
 // that was only unlucky runs at once, and a costly one wastes few proposers' time.
-func (o *overruns) sort(height format.Height, bundles []*bundle.Bundle) (usual, suspects []*bundle.Bundle) {
+func (o *overruns) sort(height format.Height, bundles []*bundle.Bundle) (usual, retries []*bundle.Bundle) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, b := range bundles {
@@ -136,10 +161,10 @@ func (o *overruns) sort(height format.Height, bundles []*bundle.Bundle) (usual, 
 		case !overran:
 			usual = append(usual, b)
 		case bits.OnesCount64(uint64(height-since)) == 1:
-			suspects = append(suspects, b)
+			retries = append(retries, b)
 		}
 	}
 	// The newest is the likeliest to be innocent.
-	slices.Reverse(suspects)
-	return usual, suspects
+	slices.Reverse(retries)
+	return usual, retries
 }

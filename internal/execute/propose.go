@@ -67,6 +67,8 @@ type proposal struct {
 	branches []branch   // by application: the version that its legs start from
 	forLegs  bundle.Set // the applications that can run legs
 	overruns []format.Position
+	// resolving is how long the last passes took, and so the most that their legs need.
+	resolving time.Duration
 }
 
 func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *proposal, err error) {
@@ -162,32 +164,22 @@ func (p *proposal) worthWaitingFor(a *application) []*task {
 	return tasks
 }
 
-// resolveBundles returns the transcript of as many waiting bundles as there is
-// time for. If an application stalls, it starts again without that one.
+// resolveBundles returns the transcript of as many waiting bundles as there is time for.
 func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
 	defer p.x.metrics.time(stageBundles)()
-	for {
-		turns := p.ordering.Turns(p.forLegs)
-		usual, suspects := p.x.overruns.sort(p.open.height, turns[:min(len(turns), maxBundles)])
-		passes := newPasses(p.open.height, p.open.time, p.ordering.Holdings, p.branches)
+	turns := p.ordering.Turns(p.forLegs)
+	usual, retries := p.x.overruns.sort(p.open.height, turns[:min(len(turns), maxBundles)])
+	resolver := bundle.NewResolver(p.ordering.Holdings, usual, retries)
+	passes := newPasses(p.open.height, p.open.time, resolver, p.branches)
+	defer passes.release()
 
-		limit := min(max(p.x.genesis.BlockInterval.Duration/2, 150*time.Millisecond), 400*time.Millisecond)
-		stalled, culprits := passes.resolve(ctx, usual, time.Now().Add(limit), func(items int) time.Duration {
-			return patience(p.round, items)
-		})
-		if stalled == 0 && passes.resolver.Done() {
-			// What is settled stands whether or not a suspect stalls again.
-			passes.resolve(ctx, suspects, time.Now().Add(grace), func(int) time.Duration { return grace })
-		}
-		passes.release()
-		p.x.metrics.passes.Observe(float64(passes.count))
-		if stalled == 0 {
-			return passes.resolver.Transcript()
-		}
-		p.forLegs &^= stalled
-		p.overruns = append(p.overruns, culprits...)
-		p.x.overruns.note(p.open.height, p.x.genesis.Window, culprits...)
-	}
+	began := time.Now()
+	passes.resolve(ctx, proposerAllowance(p.x.genesis.BlockInterval.Duration, p.round))
+	p.resolving = time.Since(began)
+	p.x.metrics.passes.Observe(float64(passes.count))
+	p.overruns = append(p.overruns, resolver.Overruns()...)
+	p.x.overruns.note(p.open.height, p.x.genesis.Window, resolver.Overruns()...)
+	return resolver.Transcript()
 }
 
 // finish runs the legs once more, exactly as a verifier will, and returns the
@@ -218,7 +210,7 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 	confirmed := make([]bool, len(p.x.apps))
 	p.x.each(func(a *application) {
 		b, tasks := p.bases[a.part], plan.tasks[a.part]
-		wait, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks[max(len(tasks)-2, 0):])))
+		wait, cancel := context.WithTimeout(ctx, p.resolving+patience(p.round, countItems(tasks[max(len(tasks)-2, 0):])))
 		defer cancel()
 		await := a.await
 		if p.reliance[a.part] != onOwnCopy {

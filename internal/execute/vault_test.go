@@ -105,6 +105,19 @@ var vault = appkit.App{Name: "vault", Run: appkit.Methods{
 		}
 		return nil
 	}),
+	// After spend and save, what the next spend gives turns on what this one gave.
+	"spend": vaultMethod(func(leg *appkit.Leg, b *book, args vaultArgs) error {
+		give(leg, b, args.Asset, b.Mood+1)
+		return nil
+	}),
+	"save": vaultMethod(func(leg *appkit.Leg, b *book, _ vaultArgs) error {
+		b.Mood += takeAll(leg, b)
+		return nil
+	}),
+	"work": vaultMethod(func(_ *appkit.Leg, _ *book, args vaultArgs) error {
+		time.Sleep(time.Duration(args.N) * time.Millisecond)
+		return nil
+	}),
 	"panic": vaultMethod(func(*appkit.Leg, *book, vaultArgs) error { panic("on purpose") }),
 	"burn": vaultMethod(func(leg *appkit.Leg, _ *book, _ vaultArgs) error {
 		leg.Charge(appkit.MeterLimit)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"unsafe"
@@ -16,12 +17,12 @@ import (
 type Ordering struct {
 	Height format.Height
 	Time   int64
-	// Backlog includes what the cut ordered, and not the bundles that expire.
+	// Backlog includes what the cut ordered, and not the bundles that end unrun.
 	Backlog
 
 	genesis   *genesis.Genesis
 	placement Placement
-	ended     []format.Result // turned away by this cut, or expired
+	ended     []format.Result // turned away by this cut, expired, or crowded out
 	before    format.Hash     // the chain before the placement
 	chain     format.Hash
 }
@@ -38,6 +39,7 @@ func (s *State) Order(time int64, batches []*format.Batch) *Ordering {
 	txs := flatten(batches)
 	seen := make(map[idHash]struct{}, len(txs))
 	singles := make([][]*format.Tx, len(s.backlog.Queues))
+	added := map[format.Address]int{}
 	for index, tx := range txs {
 		Expect(txs[index:])
 		distinct := len(seen)
@@ -46,13 +48,14 @@ func (s *State) Order(time int64, batches []*format.Batch) *Ordering {
 			o.placement.Skipped = append(o.placement.Skipped, index)
 			continue
 		}
-		switch part, b, outcome := s.route(format.Position{Ordered: o.Height, Index: index}, tx, 1); {
+		switch part, b, outcome := s.route(format.Position{Ordered: o.Height, Index: index}, tx, added, 1); {
 		case outcome.Status != format.Applied:
 			o.ended = append(o.ended, format.Result{ID: tx.ID, Outcome: outcome})
 			o.placement.Skipped = append(o.placement.Skipped, index)
 			o.placement.Node = append(o.placement.Node, tx.ID)
 		case b != nil:
 			o.Waiting = append(o.Waiting, b)
+			added[b.Payer()] += weight(b)
 			o.placement.Node = append(o.placement.Node, tx.ID)
 		default:
 			singles[part] = append(singles[part], tx)
@@ -66,18 +69,25 @@ func (s *State) Order(time int64, batches []*format.Batch) *Ordering {
 			o.Queues[part] = append(slices.Clip(o.Queues[part]), newSegment(o.Height, time, txs))
 		}
 	}
-	o.expire()
+	o.shed(s.load.waiting - MaxWaitingBytes)
 	o.chain = o.placement.extend(s.chain)
 	return o
 }
 
-func (o *Ordering) expire() {
-	expired := format.Outcome{Status: format.Expired, Code: format.CodeExpired, Reason: "the bundle did not get its turn before its expiry"}
+// shed ends the bundles that have expired, and the oldest until they weigh excess.
+func (o *Ordering) shed(excess int) {
 	o.Waiting = slices.DeleteFunc(o.Waiting, func(b *bundle.Bundle) bool {
-		if b.Tx.ID.Expiry() >= o.Height {
+		var outcome format.Outcome
+		switch {
+		case b.Tx.ID.Expiry() < o.Height:
+			outcome = format.Outcome{Status: format.Expired, Code: format.CodeExpired, Reason: "the bundle did not get its turn before its expiry"}
+		case excess > 0:
+			outcome = refusal("too many bundles are waiting, and this one had waited longest")
+		default:
 			return false
 		}
-		o.ended = append(o.ended, format.Result{ID: b.Tx.ID, Outcome: expired})
+		excess -= weight(b)
+		o.ended = append(o.ended, format.Result{ID: b.Tx.ID, Outcome: outcome})
 		return true
 	})
 }
@@ -115,30 +125,28 @@ func (o *Ordering) Runnable(part format.Part) []*Segment {
 }
 
 // Turns returns the waiting bundles that touch only the given applications, in
-// the order in which a proposer should run them: the queues of the different
-// sets of applications take turns, and in each the oldest goes first.
+// the order in which a proposer should run them. Payers take turns by cost: a
+// bundle's place is the cost of its payer's bundles up to and including it, and in
+// a tie the oldest goes first. So neither more bundles nor more sets of
+// applications buy a payer more, and a light user's cheap bundle goes before
+// anyone's costly one.
 func (o *Ordering) Turns(apps bundle.Set) []*bundle.Bundle {
-	var (
-		queues [][]*bundle.Bundle
-		index  = map[bundle.Set]int{}
-		turns  []*bundle.Bundle
-	)
-	for _, b := range o.Waiting {
-		if !b.Apps.Within(apps) {
-			continue
+	type turn struct{ place, index int }
+	var turns []turn
+	spent := map[format.Address]int{}
+	for i, b := range o.Waiting {
+		if b.Apps.Within(apps) {
+			place := spent[b.Payer()] + b.Cost
+			spent[b.Payer()] = place
+			turns = append(turns, turn{place, i})
 		}
-		if _, ok := index[b.Apps]; !ok {
-			index[b.Apps], queues = len(queues), append(queues, nil)
-		}
-		queues[index[b.Apps]] = append(queues[index[b.Apps]], b)
 	}
-	for len(queues) > 0 {
-		for i, queue := range queues {
-			turns, queues[i] = append(turns, queue[0]), queue[1:]
-		}
-		queues = slices.DeleteFunc(queues, func(queue []*bundle.Bundle) bool { return len(queue) == 0 })
+	slices.SortFunc(turns, func(a, b turn) int { return cmp.Or(a.place-b.place, a.index-b.index) })
+	bundles := make([]*bundle.Bundle, len(turns))
+	for i, t := range turns {
+		bundles[i] = o.Waiting[t.index]
 	}
-	return turns
+	return bundles
 }
 
 // Work is what one application runs for a megablock.

@@ -26,6 +26,14 @@ var network = &genesis.Genesis{
 var key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func newTx(salt uint64, expiry format.Height, memoBytes int, apps ...string) *format.Tx {
+	return signTx(key, salt, expiry, memoBytes, apps...)
+}
+
+func keyOf(payer byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{payer}, ed25519.SeedSize))
+}
+
+func signTx(key ed25519.PrivateKey, salt uint64, expiry format.Height, memoBytes int, apps ...string) *format.Tx {
 	draft := format.Draft{Salt: salt, Expiry: expiry, Memo: make([]byte, memoBytes)}
 	for _, app := range apps {
 		draft.Legs = append(draft.Legs, format.Leg{App: app})
@@ -271,16 +279,75 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
-func TestBundleQueuesTakeTurns(t *testing.T) {
+func TestPayersTakeTurnsByCost(t *testing.T) {
 	o := order.New(network).Order(0, batchesOf(
-		newTx(0, 1, 0, "a", "b"), newTx(1, 1, 0, "b", "a"), newTx(2, 1, 0, "a", "b"), newTx(3, 1, 0, "b", "b"),
+		// One payer gains nothing by naming three sets of applications, nor another by coming early.
+		signTx(keyOf(1), 0, 1, 0, "a", "a"), signTx(keyOf(1), 1, 1, 0, "a", "b"), signTx(keyOf(1), 2, 1, 0, "b", "b"),
+		signTx(keyOf(2), 0, 1, 0, "a", "b", "a", "b"),
+		signTx(keyOf(3), 0, 1, 0, "a", "b", "a"),
+		signTx(keyOf(4), 0, 1, 0, "a", "b"),
 	))
 	var got []int
 	for _, b := range o.Turns(bundle.Set(0).With(0).With(1)) {
 		got = append(got, b.Position.Index)
 	}
-	if want := []int{0, 3, 1, 2}; !slices.Equal(got, want) {
+	if want := []int{0, 5, 1, 4, 2, 3}; !slices.Equal(got, want) {
 		t.Errorf("turns %v, want %v", got, want)
+	}
+}
+
+// fatBundles returns bundles of one payer that weigh a little more than so many bytes.
+func fatBundles(payer byte, bytes int) (txs []*format.Tx) {
+	const memoBytes = format.MaxTxBytes - 256
+	for salt := range uint64(bytes/memoBytes + 1) {
+		txs = append(txs, signTx(keyOf(payer), salt, window, memoBytes, "a", "b"))
+	}
+	return txs
+}
+
+func TestAPayerFillsOnlyItsOwnRoom(t *testing.T) {
+	c := &chain{State: order.New(network)}
+	flood, other := fatBundles(1, 2*order.MaxPayerBytes), newTx(0, window, 0, "a", "b")
+	s := c.commit(c.Order(0, batchesOf(flood...)), nil, make([]int, 3), nil)
+	if refused := len(ids(s)); refused < len(flood)/2 {
+		t.Errorf("one cut holds twice the bound, and %d of its %d bundles are refused", refused, len(flood))
+	}
+	if got := c.Admit(flood[0]).Status; got != format.Refused {
+		t.Errorf("the payer's next bundle is %s", got)
+	}
+	if got := c.Admit(other).Status; got != format.Applied {
+		t.Errorf("another payer's bundle for the same applications is %s", got)
+	}
+}
+
+func TestManyPayersCannotKeepANewBundleOut(t *testing.T) {
+	const share = order.MaxPayerBytes * 7 / 8
+	c := &chain{State: order.New(network)}
+	var flood []*format.Tx
+	for payer := range byte(order.MaxWaitingBytes/share + 1) {
+		flood = append(flood, fatBundles(payer+1, share)...)
+	}
+	c.commit(c.Order(0, batchesOf(flood...)), nil, make([]int, 3), nil)
+
+	other := newTx(0, window, 0, "a", "b")
+	if got := c.Admit(other).Status; got != format.Applied {
+		t.Errorf("admission says %s", got)
+	}
+	o := c.Order(0, batchesOf(other))
+	if turns := o.Turns(bundle.Set(0).With(0).With(1)); !slices.ContainsFunc(turns, func(b *bundle.Bundle) bool { return b.Tx.ID == other.ID }) {
+		t.Error("the new bundle gets no turn")
+	}
+	waiting := 0
+	for _, b := range o.Waiting {
+		waiting += len(b.Tx.Bytes)
+	}
+	if waiting > order.MaxWaitingBytes {
+		t.Fatalf("%d bytes wait", waiting)
+	}
+	for i, result := range c.commit(o, nil, make([]int, 3), nil).Results[0].List {
+		if result.ID != flood[i].ID || result.Outcome.Status != format.Refused {
+			t.Errorf("result %d is %v, and not the refusal of the oldest bundle", i, result)
+		}
 	}
 }
 

@@ -22,15 +22,27 @@ import (
 	"tidewater.example/megablock/internal/bundle"
 )
 
-// Ordering refuses new transactions for a queue that stands at one of these
+// Ordering refuses new singles for a queue that stands at one of these
 // bounds, and admission at half of them. A cut is judged by the queues before
 // it, so each can be passed by at most [format.MaxCutBytes].
 const (
 	MaxQueueBytes    = 32 << 20 // one application's segments: about 160,000 transactions
 	MaxQueueSegments = 1024
-	MaxBundleBytes   = 8 << 20  // the bundles that wait for one set of applications
-	MaxWaitingBytes  = 64 << 20 // all waiting bundles
 )
+
+// Bounds on the [weight] of waiting bundles.
+const (
+	// MaxPayerBytes is where ordering refuses a payer's new bundles. Admission
+	// does at half of it, which is about 3,000 small ones.
+	MaxPayerBytes = 8 << 20
+	// MaxWaitingBytes refuses no new bundle, or anyone could fill it against the
+	// others. Each has its turn at the height that orders it, and if too many are
+	// left then, the next height refuses those that have waited longest.
+	MaxWaitingBytes = 64 << 20
+)
+
+// weight is what a waiting bundle costs in memory, and in work at every height.
+func weight(b *bundle.Bundle) int { return len(b.Tx.Bytes) + 1<<10 }
 
 // A Segment is one application's singles from one cut. It is never empty, and
 // never changes.
@@ -101,13 +113,14 @@ func (s *State) Timely(expiry format.Height) bool {
 // Admit returns a rejection if no application can run the transaction, and a
 // refusal if its queue is half full. It does not look at the ID.
 func (s *State) Admit(tx *format.Tx) format.Outcome {
-	_, _, outcome := s.route(format.Position{}, tx, 2)
+	_, _, outcome := s.route(format.Position{}, tx, nil, 2)
 	return outcome
 }
 
 // route finds a single's application, or makes a bundle. It refuses the
-// transaction if its queue stands at 1/fraction of a bound.
-func (s *State) route(at format.Position, tx *format.Tx, fraction int) (format.Part, *bundle.Bundle, format.Outcome) {
+// transaction if its queue stands at 1/fraction of a bound. A bundle's queue is its
+// payer's, to which the cut has added so much.
+func (s *State) route(at format.Position, tx *format.Tx, added map[format.Address]int, fraction int) (format.Part, *bundle.Bundle, format.Outcome) {
 	if part, ok := s.genesis.Part(tx.Legs[0].App); ok && !tx.IsBundle() {
 		if s.load.queues[part] >= MaxQueueBytes/fraction || len(s.backlog.Queues[part]) >= MaxQueueSegments/fraction {
 			return 0, nil, refusal(tx.Legs[0].App + " is too far behind")
@@ -115,8 +128,8 @@ func (s *State) route(at format.Position, tx *format.Tx, fraction int) (format.P
 		return part, nil, format.Outcome{}
 	}
 	b, outcome := bundle.New(s.genesis, at, tx)
-	if b != nil && (s.load.bundles[b.Apps] >= MaxBundleBytes/fraction || s.load.waiting >= MaxWaitingBytes/fraction) {
-		return 0, nil, refusal("too many bundles wait for these applications")
+	if b != nil && s.load.payers[b.Payer()]+added[b.Payer()] >= MaxPayerBytes/fraction {
+		return 0, nil, refusal("too many of the sender's bundles are waiting")
 	}
 	return format.NodePart, b, outcome
 }
@@ -171,7 +184,9 @@ func (b Backlog) detach(height format.Height) Backlog {
 	}
 	for i, waiting := range b.Waiting {
 		if waiting.Position.Ordered == height {
-			b.Waiting[i] = &bundle.Bundle{Position: waiting.Position, Tx: detach(waiting.Tx), Parts: waiting.Parts, Apps: waiting.Apps}
+			detached := *waiting
+			detached.Tx = detach(waiting.Tx)
+			b.Waiting[i] = &detached
 		}
 	}
 	return b
@@ -188,20 +203,20 @@ func detach(tx *format.Tx) *format.Tx {
 // load is the size of a backlog, in bytes.
 type load struct {
 	queues  []int
-	bundles map[bundle.Set]int
+	payers  map[format.Address]int
 	waiting int
 }
 
 func measure(b Backlog) load {
-	l := load{queues: make([]int, len(b.Queues)), bundles: map[bundle.Set]int{}}
+	l := load{queues: make([]int, len(b.Queues)), payers: map[format.Address]int{}}
 	for part, queue := range b.Queues {
 		for _, segment := range queue {
 			l.queues[part] += segment.Bytes
 		}
 	}
 	for _, waiting := range b.Waiting {
-		l.bundles[waiting.Apps] += len(waiting.Tx.Bytes)
-		l.waiting += len(waiting.Tx.Bytes)
+		l.payers[waiting.Payer()] += weight(waiting)
+		l.waiting += weight(waiting)
 	}
 	return l
 }
