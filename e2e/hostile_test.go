@@ -69,8 +69,7 @@ func TestTwinsAreNoticed(t *testing.T) {
 	}
 }
 
-// keyElsewhere does not match the same warning about a signer's file that is missing.
-var keyElsewhere = regexp.MustCompile(`its key runs twice.*missing"?[=:]false`)
+var keyElsewhere = regexp.MustCompile(`its key runs twice`)
 
 func (v *node) sawItsKeyElsewhere() bool {
 	log, _ := os.ReadFile(v.home.Path("node.log"))
@@ -79,7 +78,7 @@ func (v *node) sawItsKeyElsewhere() bool {
 
 // hasAbstained reads the signer's file of a node that has stopped.
 func (v *node) hasAbstained() bool {
-	s, err := signer.Open(filepath.Join(v.signerDir(), "record"), nil, nil)
+	s, err := signer.Open(nil, v.signerDir(), nil, nil)
 	check(v.t, err)
 	defer s.Close()
 	record := s.Record()

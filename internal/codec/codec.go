@@ -33,6 +33,14 @@ func AppendBytes[S ~string | ~[]byte](b []byte, s S) []byte {
 	return append(AppendUint(b, len(s)), s...)
 }
 
+// AppendBool appends 1 for true and 0 for false.
+func AppendBool(b []byte, value bool) []byte {
+	if value {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
 // A Reader decodes a buffer from front to back. After its first error every
 // method returns a zero value, so a decoder checks once, with [Reader.Close].
 //
@@ -116,6 +124,9 @@ func (r *Reader) Int(limit int, what string) int {
 	return int(n)
 }
 
+// Bool reads what [AppendBool] wrote.
+func (r *Reader) Bool() bool { return r.Int(1, "flag") == 1 }
+
 // Count reads the length of a list whose elements take at least elementBytes
 // each, so that a short input cannot ask for a large allocation.
 func (r *Reader) Count(limit, elementBytes int, what string) int {
@@ -160,6 +171,23 @@ func AppendList[T any](b []byte, list []T, write func(T, []byte) []byte) []byte 
 		b = write(element, b)
 	}
 	return b
+}
+
+// AppendOptional appends whether there is a value, and then the value if there is.
+func AppendOptional[T any](b []byte, value *T, write func(*T, []byte) []byte) []byte {
+	b = AppendBool(b, value != nil)
+	if value == nil {
+		return b
+	}
+	return write(value, b)
+}
+
+// Optional reads what [AppendOptional] wrote.
+func Optional[T any](r *Reader, read func(*Reader) *T) *T {
+	if !r.Bool() {
+		return nil
+	}
+	return read(r)
 }
 
 // Parse decodes all of b with read.

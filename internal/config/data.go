@@ -11,7 +11,7 @@ func (h Home) Data(c Config) Data { return Data(h.Path(c.Data)) }
 
 func (d Data) path(name string) string { return filepath.Join(string(d), name) }
 
-// Engine returns the directory of the consensus engine's blocks and log.
+// Engine returns the directory of the consensus engine's certificates.
 func (d Data) Engine() string { return d.path("engine") }
 
 // Batches returns the directory of the batch log.

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
@@ -53,19 +51,32 @@ func checkManifest(round Round, encoded []byte) error {
 	return err
 }
 
-// PrepareProposal hands the voter a block of its own making, and the state machine an
-// empty one, which is never signed. That spares the proposal a sync of the log. The state
-// machine gets the real one a moment later, like anyone else's.
+// PrepareProposal hands the voter a block of the engine's own making, and the state machine
+// an empty one, which is never signed. The state machine gets the real one a moment
+// later, like anyone else's.
 func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	if round := a.round(); !a.undecided(round.Height) {
-		a.voter.pass(a.view().Turn)
-	} else if err := a.proposeNew(round); err != nil {
-		if a.ctx.Err() == nil {
-			a.log.Warn("passing a turn to propose", "height", round.Height, "round", round.Number, "error", err)
-		}
-		a.voter.pass(a.view().Turn)
-	}
+	a.propose()
 	return &abci.ResponsePrepareProposal{}, nil
+}
+
+// propose takes this validator's turn. It proposes its valid block if it has one, since
+// others may be locked on that, and otherwise a new one.
+func (s *session) propose() {
+	round := s.round()
+	turn := s.view().Turn
+	switch valid := s.inbox.valid(turn.Height); {
+	case !s.undecided(turn.Height) || valid.round() >= turn.Round:
+		s.voter.pass(turn)
+	case valid != nil:
+		s.intendProposal(valid.Block(), valid.Content, valid.Polka)
+	default:
+		if err := s.proposeNew(round); err != nil {
+			if s.ctx.Err() == nil {
+				s.log.Warn("passing a turn to propose", "height", turn.Height, "round", turn.Round, "error", err)
+			}
+			s.voter.pass(turn)
+		}
+	}
 }
 
 func (s *session) proposeNew(round Round) error {
@@ -89,49 +100,74 @@ func (s *session) proposeNew(round Round) error {
 	if err != nil {
 		return err
 	}
-	return s.intendProposal(block, parts, -1)
-}
-
-// intendProposal takes the round in which a quorum has prevoted the block, or -1.
-func (s *session) intendProposal(block *types.Block, parts *types.PartSet, validRound int) error {
-	i := s.intentFor(signer.Propose, block, parts)
-	content, err := io.ReadAll(parts.GetReader())
-	if err != nil {
-		return err
-	}
-	i.ValidRound, i.content = validRound, content
-	s.voter.intend(i)
+	s.intendProposal(nameOf(block, parts), contentOf(parts), nil)
 	return nil
 }
 
-func (s *session) intentFor(step signer.Step, block *types.Block, parts *types.PartSet) *intent {
+// intendProposal takes the polka of a block that is proposed again, or nil.
+func (s *session) intendProposal(block signer.Block, content []byte, polka wire.Polka) {
 	now := s.view()
-	return &intent{view: now, Statement: signer.Statement{
-		Position: signer.Position{Height: now.Height, Round: now.Round, Step: step},
-		Block:    wire.FromBlockID(types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}),
-		Time:     time.Now().UnixNano(),
-	}}
+	statement := signer.Statement{
+		Position:   signer.Position{Height: now.Height, Round: now.Round, Step: signer.Propose},
+		Block:      block,
+		ValidRound: -1,
+		Time:       time.Now().UnixNano(),
+	}
+	if polka != nil {
+		statement.ValidRound = polka.Turn().Round
+	}
+	s.voter.intend(&intent{Statement: statement, view: now, content: content, polka: polka})
+}
+
+func nameOf(block *types.Block, parts *types.PartSet) signer.Block {
+	return wire.FromBlockID(types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
+}
+
+func contentOf(parts *types.PartSet) []byte {
+	content := make([]byte, 0, parts.ByteSize())
+	for i := range int(parts.Total()) {
+		content = append(content, parts.GetPart(i).Bytes...)
+	}
+	return content
+}
+
+// keepValid tells the inbox of a block for which the state machine has counted a polka,
+// and returns the valid block of the latest round that this node knows.
+func (s *session) keepValid(round int, block *types.Block, parts *types.PartSet) *validBlock {
+	now := s.view()
+	name := nameOf(block, parts)
+	polka := s.roster.votesFor(now.set(round, signer.Prevote), name)
+	if polka == nil {
+		panic(fmt.Sprintf("engine: CometBFT takes a block for valid without a polka at height %d, round %d", now.Height, round))
+	}
+	return s.inbox.keepValid(&validBlock{&wire.Valid{Polka: polka, Content: contentOf(parts)}, parts})
+}
+
+// votesFor returns the votes of a set for a block, or nil if they are no quorum.
+func (r *roster) votesFor(set *types.VoteSet, block signer.Block) (votes []wire.Vote) {
+	id, ok := set.TwoThirdsMajority()
+	if !ok || wire.FromBlockID(id) != block {
+		return nil
+	}
+	for validator, seat := range r.Seat {
+		if vote := set.GetByIndex(seat); vote != nil && vote.BlockID.Equals(id) {
+			votes = append(votes, wire.Vote{Validator: validator, Statement: wire.FromVote(vote.ToProto())})
+		}
+	}
+	return votes
 }
 
 func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	if len(request.Txs) == 1 && a.accepts(request.Txs[0], request.Hash, request.Time) {
-		a.prevoteNow()
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 }
 
-// prevoteNow intends the prevote that the state machine will ask for once it has synced
-// its log, so that the two syncs overlap. Only a precommit needs the log: it locks.
-func (s *session) prevoteNow() {
-	i := s.intentFor(signer.Prevote, s.machine.ProposalBlock, s.machine.ProposalBlockParts)
-	s.prevoted = i.Position
-	s.voter.intend(i)
-}
-
 func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
 	round, digest := s.round(), format.Sum(manifest)
 	round.HeaderTime = headerTime.UnixMilli()
+	round.Polka = s.inbox.valid(round.Height).is(nameOf(s.machine.ProposalBlock, s.machine.ProposalBlockParts))
 	if !s.accepted[digest] && checkManifest(round, manifest) == nil && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
 		s.accepted[digest] = true
 		s.prepareEarly(round, digest, block)
@@ -140,9 +176,9 @@ func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
 }
 
 // FinalizeBlock comes after [blockStore.SaveBlock], which has done all that matters. The
-// certificate has been syncing beside the log, and the next height must not begin without it.
+// certificate has been syncing since then, and the next height must not begin without it.
 func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if err := a.store.settle(); err != nil {
+	if err := a.store.sync(); err != nil {
 		a.fail(fmt.Errorf("sync the certificate of height %d: %w", a.store.height(), err))
 		return nil, err
 	}
@@ -158,9 +194,9 @@ func (application) Commit(context.Context) (*abci.ResponseCommit, error) {
 // errSignedElsewhere is how privValidator answers every request.
 var errSignedElsewhere = errors.New("the voter will deliver it")
 
-// privValidator hands the state machine's wishes to the voter. The state machine has
-// synced its log by then. It takes the error for a refusal and carries on, and gets its
-// own statement a moment later like anyone else's.
+// privValidator hands the state machine's wishes to the voter. The state machine takes
+// the error for a refusal and carries on, and gets its own statement a moment later like
+// anyone else's.
 type privValidator struct{ *session }
 
 func (p privValidator) GetPubKey() (crypto.PubKey, error) {
@@ -169,28 +205,23 @@ func (p privValidator) GetPubKey() (crypto.PubKey, error) {
 
 func (p privValidator) SignVote(_ string, vote *cmtproto.Vote) error {
 	i := &intent{Statement: wire.FromVote(vote), view: p.view()}
-	if i.Position != p.prevoted {
-		p.voter.intend(i)
-	}
-	p.inbox.expect(time.Now())
 	if i.Step == signer.Precommit {
+		if !i.Block.IsNil() {
+			i.valid = p.keepValid(i.Round, p.machine.LockedBlock, p.machine.LockedBlockParts)
+		}
 		p.early.precommitted(vote.BlockID.Hash, time.Now())
 	}
-	// The state machine counts prevotes only when a new one comes. After a restart it
-	// may hold them all already, its own included.
-	if set := i.view.set(i.Round, signer.Prevote); i.Step == signer.Prevote && set.HasTwoThirdsAny() {
-		p.pacer.schedule(timeout{Height: vote.Height, Round: vote.Round, Step: cstypes.RoundStepPrevoteWait})
-	}
+	p.voter.intend(i)
+	p.pacer.voted(i.Position)
 	return errSignedElsewhere
 }
 
-// SignProposal has work only if a block of an earlier round is proposed again. A new one
-// has left from [application.PrepareProposal].
+// SignProposal has work only if the state machine has a valid block of its own, in which
+// case it has not called [application.PrepareProposal].
 func (p privValidator) SignProposal(string, *cmtproto.Proposal) error {
 	if m := p.machine; m.ValidBlock != nil {
-		if err := p.intendProposal(m.ValidBlock, m.ValidBlockParts, int(m.ValidRound)); err != nil {
-			return err
-		}
+		p.keepValid(int(m.ValidRound), m.ValidBlock, m.ValidBlockParts)
+		p.propose()
 	}
 	return errSignedElsewhere
 }

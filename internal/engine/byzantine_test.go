@@ -121,25 +121,6 @@ func TestLiesToReturningValidator(t *testing.T) {
 	}
 }
 
-// Forged votes must cost their bearer its next hearing, and the state machine nothing.
-func TestForgedTallyIsRefused(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 0, 1, 1, 1, 1)
-	c.start(0) // alone, it stays at height 1
-	e := c.nodes[0]
-	c.await("a session", e.replayed.Load)
-	vote := signer.Statement{Position: signer.Position{Height: 1, Step: signer.Prevote}}
-	answer := func(validator int) []byte {
-		votes := []wire.Vote{{Validator: validator, Statement: resign(e.roster, 1, vote)}}
-		return wire.Answer{Tallies: []wire.Tally{{Votes: votes}}}.Append(nil)
-	}
-	for validator, genuine := range map[int]bool{1: true, 2: false, 4: false} {
-		if err := e.repair.accept(3, answer(validator)); (err == nil) != genuine {
-			t.Errorf("validator 1's vote in the name of %d: %v", validator, err)
-		}
-	}
-}
-
 // One junk vote from far ahead must not keep its sender from ever greeting its peers again.
 func TestJunkIsNotWitnessed(t *testing.T) {
 	t.Parallel()
@@ -176,7 +157,7 @@ func TestJunkFlood(t *testing.T) {
 	c.start(c.all()...)
 	c.advance(10, 0, 1, 2)
 
-	// What the junk has left in the logs must not stop a restart.
+	// What the junk has left on the disks must not stop a restart.
 	c.stop(0, 1, 2)
 	c.start(0, 1, 2)
 	c.advance(3, 0, 1, 2)
@@ -259,17 +240,16 @@ func TestForgedVotesInAnswersAreNotDelivered(t *testing.T) {
 	c := newCluster(t, 0, 1, 1, 1, 1)
 	c.start(0)
 	e := c.nodes[0]
-	c.await("a session", e.replayed.Load)
-	position := signer.Position{Height: 1, Round: 1, Step: signer.Prevote}
+	position := signer.Position{Height: 1, Step: signer.Prevote}
 	vote := func(validator, key int) wire.Vote {
 		return wire.Vote{Validator: validator, Statement: resign(e.roster, key, signer.Statement{Position: position})}
 	}
 	answer := func(votes ...wire.Vote) error {
-		return e.repair.accept(3, wire.Answer{Tallies: []wire.Tally{{Votes: votes}}}.Append(nil))
+		return accept(e.Engine, wire.Answer{Votes: votes})
 	}
 	for name, votes := range map[string][]wire.Vote{
 		"another's signature": {vote(1, 1), vote(2, 3)},
-		"one voter twice":     {vote(3, 3), vote(3, 3)},
+		"one voter too often": slices.Repeat([]wire.Vote{vote(3, 3)}, wire.VotesPerValidator+1),
 		"a stranger":          {vote(4, 4)},
 	} {
 		if answer(votes...) == nil {
@@ -280,4 +260,13 @@ func TestForgedVotesInAnswersAreNotDelivered(t *testing.T) {
 	c.await("the honest votes", func() bool {
 		return e.inbox.view().set(position.Round, position.Step).GetByIndex(e.roster.Seat[2]) != nil
 	})
+}
+
+// accept gives an engine an answer as if it had come over the wire.
+func accept(e *Engine, answer wire.Answer) error {
+	parsed, err := wire.ParseAnswer(answer.Append(nil))
+	if err != nil {
+		return err
+	}
+	return e.repair.accept(parsed)
 }

@@ -20,6 +20,10 @@ type Round struct {
 
 	// HeaderTime, for [Chain.Verify], is that of the block proposed.
 	HeaderTime int64
+	// Polka tells [Chain.Verify] that more than two thirds of the power have accepted
+	// this manifest in an earlier round. Validators may be locked on it, and then no
+	// other can be decided.
+	Polka bool
 	// Below, for [Chain.Propose], is the digest of the manifest to build on if the
 	// height below is not decided yet, and otherwise zero.
 	Below format.Hash

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/signer"
 )
 
@@ -85,12 +86,14 @@ func newNodes(t testing.TB, followers int, powers ...int64) *cluster {
 	for i := range len(powers) + followers {
 		n := &node{chain: &fakeChain{self: i}, dir: t.TempDir(), wrap: func(n mesh.Network) mesh.Network { return n }}
 		c.nodes = append(c.nodes, n)
-		check(c.t, signer.Create(n.signerFile()))
+		check(c.t, signer.Create(nil, n.signerDir()))
 	}
 	return c
 }
 
-func (n *node) signerFile() string { return filepath.Join(n.dir, "signer") }
+func (n *node) signerDir() string { return filepath.Join(n.dir, "signer") }
+
+func (n *node) engineDir() string { return filepath.Join(n.dir, "engine") }
 
 func (c *cluster) all() (indices []int) {
 	for i := range c.nodes {
@@ -107,11 +110,11 @@ func (c *cluster) configOn(network mesh.Network) Config {
 	i := int(network.Self())
 	n := c.nodes[i]
 	config := Config{
-		Genesis:    c.genesis,
-		Dir:        filepath.Join(n.dir, "engine"),
-		SignerFile: n.signerFile(),
-		Network:    network,
-		Logger:     slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &logLevel})).With("node", i),
+		Genesis:   c.genesis,
+		Dir:       n.engineDir(),
+		SignerDir: n.signerDir(),
+		Network:   network,
+		Logger:    slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: &logLevel})).With("node", i),
 	}
 	if i < len(c.genesis.Validators) {
 		config.Key = certificatetest.Key(i)
@@ -240,13 +243,18 @@ func (c *cluster) awaitVoting(i int) {
 	c.await(fmt.Sprintf("node %d to vote", i), func() bool { return c.nodes[i].Status().LastSigned > top })
 }
 
-// copyDisk returns a function that puts a stopped node's disk back as it is now.
+// copyDisk returns a function that puts a stopped node's disk back as it is now. Like
+// the restoring of a disk's image, it leaves no trace in the signer's files.
 func (c *cluster) copyDisk(i int) (restore func()) {
-	dir, backup := c.nodes[i].dir, c.t.TempDir()
-	check(c.t, os.CopyFS(backup, os.DirFS(dir)))
+	n, backup := c.nodes[i], c.t.TempDir()
+	check(c.t, os.CopyFS(backup, os.DirFS(n.dir)))
 	return func() {
-		check(c.t, os.RemoveAll(dir))
-		check(c.t, os.CopyFS(dir, os.DirFS(backup)))
+		check(c.t, os.RemoveAll(n.engineDir()))
+		check(c.t, os.CopyFS(n.engineDir(), os.DirFS(filepath.Join(backup, "engine"))))
+		for _, file := range must.Get(os.ReadDir(n.signerDir())) {
+			old := must.Get(os.ReadFile(filepath.Join(backup, "signer", file.Name())))
+			check(c.t, os.WriteFile(filepath.Join(n.signerDir(), file.Name()), old, 0o600))
+		}
 	}
 }
 

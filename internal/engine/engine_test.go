@@ -111,18 +111,9 @@ func TestNeededValidatorRestarts(t *testing.T) {
 // must be decided after the restart, since a client may have seen its certificate.
 func TestLockSurvivesTotalCrash(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]func(i int, wal string) error{
-		"intact logs": func(int, string) error { return nil },
-		"torn logs": func(_ int, wal string) error {
-			data, err := os.ReadFile(wal)
-			return errors.Join(err, os.WriteFile(wal, append(data, data[:11]...), 0o600))
-		},
-		"all logs but one lost": func(i int, wal string) error {
-			if i == 0 {
-				return nil
-			}
-			return os.Remove(wal)
-		},
+	for name, damage := range map[string]func(dir string) error{
+		"intact disks":            func(string) error { return nil },
+		"only the signers' files": func(dir string) error { return os.RemoveAll(filepath.Join(dir, "engine")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -143,8 +134,8 @@ func TestLockSurvivesTotalCrash(t *testing.T) {
 			})
 			c.stop(c.all()...)
 			crashed.Store(true)
-			for i, n := range c.nodes {
-				check(t, damage(i, filepath.Join(n.dir, "engine", "wal", "wal")))
+			for _, n := range c.nodes {
+				check(t, damage(n.dir))
 			}
 			c.start(c.all()...)
 			c.advance(2, c.all()...)
@@ -192,11 +183,14 @@ func (n noPrecommits) Broadcast(topic mesh.Topic, message []byte) {
 
 func (n noPrecommits) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
 	if ask, _ := wire.ParseAsk(request); !n.over.Load() {
-		ask.Precommits.Quorum = true
+		ask.Precommits = everyone
 		request = ask.Append(nil)
 	}
 	return n.Network.Call(ctx, to, topic, request)
 }
+
+// everyone is what an ask claims to hold, so as to be given none of those votes.
+var everyone = wire.Voters{0xff}
 
 func TestLostPushesAreRepaired(t *testing.T) {
 	t.Parallel()
@@ -293,7 +287,7 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 
 // The old copy holds the prevote of a height that is still open, and lacks the precommit
 // that followed it, which only a peer's memory of a push can show.
-func TestACopyThatLacksOneStepAbstains(t *testing.T) {
+func TestACopyThatLacksOneStepIsNoticed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1)
 	var prevotesPass atomic.Bool
@@ -315,9 +309,12 @@ func TestACopyThatLacksOneStepAbstains(t *testing.T) {
 	forget()
 
 	c.start(2)
-	c.await("it to abstain", func() bool { return strings.Contains(c.nodes[2].Status().Reason, "abstains") })
-	if record := c.nodes[2].voter.signer.Record(); record.Abstain < 1 || record.Last().Step != signer.Prevote {
+	c.await("it to notice", func() bool { return c.nodes[2].voter.signer.Record().Lost })
+	if record := c.nodes[2].voter.signer.Record(); record.Witnessed.Step != signer.Precommit || record.Last().Step != signer.Prevote {
 		t.Errorf("its record: %+v", record)
+	}
+	if status := c.nodes[2].Status(); status.Voting {
+		t.Errorf("its status: %+v", status)
 	}
 }
 
@@ -337,7 +334,11 @@ func (d deaf) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
 
 func (d deaf) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
 	ask, _ := wire.ParseAsk(request)
-	ask.Prevotes.Quorum, ask.Precommits.Quorum = ask.Prevotes.Quorum || !d.over.Load(), true
+	ask.Precommits = everyone
+	if !d.over.Load() {
+		ask.Prevotes = everyone
+		ask.ValidRound = ask.Round
+	}
 	return d.Network.Call(ctx, to, topic, ask.Append(nil))
 }
 
@@ -347,10 +348,10 @@ func TestAbstentionDoesNotHoldUpTheNextHeight(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1)
 	e := must.Get(New(c.config(0)))
-	defer e.voter.signer.Close()
+	defer e.close()
 	e.voter.chain.Store(new(Chain(c.nodes[0].chain)))
 	check(t, e.voter.signer.Abstain(5))
-	e.Learn(certificateAt(5))
+	check(t, e.adopt(certificateAt(5)))
 	e.voter.intend(&intent{Statement: signer.Statement{Position: signer.Position{Height: 5, Step: signer.Precommit}}})
 	e.voter.intend(&intent{Statement: signer.Statement{Position: signer.Position{Height: 6, Step: signer.Prevote}}})
 
@@ -368,7 +369,7 @@ func TestProposes(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)
 	e := must.Get(New(c.config(0)))
-	defer e.voter.signer.Close()
+	defer e.close()
 	e.inbox.advance(view{Turn: wire.Turn{Height: 7, Round: 2}})
 	for turn, near := range map[wire.Turn]bool{
 		{Height: 7, Round: 2}: true, {Height: 7, Round: 3}: true, {Height: 8}: true,
@@ -397,7 +398,10 @@ func TestUnreadyValidatorVotesLater(t *testing.T) {
 	c := newCluster(t, 0, 1, 1, 1)
 	c.nodes[2].chain.unready.Store(true)
 	c.start(c.all()...)
-	c.await("a vote to be held back", func() bool { return c.nodes[2].voter.first() != nil && c.nodes[2].voter.greeted() })
+	c.await("a vote to be held back", func() bool {
+		_, greeted := c.nodes[2].Current()
+		return greeted && c.nodes[2].voter.first() != nil
+	})
 	if status := c.nodes[2].Status(); status.Voting || status.LastSigned != 0 || c.nodes[2].chain.proposals.Load() != 0 {
 		t.Errorf("an unready validator: %+v", status)
 	}

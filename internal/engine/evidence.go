@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/durable"
@@ -35,6 +35,7 @@ type Signed struct {
 // One is proof enough, and an offender must not be able to fill the disk. Nothing
 // in the protocol punishes it, so evidence is for operators and stays out of blocks.
 type evidence struct {
+	fs      vfs.FS
 	dir     string
 	roster  *roster
 	log     *slog.Logger
@@ -44,15 +45,15 @@ type evidence struct {
 	caught []Equivocation
 }
 
-func openEvidence(dir string, roster *roster, log *slog.Logger, metrics *metrics) (*evidence, error) {
-	e := &evidence{dir: dir, roster: roster, log: log, metrics: metrics}
-	if err := durable.MakeDir(dir); err != nil {
+func openEvidence(fs vfs.FS, dir string, roster *roster, log *slog.Logger, metrics *metrics) (*evidence, error) {
+	e := &evidence{fs: fs, dir: dir, roster: roster, log: log, metrics: metrics}
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	for validator := range roster.size() {
 		var saved Equivocation
-		data, err := os.ReadFile(e.path(validator))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		data, err := durable.ReadFile(fs, e.path(validator))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, err
 		}
 		if err == nil && json.Unmarshal(data, &saved) == nil {
@@ -63,7 +64,7 @@ func openEvidence(dir string, roster *roster, log *slog.Logger, metrics *metrics
 }
 
 func (e *evidence) path(validator int) string {
-	return filepath.Join(e.dir, fmt.Sprintf("validator-%d.json", validator))
+	return e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d.json", validator))
 }
 
 // report takes two statements for one position, both with good signatures.
@@ -84,7 +85,7 @@ func (e *evidence) report(validator int, first, second signer.Statement) {
 
 	data, err := json.MarshalIndent(offence, "", "  ")
 	if err == nil {
-		err = durable.ReplaceFile(e.path(validator), data)
+		err = durable.ReplaceFile(e.fs, e.path(validator), data)
 	}
 	if err != nil {
 		e.log.Error("cannot save the proof of an equivocation", "error", err)

@@ -1,13 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"maps"
-	"strconv"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
@@ -18,29 +19,24 @@ import (
 )
 
 const (
-	// roundReach is how many rounds to either side of the current one a pushed
-	// message may lie. A node that is further out catches up by asking.
+	// roundReach is how many rounds to either side of the current one a proposal is kept for.
 	roundReach = 8
 	// pushesPerRound is each validator's allowance: a proposal and two votes, twice.
 	pushesPerRound = 6
-	// maxQueued bounds the deliveries that may wait before answers are dropped.
+	// maxEarly bounds one validator's votes that wait for their round. Older ones are
+	// dropped, and asked for again if they are missed.
+	maxEarly = 6
+	// maxQueued bounds the deliveries that may wait before what peers pass on is dropped.
 	// Pushed messages are bounded by their senders' allowances instead.
 	maxQueued = 4096
-	// A validator that has voted at none of the last idleHeights heights is absent.
-	idleHeights = 2
 )
 
-// A delivery is a vote or a proposal on its way into the state machine.
+// A delivery is one input on its way into the state machine. One field is set.
 type delivery struct {
-	from     p2p.ID
 	vote     *types.Vote
-	proposal *proposal
-}
-
-// A proposal has its proposer's signature, and the block that the signature names.
-type proposal struct {
-	*wire.Proposal
-	parts *types.PartSet
+	proposal *types.Proposal
+	part     *consensus.BlockPartMessage
+	timeout  *timeout
 }
 
 // A view is where the state machine stands. Its votes are safe for concurrent
@@ -61,44 +57,61 @@ func (v view) set(round int, step signer.Step) *types.VoteSet {
 	return v.votes.Precommits(int32(round))
 }
 
-// A shelf holds what has arrived for one height.
+// holds reports whether the state machine has counted this very vote for a seat.
+func (v view) holds(seat int32, s signer.Statement) bool {
+	counted := v.set(s.Round, s.Step).GetByIndex(seat)
+	return counted != nil && bytes.Equal(counted.Signature, s.Signature[:])
+}
+
+// reached reports whether the state machine is at a turn's height, in its round or a later one.
+func (v view) reached(turn wire.Turn) bool {
+	return v.votes != nil && turn.Height == v.Height && turn.Round <= v.Round
+}
+
+// A shelf holds what has arrived for one height. Every signature on it has been checked.
 type shelf struct {
-	pushes     map[int]int // by validator
-	early      []delivery  // votes, until the height begins
-	proposals  map[int]*proposal
-	passed     map[int]bool
+	pushes     []int                // by validator
+	voters     []Voter              // by validator
+	early      [][]signer.Statement // by validator: votes for rounds that are not yet reached
+	proposals  map[int]*proposal    // by round: the first
+	passed     map[int]bool         // by round
 	proposedAt time.Time
+	valid      *validBlock // of the latest round; may be nil
 }
 
 // The inbox stands between the mesh and the state machine. The state machine drops
 // whatever comes early and blocks its callers while it waits for the Chain, so the
 // inbox keeps early messages until their turn, and never blocks.
+//
+// No vote is delivered before the state machine has reached its round. CometBFT releases
+// a lock only at the moment when a vote completes a polka, and not if that is of a round
+// to come. A validator that saw such a polka early, and then skipped its round, would stay
+// locked for ever. So the state machine never skips a round by itself: the [pacer] does it.
 type inbox struct {
+	*attendance
 	roster   *roster
 	network  mesh.Network
 	evidence *evidence
 	queued   wait.Bell // for whoever feeds the state machine
 	news     wait.Bell // for the pacer
 
-	mu      sync.Mutex
-	now     view
-	shelves map[format.Height]*shelf // the current height and its two neighbours
-	queue   []delivery
-	latest  []signer.Statement // by validator: the furthest that it pushed, unchecked
-	claimed []format.Height    // by validator: the height of its last push, which may have fallen
-	active  []format.Height    // by validator: the last height at which it took part
-	quiet   time.Time          // from when the lack of progress is suspicious
+	mu       sync.Mutex
+	now      view
+	shelves  map[format.Height]*shelf // the current height and its two neighbours
+	queue    []delivery
+	expected time.Time // when the current height's proposal was due
 }
 
 func newInbox(roster *roster, network mesh.Network, evidence *evidence, height format.Height) *inbox {
 	return &inbox{
-		roster: roster, network: network, evidence: evidence,
-		queued: wait.NewBell(), news: wait.NewBell(),
-		now:     view{Turn: wire.Turn{Height: height}},
-		shelves: map[format.Height]*shelf{},
-		latest:  make([]signer.Statement, roster.size()),
-		claimed: make([]format.Height, roster.size()),
-		active:  make([]format.Height, roster.size()),
+		attendance: newAttendance(roster.size()),
+		roster:     roster,
+		network:    network,
+		evidence:   evidence,
+		queued:     wait.NewBell(),
+		news:       wait.NewBell(),
+		now:        view{Turn: wire.Turn{Height: height}},
+		shelves:    map[format.Height]*shelf{},
 	}
 }
 
@@ -111,7 +124,7 @@ func (in *inbox) listen() {
 	})
 	in.network.Handle(wire.ProposalTopic, func(from mesh.Peer, message []byte) {
 		if p, err := wire.ParseProposal(message); err == nil && in.admit(int(from), p.Statement) {
-			in.addProposal(p)
+			_ = in.addProposal(p) // its sender's allowance is all that a bad one costs
 		}
 	})
 	in.network.Handle(wire.PassTopic, func(from mesh.Peer, message []byte) {
@@ -123,21 +136,15 @@ func (in *inbox) listen() {
 
 func turnOf(s signer.Statement) wire.Turn { return wire.Turn{Height: s.Height, Round: s.Round} }
 
-// peerID is never empty, which the state machine would take for one of its own messages.
-func peerID(validator int) p2p.ID { return p2p.ID(strconv.Itoa(validator)) }
-
 // admit notes that a validator has spoken, and charges its allowance.
 func (in *inbox) admit(from int, s signer.Statement) bool {
 	if from >= in.roster.size() {
 		return false
 	}
+	in.pushed(from, s)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if s.After(in.latest[from].Position) {
-		in.latest[from] = s
-	}
-	in.claimed[from], in.active[from] = s.Height, max(in.active[from], s.Height)
-	shelf := in.shelfFor(turnOf(s))
+	shelf := in.shelf(s.Height)
 	if shelf == nil || shelf.pushes[from] >= pushesPerRound*(in.roundAt(s.Height)+roundReach) {
 		return false
 	}
@@ -152,20 +159,77 @@ func (in *inbox) roundAt(height format.Height) int {
 	return 0
 }
 
-// shelfFor returns nil for a turn that is out of reach.
-func (in *inbox) shelfFor(turn wire.Turn) *shelf {
-	if turn.Height+1 < in.now.Height || turn.Height > in.now.Height+1 || turn.Round > in.roundAt(turn.Height)+roundReach {
+// shelf returns nil for a height that is out of reach.
+func (in *inbox) shelf(height format.Height) *shelf {
+	if height+1 < in.now.Height || height > in.now.Height+1 {
 		return nil
 	}
-	if in.shelves[turn.Height] == nil {
-		in.shelves[turn.Height] = &shelf{pushes: map[int]int{}, proposals: map[int]*proposal{}, passed: map[int]bool{}}
+	if in.shelves[height] == nil {
+		size := in.roster.size()
+		in.shelves[height] = &shelf{
+			pushes:    make([]int, size),
+			voters:    make([]Voter, size),
+			early:     make([][]signer.Statement, size),
+			proposals: map[int]*proposal{},
+			passed:    map[int]bool{},
+		}
 	}
-	return in.shelves[turn.Height]
+	return in.shelves[height]
 }
 
-func (in *inbox) enqueue(deliveries ...delivery) {
-	in.queue = append(in.queue, deliveries...)
+// shelfFor is shelf, and also returns nil for a turn that is over or too many rounds ahead.
+func (in *inbox) shelfFor(turn wire.Turn) *shelf {
+	if round := in.roundAt(turn.Height); turn.Height < in.now.Height || turn.Round > round+roundReach || turn.Round+roundReach < round {
+		return nil
+	}
+	return in.shelf(turn.Height)
+}
+
+func (in *inbox) enqueue(d delivery) {
+	in.queue = append(in.queue, d)
 	in.queued.Ring()
+}
+
+func (in *inbox) enqueueVote(validator int, s signer.Statement) {
+	in.enqueue(delivery{vote: in.roster.cometVote(validator, s)})
+}
+
+// enqueuePolka takes a polka of a round that has been reached.
+func (in *inbox) enqueuePolka(polka wire.Polka) {
+	set := in.now.set(polka.Turn().Round, signer.Prevote)
+	if set.HasTwoThirdsMajority() {
+		return
+	}
+	// The set counts an equivocator's second vote only for a block that is claimed to have a
+	// quorum. The claim fails only if the round has two polkas, and then the first stands.
+	_ = set.SetPeerMaj23("inbox", wire.ToBlockID(polka.Block()))
+	for _, vote := range polka {
+		in.enqueueVote(vote.Validator, vote.Statement)
+	}
+}
+
+// enqueueParts offers the state machine a block, which it takes if it is waiting for it.
+func (in *inbox) enqueueParts(parts *types.PartSet) {
+	for i := range int(parts.Total()) {
+		part := &consensus.BlockPartMessage{Height: int64(in.now.Height), Round: int32(in.now.Round), Part: parts.GetPart(i)}
+		in.enqueue(delivery{part: part})
+	}
+}
+
+// enqueueProposal puts the polka first, so that it releases a lock before the prevote.
+func (in *inbox) enqueueProposal(p *proposal) {
+	if p.Polka != nil {
+		in.enqueuePolka(p.Polka)
+	}
+	in.enqueue(delivery{proposal: wire.ToProposal(p.Statement)})
+	in.enqueueParts(p.parts)
+}
+
+func (in *inbox) enqueueValid() {
+	if valid := in.shelf(in.now.Height).valid; valid != nil && in.now.reached(valid.Turn()) {
+		in.enqueuePolka(valid.Polka)
+		in.enqueueParts(valid.parts)
+	}
 }
 
 // take empties the queue.
@@ -177,81 +241,127 @@ func (in *inbox) take() []delivery {
 	return queue
 }
 
+func (in *inbox) addTimeout(due timeout) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.enqueue(delivery{timeout: &due})
+}
+
 // addVote takes a vote from its author. It checks the signature on the caller's
 // goroutine, so that the state machine will not have to: see [key].
 func (in *inbox) addVote(validator int, s signer.Statement) {
 	if s.Step == signer.Prevote && s.Height < in.view().Height || !in.roster.signed(validator, s) {
 		return
 	}
-	d := delivery{from: peerID(validator), vote: in.roster.cometVote(validator, s)}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	// A late precommit still has a use: the next block records it, and its time.
-	if s.Height == in.now.Height || s.Height+1 == in.now.Height && s.Step == signer.Precommit {
-		in.enqueue(d)
-	} else if shelf := in.shelfFor(turnOf(s)); shelf != nil && s.Height > in.now.Height {
-		shelf.early = append(shelf.early, d)
-	}
+	in.shelveVote(validator, s)
 }
 
-// addTally takes verified votes that a peer has passed on.
-func (in *inbox) addTally(peer int, tally wire.Tally) {
+// addRelayed takes checked votes that a peer has passed on.
+func (in *inbox) addRelayed(votes []wire.Vote) {
+	for _, vote := range votes {
+		in.witness(vote.Validator, vote.Statement)
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	first := tally.Votes[0]
-	if in.now.votes == nil || first.Height != in.now.Height || len(in.queue) > maxQueued {
-		return
+	for _, vote := range votes {
+		if len(in.queue) <= maxQueued || !in.now.reached(turnOf(vote.Statement)) {
+			in.shelveVote(vote.Validator, vote.Statement)
+		}
 	}
-	if set := in.now.set(first.Round, first.Step); set != nil && tally.Quorum {
-		// It fails only if this peer has made another claim before, which then stands.
-		_ = set.SetPeerMaj23(types.P2PID(peerID(peer)), wire.ToBlockID(tally.Block))
-	}
-	// The state machine lets each source show it two rounds that it has not reached.
-	// A new name for every round that it does reach renews that allowance.
-	from := peerID(peer) + "/" + p2p.ID(strconv.Itoa(in.now.Round))
-	for _, vote := range tally.Votes {
-		in.enqueue(delivery{from: from, vote: in.roster.cometVote(vote.Validator, vote.Statement)})
-	}
+	in.news.Ring()
 }
 
-// addProposal takes a proposal from anyone.
-func (in *inbox) addProposal(message *wire.Proposal) {
-	turn := turnOf(message.Statement)
-	proposer := in.roster.proposer(turn)
-	if !in.roster.signed(proposer, message.Statement) {
+func (in *inbox) shelveVote(validator int, s signer.Statement) {
+	shelf := in.shelf(s.Height)
+	if shelf == nil {
 		return
 	}
-	p := &proposal{message, types.NewPartSetFromData(message.Content, types.BlockPartSizeBytes)}
-	if !p.parts.HasHeader(wire.ToBlockID(p.Block).PartSetHeader) || in.roster.checkBlock(message) != nil {
-		return
+	shelf.voters[validator].note(s)
+	switch early := shelf.early[validator]; {
+	case s.Height < in.now.Height:
+		// A late precommit still has a use: the next block records it, and its time.
+		in.enqueueVote(validator, s)
+	case in.now.reached(turnOf(s)):
+		in.enqueueVote(validator, s)
+	case !slices.Contains(early, s):
+		shelf.early[validator] = append(early[max(len(early)+1-maxEarly, 0):], s)
 	}
-	if first := in.shelve(turn, p); first != nil && first.Block != p.Block {
-		in.evidence.report(proposer, first.Statement, p.Statement)
-	}
-}
-
-// shelve returns the proposal that the turn had before. A second is delivered too,
-// because it may be the one that the others vote for, and is kept if they have.
-func (in *inbox) shelve(turn wire.Turn, p *proposal) (first *proposal) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	shelf := in.shelfFor(turn)
-	if shelf == nil || turn.Height < in.now.Height {
-		return nil
-	}
-	first = shelf.proposals[turn.Round]
-	polka, _ := in.now.set(turn.Round, signer.Prevote).TwoThirdsMajority()
-	if first == nil {
-		shelf.proposedAt, in.quiet = time.Now(), time.Now()
-	}
-	if first == nil || wire.FromBlockID(polka) == p.Block {
-		shelf.proposals[turn.Round] = p
+	// While all goes well the state machine tells the pacer of each quorum, which is enough.
+	if s.Block.IsNil() || s.Round > in.roundAt(s.Height) {
 		in.news.Ring()
 	}
-	if turn.Height == in.now.Height && turn.Round <= in.now.Round && (first == nil || len(in.queue) <= maxQueued) {
-		in.enqueue(delivery{from: peerID(in.roster.proposer(turn)), proposal: p})
+}
+
+// addProposal takes a proposal from anyone, and fails if no honest node would have sent it.
+func (in *inbox) addProposal(message *wire.Proposal) error {
+	p, err := in.roster.checkProposal(message)
+	if err != nil {
+		return err
 	}
-	return first
+	if p.Polka != nil {
+		in.addValid(&validBlock{&wire.Valid{Polka: p.Polka, Content: p.Content}, p.parts})
+	}
+	if first := in.shelveProposal(p); first != nil && first.Block != p.Block {
+		in.evidence.report(in.roster.proposer(turnOf(p.Statement)), first.Statement, p.Statement)
+	}
+	return nil
+}
+
+// shelveProposal keeps a turn's first proposal, and returns that if p is not it. Should the
+// others vote for a second, its block comes as their valid block.
+func (in *inbox) shelveProposal(p *proposal) (first *proposal) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	turn := turnOf(p.Statement)
+	shelf := in.shelfFor(turn)
+	if shelf == nil {
+		return nil
+	}
+	if first := shelf.proposals[turn.Round]; first != nil {
+		return first
+	}
+	shelf.proposals[turn.Round] = p
+	shelf.proposedAt = time.Now()
+	if in.now.reached(turn) {
+		in.enqueueProposal(p)
+	}
+	in.news.Ring()
+	return nil
+}
+
+// addValid takes a valid block that the state machine has not seen.
+func (in *inbox) addValid(v *validBlock) {
+	if in.keepValid(v) == v {
+		in.offerValid()
+		in.news.Ring()
+	}
+}
+
+// keepValid makes v the valid block of its height, unless that is of as late a round.
+// It returns the valid block, which is nil for a height that is out of reach.
+func (in *inbox) keepValid(v *validBlock) *validBlock {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	shelf := in.shelf(v.Turn().Height)
+	if shelf == nil {
+		return nil
+	}
+	if v.round() > shelf.valid.round() {
+		shelf.valid = v
+	}
+	return shelf.valid
+}
+
+// offerValid gives the state machine the valid block, which it forgets at each new round.
+// It waits for that block if it has since learnt of a quorum of precommits for it.
+func (in *inbox) offerValid() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.queue) <= maxQueued {
+		in.enqueueValid()
+	}
 }
 
 // addPass notes that a turn's proposer will not propose.
@@ -273,19 +383,46 @@ func (in *inbox) advance(now view) {
 	}
 	in.now = now
 	maps.DeleteFunc(in.shelves, func(height format.Height, _ *shelf) bool { return height+1 < now.Height })
-	shelf := in.shelfFor(now.Turn)
+	shelf := in.shelf(now.Height)
 	maps.DeleteFunc(shelf.proposals, func(round int, _ *proposal) bool { return round+roundReach < now.Round })
+	maps.DeleteFunc(shelf.passed, func(round int, _ bool) bool { return round < now.Round })
+
+	in.enqueueValid()
 	if p := shelf.proposals[now.Round]; p != nil {
-		in.enqueue(delivery{from: peerID(in.roster.proposer(now.Turn)), proposal: p})
+		in.enqueueProposal(p)
 	}
-	in.enqueue(shelf.early...)
-	shelf.early = nil
+	for validator, early := range shelf.early {
+		shelf.early[validator] = nil
+		for _, s := range early {
+			in.shelveVote(validator, s)
+		}
+	}
 }
 
 func (in *inbox) view() view {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.now
+}
+
+// voters returns a copy of what has been seen of each validator at a height.
+func (in *inbox) voters(height format.Height) []Voter {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if shelf := in.shelves[height]; shelf != nil {
+		return slices.Clone(shelf.voters)
+	}
+	return make([]Voter, in.roster.size())
+}
+
+// valid returns the valid block of a height, or nil.
+func (in *inbox) valid(height format.Height) *validBlock {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if shelf := in.shelves[height]; shelf != nil {
+		return shelf.valid
+	}
+	return nil
 }
 
 // proposal returns a turn's proposal if it has come, and whether its proposer has passed.
@@ -308,39 +445,26 @@ func (in *inbox) proposedAt(height format.Height) time.Time {
 	return time.Time{}
 }
 
-// lastFrom returns the latest statement that a validator has pushed.
-func (in *inbox) lastFrom(validator int) signer.Statement {
+// expect says when the proposal of a new height is due.
+func (in *inbox) expect(moment time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.latest[validator]
+	in.expected = moment
 }
 
-// claimsAbove reports whether a validator's last push was for a height above the given one.
-func (in *inbox) claimsAbove(validator int, height format.Height) bool {
+// overdue returns how long ago that was. Nothing but a new height makes it shorter, so
+// no peer can put off repair.
+func (in *inbox) overdue(now time.Time) time.Duration {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.claimed[validator] > height
-}
-
-// presume counts validators as having taken part at a height whose votes this node missed.
-func (in *inbox) presume(height format.Height, validators []int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, validator := range validators {
-		in.active[validator] = max(in.active[validator], height)
-	}
+	return now.Sub(in.expected)
 }
 
 // present guesses whether a validator is worth waiting for. One that is paused,
 // catching up or dissenting shows it by not voting, so it needs no message to say so.
 func (in *inbox) present(validator int) bool {
-	if mesh.Peer(validator) == in.network.Self() {
-		return true
-	}
-	in.mu.Lock()
-	active := in.active[validator]+idleHeights >= in.now.Height
-	in.mu.Unlock()
-	return active && in.network.Up(mesh.Peer(validator))
+	peer := mesh.Peer(validator)
+	return peer == in.network.Self() || in.activeNear(validator, in.view().Height) && in.network.Up(peer)
 }
 
 // lags reports whether another validator has pushed neither a precommit for the height
@@ -348,18 +472,4 @@ func (in *inbox) present(validator int) bool {
 func (in *inbox) lags(validator int, height format.Height) bool {
 	finished := signer.Position{Height: height - 1, Step: signer.Precommit}
 	return mesh.Peer(validator) != in.network.Self() && finished.After(in.lastFrom(validator).Position)
-}
-
-// expect says that nothing need happen until a moment.
-func (in *inbox) expect(moment time.Time) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.quiet = moment
-}
-
-// overdue returns how long ago something was expected.
-func (in *inbox) overdue(now time.Time) time.Duration {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return now.Sub(in.quiet)
 }

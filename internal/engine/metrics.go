@@ -34,6 +34,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		equivocations: counter("equivocations_total", "Pairs of conflicting signatures seen."),
 		rounds:        histogram("rounds", "Rounds that a height took.", 1, 6),
 		decide:        histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
-		sign:          histogram("sign_seconds", "Time to sign a statement and sync the signer's record.", 0.0005, 11),
+		sign:          histogram("sign_seconds", "Time to sign a statement and sync the signer's files.", 0.0005, 11),
 	}
 }

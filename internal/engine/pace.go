@@ -14,10 +14,10 @@ const (
 
 	// A wait that looks pointless is skipped in the first briskRounds rounds, and only
 	// shortened after them. Wrong guesses about who is present then cannot stop a height
-	// for ever, and a height that cannot commit does not spin through its rounds.
+	// for ever, a height that cannot commit does not spin through its rounds, and in the
+	// end a round's last wait is long enough for its lock to reach the next proposer.
 	briskRounds = 4
 	restGrowth  = 25 * time.Millisecond
-	maxRest     = 2 * time.Second
 
 	// The waits in the first briskRounds rounds of a proposer who is on probation or lags.
 	briefProposeWait, briefVoteWait = 300 * time.Millisecond, 50 * time.Millisecond
@@ -60,7 +60,7 @@ func (w pause) deadline() time.Time {
 	end, brief := w.since, w.brief && w.round < briskRounds
 	switch {
 	case w.pointless:
-		end = end.Add(min(time.Duration(max(w.round-briskRounds+1, 0))*restGrowth, maxRest))
+		end = end.Add(min(time.Duration(max(w.round-briskRounds+1, 0))*restGrowth, maxWait))
 	case brief && w.what == awaitProposal:
 		end = later(end, w.slot).Add(briefProposeWait)
 	case brief && w.what != awaitSlot:

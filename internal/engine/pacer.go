@@ -53,43 +53,52 @@ func (t *ticker[T]) fire(ctx context.Context, due timeout) {
 	}
 }
 
-// The pacer tells the state machine when its timeouts are over. It ignores the
-// durations that they ask for, and decides by [wait.deadline] as events unfold.
+// The pacer tells the state machine when its timeouts are over, which is also how it
+// moves it to a later round. It ignores what the state machine asks for, and decides by
+// the validators' [progress] and by [pause.deadline] as events unfold.
 type pacer struct {
-	roster *roster
-	inbox  *inbox
-	voter  *voter
+	*Engine
 
-	mu      sync.Mutex
-	current timeout
-	fired   bool
-	since   time.Time
-	slot    time.Time // zero until this session has seen a height end
+	mu   sync.Mutex
+	turn wire.Turn
+	// step is the last that the state machine has taken: it has entered the height, entered
+	// the round and awaits the proposal, prevoted, or precommitted.
+	step  cstypes.RoundStepType
+	began [awaitPrecommits + 1]time.Time // by what is awaited in this turn; zero until it is
+	fired timeout                        // the last one
+	slot  time.Time                      // zero until this session has seen a height end
 
 	probation probation
 	opened    time.Time // when the current round began
 }
 
-// schedule replaces the current timeout, if next is for a later step.
-func (p *pacer) schedule(next timeout) {
+// enter follows the state machine into a height or a round.
+func (p *pacer) enter(turn wire.Turn, step cstypes.RoundStepType) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if consensus.CompareHRS(next.Height, next.Round, next.Step, p.current.Height, p.current.Round, p.current.Step) <= 0 {
-		return
-	}
 	now := time.Now()
-	if p.current.Height != 0 && next.Height > p.current.Height {
-		p.slot = p.nextSlot(format.Height(p.current.Height), now)
+	if turn.Height > p.turn.Height {
+		if p.turn.Height != 0 {
+			p.slot = p.nextSlot(p.turn.Height, now)
+		}
+		p.inbox.expect(later(now, p.slot))
 	}
-	if next.Height > p.current.Height || next.Round > p.current.Round {
-		p.endRound(next.Height > p.current.Height, now)
+	if turn != p.turn {
+		p.endRound(turn.Height > p.turn.Height, now)
 	}
-	p.current, p.fired, p.since = next, false, now
-	// The end of a round can wait for the slot, but not the start of one.
-	if next.Step == cstypes.RoundStepNewHeight || next.Step == cstypes.RoundStepPrecommitWait {
-		now = later(now, p.slot)
+	p.turn = turn
+	p.step = step
+	clear(p.began[:])
+}
+
+// voted follows the state machine through the steps of a round.
+func (p *pacer) voted(at signer.Position) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.step = cstypes.RoundStepPrevote
+	if at.Step == signer.Precommit {
+		p.step = cstypes.RoundStepPrecommit
 	}
-	p.inbox.expect(now)
 	p.inbox.news.Ring()
 }
 
@@ -118,16 +127,15 @@ func (p *pacer) brief(turn wire.Turn) bool {
 // endRound judges the current round's proposer. The rounds of a session's first height
 // are slow because validators are starting, and say nothing.
 func (p *pacer) endRound(decided bool, now time.Time) {
-	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
 	if decided {
-		p.probation.decided(turn)
+		p.probation.decided(p.turn)
 	} else if !p.slot.IsZero() {
-		p.probation.failed(turn, now.Sub(later(p.opened, p.slot)))
+		p.probation.failed(p.turn, now.Sub(later(p.opened, p.slot)))
 	}
 	p.opened = now
 }
 
-func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {
+func (p *pacer) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -137,53 +145,79 @@ func (p *pacer) run(ctx context.Context, fire func(context.Context, timeout)) {
 		case <-ctx.Done():
 			return
 		}
-		if due, left := p.poll(time.Now()); left > 0 {
-			timer.Reset(left)
-		} else {
-			fire(ctx, due)
-			timer.Reset(linkPoll)
-		}
+		timer.Reset(p.poll(time.Now()))
 	}
 }
 
-// poll returns the timeout that is due, or else how long until it is worth asking again.
-func (p *pacer) poll(now time.Time) (due timeout, left time.Duration) {
+// poll fires the timeout that is due, if any, and returns how soon it is worth asking again.
+func (p *pacer) poll(now time.Time) time.Duration {
+	// Just after a start every peer looks absent.
+	if _, known := p.Current(); !known {
+		return linkPoll / 4
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.fired {
-		return due, time.Hour
+	voters := p.inbox.voters(p.turn.Height)
+	seen := p.roster.progress(voters, p.turn.Round)
+	if round := max(seen.round, p.voter.signer.Record().FirstRound(p.turn.Height)); round > p.turn.Round {
+		p.fire(round-1, awaitPrecommits)
+		return linkPoll
 	}
-	// Just after a start every peer looks absent.
-	if !p.voter.greeted() {
-		p.since = now
-		return due, linkPoll / 4
+	if seen.abandoned && (p.step == cstypes.RoundStepPropose || p.step == cstypes.RoundStepPrevote) {
+		p.fire(p.turn.Round, awaitPrevotes)
 	}
-	w := p.assess()
-	if left = w.deadline().Sub(now); left <= 0 {
-		p.fired = true
-		return p.current, 0
+	what, waiting := seen.awaited(p.step)
+	if !waiting {
+		return linkPoll
 	}
-	if !w.pointless && (w.what == awaitPrevotes || w.what == awaitPrecommits) {
-		return due, min(left, votePoll)
+	if p.began[what].IsZero() {
+		p.began[what] = now
 	}
-	return due, min(left, linkPoll)
+	w := p.assess(what, voters)
+	switch left := w.deadline().Sub(now); {
+	case left <= 0:
+		p.fire(p.turn.Round, what)
+		return linkPoll
+	case !w.pointless && what >= awaitPrevotes:
+		return min(left, votePoll)
+	default:
+		return min(left, linkPoll)
+	}
 }
 
-func (p *pacer) assess() pause {
-	turn := wire.Turn{Height: format.Height(p.current.Height), Round: int(p.current.Round)}
-	w := pause{round: turn.Round, since: p.since, slot: p.slot, brief: p.probation.covers(turn)}
-	switch p.current.Step {
-	case cstypes.RoundStepNewHeight:
-		w.what, w.paced = awaitSlot, p.coming(turn)
-	case cstypes.RoundStepPropose:
+// timeoutSteps names the end of each wait as the state machine does.
+var timeoutSteps = [...]cstypes.RoundStepType{
+	awaitSlot:       cstypes.RoundStepNewHeight,
+	awaitProposal:   cstypes.RoundStepPropose,
+	awaitPrevotes:   cstypes.RoundStepPrevoteWait,
+	awaitPrecommits: cstypes.RoundStepPrecommitWait,
+}
+
+// fire ends a wait, unless that or a later one has been ended before. The state machine
+// also obeys if it has not begun the wait, or not reached its round.
+func (p *pacer) fire(round int, what awaited) {
+	due := timeout{Height: int64(p.turn.Height), Round: int32(round), Step: timeoutSteps[what]}
+	if consensus.CompareHRS(due.Height, due.Round, due.Step, p.fired.Height, p.fired.Round, p.fired.Step) > 0 {
+		p.fired = due
+		p.inbox.addTimeout(due)
+	}
+}
+
+func (p *pacer) assess(what awaited, voters []Voter) pause {
+	turn := p.turn
+	w := pause{what: what, round: turn.Round, since: p.began[what], slot: p.slot, brief: p.probation.covers(turn)}
+	switch what {
+	case awaitSlot:
+		w.paced = p.coming(turn)
+	case awaitProposal:
 		proposal, _ := p.inbox.proposal(turn)
-		w.what, w.pointless = awaitProposal, proposal == nil && !p.coming(turn)
+		w.pointless = proposal == nil && !p.coming(turn)
 		// Only a session that saw the last height end knows who took part in that.
 		w.brief = w.brief || proposal == nil && !p.slot.IsZero() && p.inbox.lags(p.roster.proposer(turn), turn.Height)
-	case cstypes.RoundStepPrevoteWait:
-		w.what, w.pointless = awaitPrevotes, p.settled(turn, signer.Prevote)
-	default:
-		w.what, w.pointless = awaitPrecommits, p.settled(turn, signer.Precommit)
+	case awaitPrevotes:
+		w.pointless = p.hopeless(voters, signer.Prevote) || p.holdsPolka()
+	case awaitPrecommits:
+		w.pointless = p.hopeless(voters, signer.Precommit)
 		w.paced = p.coming(wire.Turn{Height: turn.Height, Round: turn.Round + 1})
 	}
 	return w
@@ -195,27 +229,24 @@ func (p *pacer) coming(turn wire.Turn) bool {
 	return proposal == nil && !passed && p.inbox.present(p.roster.proposer(turn))
 }
 
-// settled reports whether more waiting can change nothing in a step: no block can
-// reach a quorum with the votes of those present, or one has and this node holds it.
-func (p *pacer) settled(turn wire.Turn, step signer.Step) bool {
-	now := p.inbox.view()
-	if now.Height != turn.Height {
-		return false
-	}
-	set := now.set(turn.Round, step)
-	if id, ok := set.TwoThirdsMajority(); ok {
-		proposal, _ := p.inbox.proposal(turn)
-		return id.IsZero() || proposal != nil && proposal.Block == wire.FromBlockID(id)
-	}
+// hopeless reports whether no block can reach a quorum in a step of this turn, with
+// the votes that have come and those of the validators who are present.
+func (p *pacer) hopeless(voters []Voter, step signer.Step) bool {
+	at := signer.Position{Height: p.turn.Height, Round: p.turn.Round, Step: step}
 	var outstanding, best int64
-	support := map[string]int64{}
-	for validator, seat := range p.roster.Seat {
-		if vote := set.GetByIndex(seat); vote == nil && p.inbox.present(validator) {
+	support := map[signer.Block]int64{}
+	for validator, voter := range voters {
+		switch vote := voter.latest(step); {
+		case vote.Position == at && !vote.Block.IsNil():
+			support[vote.Block] += p.roster.power(validator)
+			best = max(best, support[vote.Block])
+		case at.After(voter.furthest().Position) && p.inbox.present(validator):
 			outstanding += p.roster.power(validator)
-		} else if vote != nil && !vote.BlockID.IsZero() {
-			support[string(vote.BlockID.Hash)] += p.roster.power(validator)
-			best = max(best, support[string(vote.BlockID.Hash)])
 		}
 	}
 	return best+outstanding < p.roster.quorum
 }
+
+// holdsPolka reports whether this node has a polka of this turn together with its block.
+// The state machine would wait on if it lacked the proposal.
+func (p *pacer) holdsPolka() bool { return p.inbox.valid(p.turn.Height).round() == p.turn.Round }

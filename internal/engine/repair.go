@@ -1,13 +1,14 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
@@ -15,26 +16,32 @@ import (
 
 const (
 	repairTick = 50 * time.Millisecond
-	// A node that has made no progress for stallAfter asks a peer every stallRepeat.
+	// A node whose height is overdue by stallAfter asks a peer every stallRepeat.
 	stallAfter  = 250 * time.Millisecond
 	stallRepeat = 100 * time.Millisecond
 	askTimeout  = 3 * time.Second
 	// A peer that has answered with a forgery is not asked again for this long.
 	liarPause = 10 * time.Second
-	// Likewise one that has voted at a later height, and cannot show how it got there.
+	// Likewise one that has voted at a later height, or locked in a later round, and cannot
+	// show how it got there.
 	boastPause = 2 * time.Second
 	// followerAsks is how many validators a follower waits on at once, so that one
 	// that is slow does not delay it.
 	followerAsks = 2
 )
 
-// repair recovers what pushing has lost. Nothing is ever sent twice unasked, and
-// nothing is relayed: a node that stalls tells a random peer what it has, and is given
-// the rest. So any message that one honest node holds reaches them all, in a number of
-// steps that grows with the logarithm of their count, and in good times it costs nothing.
+// repair gives Tendermint the gossip that its proof of termination assumes: whatever one
+// honest validator has acted on reaches them all. That is a certificate, a valid block, the
+// proposal and votes of the current round, or the furthest vote of each validator.
+//
+// Nothing is ever sent twice unasked, so in good times it costs nothing. A node whose height
+// is overdue tells one peer after another what it has, and is given the rest. News spreads
+// in a number of steps that grows with the logarithm of their count, and at worst in one
+// pass over them.
 type repair struct {
 	*Engine
 	asking sync.WaitGroup
+	order  []int // the other validators, with the one asked longest ago first; it belongs to run
 
 	mu       sync.Mutex
 	busy     map[int]bool
@@ -43,37 +50,67 @@ type repair struct {
 
 func newRepair(e *Engine) *repair {
 	e.network.Serve(wire.AskTopic, newResponder(e).answer)
-	return &repair{Engine: e, busy: map[int]bool{}, notUntil: make([]time.Time, e.roster.size())}
+	return &repair{
+		Engine:   e,
+		order:    slices.DeleteFunc(rand.Perm(e.roster.size()), func(validator int) bool { return mesh.Peer(validator) == e.network.Self() }),
+		busy:     map[int]bool{},
+		notUntil: make([]time.Time, e.roster.size()),
+	}
 }
 
 func (r *repair) run(ctx context.Context) {
 	defer r.asking.Wait()
 	tick := time.NewTicker(repairTick)
 	defer tick.Stop()
+	anyone := func(int) bool { return true }
 	for stallAsked := time.Now(); ; {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
 			return
 		}
+		r.greet(ctx)
 		if r.voter == nil {
 			if r.inFlight() < followerAsks {
-				r.askAny(ctx, func(int) bool { return true })
+				r.askNext(ctx, anyone)
 			}
 			continue
 		}
-		// Those who answer after the quorum may still know of a vote that it did not.
-		for validator := range r.roster.size() {
-			if !r.voter.hasHeard(validator) {
-				r.ask(ctx, validator, true)
-			}
-		}
+		now := time.Now()
 		next := r.store.height() + 1
-		r.askAny(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
-		if now := time.Now(); now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) >= stallAfter || r.Newest() > next) {
+		r.askNext(ctx, r.leaders(next, now))
+		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) >= stallAfter || r.Newest() > next) {
 			stallAsked = now
-			r.askAny(ctx, func(int) bool { return true })
+			r.askNext(ctx, anyone)
+			r.inbox.offerValid()
 		}
+	}
+}
+
+// greet greets every validator whose answer is still wanted.
+func (r *repair) greet(ctx context.Context) {
+	// A validator goes on: those who answer late may know of a vote that the quorum did not.
+	if _, known := r.Current(); known && r.voter == nil {
+		return
+	}
+	recovering := r.voter != nil && r.voter.signer.Record().Recovering
+	for validator := range r.roster.size() {
+		if !r.greeting.hasVouched(validator) || recovering {
+			r.ask(ctx, validator, true)
+		}
+	}
+}
+
+// leaders returns whether a validator's own votes show that it has what this node needs
+// at a height: the certificate, or, once that is overdue, a later valid block.
+func (r *repair) leaders(height format.Height, now time.Time) func(validator int) bool {
+	var voters []Voter
+	if r.inbox.overdue(now) >= stallAfter {
+		voters = r.inbox.voters(height)
+	}
+	valid := r.inbox.valid(height)
+	return func(validator int) bool {
+		return r.inbox.claimsAbove(validator, height) || voters != nil && voters[validator].lockedAfter(valid)
 	}
 }
 
@@ -83,10 +120,11 @@ func (r *repair) inFlight() int {
 	return len(r.busy)
 }
 
-// askAny asks one random validator among those that suit, if there is one.
-func (r *repair) askAny(ctx context.Context, suits func(validator int) bool) {
-	for _, validator := range rand.Perm(r.roster.size()) {
+// askNext asks the validator that was asked longest ago among those that suit, if there is one.
+func (r *repair) askNext(ctx context.Context, suits func(validator int) bool) {
+	for i, validator := range r.order {
 		if suits(validator) && r.ask(ctx, validator, false) {
+			r.order = append(slices.Delete(r.order, i, i+1), validator)
 			return
 		}
 	}
@@ -120,41 +158,43 @@ func (r *repair) call(ctx context.Context, validator int, greeting bool) time.Du
 	r.metrics.asks.Inc()
 	ask := r.standing()
 	ask.Greeting = greeting
-	ahead := !greeting && r.inbox.claimsAbove(validator, ask.Height)
+	ahead := r.inbox.claimsAbove(validator, ask.Height)
+	seen := r.inbox.voters(ask.Height)[validator]
+	// An answer about a height that the inbox has yet to reach could be dropped.
+	shown := seen.furthest().Position
+	shown.Height = 0
+	if r.inbox.view().Height == ask.Height {
+		shown.Height = ask.Height
+	}
+
 	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.AskTopic, ask.Append(nil))
 	if err != nil {
 		return stallRepeat
 	}
-	if err := r.accept(validator, reply); err != nil {
+	answer, err := wire.ParseAnswer(reply)
+	if err == nil {
+		err = r.accept(answer)
+	}
+	if err != nil {
 		r.log.Warn("a peer has answered with a forgery", "validator", r.roster.genesis.Validators[validator].Name, "error", err)
 		return liarPause
 	}
 	if greeting {
-		r.voter.hear(validator)
+		r.greeting.hear(validator, shown, answer.Vouches)
+		return 0
 	}
-	if ahead && r.Newest() < ask.Height {
+	if (ahead || seen.lockedAfter(r.inbox.valid(ask.Height))) && r.Newest() < ask.Height {
 		return boastPause
 	}
 	return 0
 }
 
-func (r *repair) accept(from int, reply []byte) error {
-	answer, err := wire.ParseAnswer(reply)
-	if err != nil {
-		return err
-	}
+// accept passes on what an answer holds, and fails if any of that is forged.
+func (r *repair) accept(answer wire.Answer) error {
 	for _, encoded := range answer.Certificates {
-		c, err := certificate.Parse(encoded)
-		if err != nil {
+		if err := r.acceptCertificate(encoded); err != nil {
 			return err
 		}
-		if !r.ahead.wants(c.Height) {
-			continue
-		}
-		if c, err = r.verifier.Verify(encoded); err != nil {
-			return err
-		}
-		r.Learn(c)
 	}
 	if r.voter == nil {
 		return nil
@@ -165,43 +205,70 @@ func (r *repair) accept(from int, reply []byte) error {
 		}
 		r.voter.witness(s.Position)
 	}
-	for _, tally := range answer.Tallies {
-		if tally.Votes, err = r.news(tally.Votes); err != nil {
-			return err
-		}
-		if len(tally.Votes) > 0 {
-			r.inbox.addTally(from, tally)
-		}
+	if err := r.acceptValid(answer.Valid); err != nil {
+		return err
+	}
+	if err := r.acceptVotes(answer.Votes); err != nil {
+		return err
 	}
 	if answer.Proposal != nil {
-		r.inbox.addProposal(answer.Proposal)
+		return r.inbox.addProposal(answer.Proposal)
 	}
 	return nil
 }
 
-// news returns the votes of a tally that this node lacks, and fails if one is forged.
-// The state machine checks signatures too, but it cannot say whose fault they are,
-// and consensus waits while it does.
-func (r *repair) news(votes []wire.Vote) (unknown []wire.Vote, err error) {
+func (r *repair) acceptCertificate(encoded []byte) error {
+	c, err := certificate.Parse(encoded)
+	if err != nil || !r.ahead.wants(c.Height) {
+		return err
+	}
+	c, err = r.verifier.Verify(encoded)
+	if err == nil {
+		r.Learn(c)
+	}
+	return err
+}
+
+func (r *repair) acceptValid(v *wire.Valid) error {
+	if v == nil || v.Turn().Height <= r.store.height() || v.Turn().Round <= r.inbox.valid(v.Turn().Height).round() {
+		return nil
+	}
+	valid, err := r.roster.checkValid(v)
+	if err != nil {
+		return err
+	}
+	r.witnessAmong(valid.Polka)
+	r.inbox.addValid(valid)
+	return nil
+}
+
+// acceptVotes checks the votes that this node lacks. The state machine checks signatures
+// too, but it cannot say whose fault they are, and consensus waits while it does.
+func (r *repair) acceptVotes(votes []wire.Vote) error {
 	now := r.inbox.view()
-	if votes[0].Height != now.Height {
-		return nil, nil
-	}
-	if len(votes) > r.roster.size() {
-		return nil, errors.New("a tally with more votes than there are validators")
-	}
-	set := now.set(votes[0].Round, votes[0].Step)
+	var news []wire.Vote
 	for _, vote := range votes {
 		if vote.Validator >= r.roster.size() {
-			return nil, errors.New("a tally with a vote by nobody")
+			return errors.New("it shows a vote by nobody")
 		}
-		if held := set.GetByIndex(r.roster.Seat[vote.Validator]); held != nil && bytes.Equal(held.Signature, vote.Signature[:]) {
+		if vote.Height < now.Height || now.holds(r.roster.Seat[vote.Validator], vote.Statement) {
 			continue
 		}
 		if !r.roster.signed(vote.Validator, vote.Statement) {
-			return nil, errors.New("a tally with a forged vote")
+			return errors.New("it shows a forged vote")
 		}
-		unknown = append(unknown, vote)
+		news = append(news, vote)
 	}
-	return unknown, nil
+	r.witnessAmong(news)
+	r.inbox.addRelayed(news)
+	return nil
+}
+
+// witnessAmong looks for this validator's own among checked votes.
+func (r *repair) witnessAmong(votes []wire.Vote) {
+	for _, vote := range votes {
+		if vote.Validator == r.voter.self {
+			r.voter.witness(vote.Position)
+		}
+	}
 }

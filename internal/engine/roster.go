@@ -16,8 +16,11 @@ import (
 type roster struct {
 	*comet.Network
 	genesis *genesis.Genesis
-	quorum  int64
-	ends    []int64 // the power of each validator and all before it
+	quorum  int64 // the least power above two thirds
+	// blocking is the least power without which there is no quorum. It is at least a
+	// third, so some of it is honest.
+	blocking int64
+	ends     []int64 // the power of each validator and all before it
 	// checking is Validators with keys that remember: see [key].
 	checking *types.ValidatorSet
 }
@@ -30,6 +33,7 @@ func newRoster(g *genesis.Genesis) *roster {
 		total += v.Power
 		r.ends = append(r.ends, total)
 	}
+	r.blocking = total - r.quorum + 1
 	return r
 }
 
@@ -60,6 +64,16 @@ func (r *roster) proposer(turn wire.Turn) int {
 }
 
 func (r *roster) signBytes(s signer.Statement) []byte { return wire.SignBytes(r.ChainID, s) }
+
+// weigh returns the power of the validators that meet a condition.
+func (r *roster) weigh(condition func(validator int) bool) (power int64) {
+	for validator := range r.size() {
+		if condition(validator) {
+			power += r.power(validator)
+		}
+	}
+	return power
+}
 
 // signed reports whether a statement bears a validator's signature.
 func (r *roster) signed(validator int, s signer.Statement) bool {

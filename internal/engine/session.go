@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
@@ -20,12 +20,17 @@ import (
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/engine/wire"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/wait"
 )
 
-// eventBuffer lets the state machine announce each vote, to nobody, without waiting for
-// another goroutine to run.
-const eventBuffer = 1024
+const (
+	// eventBuffer lets the state machine announce each vote, to nobody, without waiting for
+	// another goroutine to run.
+	eventBuffer = 1024
+	// maxInFlight bounds the messages in the state machine's queue. That holds 1,000, and
+	// whoever found it full would wait for ever if the state machine then stopped.
+	maxInFlight = 512
+)
 
 // A session is one run of CometBFT's state machine, which can only go from one height
 // to the next. It starts from the tip of the store and ends at a jump.
@@ -33,12 +38,14 @@ type session struct {
 	*Engine
 	ctx   context.Context
 	chain Chain
-	wal   wal
 	pacer *pacer
 
 	machine *consensus.State
 	fire    func(context.Context, timeout)
 	stop    func() // ends the state machine, and waits for it
+
+	inFlight atomic.Int64 // messages and timeouts that the state machine has yet to take
+	taken    wait.Bell
 
 	cancel  context.CancelFunc
 	failMu  sync.Mutex
@@ -49,7 +56,6 @@ type session struct {
 	state    sm.State
 	opened   int64                // the last height that the state machine has entered
 	accepted map[format.Hash]bool // at this height
-	prevoted signer.Position      // by prevoteNow
 	early    early
 }
 
@@ -58,8 +64,8 @@ func (e *Engine) runSession(ctx context.Context, chain Chain) (target *certifica
 	s := &session{
 		Engine:   e,
 		chain:    chain,
-		wal:      wal(filepath.Join(e.dir, "wal", "wal")),
-		pacer:    &pacer{roster: e.roster, inbox: e.inbox, voter: e.voter, probation: probation{roster: e.roster}},
+		pacer:    &pacer{Engine: e, probation: probation{roster: e.roster}},
+		taken:    wait.NewBell(),
 		accepted: map[format.Hash]bool{},
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
@@ -67,13 +73,11 @@ func (e *Engine) runSession(ctx context.Context, chain Chain) (target *certifica
 	if err := s.start(); err != nil {
 		return nil, fmt.Errorf("start consensus: %w", err)
 	}
-	e.replayed.Store(true)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { s.pacer.run(s.ctx, s.fire) })
+	tasks.Go(func() { s.pacer.run(s.ctx) })
+	tasks.Go(s.feed)
 	// After a panic the state machine only logs and returns.
 	tasks.Go(func() { s.machine.Wait(); s.cancel(); s.stop() })
-	// Not waited for: a state machine that stops with a full queue never lets it go.
-	go s.feed()
 
 	for target = e.ahead.await(s.ctx); target != nil && target.Height <= e.store.height()+1; target = e.ahead.await(s.ctx) {
 		if err := s.ingest(target); err != nil {
@@ -103,23 +107,19 @@ func (s *session) fail(err error) {
 }
 
 func (s *session) start() (err error) {
-	// Replaying the log runs the state machine on this goroutine.
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("replay %s: %v", s.wal, cause)
-		}
-	}()
 	if s.state, err = s.roster.stateAfter(s.store.tip()); err != nil {
 		return err
 	}
-	if err := s.wal.reset(s.store.height()); err != nil {
-		return err
-	}
-	settings := config.DefaultConsensusConfig()
-	settings.SetWalFile(string(s.wal))
 	logger, pool, blocks, offences := cometLogger{s}, new(mempool.NopMempool), blockStore{session: s}, evidencePool{session: s}
 	executor := sm.NewBlockExecutor(stateStore{session: s}, logger, application{session: s}, pool, offences, blocks)
-	s.machine = consensus.NewState(settings, s.state, executor, blocks, pool, offences)
+	s.machine = consensus.NewState(config.DefaultConsensusConfig(), s.state, executor, blocks, pool, offences)
+	taken := func() {
+		s.inFlight.Add(-1)
+		s.taken.Ring()
+	}
+	if err := setLog(s.machine, noLog{taken}); err != nil {
+		return err
+	}
 
 	ticker := newTicker(consensus.TimeoutTicker.ScheduleTimeout, s.schedule)
 	s.fire = ticker.fire
@@ -147,7 +147,8 @@ func (s *session) start() (err error) {
 }
 
 // schedule is called for every timeout that the state machine sets. It sets one on
-// entering each height and each round, before it looks at who proposes there.
+// entering each height and each round, before it looks at who proposes there. The others
+// only show that votes have come: the pacer has its own rules for when they start.
 func (s *session) schedule(next timeout) {
 	if next.Step == cstypes.RoundStepNewHeight && next.Height > s.opened {
 		s.opened = next.Height
@@ -157,8 +158,9 @@ func (s *session) schedule(next timeout) {
 		now, validators := s.view(), s.machine.Validators
 		validators.Proposer = validators.Validators[s.roster.Seat[s.roster.proposer(now.Turn)]]
 		s.inbox.advance(now)
+		s.pacer.enter(now.Turn, next.Step)
 	}
-	s.pacer.schedule(next)
+	s.inbox.news.Ring()
 }
 
 // view may be called only from the state machine's callbacks.
@@ -166,25 +168,54 @@ func (s *session) view() view {
 	return view{wire.Turn{Height: format.Height(s.machine.Height), Round: int(s.machine.Round)}, s.machine.Votes}
 }
 
-// feed moves messages from the inbox to the state machine. These methods only queue
-// them, and their errors are always nil.
+// feed moves deliveries from the inbox to the state machine, in order.
 func (s *session) feed() {
-	for s.ctx.Err() == nil {
+	for {
 		for _, d := range s.inbox.take() {
-			if s.ctx.Err() != nil {
+			if !s.deliver(d) {
 				return
-			}
-			if d.vote != nil {
-				_, _ = s.machine.AddVote(d.vote, d.from)
-			} else {
-				_ = s.machine.SetProposalAndBlock(wire.ToProposal(d.proposal.Statement), nil, d.proposal.parts, d.from)
 			}
 		}
 		select {
 		case <-s.inbox.queued:
 		case <-s.ctx.Done():
+			return
 		}
 	}
+}
+
+// deliver returns false once the session has ended.
+//
+// The state machine has one queue for messages and another for timeouts, and chooses
+// between them at random. So a timeout is kept back until the messages before it have been
+// taken: it must not end a round that the votes behind a slow Chain have already decided.
+func (s *session) deliver(d delivery) bool {
+	limit := int64(maxInFlight)
+	if d.timeout != nil {
+		limit = 1
+	}
+	for s.inFlight.Load() >= limit {
+		select {
+		case <-s.taken:
+		case <-s.ctx.Done():
+			return false
+		}
+	}
+	s.inFlight.Add(1)
+	// These methods only queue a message, and their errors are always nil. An empty name
+	// for its source would mark it as the state machine's own.
+	const source = "inbox"
+	switch {
+	case d.vote != nil:
+		_, _ = s.machine.AddVote(d.vote, source)
+	case d.proposal != nil:
+		_ = s.machine.SetProposal(d.proposal, source)
+	case d.part != nil:
+		_ = s.machine.AddProposalBlockPart(d.part.Height, d.part.Round, d.part.Part, source)
+	default:
+		s.fire(s.ctx, *d.timeout)
+	}
+	return true
 }
 
 // ingest ends the current height with a peer's certificate.

@@ -3,13 +3,15 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"log/slog"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
@@ -24,6 +26,7 @@ import (
 // This file stands in for the parts of a CometBFT node that its state machine expects
 // around it. Where a type embeds a nil interface, the methods that it leaves out are
 // never called by the version in go.mod; a call would end consensus with an error.
+// docs/cometbft.md lists every such use of its internals, with the test that guards it.
 
 // blockStore keeps certificates in place of blocks.
 type blockStore struct {
@@ -66,14 +69,7 @@ func (s *session) save(block *types.Block, commit *types.Commit) error {
 		s.metrics.decide.Observe(time.Since(arrival).Seconds())
 	}
 	s.compareCommit(block.LastCommit)
-	// Until the certificate is on the disk, the log stands in for it.
-	if renamed, err := s.wal.renamed(); err != nil || len(renamed) == 0 {
-		return err
-	}
-	if err := s.store.settle(); err != nil {
-		return err
-	}
-	return s.wal.dropRenamed()
+	return nil
 }
 
 // compareCommit catches a validator that sent the proposer one precommit and this node
@@ -133,9 +129,44 @@ func (s emptySwitch) Peers() p2p.IPeerSet       { return s.nobody }
 func (emptySwitch) BroadcastAsync(p2p.Envelope) {}
 func (emptySwitch) TryBroadcast(p2p.Envelope)   {}
 
-// cometLogger watches CometBFT's log for the two failures that it reports nowhere else:
-// a panic, and an error from the disk. Its other errors are mostly peers' faults, which
-// must not let a peer fill this node's log.
+// noLog stands in for CometBFT's write-ahead log, and keeps nothing. A replay of that log
+// does not always lead to the state that wrote it, so the engine keeps what a restart needs
+// by itself: see [justification].
+//
+// The state machine writes each message and timeout to its log just before acting on it,
+// which tells the [session] that it has been taken from its queue.
+type noLog struct{ taken func() }
+
+func (l noLog) Write(entry consensus.WALMessage) error {
+	if _, isStep := entry.(types.EventDataRoundState); !isStep {
+		l.taken()
+	}
+	return nil
+}
+
+func (noLog) WriteSync(consensus.WALMessage) error { return nil }
+func (noLog) FlushAndSync() error                  { return nil }
+func (noLog) Start() error                         { return nil }
+func (noLog) Stop() error                          { return nil }
+func (noLog) Wait()                                {}
+
+func (noLog) SearchForEndHeight(int64, *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	return nil, false, nil
+}
+
+// setLog gives a state machine its log before it starts, as CometBFT's own tests do.
+// The interface is public, but there is no setter for the field.
+func setLog(machine *consensus.State, log consensus.WAL) error {
+	field := reflect.ValueOf(machine).Elem().FieldByName("wal")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[consensus.WAL]() {
+		return errors.New("this version of CometBFT has no field for its log")
+	}
+	*(*consensus.WAL)(field.Addr().UnsafePointer()) = log
+	return nil
+}
+
+// cometLogger watches CometBFT's log for a panic, which it reports nowhere else. Its other
+// errors are mostly peers' faults, which must not let a peer fill this node's log.
 type cometLogger struct{ session *session }
 
 func (cometLogger) Debug(string, ...any)          {}
@@ -149,14 +180,11 @@ func (l cometLogger) Error(text string, kv ...any) {
 	if i := slices.IndexFunc(kv, func(value any) bool { _, ok := value.(error); return ok }); i >= 0 {
 		cause = kv[i].(error)
 	}
-	var diskError *fs.PathError
 	switch {
 	case errors.Is(cause, errSignedElsewhere):
 	case strings.HasPrefix(text, "CONSENSUS FAILURE"):
 		s.log.Error("consensus has failed", kv...)
 		s.fail(fmt.Errorf("consensus failure: %v", kv[1]))
-	case errors.As(cause, &diskError) && !errors.Is(cause, fs.ErrNotExist):
-		s.fail(fmt.Errorf("%s: %w", text, cause))
 	case s.log.Enabled(s.ctx, slog.LevelDebug):
 		s.log.Debug("cometbft: "+text, "error", cause)
 	}

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"maps"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
@@ -36,14 +36,15 @@ const (
 // Every start begins a new file, so a torn record is never followed by a good one.
 // Whatever cannot be read is simply not held: peers have it.
 type store struct {
+	fs  vfs.FS
 	dir string
 
 	// These belong to the one goroutine at a time that appends.
 	files   []storeFile
-	handle  *os.File      // of the last file, if this run began it
+	handle  vfs.File      // of the last file, if this run began it
 	records int           // in that file
-	syncing chan error    // nil unless the last append is yet to be settled
-	floor   format.Height // files that end below it go when that append is settled
+	syncing chan error    // nil unless the last append is yet to be synced
+	floor   format.Height // files that end below it go when that append is synced
 
 	mu       sync.Mutex
 	held     map[format.Height]*certificate.Certificate
@@ -57,17 +58,18 @@ type storeFile struct {
 	last format.Height
 }
 
-func openStore(dir string) (*store, error) {
-	s := &store{dir: dir, held: map[format.Height]*certificate.Certificate{}}
-	if err := durable.MakeDir(dir); err != nil {
+func openStore(fs vfs.FS, dir string) (*store, error) {
+	s := &store{fs: fs, dir: dir, held: map[format.Height]*certificate.Certificate{}}
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(dir)
+	names, err := fs.List(dir)
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		if err := s.load(filepath.Join(dir, entry.Name())); err != nil {
+	slices.Sort(names)
+	for _, name := range names {
+		if err := s.load(fs.PathJoin(dir, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -75,13 +77,8 @@ func openStore(dir string) (*store, error) {
 }
 
 func (s *store) load(path string) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	data, err := durable.ReadFile(s.fs, path)
 	if err != nil {
-		return err
-	}
-	data, err := io.ReadAll(file)
-	// What a killed process wrote may be readable and not yet on the disk.
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	var last format.Height
@@ -89,7 +86,7 @@ func (s *store) load(path string) error {
 		s.held[c.Height], last = c, c.Height
 	}
 	if last == 0 {
-		return os.Remove(path)
+		return s.fs.Remove(path)
 	}
 	s.files, s.top = append(s.files, storeFile{path, last}), max(s.top, last)
 	return nil
@@ -115,7 +112,7 @@ func readRecord(data []byte) (c *certificate.Certificate, rest []byte) {
 // Readers need not wait for that: a quorum has synced its precommits, so after any
 // crash the same manifest is decided again.
 func (s *store) append(c *certificate.Certificate) error {
-	if err := s.settle(); err != nil {
+	if err := s.sync(); err != nil {
 		return err
 	}
 	if s.handle == nil || s.records == fileRecords {
@@ -136,8 +133,8 @@ func (s *store) append(c *certificate.Certificate) error {
 	return nil
 }
 
-// settle returns once the tip is durable, and deletes the files that are no longer needed.
-func (s *store) settle() error {
+// sync returns once the tip is durable, and deletes the files that are no longer needed.
+func (s *store) sync() error {
 	if s.syncing == nil {
 		return nil
 	}
@@ -146,7 +143,7 @@ func (s *store) settle() error {
 		return err
 	}
 	for ; s.files[0].last < s.floor; s.files = s.files[1:] {
-		if err := os.Remove(s.files[0].path); err != nil {
+		if err := s.fs.Remove(s.files[0].path); err != nil {
 			return err
 		}
 	}
@@ -157,13 +154,13 @@ func (s *store) beginFile(first format.Height) error {
 	if err := s.close(); err != nil {
 		return err
 	}
-	path := filepath.Join(s.dir, fmt.Sprintf("%020d", first))
-	handle, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	path := s.fs.PathJoin(s.dir, fmt.Sprintf("%020d", first))
+	handle, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	s.handle, s.records, s.files = handle, 0, append(s.files, storeFile{path: path})
-	return durable.SyncDir(s.dir)
+	return durable.SyncDir(s.fs, s.dir)
 }
 
 // publish makes c the tip, and forgets all below the height that it returns.
@@ -185,7 +182,7 @@ func (s *store) close() error {
 	}
 	handle := s.handle
 	s.handle = nil
-	return errors.Join(s.settle(), handle.Close())
+	return errors.Join(s.sync(), handle.Close())
 }
 
 func (s *store) release(height format.Height) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
 	"tidewater.example/megablock/internal/wait"
@@ -24,29 +22,24 @@ const (
 	maxIntents = 8
 	// gatePoll is how often a waiting statement is tried again.
 	gatePoll = 20 * time.Millisecond
-	// blindHeights is how far above the newest certificate of a quorum a key may have
-	// voted. To vote at h+2 it saw a quorum precommit h+1. They had all decided h, and
-	// one of them is honest and part of any other quorum.
-	blindHeights = 2
 )
 
 // An intent is a statement that the state machine wants to make.
 type intent struct {
 	signer.Statement
-	view    view   // at the time
-	content []byte // a proposal's block
+	view    view        // at the time
+	content []byte      // a proposal's block
+	polka   wire.Polka  // a proposal's, if it has a valid round
+	valid   *validBlock // what justifies a precommit for a block
 }
 
 // The voter signs intents in order, when it is safe to, and sends them to everyone,
 // this node included.
 //
-// The state machine never asks twice for a vote that was refused, and can then wait
-// for it for ever. So the voter refuses none. It keeps them until its gate opens, and
-// to the algorithm a vote that is signed late is only a slow message.
-//
-// After a start the gate stays shut until more than two thirds of the power have
-// answered a greeting. If the signer's record is lost, or the answers show a signature
-// that it does not know of, the key abstains from every height where it may have voted.
+// The state machine never asks twice for a vote that was refused. So the voter keeps
+// them until its gate opens, and to the algorithm a vote that is signed late is only a
+// slow message. After a start the gate stays shut until the [greeting] has ended, and
+// for as long as the signer's record is lost.
 type voter struct {
 	engine *Engine
 	self   int
@@ -54,35 +47,57 @@ type voter struct {
 	chain  atomic.Pointer[Chain]
 	wake   wait.Bell
 
-	mu         sync.Mutex
-	intents    []*intent
-	heard      []bool // by validator
-	heardPower int64
-	// unknown is the latest position at which the key has signed behind the signer's back.
-	unknown signer.Position
-	// vetted says that what has been heard is reflected in the signer's record.
-	vetted  bool
-	abstain format.Height
+	// These belong to the voter's goroutine.
+	justification *justification
+	blindThrough  format.Height // above it the key has surely not signed; zero until known
+
+	mu       sync.Mutex
+	intents  []*intent
+	obstacle string // what keeps a lost record from being restored
 }
 
-func openVoter(e *Engine, key crypto.Signer, file string) (*voter, error) {
-	self, validators := int(e.network.Self()), e.roster.genesis.Validators
-	if self >= len(validators) || !ed25519.PublicKey(validators[self].ConsensusKey[:]).Equal(key.Public()) {
+func openVoter(e *Engine, config Config) (*voter, error) {
+	self := int(e.network.Self())
+	validators := e.roster.genesis.Validators
+	if self >= len(validators) || !ed25519.PublicKey(validators[self].ConsensusKey[:]).Equal(config.Key.Public()) {
 		return nil, errors.New("the consensus key is not the one that the genesis gives this node")
 	}
-	s, err := signer.Open(file, key, e.roster.signBytes)
+	s, err := signer.Open(config.FS, config.SignerDir, config.Key, e.roster.signBytes)
 	if err != nil {
 		return nil, err
 	}
-	v := &voter{engine: e, self: self, signer: s, wake: wait.NewBell(), heard: make([]bool, len(validators))}
+	j, err := openJustification(config.FS, config.FS.PathJoin(config.SignerDir, "justification"))
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return &voter{engine: e, self: self, signer: s, justification: j, wake: wait.NewBell()}, nil
+}
+
+func (v *voter) close() error { return errors.Join(v.signer.Close(), v.justification.register.Close()) }
+
+// recall gives a new inbox what this validator had committed itself to before the restart.
+func (v *voter) recall() error {
+	e := v.engine
+	if saved := v.justification.valid; saved != nil {
+		valid, err := e.roster.checkValid(saved)
+		if err != nil {
+			return fmt.Errorf("the signer's directory does not belong to this genesis: %w", err)
+		}
+		e.inbox.addValid(valid)
+	}
+	record := v.signer.Record()
+	for _, vote := range []signer.Statement{record.Lock, record.Signed[signer.Prevote], record.Signed[signer.Precommit]} {
+		if vote.Height > e.store.height() && vote.HasSignature() {
+			e.inbox.addVote(v.self, vote)
+		}
+	}
 	// The last votes may have been saved and never sent.
-	for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
-		if last := s.Record().Signed[step]; last.Height > e.store.height() {
+	for _, last := range record.Signed[signer.Prevote:] {
+		if last.Height > e.store.height() {
 			v.intend(&intent{Statement: last})
 		}
 	}
-	v.hear(self)
-	return v, nil
+	return nil
 }
 
 // intend queues a statement, and does not block.
@@ -93,59 +108,16 @@ func (v *voter) intend(i *intent) {
 	v.wake.Ring()
 }
 
-// hear records that a validator has answered the greeting. The caller has already
-// passed on the certificate and the statement in the answer.
-func (v *voter) hear(validator int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if !v.heard[validator] {
-		v.heard[validator] = true
-		v.heardPower += v.engine.roster.power(validator)
-		v.wake.Ring()
-	}
-}
-
-func (v *voter) hasHeard(validator int) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.heard[validator]
-}
-
-func (v *voter) greeted() bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.heardPower >= v.engine.roster.quorum
-}
-
-// witness takes a position at which the key has provably signed.
-func (v *voter) witness(position signer.Position) {
-	if record := v.signer.Record(); position.Height <= record.Abstain || !position.After(record.Last()) {
-		return
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if position.After(v.unknown) {
-		v.unknown, v.vetted = position, false
-		v.wake.Ring()
-	}
-}
-
-func (v *voter) witnessCertificate(c *certificate.Certificate) {
-	if slices.Contains(c.Signers, v.self) {
-		v.witness(signer.Position{Height: c.Height, Round: c.Round, Step: signer.Precommit})
-	}
-}
-
 // objection returns why this validator may not sign at a height now, or "".
 func (v *voter) objection(height format.Height) string {
-	v.mu.Lock()
-	vetted, abstain := v.vetted, v.abstain
-	v.mu.Unlock()
-	switch chain := v.chain.Load(); {
-	case !vetted:
+	_, greeted := v.engine.Current()
+	switch record, chain := v.signer.Record(), v.chain.Load(); {
+	case record.Lost || record.Recovering:
+		return v.whyLost()
+	case height <= record.Abstain:
+		return fmt.Sprintf("the signer's record was missing or out of date, so the key abstains through height %d", record.Abstain)
+	case !greeted:
 		return "waiting to hear from validators with more than two thirds of the power"
-	case height <= abstain:
-		return fmt.Sprintf("the signer's file was missing or out of date, so the key abstains through height %d", abstain)
 	case !v.signer.Connected():
 		return "the remote signer is not connected, or has just refused"
 	case height < v.engine.Newest():
@@ -156,51 +128,42 @@ func (v *voter) objection(height format.Height) string {
 	return ""
 }
 
-// vet opens the gate once a quorum has been heard, and deals with what they showed.
-func (v *voter) vet() error {
-	v.mu.Lock()
-	due, unknown := !v.vetted && v.heardPower >= v.engine.roster.quorum, v.unknown
-	v.mu.Unlock()
-	if !due {
-		return nil
-	}
-	if record := v.signer.Record(); record.Lost || unknown.Height > record.Abstain {
-		through := max(v.engine.Newest()+blindHeights, unknown.Height)
-		if err := v.signer.Abstain(through); err != nil {
+func (v *voter) run(ctx context.Context) error {
+	for {
+		waiting, err := v.work()
+		if err != nil {
 			return err
 		}
-		v.engine.log.Warn("the signer's file is missing or out of date, or its key runs twice, so this validator abstains for now",
-			"through", through, "missing", record.Lost, "recorded", record.Last(), "witnessed", unknown)
-	}
-	abstain := v.signer.Record().Abstain
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.vetted, v.abstain = v.unknown == unknown, abstain
-	return nil
-}
-
-func (v *voter) run(ctx context.Context) error {
-	for retry := (<-chan time.Time)(nil); ; {
+		var retry <-chan time.Time
+		if waiting {
+			retry = time.After(gatePoll)
+		}
 		select {
 		case <-v.wake:
 		case <-retry:
 		case <-ctx.Done():
 			return nil
 		}
-		if err := v.vet(); err != nil {
-			return err
-		}
-		retry = nil
-		for i := v.first(); i != nil && retry == nil; i = v.first() {
-			if done, err := v.attempt(i); err != nil {
-				return err
-			} else if done {
-				v.forget(i)
-			} else {
-				retry = time.After(gatePoll)
-			}
-		}
 	}
+}
+
+// work does all that can be done now, and reports whether something is left waiting.
+func (v *voter) work() (waiting bool, err error) {
+	// The next signature will need this, so it is saved while the proposal is on its way.
+	if err := v.justification.cover(v.engine.store.tip(), nil); err != nil {
+		return false, err
+	}
+	if err := v.restore(); err != nil {
+		return false, err
+	}
+	for i := v.first(); i != nil; i = v.first() {
+		if done, err := v.attempt(i); err != nil || !done {
+			return true, err
+		}
+		v.forget(i)
+	}
+	record := v.signer.Record()
+	return record.Lost || record.Recovering, nil
 }
 
 func (v *voter) first() *intent {
@@ -224,14 +187,13 @@ func (v *voter) attempt(i *intent) (done bool, err error) {
 	if i.Height < v.engine.Newest() {
 		return true, nil
 	}
-	// What can never be signed must not hold up the first height that can be.
-	sent, done := false, i.Height <= v.signer.Record().Abstain
-	if v.objection(i.Height) == "" {
-		began := time.Now()
-		said, err := v.signer.Sign(i.Statement, v.released(i))
+	// What can never be signed must not hold up the first statement that can be.
+	done = v.signer.Record().Bars(i.Position)
+	sent := false
+	if !done && v.objection(i.Height) == "" {
+		said, err := v.sign(i)
 		switch {
 		case err == nil:
-			v.engine.metrics.sign.Observe(time.Since(began).Seconds())
 			sent = v.send(i, said)
 		case errors.Is(err, signer.ErrDisk):
 			return false, err
@@ -247,6 +209,18 @@ func (v *voter) attempt(i *intent) (done bool, err error) {
 	return done || sent || i.Step == signer.Propose, nil
 }
 
+func (v *voter) sign(i *intent) (signer.Statement, error) {
+	began := time.Now()
+	if err := v.justification.cover(v.engine.store.tip(), i.valid); err != nil {
+		return signer.Statement{}, fmt.Errorf("%w: %w", signer.ErrDisk, err)
+	}
+	said, err := v.signer.Sign(i.Statement, v.released(i))
+	if err == nil {
+		v.engine.metrics.sign.Observe(time.Since(began).Seconds())
+	}
+	return said, err
+}
+
 // released reports whether a polka has freed the signer from its lock.
 func (v *voter) released(i *intent) bool {
 	lock := v.signer.Record().Lock
@@ -258,21 +232,24 @@ func (v *voter) released(i *intent) bool {
 	return false
 }
 
-// send fails for a proposal of another block than intended, signed before a restart.
+// send fails for another proposal than intended, which was signed before a restart.
 func (v *voter) send(i *intent, said signer.Statement) bool {
 	e := v.engine
 	e.metrics.lastSigned.Set(float64(said.Height))
+	e.inbox.witness(v.self, said)
 	if said.Step != signer.Propose {
 		e.network.Broadcast(wire.VoteTopic, said.Append(nil))
 		e.inbox.addVote(v.self, said)
 		return true
 	}
-	if said.Block != i.Block {
+	if said.Block != i.Block || said.ValidRound != i.ValidRound {
 		return false
 	}
-	p := &wire.Proposal{Statement: said, Content: i.content}
+	p := &wire.Proposal{Statement: said, Content: i.content, Polka: i.polka}
 	e.network.Broadcast(wire.ProposalTopic, p.Append(nil))
-	e.inbox.addProposal(p)
+	if err := e.inbox.addProposal(p); err != nil {
+		e.log.Error("this validator's own proposal is not well formed", "position", said.Position, "error", err)
+	}
 	return true
 }
 

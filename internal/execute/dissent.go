@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/durable"
 )
@@ -54,10 +56,10 @@ func (a *application) saveDissent(height format.Height) error {
 		// Should a power loss undo this, the copy only proves itself once more.
 		return os.Remove(a.dissentFile())
 	}
-	if err := durable.MakeDir(filepath.Dir(a.dissentFile())); err != nil {
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(a.dissentFile())); err != nil {
 		return err
 	}
-	return durable.ReplaceFile(a.dissentFile(), strconv.AppendUint(nil, uint64(height), 10))
+	return durable.ReplaceFile(vfs.Default, a.dissentFile(), strconv.AppendUint(nil, uint64(height), 10))
 }
 
 // loadDissent resumes a dissent from before the node's start.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/config"
@@ -135,5 +137,5 @@ func (s *settings) claimData() error {
 			return err
 		}
 	}
-	return errors.Join(durable.SyncDir(string(s.data)), durable.SyncDir(filepath.Dir(string(s.data))))
+	return errors.Join(durable.SyncDir(vfs.Default, string(s.data)), durable.SyncDir(vfs.Default, filepath.Dir(string(s.data))))
 }

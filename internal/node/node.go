@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -201,7 +200,8 @@ func (n *node) assemble() error {
 		if err != nil {
 			return err
 		}
-		engineConfig.Key, engineConfig.SignerFile = key, filepath.Join(n.signerDir, "record")
+		engineConfig.Key = key
+		engineConfig.SignerDir = n.signerDir
 	}
 	consensus, err := engine.New(engineConfig)
 	if err != nil {

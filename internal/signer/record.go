@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"math"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
@@ -11,22 +12,36 @@ import (
 var (
 	// ErrPast means that the key has signed at a later position.
 	ErrPast = errors.New("the key has already signed later")
-	// ErrAbstaining means that the key may have signed at this height without
+	// ErrAbstaining means that the key may have signed at this position without
 	// this record knowing.
-	ErrAbstaining = errors.New("the key may already have signed at this height")
+	ErrAbstaining = errors.New("the key may already have signed here")
 )
 
 // A Record is all that a signer remembers.
+//
+// Unless it is lost, every position at which the key has ever signed is either
+// barred, or not after [Record.Last].
 type Record struct {
 	// Lost says that the key may have signed anything at all. It ends with
-	// [Signer.Abstain].
+	// [Signer.Abstain] or [Signer.Resume].
 	Lost bool
-	// Abstain is the height up to which nothing is signed.
+	// Witnessed is the latest position at which the key is known to have signed behind
+	// the back of this record. It is zero unless the record is lost.
+	Witnessed Position
+	// Recovering says that the operator has called [Recover], and Gone is its argument. It
+	// outlasts Lost: until [Signer.Relock] the key may have a lock that the record lacks.
+	Recovering bool
+	Gone       []int
+
+	// Abstain is the height up to which every position is barred.
 	Abstain format.Height
+	// BarredRounds is how many rounds are barred at each of the two heights after that.
+	BarredRounds [2]int
+
 	// Signed holds the last statement of each step. One without a signature was put
 	// to a [Remote], whose reply has not come.
 	Signed [stepCount]Statement
-	// Lock is the last precommit for a block.
+	// Lock is the last precommit for a block. After [Signer.Relock] it has no signature.
 	Lock Statement
 }
 
@@ -40,13 +55,41 @@ func (r *Record) Last() (last Position) {
 	return last
 }
 
+// FirstRound returns the earliest round of a height in which the key can still sign.
+func (r *Record) FirstRound(height format.Height) int {
+	if last := r.Last(); last.Height == height {
+		return max(last.Round, r.barredRounds(height))
+	}
+	return r.barredRounds(height)
+}
+
+func (r *Record) barredRounds(height format.Height) int {
+	if height <= r.Abstain || height > r.Abstain+format.Height(len(r.BarredRounds)) {
+		return 0
+	}
+	return r.BarredRounds[height-r.Abstain-1]
+}
+
+// Bars reports whether the key will never sign at a position, because it may have done
+// so before an earlier record was lost.
+func (r *Record) Bars(p Position) bool {
+	return p.Height <= r.Abstain || p.Round < r.barredRounds(p.Height)
+}
+
+// explains reports whether a signature at a position would be no news to the record.
+func (r *Record) explains(p Position) bool {
+	return r.Bars(p) || !p.After(r.Last()) || !p.After(r.Witnessed)
+}
+
 // decide returns what the key may say where it is asked to say want, and whether
 // it has said so before. The rules are those of [Signer.Sign].
 func (r *Record) decide(want Statement, released bool) (say Statement, repeat bool, err error) {
 	switch before := r.Signed[want.Step]; {
-	case r.Lost || want.Height <= r.Abstain:
+	case r.Lost || r.Bars(want.Position):
 		return Statement{}, false, ErrAbstaining
-	case before.Position == want.Position && (before.signed() || before.Position == r.Last()):
+	case r.Recovering && (want.Step != Precommit || !want.Block.IsNil()):
+		return Statement{}, false, ErrAbstaining
+	case before.Position == want.Position && (before.HasSignature() || before.Position == r.Last()):
 		return before, true, nil
 	case !want.After(r.Last()):
 		return Statement{}, false, ErrPast
@@ -66,8 +109,34 @@ func (r Record) with(s Statement) Record {
 	return r
 }
 
-func (r *Record) append(b []byte) []byte {
+// resumed returns the record after [Signer.Resume].
+func (r *Record) resumed(height format.Height, barredRounds [2]int) (Record, error) {
+	if max(r.Abstain, r.Last().Height, r.Witnessed.Height) >= height+format.Height(len(barredRounds)) {
+		return Record{}, ErrPast
+	}
+	for i := range barredRounds {
+		at := height + format.Height(i)
+		barredRounds[i] = max(barredRounds[i], r.barredRounds(at))
+		for _, known := range []Position{r.Last(), r.Witnessed} {
+			if known.Height == at {
+				barredRounds[i] = max(barredRounds[i], known.Round+1)
+			}
+		}
+	}
+	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock}, nil
+}
+
+const tagRecord = 'V'
+
+func (r *Record) encode() []byte {
+	b := codec.AppendBool([]byte{tagRecord}, r.Lost)
+	b = r.Witnessed.append(b)
+	b = codec.AppendBool(b, r.Recovering)
+	b = codec.AppendList(b, r.Gone, func(validator int, b []byte) []byte { return codec.AppendUint(b, validator) })
 	b = codec.AppendUint(b, r.Abstain)
+	for _, rounds := range r.BarredRounds {
+		b = codec.AppendUint(b, rounds)
+	}
 	for _, s := range r.Signed {
 		b = s.Append(b)
 	}
@@ -75,7 +144,17 @@ func (r *Record) append(b []byte) []byte {
 }
 
 func readRecord(r *codec.Reader) (record Record) {
+	r.Tag(tagRecord, "a signer's record")
+	record.Lost = r.Bool()
+	record.Witnessed = readPosition(r)
+	record.Recovering = r.Bool()
+	record.Gone = codec.List(r, format.MaxValidators, 1, "validators", func(r *codec.Reader) int {
+		return r.Int(format.MaxValidators-1, "validator")
+	})
 	record.Abstain = format.Height(r.Uint())
+	for i := range record.BarredRounds {
+		record.BarredRounds[i] = r.Int(math.MaxInt32, "rounds")
+	}
 	for i := range record.Signed {
 		record.Signed[i] = ReadStatement(r)
 	}

@@ -3,6 +3,7 @@ package signer
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 )
 
 var (
@@ -36,12 +38,15 @@ func check(t failer, err error) {
 
 func create(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "data", "signer")
-	check(t, Create(path))
+	check(t, Create(nil, path))
 	return path
 }
 
+// file returns the path of one of a record's two files.
+func file(dir string, i int) string { return filepath.Join(dir, fmt.Sprint("record.", i)) }
+
 func open(t *testing.T, path string) *Signer {
-	s, err := Open(path, key, signBytes)
+	s, err := Open(nil, path, key, signBytes)
 	check(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
@@ -85,18 +90,23 @@ func TestRules(t *testing.T) {
 }
 
 func TestCreateNeverReplaces(t *testing.T) {
-	if err := Create(create(t)); !errors.Is(err, os.ErrExist) {
+	if err := Create(nil, create(t)); !errors.Is(err, os.ErrExist) {
 		t.Errorf("error %v", err)
 	}
 }
 
 func TestLostRecord(t *testing.T) {
 	for name, lose := range map[string]func(path string) error{
-		"deleted":   func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
-		"cut short": func(path string) error { return os.Truncate(path, pageBytes+1) },
-		"zeroed":    func(path string) error { return os.WriteFile(path, make([]byte, 2*pageBytes), 0o600) },
+		"deleted":           func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"one file deleted":  func(path string) error { return os.Remove(file(path, 0)) },
+		"the other emptied": func(path string) error { return os.Truncate(file(path, 1), 0) },
+		"zeroed": func(path string) error {
+			return errors.Join(os.WriteFile(file(path, 0), make([]byte, 1024), 0o600), os.WriteFile(file(path, 1), make([]byte, 1024), 0o600))
+		},
 	} {
 		path := create(t)
+		_, err := open(t, path).Sign(statement(2, 0, Prevote, blocks[1]), false)
+		check(t, err)
 		check(t, lose(path))
 		expect := func(height format.Height, want error) {
 			t.Helper()
@@ -164,7 +174,7 @@ func TestARemoteIsNeverAskedToEquivocate(t *testing.T) {
 		{want: statement(5, 0, Precommit, none), block: a},
 		{want: statement(5, 1, Prevote, none), block: a},
 	} {
-		s, err := Open(path, remote, signBytes) // each after a restart
+		s, err := Open(nil, path, remote, signBytes) // each after a restart
 		check(t, err)
 		remote.mute = c.mute
 		got, err := s.Sign(c.want, false)
@@ -190,15 +200,15 @@ func TestNeverSignsTwice(t *testing.T) {
 			want := statement(
 				format.Height(1+i/8), rapid.IntRange(0, 1+i/4).Draw(r, "round"),
 				Step(rapid.IntRange(0, 2).Draw(r, "step")), rapid.SampledFrom(blocks).Draw(r, "block"))
-			before, err := os.ReadFile(path)
-			check(r, err)
+			before := [2][]byte{must.Get(os.ReadFile(file(path, 0))), must.Get(os.ReadFile(file(path, 1)))}
 			got, refusal := s.Sign(want, false)
 			if rapid.IntRange(0, 3).Draw(r, "crash") == 0 {
-				after, err := os.ReadFile(path)
-				check(r, err)
-				from := rapid.IntRange(0, 1).Draw(r, "page")*pageBytes + rapid.IntRange(0, 600).Draw(r, "tear")
-				copy(after[from:], before[from:])
-				check(r, os.WriteFile(path, after, 0o600))
+				for i, old := range before {
+					after := must.Get(os.ReadFile(file(path, i)))
+					tear := min(rapid.IntRange(0, 700).Draw(r, "tear"), len(after))
+					torn := append(after[:tear], old[min(tear, len(old)):]...)
+					check(r, os.WriteFile(file(path, i), torn, 0o600))
+				}
 				if s = open(t, path); s.Record().Lost {
 					r.Fatal("a torn write has lost the record")
 				}
@@ -213,8 +223,8 @@ func TestNeverSignsTwice(t *testing.T) {
 
 func BenchmarkSign(b *testing.B) {
 	path := filepath.Join(b.TempDir(), "signer")
-	check(b, Create(path))
-	s, err := Open(path, key, signBytes)
+	check(b, Create(nil, path))
+	s, err := Open(nil, path, key, signBytes)
 	check(b, err)
 	defer s.Close()
 	for height := format.Height(1); b.Loop(); height++ {

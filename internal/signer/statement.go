@@ -39,6 +39,18 @@ func (p Position) String() string {
 	return fmt.Sprintf("%v at height %d, round %d", p.Step, p.Height, p.Round)
 }
 
+func (p Position) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, p.Height), p.Round), p.Step)
+}
+
+func readPosition(r *codec.Reader) Position {
+	return Position{
+		Height: format.Height(r.Int(math.MaxInt-1, "height")),
+		Round:  r.Int(math.MaxInt32-1, "round"),
+		Step:   Step(r.Int(int(Precommit), "step")),
+	}
+}
+
 // A Block names a block by the hash of its header and by the parts that it is
 // sent in. A vote for the zero Block is a nil vote.
 type Block struct {
@@ -78,15 +90,16 @@ type Statement struct {
 	Signature  [ed25519.SignatureSize]byte
 }
 
-func (s Statement) signed() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
+// HasSignature reports whether s has been signed. It checks nothing.
+func (s Statement) HasSignature() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
 
 // MaxStatementBytes bounds the encoding of a statement.
 const MaxStatementBytes = 176
 
 // Append appends the encoding of s.
 func (s Statement) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Height), s.Round), s.Step)
-	if b = s.Block.Append(b); s.Step == Propose {
+	b = s.Block.Append(s.Position.append(b))
+	if s.Step == Propose {
 		b = codec.AppendUint(b, s.ValidRound+1)
 	}
 	return append(codec.AppendUint(b, uint64(s.Time)), s.Signature[:]...)
@@ -94,10 +107,9 @@ func (s Statement) Append(b []byte) []byte {
 
 // ReadStatement reads what [Statement.Append] wrote.
 func ReadStatement(r *codec.Reader) (s Statement) {
-	s.Height = format.Height(r.Int(math.MaxInt-1, "height"))
-	s.Round = r.Int(math.MaxInt32-1, "round")
-	s.Step = Step(r.Int(int(Precommit), "step"))
-	if s.Block = ReadBlock(r); s.Step == Propose {
+	s.Position = readPosition(r)
+	s.Block = ReadBlock(r)
+	if s.Step == Propose {
 		s.ValidRound = r.Int(math.MaxInt32, "valid round") - 1
 	}
 	s.Time = int64(r.Uint())

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -167,7 +166,7 @@ func (n Node) Write(home config.Home) error {
 		if err := keyfile.Save(home.ConsensusKeyFile(), n.ConsensusKey); err != nil {
 			return err
 		}
-		if err := signer.Create(filepath.Join(home.SignerDir(n.Config), "record")); err != nil {
+		if err := signer.Create(nil, home.SignerDir(n.Config)); err != nil {
 			return err
 		}
 	}

@@ -74,8 +74,8 @@ func TestBothRecordsGuardTheKey(t *testing.T) {
 
 	open := func() *signer.Signer {
 		path := filepath.Join(t.TempDir(), "signer")
-		check(t, signer.Create(path))
-		s, err := signer.Open(path, k, nil)
+		check(t, signer.Create(nil, path))
+		s, err := signer.Open(nil, path, k, nil)
 		check(t, err)
 		t.Cleanup(func() { s.Close() })
 		return s

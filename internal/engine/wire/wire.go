@@ -25,14 +25,17 @@ const (
 	// MaxCertificates bounds the certificates in an answer. A node that is further
 	// behind is given the newest, and jumps.
 	MaxCertificates = 16
-	// MaxTallies bounds the tallies in an answer: two for each of five rounds.
-	MaxTallies = 10
+	// VotesPerValidator bounds one validator's votes in an answer: two for the asker's
+	// round, and its furthest.
+	VotesPerValidator = 3
+
+	maxPolkaBytes = (format.MaxValidators + 1) * signer.MaxStatementBytes
 )
 
 // The engine's topics.
 var (
 	VoteTopic     = mesh.Topic{ID: 0x10, Class: mesh.Votes, MaxBytes: signer.MaxStatementBytes}
-	ProposalTopic = mesh.Topic{ID: 0x11, Class: mesh.Votes, MaxBytes: MaxBlockBytes + 2*signer.MaxStatementBytes}
+	ProposalTopic = mesh.Topic{ID: 0x11, Class: mesh.Votes, MaxBytes: MaxBlockBytes + maxPolkaBytes + 2*signer.MaxStatementBytes}
 	PassTopic     = mesh.Topic{ID: 0x12, Class: mesh.Votes, MaxBytes: 16}
 	AskTopic      = mesh.Topic{ID: 0x13, Class: mesh.Votes, MaxBytes: 8 << 20, Followers: true}
 )
@@ -48,24 +51,114 @@ func readVote(r *codec.Reader) signer.Statement {
 	return s
 }
 
+// A Vote is a vote passed on by someone other than its author.
+type Vote struct {
+	Validator int
+	signer.Statement
+}
+
+func (v Vote) append(b []byte) []byte { return v.Append(codec.AppendUint(b, v.Validator)) }
+
+func readValidator(r *codec.Reader) int { return r.Int(format.MaxValidators-1, "validator") }
+
+// A Polka is prevotes of more than two thirds of the power for one block in one round.
+// Parsing ensures that it is not empty, and that its votes are by rising validator and
+// agree in position and block, which is not nil. It does not weigh them.
+type Polka []Vote
+
+// Turn returns the height and round of the votes.
+func (p Polka) Turn() Turn { return Turn{Height: p[0].Height, Round: p[0].Round} }
+
+// Block returns what they are for.
+func (p Polka) Block() signer.Block { return p[0].Block }
+
+func (p Polka) append(b []byte) []byte {
+	b = p.Block().Append(p.Turn().Append(b))
+	return codec.AppendList(b, p, func(v Vote, b []byte) []byte {
+		b = codec.AppendUint(codec.AppendUint(b, v.Validator), uint64(v.Time))
+		return append(b, v.Signature[:]...)
+	})
+}
+
+// readPolka returns nil if it fails.
+func readPolka(r *codec.Reader) Polka {
+	turn := readTurn(r)
+	common := signer.Statement{
+		Position: signer.Position{Height: turn.Height, Round: turn.Round, Step: signer.Prevote},
+		Block:    signer.ReadBlock(r),
+	}
+	previous := -1
+	votes := codec.List(r, format.MaxValidators, len(common.Signature), "votes", func(r *codec.Reader) Vote {
+		vote := Vote{Validator: readValidator(r), Statement: common}
+		vote.Time = int64(r.Uint())
+		r.Fill(vote.Signature[:])
+		if vote.Validator <= previous {
+			r.Fail("voters out of order")
+		}
+		previous = vote.Validator
+		return vote
+	})
+	if len(votes) == 0 || common.Height == 0 || common.Block.IsNil() {
+		r.Fail("not a polka")
+	}
+	if r.Err() != nil {
+		return nil
+	}
+	return votes
+}
+
+// A Valid is what the Tendermint paper calls a valid value: a block, with a polka for it.
+// It releases every earlier lock on another block, and can be proposed again.
+type Valid struct {
+	Polka
+	Content []byte // CometBFT's encoding of the block
+}
+
+// Append appends the encoding of v.
+func (v *Valid) Append(b []byte) []byte { return codec.AppendBytes(v.Polka.append(b), v.Content) }
+
+// ReadValid reads what [Valid.Append] wrote.
+func ReadValid(r *codec.Reader) *Valid { return &Valid{Polka: readPolka(r), Content: readContent(r)} }
+
+func readContent(r *codec.Reader) []byte {
+	content := r.Bytes(MaxBlockBytes, "block")
+	if len(content) == 0 {
+		r.Fail("an empty block")
+	}
+	return content
+}
+
 // A Proposal is a proposer's statement and the whole block that it names.
 type Proposal struct {
 	signer.Statement
 	Content []byte // CometBFT's encoding of the block
+	// Polka is that of the valid round, for this block. It is nil if there is no such round.
+	Polka Polka
 }
 
 // Append appends the encoding of p.
 func (p *Proposal) Append(b []byte) []byte {
-	return codec.AppendBytes(p.Statement.Append(b), p.Content)
+	b = codec.AppendBytes(p.Statement.Append(b), p.Content)
+	if p.Polka != nil {
+		b = p.Polka.append(b)
+	}
+	return b
 }
 
 // ParseProposal decodes what [Proposal.Append] wrote.
 func ParseProposal(b []byte) (*Proposal, error) { return codec.Parse(b, readProposal) }
 
 func readProposal(r *codec.Reader) *Proposal {
-	p := &Proposal{Statement: signer.ReadStatement(r), Content: r.Bytes(MaxBlockBytes, "block")}
-	if p.Step != signer.Propose || p.Height == 0 || p.ValidRound >= p.Round || len(p.Content) == 0 {
+	p := &Proposal{Statement: signer.ReadStatement(r), Content: readContent(r)}
+	if p.Step != signer.Propose || p.Height == 0 || p.ValidRound >= p.Round {
 		r.Fail("not a proposal")
+	}
+	if p.ValidRound < 0 {
+		return p
+	}
+	p.Polka = readPolka(r)
+	if p.Polka != nil && (p.Polka.Turn() != Turn{Height: p.Height, Round: p.ValidRound} || p.Polka.Block() != p.Block) {
+		r.Fail("not the polka that the proposal names")
 	}
 	return p
 }
@@ -89,52 +182,43 @@ func readTurn(r *codec.Reader) Turn {
 	return Turn{Height: format.Height(r.Int(math.MaxInt-1, "height")), Round: r.Int(math.MaxInt32-1, "round")}
 }
 
-// Holdings says which votes of one step a node has.
-type Holdings struct {
-	Voters []byte // a bit for each validator, the lowest first
-	Quorum bool   // whether more than two thirds of them agree
+// Voters is a set of validators: a bit for each, the lowest first.
+type Voters []byte
+
+// Has reports whether a validator is in the set.
+func (v Voters) Has(validator int) bool {
+	return validator/8 < len(v) && v[validator/8]>>(validator%8)&1 == 1
 }
 
-// Has reports whether a validator's vote is among them.
-func (h Holdings) Has(validator int) bool {
-	return validator/8 < len(h.Voters) && h.Voters[validator/8]>>(validator%8)&1 == 1
-}
-
-// Add records a validator's vote.
-func (h *Holdings) Add(validator int) {
-	for len(h.Voters) <= validator/8 {
-		h.Voters = append(h.Voters, 0)
+// Add puts a validator into the set.
+func (v *Voters) Add(validator int) {
+	for len(*v) <= validator/8 {
+		*v = append(*v, 0)
 	}
-	h.Voters[validator/8] |= 1 << (validator % 8)
+	(*v)[validator/8] |= 1 << (validator % 8)
 }
 
-func (h Holdings) append(b []byte) []byte {
-	return appendBool(codec.AppendBytes(b, h.Voters), h.Quorum)
-}
-
-func readHoldings(r *codec.Reader) Holdings {
-	return Holdings{Voters: r.Bytes(format.MaxValidators/8, "voters"), Quorum: readBool(r)}
-}
+func readVoters(r *codec.Reader) Voters { return r.Bytes(format.MaxValidators/8, "voters") }
 
 // An Ask says where a node stands, so that a peer can tell what it lacks.
 type Ask struct {
 	Turn
 	// Greeting marks the first question after a start. It asks for the newest
-	// certificate, and for [Answer.Witnessed].
+	// certificate, and for [Answer.Witnessed] and [Answer.Vouches].
 	Greeting bool
-	// Polka is the latest round in which the node has seen more than two thirds
-	// of the prevotes agree, or -1.
-	Polka int
-	// The rest is about the round of the turn.
+	// ValidRound is the round of the node's valid block, or -1.
+	ValidRound int
+	// The rest is what it holds of the round of the turn.
 	Proposal   signer.Block
-	Prevotes   Holdings
-	Precommits Holdings
+	Prevotes   Voters
+	Precommits Voters
 }
 
 // Append appends the encoding of a.
 func (a Ask) Append(b []byte) []byte {
-	b = codec.AppendUint(appendBool(a.Turn.Append(b), a.Greeting), a.Polka+1)
-	return a.Precommits.append(a.Prevotes.append(a.Proposal.Append(b)))
+	b = codec.AppendBool(a.Turn.Append(b), a.Greeting)
+	b = a.Proposal.Append(codec.AppendUint(b, a.ValidRound+1))
+	return codec.AppendBytes(codec.AppendBytes(b, a.Prevotes), a.Precommits)
 }
 
 // ParseAsk decodes what [Ask.Append] wrote.
@@ -142,99 +226,67 @@ func ParseAsk(b []byte) (Ask, error) {
 	return codec.Parse(b, func(r *codec.Reader) Ask {
 		return Ask{
 			Turn:       readTurn(r),
-			Greeting:   readBool(r),
-			Polka:      r.Int(math.MaxInt32, "polka") - 1,
+			Greeting:   r.Bool(),
+			ValidRound: r.Int(math.MaxInt32, "valid round") - 1,
 			Proposal:   signer.ReadBlock(r),
-			Prevotes:   readHoldings(r),
-			Precommits: readHoldings(r),
+			Prevotes:   readVoters(r),
+			Precommits: readVoters(r),
 		}
 	})
-}
-
-// A Vote is a vote passed on by someone other than its author.
-type Vote struct {
-	Validator int
-	signer.Statement
-}
-
-func (v Vote) append(b []byte) []byte { return v.Append(codec.AppendUint(b, v.Validator)) }
-
-// A Tally is some votes for one position.
-type Tally struct {
-	// Quorum claims that more than two thirds voted for Block. Only under such a
-	// claim is an equivocator's second vote counted.
-	Quorum bool
-	Block  signer.Block
-	Votes  []Vote // not empty, and by rising validator
-}
-
-func (t Tally) append(b []byte) []byte {
-	return codec.AppendList(t.Block.Append(appendBool(b, t.Quorum)), t.Votes, Vote.append)
-}
-
-func readTally(r *codec.Reader) Tally {
-	t := Tally{Quorum: readBool(r), Block: signer.ReadBlock(r)}
-	t.Votes = codec.List(r, format.MaxValidators, len(signer.Statement{}.Signature), "votes", func(r *codec.Reader) Vote {
-		return Vote{Validator: r.Int(format.MaxValidators-1, "validator"), Statement: readVote(r)}
-	})
-	if len(t.Votes) == 0 {
-		r.Fail("an empty tally")
-	}
-	for i, vote := range t.Votes {
-		if vote.Position != t.Votes[0].Position {
-			r.Fail("a tally of several positions")
-		}
-		if i > 0 && vote.Validator <= t.Votes[i-1].Validator {
-			r.Fail("voters out of order")
-		}
-	}
-	return t
 }
 
 // An Answer is what a peer has and the asker lacks.
 type Answer struct {
 	Certificates [][]byte
-	Tallies      []Tally
-	Proposal     *Proposal
+	// Votes are those of the asker's round, and each validator's furthest beyond it. They
+	// are ordered by validator, and none has more than [VotesPerValidator].
+	Votes    []Vote
+	Proposal *Proposal
+	Valid    *Valid
 	// Witnessed is the latest statement that the peer has seen from the asker's key.
 	Witnessed *signer.Statement
+	// Vouches says that the peer remembers all that it has signed, and holds a certificate
+	// for the height below the last of that. Only then does its answer bound the chain's height.
+	Vouches bool
 }
 
 // Append appends the encoding of a.
 func (a Answer) Append(b []byte) []byte {
 	b = codec.AppendList(b, a.Certificates, func(c, b []byte) []byte { return codec.AppendBytes(b, c) })
-	b = codec.AppendList(b, a.Tallies, Tally.append)
-	if b = appendBool(b, a.Proposal != nil); a.Proposal != nil {
-		b = a.Proposal.Append(b)
-	}
-	if b = appendBool(b, a.Witnessed != nil); a.Witnessed != nil {
-		b = a.Witnessed.Append(b)
-	}
-	return b
+	b = codec.AppendList(b, a.Votes, Vote.append)
+	b = codec.AppendOptional(b, a.Proposal, (*Proposal).Append)
+	b = codec.AppendOptional(b, a.Valid, (*Valid).Append)
+	b = codec.AppendOptional(b, a.Witnessed, (*signer.Statement).Append)
+	return codec.AppendBool(b, a.Vouches)
 }
 
 // ParseAnswer decodes what [Answer.Append] wrote.
 func ParseAnswer(b []byte) (Answer, error) {
-	return codec.Parse(b, func(r *codec.Reader) (a Answer) {
-		a.Certificates = codec.List(r, MaxCertificates, 1, "certificates", func(r *codec.Reader) []byte {
-			return r.Bytes(certificate.MaxBytes, "certificate")
-		})
-		a.Tallies = codec.List(r, MaxTallies, 1, "tallies", readTally)
-		if readBool(r) {
-			a.Proposal = readProposal(r)
+	return codec.Parse(b, func(r *codec.Reader) Answer {
+		return Answer{
+			Certificates: codec.List(r, MaxCertificates, 1, "certificates", func(r *codec.Reader) []byte {
+				return r.Bytes(certificate.MaxBytes, "certificate")
+			}),
+			Votes:     readVotes(r),
+			Proposal:  codec.Optional(r, readProposal),
+			Valid:     codec.Optional(r, ReadValid),
+			Witnessed: codec.Optional(r, func(r *codec.Reader) *signer.Statement { return new(signer.ReadStatement(r)) }),
+			Vouches:   r.Bool(),
 		}
-		if readBool(r) {
-			a.Witnessed = new(signer.ReadStatement(r))
-		}
-		return a
 	})
 }
 
-func appendBool(b []byte, value bool) []byte {
-	if value {
-		return append(b, 1)
+func readVotes(r *codec.Reader) []Vote {
+	votes := codec.List(r, VotesPerValidator*format.MaxValidators, len(signer.Statement{}.Signature), "votes", func(r *codec.Reader) Vote {
+		return Vote{Validator: readValidator(r), Statement: readVote(r)}
+	})
+	for i, vote := range votes {
+		if i > 0 && vote.Validator < votes[i-1].Validator {
+			r.Fail("voters out of order")
+		}
+		if i >= VotesPerValidator && vote.Validator == votes[i-VotesPerValidator].Validator {
+			r.Fail("too many votes of one validator")
+		}
 	}
-	return append(b, 0)
+	return votes
 }
-
-func readBool(r *codec.Reader) bool { return r.Int(1, "flag") == 1 }

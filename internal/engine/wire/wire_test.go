@@ -18,7 +18,9 @@ var (
 			Block:    block, ValidRound: math.MaxInt32 - 2, Time: -1,
 		},
 		Content: []byte("block"),
+		Polka:   Polka{{0, prevote}, {7, prevote}},
 	}
+	prevote = signer.Statement{Position: signer.Position{Height: math.MaxInt - 1, Round: math.MaxInt32 - 2, Step: signer.Prevote}, Block: block}
 )
 
 func TestLargestStatementFits(t *testing.T) {
@@ -43,7 +45,7 @@ func fuzz[T interface{ Append([]byte) []byte }](f *testing.F, seed T, parse func
 	})
 }
 
-// What the state machine is given goes into its log, which it must be able to read back.
+// The state machine takes for granted that what it is given is well formed.
 func checkVote(t *testing.T, s signer.Statement) {
 	translated := ToVote(s)
 	translated.ValidatorAddress = make([]byte, 20)
@@ -62,7 +64,7 @@ func FuzzProposal(f *testing.F) {
 func FuzzTurn(f *testing.F) { fuzz(f, Turn{Height: 3, Round: 1}, ParseTurn, func(*testing.T, Turn) {}) }
 
 func FuzzAsk(f *testing.F) {
-	ask := Ask{Turn: Turn{Height: 3}, Polka: -1, Proposal: block}
+	ask := Ask{Turn: Turn{Height: 3}, ValidRound: -1, Proposal: block}
 	ask.Prevotes.Add(17)
 	fuzz(f, ask, ParseAsk, func(_ *testing.T, a Ask) { a.Prevotes.Has(format.MaxValidators - 1) })
 }
@@ -70,13 +72,18 @@ func FuzzAsk(f *testing.F) {
 func FuzzAnswer(f *testing.F) {
 	answer := Answer{
 		Certificates: [][]byte{{1}},
-		Tallies:      []Tally{{Quorum: true, Block: block, Votes: []Vote{{0, vote}, {7, vote}}}},
+		Votes:        []Vote{{0, vote}, {7, vote}},
+		Valid:        &Valid{Polka: proposal.Polka, Content: proposal.Content},
+		Vouches:      true,
 		Proposal:     proposal,
 		Witnessed:    &vote,
 	}
 	fuzz(f, answer, ParseAnswer, func(t *testing.T, a Answer) {
-		for _, tally := range a.Tallies {
-			checkVote(t, tally.Votes[0].Statement)
+		if a.Valid != nil {
+			a.Votes = append(a.Votes, a.Valid.Polka...)
+		}
+		for _, vote := range a.Votes {
+			checkVote(t, vote.Statement)
 		}
 		if a.Witnessed != nil {
 			SignBytes("chain", *a.Witnessed)

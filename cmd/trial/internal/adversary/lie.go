@@ -52,15 +52,23 @@ func (a *adversary) forgeAnswer(request, truth []byte) []byte {
 	}
 	var answer wire.Answer
 	phantom := signer.Block{Hash: randomHash(), Parts: 1, PartsHash: randomHash()}
-	for i := range wire.MaxTallies {
-		vote := signer.Statement{Block: phantom}
-		vote.Position = signer.Position{Height: ask.Height, Round: ask.Round + i/2, Step: signer.Prevote + signer.Step(i%2)}
+	forge := func(round int, step signer.Step) signer.Statement {
+		vote := signer.Statement{Position: signer.Position{Height: ask.Height, Round: round, Step: step}, Block: phantom}
 		vote.Signature = a.sign(signer.Statement{Position: vote.Position}).Signature // well formed, and wrong
-		tally := wire.Tally{Quorum: true, Block: phantom}
-		for validator := range a.genesis.Validators {
-			tally.Votes = append(tally.Votes, wire.Vote{Validator: validator, Statement: vote})
+		return vote
+	}
+	prevote := forge(ask.Round, signer.Prevote)
+	votes := [wire.VotesPerValidator]signer.Statement{prevote, forge(ask.Round, signer.Precommit), forge(ask.Round+4, signer.Precommit)}
+	valid := &wire.Valid{Content: phantom.Hash[:]}
+	for validator := range a.genesis.Validators {
+		for _, vote := range votes {
+			answer.Votes = append(answer.Votes, wire.Vote{Validator: validator, Statement: vote})
 		}
-		answer.Tallies = append(answer.Tallies, tally)
+		valid.Polka = append(valid.Polka, wire.Vote{Validator: validator, Statement: prevote})
+	}
+	// The first forgery that a node finds hides the rest.
+	if rand.IntN(2) == 0 {
+		answer.Valid = valid
 	}
 	return answer.Append(nil)
 }

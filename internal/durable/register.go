@@ -1,0 +1,144 @@
+package durable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Register keeps one value that changes often, at the price of one sync a change.
+//
+// It is two files. A save overwrites the older one in place, where writing a new file
+// and renaming it would take two syncs. If a crash tears that write, the other file
+// still holds the value of the last save that returned.
+//
+// A Register is not safe for concurrent use.
+type Register struct {
+	files      [2]vfs.File
+	identities [2]identity
+	serial     uint64 // of the last save, which went to files[serial%2]
+	copied     bool
+}
+
+// A header opens each file of a register. The value follows it, and then perhaps the
+// end of an earlier, longer one.
+type header struct {
+	Checksum uint32 // of the rest of the header, and the value
+	Size     uint32
+	Serial   uint64
+	Written  identity // of the file that the save went to
+}
+
+// An identity tells a file from its copies. It is zero where the file system has none.
+type identity struct {
+	Inode uint64
+	Born  int64 // Unix nanoseconds; the numbers of deleted inodes are used again
+}
+
+// OpenRegister opens or creates the register whose files begin with path, and returns its
+// value. That is nil if there has been no save, or if the last one may have been lost.
+func OpenRegister(fs vfs.FS, path string) (r *Register, value []byte, err error) {
+	if err := MakeDir(fs, fs.PathDir(path)); err != nil {
+		return nil, nil, err
+	}
+	r = new(Register)
+	var contents [2][]byte
+	for i := range r.files {
+		if contents[i], err = r.open(fs, fmt.Sprintf("%s.%d", path, i), i); err != nil {
+			return nil, nil, errors.Join(err, r.Close())
+		}
+	}
+	if err := SyncDir(fs, fs.PathDir(path)); err != nil {
+		return nil, nil, errors.Join(err, r.Close())
+	}
+	for i, content := range contents {
+		if h, saved, ok := decode(content); ok && h.Serial > r.serial {
+			value = saved
+			r.serial = h.Serial
+			r.copied = h.Written != r.identities[i]
+		}
+	}
+	// No file is empty once a save has returned. Somebody has deleted this one, and it may
+	// have been the newer. The survivor is erased, or a later tear could revive it.
+	if r.serial > 0 && len(contents[(r.serial+1)%2]) == 0 {
+		if err := r.write(r.serial%2, make([]byte, binary.Size(header{}))); err != nil {
+			return nil, nil, errors.Join(err, r.Close())
+		}
+		return r, nil, nil
+	}
+	return r, value, nil
+}
+
+func (r *Register) open(fs vfs.FS, path string, i int) ([]byte, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	r.files[i] = file
+	r.identities[i] = identify(file)
+	content, err := io.ReadAll(file)
+	// What a killed process wrote may be readable and not yet on the disk.
+	return content, errors.Join(err, file.Sync())
+}
+
+func decode(content []byte) (h header, value []byte, ok bool) {
+	start, err := binary.Decode(content, binary.BigEndian, &h)
+	if err != nil || uint64(h.Size) > uint64(len(content)-start) {
+		return header{}, nil, false
+	}
+	end := start + int(h.Size)
+	return h, content[start:end:end], h.Checksum == crc32.ChecksumIEEE(content[crc32.Size:end])
+}
+
+// Copied reports whether the value that [OpenRegister] returned was saved to another
+// file than it was read from. A restored image of a whole disk is not noticed.
+func (r *Register) Copied() bool { return r.copied }
+
+// Save returns once value would survive a power loss. After an error the register
+// holds either that value or the one before.
+func (r *Register) Save(value []byte) error {
+	// The first value goes to both files, so that the loss of either shows.
+	if r.serial == 0 {
+		if err := r.save(value); err != nil {
+			return err
+		}
+	}
+	return r.save(value)
+}
+
+func (r *Register) save(value []byte) error {
+	serial := r.serial + 1
+	h := header{Size: uint32(len(value)), Serial: serial, Written: r.identities[serial%2]}
+	content, err := binary.Append(nil, binary.BigEndian, h)
+	if err != nil {
+		return err
+	}
+	content = append(content, value...)
+	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
+	if err := r.write(serial%2, content); err != nil {
+		return err
+	}
+	r.serial = serial
+	return nil
+}
+
+func (r *Register) write(i uint64, content []byte) error {
+	if _, err := r.files[i].WriteAt(content, 0); err != nil {
+		return err
+	}
+	return r.files[i].SyncData()
+}
+
+// Close releases the files.
+func (r *Register) Close() (err error) {
+	for _, file := range r.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/signer"
+)
+
+// This file is the voter's part in noticing that the signer's record is lost, and in
+// finding the positions at which its key can safely sign again.
+
+// witness takes a position at which the key has provably signed.
+func (v *voter) witness(position signer.Position) {
+	before := v.signer.Record()
+	// After an error the signer refuses everything, and the next attempt reports that.
+	if lost, _ := v.signer.Witness(position); !lost || before.Lost {
+		return
+	}
+	v.engine.greeting.reopen()
+	v.engine.log.Warn("the signer's record is out of date, or its key runs twice", "recorded", before.Last(), "witnessed", position)
+	v.wake.Ring()
+}
+
+func (v *voter) witnessCertificate(c *certificate.Certificate) {
+	if slices.Contains(c.Signers, v.self) {
+		v.witness(signer.Position{Height: c.Height, Round: c.Round, Step: signer.Precommit})
+	}
+}
+
+// restore makes a lost record usable again, if enough has been heard.
+//
+// As a rule the key abstains from every height at which it may have signed, and the others
+// carry the chain past those. They cannot if a third of the power abstains, which is what
+// the operator's recovery is for.
+func (v *voter) restore() error {
+	e := v.engine
+	record := v.signer.Record()
+	if !record.Lost && record.Recovering {
+		return v.relock(record)
+	}
+	if !record.Lost {
+		return nil
+	}
+	if v.blindThrough == 0 && e.greeting.power() >= e.roster.quorum {
+		v.blindThrough = e.Newest() + blindHeights
+	}
+	if record.Recovering && (v.blindThrough == 0 || e.Newest() < v.blindThrough) {
+		return v.resume(record.Gone)
+	}
+	if v.blindThrough == 0 {
+		return nil
+	}
+	if err := v.signer.Abstain(v.blindThrough); err != nil {
+		return err
+	}
+	v.blindThrough = 0
+	e.log.Warn("the signer's record was lost, so this validator abstains for now", "through", v.signer.Record().Abstain)
+	return nil
+}
+
+// resume is the first half of a recovery. Once every validator has shown how far it has
+// come in the open height, it bars the rounds in which the key may have signed.
+func (v *voter) resume(gone []int) error {
+	e := v.engine
+	height := e.Newest() + 1
+	if !v.heardAll(signer.Position{Height: height}, gone) {
+		return nil
+	}
+	rounds, liar := barredRounds(e.inbox.voters(height), gone)
+	if liar >= 0 {
+		v.setObstacle(fmt.Sprintf("its recovery must be repeated without %s, which claims an impossible round", e.roster.genesis.Validators[liar].Name))
+		return nil
+	}
+	v.blindThrough = 0
+	err := v.signer.Resume(height, rounds)
+	if errors.Is(err, signer.ErrPast) {
+		v.setObstacle(fmt.Sprintf("it cannot be recovered at height %d, because the key has been far beyond: a node with the later certificates must join", height))
+		return nil
+	}
+	return err
+}
+
+// relock is the second half. A precommit that the key has forgotten may still complete a
+// decision, for as long as another validator can precommit in a barred round. So a nil
+// precommit draws them all past those rounds, and then they are asked again. If a block
+// has been decided, or ever can be there, it is the latest valid block that they show.
+func (v *voter) relock(record *signer.Record) error {
+	e := v.engine
+	height := record.Abstain + 1
+	if e.Newest() >= height {
+		return v.signer.Relock(signer.Statement{})
+	}
+	free := signer.Position{Height: height, Round: record.BarredRounds[0], Step: signer.Precommit}
+	if e.inbox.voters(height)[v.self].Precommit.Position != free {
+		nilPrecommit := &intent{Statement: signer.Statement{Position: free, Time: time.Now().UnixNano()}}
+		said, err := v.sign(nilPrecommit)
+		if errors.Is(err, signer.ErrDisk) {
+			return err
+		}
+		if err != nil {
+			v.setObstacle("its recovery cannot sign: " + err.Error())
+			return nil
+		}
+		v.send(nilPrecommit, said)
+	}
+	if !v.heardAll(signer.Position{Height: height, Round: free.Round - 1, Step: signer.Precommit}, record.Gone) {
+		return nil
+	}
+	var lock signer.Statement
+	valid := e.inbox.valid(height)
+	if valid != nil {
+		lock.Position = signer.Position{Height: height, Round: valid.round(), Step: signer.Precommit}
+		lock.Block = valid.Block()
+	}
+	if err := v.justification.cover(e.store.tip(), valid); err != nil {
+		return err
+	}
+	e.log.Warn("the signer's record has been recovered", "height", height, "round", free.Round)
+	return v.signer.Relock(lock)
+}
+
+// heardAll reports whether every validator that is not gone has answered since it voted up
+// to a position. If not, it tells the operator which have yet to.
+func (v *voter) heardAll(since signer.Position, gone []int) bool {
+	var missing []string
+	for validator, about := range v.engine.roster.genesis.Validators {
+		if validator != v.self && !slices.Contains(gone, validator) && !v.engine.greeting.answeredSince(validator, since) {
+			missing = append(missing, about.Name)
+		}
+	}
+	switch {
+	case len(missing) == 0:
+		v.setObstacle("")
+	case since.Step == signer.Precommit:
+		v.setObstacle(fmt.Sprintf("its recovery waits for %s to vote beyond round %d", strings.Join(missing, ", "), since.Round))
+	default:
+		v.setObstacle("its recovery waits to hear from " + strings.Join(missing, ", "))
+	}
+	return len(missing) == 0
+}
+
+func (v *voter) setObstacle(obstacle string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.obstacle = obstacle
+}
+
+// whyLost says what a lost record is waiting for, in words for the operator.
+func (v *voter) whyLost() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	const usually = "the key waits to hear from other validators with more than two thirds of the power whose records are whole"
+	return "the signer's record is missing, copied or out of date, and " + cmp.Or(v.obstacle, usually)
+}
