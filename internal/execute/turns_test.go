@@ -95,7 +95,9 @@ func TestChainedBundlesHoldUpNeitherOthersNorTheHeight(t *testing.T) {
 		return chained(slices.Repeat([]string{vaults[i%4], vaults[i/4%4]}, 7)...)
 	}
 	short := func(int) []format.Leg { return chained("a") }
-	one, fresh := func(int) int { return 0 }, func(i int) int { return i }
+	one := func(int) int { return 0 }
+	many := func(i int) int { return i % 80 }
+	fresh := func(i int) int { return i }
 	throughMint := []format.Leg{leg("mint", "lend", 0, 1), leg("a", "touch", 0, 0), leg("mint", "repay", 0, 0)}
 	for name, attack := range map[string]struct {
 		legs   func(i int) []format.Leg
@@ -105,6 +107,7 @@ func TestChainedBundlesHoldUpNeitherOthersNorTheHeight(t *testing.T) {
 		"long, from one key":     {long, one, copies(100, throughMint...)},
 		"short, from one key":    {short, one, copies(100, throughMint...)},
 		"long, from fresh keys":  {long, fresh, copies(20, throughMint...)},
+		"short, from many keys":  {short, many, copies(2, throughMint...)},
 		"short, from fresh keys": {short, fresh, copies(100, touching("a", "b", "c")...)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -125,11 +125,12 @@ func (o *Ordering) Runnable(part format.Part) []*Segment {
 }
 
 // Turns returns the waiting bundles that touch only the given applications, in
-// the order in which a proposer should run them. Payers take turns by cost: a
-// bundle's place is the cost of its payer's bundles up to and including it, and in
-// a tie the oldest goes first. So neither more bundles nor more sets of
-// applications buy a payer more, and a light user's cheap bundle goes before
-// anyone's costly one.
+// the order in which a proposer should run them.
+//
+// Payers take turns by cost. A bundle's place is the cost of its payer's bundles up
+// to and including it, so more sets of applications buy no more turns. To that is
+// added the cost of all that its payer has waiting, or payers with a backlog would
+// be first in line again at every height. In a tie the oldest goes first.
 func (o *Ordering) Turns(apps bundle.Set) []*bundle.Bundle {
 	type turn struct{ place, index int }
 	var turns []turn
@@ -140,6 +141,9 @@ func (o *Ordering) Turns(apps bundle.Set) []*bundle.Bundle {
 			spent[b.Payer()] = place
 			turns = append(turns, turn{place, i})
 		}
+	}
+	for i, t := range turns {
+		turns[i].place += spent[o.Waiting[t.index].Payer()]
 	}
 	slices.SortFunc(turns, func(a, b turn) int { return cmp.Or(a.place-b.place, a.index-b.index) })
 	bundles := make([]*bundle.Bundle, len(turns))

@@ -291,7 +291,7 @@ func TestPayersTakeTurnsByCost(t *testing.T) {
 	for _, b := range o.Turns(bundle.Set(0).With(0).With(1)) {
 		got = append(got, b.Position.Index)
 	}
-	if want := []int{0, 5, 1, 4, 2, 3}; !slices.Equal(got, want) {
+	if want := []int{5, 0, 4, 1, 2, 3}; !slices.Equal(got, want) {
 		t.Errorf("turns %v, want %v", got, want)
 	}
 }
