@@ -82,10 +82,8 @@ func (v *node) hasAbstained() bool {
 	check(v.t, err)
 	defer s.Close()
 	record := s.Record()
-	if record.Lost {
-		v.t.Fatalf("%s has no signer's file", v.name)
-	}
-	return record.Abstain > 0
+	// A twin that reaches too few of the others abstains without an end in sight.
+	return record.Abstain > 0 || record.Lost && record.Witnessed.Height > 0
 }
 
 // clone copies a node that has not started, keys and all, and gives the copy ports of its own.

@@ -225,11 +225,17 @@ func (in *inbox) enqueueProposal(p *proposal) {
 	in.enqueueParts(p.parts)
 }
 
+// enqueueValid holds back a polka of a later round, but not its block. A state machine that
+// has seen a decision goes to no other round, and waits for just that block.
 func (in *inbox) enqueueValid() {
-	if valid := in.shelf(in.now.Height).valid; valid != nil && in.now.reached(valid.Turn()) {
-		in.enqueuePolka(valid.Polka)
-		in.enqueueParts(valid.parts)
+	valid := in.shelf(in.now.Height).valid
+	if valid == nil {
+		return
 	}
+	if in.now.reached(valid.Turn()) {
+		in.enqueuePolka(valid.Polka)
+	}
+	in.enqueueParts(valid.parts)
 }
 
 // take empties the queue.
@@ -335,8 +341,8 @@ func (in *inbox) shelveProposal(p *proposal) (first *proposal) {
 func (in *inbox) addValid(v *validBlock) {
 	if in.keepValid(v) == v {
 		in.offerValid()
-		in.news.Ring()
 	}
+	in.news.Ring()
 }
 
 // keepValid makes v the valid block of its height, unless that is of as late a round.
@@ -347,6 +353,10 @@ func (in *inbox) keepValid(v *validBlock) *validBlock {
 	shelf := in.shelf(v.Turn().Height)
 	if shelf == nil {
 		return nil
+	}
+	// Repair will not bring votes that the state machine holds, so the pacer must see them here.
+	for _, vote := range v.Polka {
+		shelf.voters[vote.Validator].note(vote.Statement)
 	}
 	if v.round() > shelf.valid.round() {
 		shelf.valid = v

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/signer"
@@ -87,8 +86,8 @@ func (v *voter) resume(gone []int) error {
 }
 
 // relock is the second half. A precommit that the key has forgotten may still complete a
-// decision, for as long as another validator can precommit in a barred round. So a nil
-// precommit draws them all past those rounds, and then they are asked again. If a block
+// decision, for as long as another validator can precommit in a barred round. So the key's
+// opening draws them all past those rounds, and then they are asked again. If a block
 // has been decided, or ever can be there, it is the latest valid block that they show.
 func (v *voter) relock(record *signer.Record) error {
 	e := v.engine
@@ -96,20 +95,8 @@ func (v *voter) relock(record *signer.Record) error {
 	if e.Newest() >= height {
 		return v.signer.Relock(signer.Statement{})
 	}
-	free := signer.Position{Height: height, Round: record.BarredRounds[0], Step: signer.Precommit}
-	if e.inbox.voters(height)[v.self].Precommit.Position != free {
-		nilPrecommit := &intent{Statement: signer.Statement{Position: free, Time: time.Now().UnixNano()}}
-		said, err := v.sign(nilPrecommit)
-		if errors.Is(err, signer.ErrDisk) {
-			return err
-		}
-		if err != nil {
-			v.setObstacle("its recovery cannot sign: " + err.Error())
-			return nil
-		}
-		v.send(nilPrecommit, said)
-	}
-	if !v.heardAll(signer.Position{Height: height, Round: free.Round - 1, Step: signer.Precommit}, record.Gone) {
+	free := record.BarredRounds[0]
+	if !v.heardAll(signer.Position{Height: height, Round: free - 1, Step: signer.Precommit}, record.Gone) {
 		return nil
 	}
 	var lock signer.Statement
@@ -121,8 +108,29 @@ func (v *voter) relock(record *signer.Record) error {
 	if err := v.justification.cover(e.store.tip(), valid); err != nil {
 		return err
 	}
-	e.log.Warn("the signer's record has been recovered", "height", height, "round", free.Round)
+	e.log.Warn("the signer's record has been recovered", "height", height, "round", free)
 	return v.signer.Relock(lock)
+}
+
+// open sends a recovered key's opening for the open height, if there is one to send. It
+// waits for no gate, since it claims nothing about any block.
+func (v *voter) open() (waiting bool, err error) {
+	e := v.engine
+	height := e.store.height() + 1
+	record := v.signer.Record()
+	opening, ok := record.Opening(height)
+	if !ok || record.Lost || e.inbox.voters(height)[v.self].passed(opening.Round, opening.Step) {
+		return false, nil
+	}
+	i := &intent{Statement: opening}
+	said, err := v.sign(i)
+	if err == nil {
+		v.send(i, said)
+	}
+	if errors.Is(err, signer.ErrDisk) {
+		return false, err
+	}
+	return err != nil && !errors.Is(err, signer.ErrPast), nil
 }
 
 // heardAll reports whether every validator that is not gone has answered since it voted up

@@ -156,6 +156,9 @@ func (v *voter) work() (waiting bool, err error) {
 	if err := v.restore(); err != nil {
 		return false, err
 	}
+	if waiting, err := v.open(); err != nil || waiting {
+		return true, err
+	}
 	for i := v.first(); i != nil; i = v.first() {
 		if done, err := v.attempt(i); err != nil || !done {
 			return true, err

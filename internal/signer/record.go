@@ -36,6 +36,7 @@ type Record struct {
 	// Abstain is the height up to which every position is barred.
 	Abstain format.Height
 	// BarredRounds is how many rounds are barred at each of the two heights after that.
+	// In the next round the key signs only its [Record.Opening].
 	BarredRounds [2]int
 
 	// Signed holds the last statement of each step. One without a signature was put
@@ -70,24 +71,40 @@ func (r *Record) barredRounds(height format.Height) int {
 	return r.BarredRounds[height-r.Abstain-1]
 }
 
+// Opening returns the first statement that a recovered key makes at a height where it has
+// barred rounds. It is a nil precommit, which no lock forbids, and which shows the others
+// how far they must come. Nobody has led the key to that round, so a second recovery could
+// choose it again: hence it has no time, and would be the very same statement.
+func (r *Record) Opening(height format.Height) (opening Statement, ok bool) {
+	round := r.barredRounds(height)
+	return Statement{Position: Position{Height: height, Round: round, Step: Precommit}}, round > 0
+}
+
 // Bars reports whether the key will never sign at a position, because it may have done
 // so before an earlier record was lost.
 func (r *Record) Bars(p Position) bool {
-	return p.Height <= r.Abstain || p.Round < r.barredRounds(p.Height)
+	opening, ok := r.Opening(p.Height)
+	return p.Height <= r.Abstain || ok && opening.After(p)
 }
 
 // explains reports whether a signature at a position would be no news to the record.
 func (r *Record) explains(p Position) bool {
-	return r.Bars(p) || !p.After(r.Last()) || !p.After(r.Witnessed)
+	opening, ok := r.Opening(p.Height)
+	return r.Bars(p) || ok && p == opening.Position || !p.After(r.Last()) || !p.After(r.Witnessed)
 }
 
 // decide returns what the key may say where it is asked to say want, and whether
 // it has said so before. The rules are those of [Signer.Sign].
 func (r *Record) decide(want Statement, released bool) (say Statement, repeat bool, err error) {
+	opening, ok := r.Opening(want.Height)
+	opens := ok && want.Position == opening.Position
+	if opens {
+		want = opening
+	}
 	switch before := r.Signed[want.Step]; {
 	case r.Lost || r.Bars(want.Position):
 		return Statement{}, false, ErrAbstaining
-	case r.Recovering && (want.Step != Precommit || !want.Block.IsNil()):
+	case r.Recovering && !opens:
 		return Statement{}, false, ErrAbstaining
 	case before.Position == want.Position && (before.HasSignature() || before.Position == r.Last()):
 		return before, true, nil

@@ -113,10 +113,11 @@ func (s *Signer) Close() error { return s.register.Close() }
 func (s *Signer) Record() *Record { return s.record.Load() }
 
 // Sign returns the signed statement that the key stands by at want's position.
-// That is want itself, with two exceptions, so that a caller who has forgotten
+// That is want itself, with three exceptions, so that a caller who has forgotten
 // something gets the right vote instead of none:
 //
 //   - If the key has signed there before, it is that statement.
+//   - At the position of a recovered key's [Record.Opening], it is that.
 //   - A prevote at the height of the lock is for the locked block, unless the
 //     caller has released the lock: it has seen more than two thirds prevote for
 //     something else, in a round after the lock's and not after want's.
@@ -189,8 +190,8 @@ func (s *Signer) Abstain(through format.Height) error {
 
 // Resume restores a lost record in the middle of a height, for [Recover]. It bars the
 // heights below, and at least so many rounds of this height and the next. The key must
-// not have signed beyond those. Until [Signer.Relock] it signs only nil precommits, which
-// no lock forbids.
+// not have signed beyond those. Until [Signer.Relock] it signs only its
+// [Record.Opening].
 //
 // If the record itself shows that the key has been beyond both heights, the error is [ErrPast].
 func (s *Signer) Resume(height format.Height, barredRounds [2]int) error {
