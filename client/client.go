@@ -34,6 +34,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/apicodec"
 	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -213,10 +214,7 @@ func (c *Client) enrol(index int, endpoint Endpoint) error {
 		return fmt.Errorf("the genesis has no validator %q", endpoint.Validator)
 	}
 	service := func(limit int) apiv1connect.NodeServiceClient {
-		return apiv1connect.NewNodeServiceClient(&http.Client{Transport: c.transport}, endpoint.URL,
-			connect.WithReadMaxBytes(limit),
-			// Hashes and signatures do not compress, and a liar's zeros would too well.
-			connect.WithAcceptCompression("gzip", nil, nil))
+		return apicodec.NewClient(&http.Client{Transport: c.transport}, endpoint.URL, limit)
 	}
 	c.roster.everyone = append(c.roster.everyone, index)
 	c.links = append(c.links, &link{index: index, service: service(maxReplyBytes), bulk: service(maxMegablockBytes)})
@@ -228,12 +226,13 @@ func newTransport(config *tls.Config) *http.Transport {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Transport{
-		Protocols:           &protocols,
-		DialContext:         (&net.Dialer{Timeout: connectionTimeout}).DialContext,
-		TLSClientConfig:     config.Clone(),
-		TLSHandshakeTimeout: connectionTimeout,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, MaxReadFrameSize: frameBytes},
+		Protocols:              &protocols,
+		DialContext:            (&net.Dialer{Timeout: connectionTimeout}).DialContext,
+		TLSClientConfig:        config.Clone(),
+		TLSHandshakeTimeout:    connectionTimeout,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: apicodec.MaxHeaderBytes,
+		HTTP2:                  &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout, MaxReadFrameSize: frameBytes},
 	}
 }
 

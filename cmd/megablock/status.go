@@ -18,9 +18,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"tidewater.example/megablock/internal/apicodec"
 	"tidewater.example/megablock/internal/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
-	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 const (
@@ -109,6 +109,8 @@ func localURL(api config.API) string {
 	return "http://" + net.JoinHostPort(host, port)
 }
 
+const maxStatusBytes = 1 << 20
+
 // A prober asks nodes for their status, which needs no genesis.
 type prober struct {
 	urls []string
@@ -116,7 +118,8 @@ type prober struct {
 }
 
 func newProber(urls []string, trust *tls.Config) prober {
-	return prober{urls, &http.Client{Timeout: statusTimeout, Transport: &http.Transport{TLSClientConfig: trust}}}
+	transport := &http.Transport{TLSClientConfig: trust, DisableCompression: true, MaxResponseHeaderBytes: apicodec.MaxHeaderBytes}
+	return prober{urls, &http.Client{Timeout: statusTimeout, Transport: transport}}
 }
 
 func (p prober) probe(ctx context.Context) networkStatus {
@@ -124,7 +127,7 @@ func (p prober) probe(ctx context.Context) networkStatus {
 	var asking sync.WaitGroup
 	for i, url := range p.urls {
 		asking.Go(func() {
-			reply, err := apiv1connect.NewNodeServiceClient(p.http, url).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
+			reply, err := apicodec.NewClient(p.http, url, maxStatusBytes).GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
 			if all[i] = (nodeStatus{url: url, err: err}); err == nil {
 				all[i].GetStatusResponse = reply.Msg
 			}

@@ -2,62 +2,90 @@ package api
 
 import (
 	"context"
-	"io"
-	"net"
-	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/internal/fair"
 )
 
+// There are two kinds of bound. What a client can hold for as long as it likes
+// is in [pools], which take it back when others need it. What the node itself
+// soon finishes with is in [quotas], at which calls wait their turn.
+
 const (
-	maxConnections     = 4096
-	maxHostConnections = 1024
+	maxConnectionCalls = 1024
+	maxSubmitStreams   = 1024
+	maxUnreadBytes     = 256 << 20
 
 	// maxQueueWait is how long a call waits for its turn before it is refused.
 	maxQueueWait = time.Second
-	// maxSendWait is how long a stream's reader may leave a message untaken.
-	maxSendWait = 10 * time.Second
 )
 
-// limits bound what clients may use.
+// pools bound the calls under way, each kind apart, and the bytes that they hold.
+type pools struct {
+	// Each call has a place in one of these.
+	submissions, receiptWaits       *fair.Pool // Submit, before and after admission
+	submitStreams, megablockStreams *fair.Pool
+	reads                           *fair.Pool // the web page's too
+	probes                          *fair.Pool // of health
+	refusals                        *fair.Pool // being told to calls that got no other place
+
+	// These count encoded bytes. With its copies and its decoded form, a message
+	// takes about four times as many.
+	requestBytes *fair.Pool // from before a request is read until its call ends
+	batchBytes   *fair.Pool // of submit streams, from before a message is read until it is in the inbox
+	unreadBytes  *fair.Pool // of replies that the client has yet to take
+}
+
+func newPools() pools {
+	shared := func(capacity int64) *fair.Pool { return fair.NewPool(capacity, capacity) }
+	return pools{
+		submissions:      shared(2048),
+		receiptWaits:     shared(8192),
+		submitStreams:    fair.NewPool(maxSubmitStreams, 8),
+		megablockStreams: fair.NewPool(512, 16),
+		reads:            shared(4096),
+		probes:           shared(256),
+		refusals:         shared(2048),
+		requestBytes:     shared(64 << 20),
+		batchBytes:       shared(128 << 20),
+		unreadBytes:      shared(maxUnreadBytes),
+	}
+}
+
+// limits bound the work that clients may ask for.
 type limits struct {
-	// pace is in calls a second. Calls beyond it are delayed, which keeps polling
-	// from taking the cores that consensus needs.
-	pace int
-	// calls counts those under way, streams included. Most of them are waiting
-	// for a height or a receipt.
-	calls   int64
-	streams int64 // submit streams
-	reads   int64 // of history, each of which uses a core while it lasts
+	// pace is in calls a second. Calls beyond it, and beyond a burst, are delayed,
+	// which keeps polling from taking the cores that consensus needs.
+	pace, burst int
+	reads       int64 // of history, each of which uses a core while it lasts
 	// queries counts dry runs too, and applies to each application, so that one
 	// which hangs holds up no other.
 	queries int64
-	// megablocks counts those being built or sent, at tens of megabytes each.
+	// megablocks counts those being built, at tens of megabytes each.
 	megablocks int64
 }
 
-// A connection may use only a part of what the node has, so that one client
-// cannot take it all.
+// A host has the node's limits. It may use everything, but however many connections
+// it opens, it has few places in the queues that all share.
 var (
-	nodeLimits       = limits{pace: 20_000, calls: 8192, streams: 1024, reads: 8, queries: 32, megablocks: 16}
-	connectionLimits = limits{pace: 10_000, calls: 1024, streams: 8, reads: 4, queries: 16, megablocks: 4}
+	nodeLimits       = limits{pace: 20_000, burst: 8192, reads: 8, queries: 32, megablocks: 8}
+	connectionLimits = limits{pace: 10_000, burst: maxConnectionCalls, reads: 4, queries: 16, megablocks: 4}
 )
 
-// quotas enforce the limits of the node, or of one connection.
+// quotas enforce the limits of the node, of a host or of a connection.
 type quotas struct {
-	pace                              *rate.Limiter
-	calls, streams, reads, megablocks *semaphore.Weighted
-	queries                           []*semaphore.Weighted // by application
+	above             *quotas // a connection's host's, or a host's node's
+	pace              *rate.Limiter
+	reads, megablocks *semaphore.Weighted
+	queries           []*semaphore.Weighted // by application
 }
 
 func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
-		pace:       rate.NewLimiter(rate.Limit(l.pace), int(l.calls)),
-		calls:      semaphore.NewWeighted(l.calls),
-		streams:    semaphore.NewWeighted(l.streams),
+		pace:       rate.NewLimiter(rate.Limit(l.pace), l.burst),
 		reads:      semaphore.NewWeighted(l.reads),
 		megablocks: semaphore.NewWeighted(l.megablocks),
 	}
@@ -67,31 +95,46 @@ func newQuotas(l limits, applications int) *quotas {
 	return q
 }
 
-func (s *Server) newConnectionQuotas() *quotas {
-	return newQuotas(connectionLimits, len(s.genesis.Applications))
+// below returns quotas whose users count against q as well.
+func (q *quotas) below(l limits) *quotas {
+	own := newQuotas(l, len(q.queries))
+	own.above = q
+	return own
+}
+
+// keepPace delays a call until its connection, its host and the node allow another.
+func (q *quotas) keepPace(ctx context.Context) error {
+	for ; q != nil; q = q.above {
+		if err := q.pace.Wait(ctx); err != nil {
+			return errBusy
+		}
+	}
+	return nil
 }
 
 // A resource picks one semaphore out of quotas.
 type resource func(*quotas) *semaphore.Weighted
 
-func calls(q *quotas) *semaphore.Weighted      { return q.calls }
-func streams(q *quotas) *semaphore.Weighted    { return q.streams }
 func reads(q *quotas) *semaphore.Weighted      { return q.reads }
 func megablocks(q *quotas) *semaphore.Weighted { return q.megablocks }
 
-// take claims one of a resource, from the connection's quota and then from the
-// node's, waiting its turn for up to patience. A flood therefore queues behind
-// itself, and holds few places in the queue that all share.
+// take claims one of a resource, from the connection's quota, the host's and the
+// node's, waiting its turn at each for up to patience. A flood therefore queues
+// behind itself.
 func (s *Server) take(ctx context.Context, r resource, patience time.Duration) (release func(), err error) {
-	own, shared := r(callOf(ctx).quotas), r(s.quotas)
-	if !acquire(ctx, own, patience) {
-		return nil, errBusyConnection
+	own := callOf(ctx).connection.quotas
+	releaseBelow := func(end *quotas) {
+		for q := own; q != end; q = q.above {
+			r(q).Release(1)
+		}
 	}
-	if !acquire(ctx, shared, patience) {
-		own.Release(1)
-		return nil, errBusy
+	for q := own; q != nil; q = q.above {
+		if !acquire(ctx, r(q), patience) {
+			releaseBelow(q)
+			return nil, errBusy
+		}
 	}
-	return func() { shared.Release(1); own.Release(1) }, nil
+	return func() { releaseBelow(nil) }, nil
 }
 
 func acquire(ctx context.Context, s *semaphore.Weighted, patience time.Duration) bool {
@@ -101,60 +144,4 @@ func acquire(ctx context.Context, s *semaphore.Weighted, patience time.Duration)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return s.Acquire(ctx, 1) == nil
-}
-
-type (
-	connectionKey struct{}
-	callKey       struct{}
-)
-
-// A call is the HTTP side of an RPC, which Connect hides.
-type call struct {
-	quotas     *quotas // its connection's
-	body       io.Closer
-	controller *http.ResponseController
-	after      func() // unless nil, runs once the reply is written
-}
-
-func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
-
-// send runs a stream's send, and breaks the stream if its reader is too slow.
-func (c *call) send(send func() error) error {
-	broken := make(chan struct{})
-	timer := time.AfterFunc(maxSendWait, func() {
-		defer close(broken)
-		_ = c.controller.SetWriteDeadline(time.Now()) // fails only if a decorator hides the connection
-	})
-	err := send()
-	if !timer.Stop() {
-		<-broken // the controller must not outlive the handler
-	}
-	return err
-}
-
-// A doorman closes the connections that exceed the node's or a host's bound.
-type doorman struct {
-	mu    sync.Mutex
-	total int
-	hosts map[string]int
-}
-
-func (d *doorman) observe(conn net.Conn, state http.ConnState) {
-	if state != http.StateNew && state != http.StateClosed {
-		return
-	}
-	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if state == http.StateClosed {
-		d.total--
-		if d.hosts[host]--; d.hosts[host] == 0 {
-			delete(d.hosts, host)
-		}
-		return
-	}
-	d.total++
-	if d.hosts[host]++; d.total > maxConnections || d.hosts[host] > maxHostConnections {
-		conn.Close()
-	}
 }

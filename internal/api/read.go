@@ -23,6 +23,9 @@ const (
 	// the network does not pass off what it has as the newest.
 	maxLag     = 3
 	maxLagTime = 2 * time.Second
+	// maxHeightsAhead is how far above the node's height a stream may start. Its client
+	// has normally seen the height below, on a node that is at most a little ahead.
+	maxHeightsAhead = 64
 	// maxHeldHeights bounds the certificates that a request says it has.
 	maxHeldHeights = 64
 )
@@ -164,14 +167,8 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 	if err != nil {
 		return nil, err
 	}
-	// The reply is encoded and written after this returns, and counts until then.
-	release, err := s.take(ctx, megablocks, maxQueueWait)
-	if err != nil {
-		return nil, err
-	}
-	callOf(ctx).after = release
 	response := &apiv1.GetMegablockResponse{Height: uint64(c.Height)}
-	err = s.awaitHistory(ctx, c.Height, time.Now().Add(maxHeightWait), reads, func() (err error) {
+	err = s.awaitHistory(ctx, c.Height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
 		response.Megablock, err = s.megablock(c.Height, request.Msg.GetWithTransactions())
 		return err
 	})
@@ -184,25 +181,29 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 	if height == 0 {
 		height = max(s.height(), 1)
 	}
+	if height > s.height()+maxHeightsAhead {
+		return notReached(height)
+	}
 	// The headers go now, since the first megablock may be a while.
 	if err := stream.Send(nil); err != nil {
 		return err
 	}
 	for {
-		err := s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() error {
-			block, err := s.megablock(height, request.Msg.GetWithTransactions())
-			if err != nil {
-				return err
-			}
-			response := &apiv1.StreamMegablocksResponse{Height: uint64(height), Megablock: block}
-			return callOf(ctx).send(func() error { return stream.Send(response) })
+		response := &apiv1.StreamMegablocksResponse{Height: uint64(height)}
+		err := s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
+			response.Megablock, err = s.megablock(height, request.Msg.GetWithTransactions())
+			return err
 		})
-		switch {
-		case err == nil:
-			height++
-		case !errors.Is(err, notReached(height)):
+		if errors.Is(err, notReached(height)) {
+			continue
+		}
+		if err != nil {
 			return err
 		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		height++
 	}
 }
 

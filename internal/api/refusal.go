@@ -53,17 +53,21 @@ func notReached(height format.Height) refusal {
 }
 
 var (
-	errBusy           = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this node has more work than it can take")
-	errBusyConnection = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection has too many calls under way")
-	errSlowReader     = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
-	errCatchingUp     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
-	errCutOff         = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
-	errDissenting     = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
-	errUnavailable    = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
-	errBadSignature   = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's")
-	errExpired        = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
-	errTxTooLarge     = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
-	errInternal       = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
+	errBusy         = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this node has more work than it can take")
+	errOverShare    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection, or its host, has its share of such calls under way")
+	errEvicted      = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this call had to make room for a client that held less")
+	errSlowSender   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "a message must arrive within %v", maxClientWait)
+	errBrokenOff    = malformed("the request ends within a message")
+	errStopping     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is stopping; use another")
+	errSlowReader   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
+	errCatchingUp   = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
+	errCutOff       = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
+	errDissenting   = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
+	errUnavailable  = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
+	errBadSignature = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's")
+	errExpired      = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
+	errTxTooLarge   = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
+	errInternal     = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
 )
 
 // advice is what follows from each code.
@@ -149,9 +153,23 @@ func (s *Server) refusalFor(err error) refusal {
 	return errInternal
 }
 
-// connectError returns a handler's error as the client should get it.
+// connectError returns a handler's error as the client should get it. Once a call
+// has been ended from outside, that is the reason, whatever its handler made of it.
 func (s *Server) connectError(ctx context.Context, err error) error {
-	if _, fromTransport := errors.AsType[*connect.Error](err); err == nil || ctx.Err() != nil || fromTransport {
+	_, fromTransport := errors.AsType[*connect.Error](err)
+	cause := context.Cause(ctx)
+	ended, byCall := errors.AsType[refusal](cause)
+	switch {
+	case err == nil:
+		return nil
+	case byCall:
+		return s.refusalError(ended)
+	case errors.Is(cause, context.DeadlineExceeded):
+		return cause // the caller's own
+	case cause != nil:
+		// Or else the caller has gone, and hears nothing. Neither is worth counting.
+		return s.detailedError(errStopping)
+	case fromTransport:
 		return err
 	}
 	return s.refusalError(s.refusalFor(err))
@@ -159,6 +177,10 @@ func (s *Server) connectError(ctx context.Context, err error) error {
 
 func (s *Server) refusalError(r refusal) *connect.Error {
 	s.metrics.refused(r, 1)
+	return s.detailedError(r)
+}
+
+func (s *Server) detailedError(r refusal) *connect.Error {
 	e := s.describe(r)
 	failure := connect.NewError(advice[r.code].status, errors.New(e.GetMessage()))
 	detail, err := connect.NewErrorDetail(e)

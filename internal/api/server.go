@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ import (
 	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/fair"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/page"
@@ -37,17 +39,14 @@ import (
 )
 
 const (
-	// maxRequestBytes bounds a message: room for a batch of 256 KiB and one more
-	// of the largest transactions.
-	maxRequestBytes = 512 << 10
-	maxHeaderBytes  = 16 << 10
+	maxHeaderBytes = 16 << 10
+	// maxFrameBytes bounds the buffer that HTTP/2 keeps for each connection.
+	maxFrameBytes = 64 << 10
 	// receiveWindow lets one stream carry 50 MB/s over a round trip of 80 ms.
 	receiveWindow = 4<<20 - 1
 
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// unaryTimeout bounds a unary call from its first byte to its last.
-	unaryTimeout = maxReceiptWait + maxSendWait
 	// A connection that is silent this long is pinged, and dropped after as long
 	// again.
 	pingTimeout = 15 * time.Second
@@ -118,20 +117,30 @@ type Server struct {
 	faultLog    rate.Sometimes
 	metrics     *metrics
 
-	watches       watchList
-	quotas        *quotas
-	allInboxBytes atomic.Int64
+	watches        watchList
+	allInboxBytes  atomic.Int64
+	allUntoldBytes atomic.Int64
+
+	pools       pools
+	connections connectionTable
+	// unconnected stands in for the connection of a request that a decorator made up.
+	unconnected *connection
+	// serving is read-locked by every call, and locked for good when the server stops.
+	serving sync.RWMutex
 }
 
 // New returns a server, which does nothing until it is run.
 func New(config Config) *Server {
+	quotas := newQuotas(nodeLimits, len(config.Genesis.Applications))
 	s := &Server{
 		config: config, genesis: config.Genesis, history: config.History, executor: config.Executor, lane: config.Lane,
 		genesisHash: config.Genesis.Hash(),
 		log:         config.Logger,
 		faultLog:    rate.Sometimes{Interval: time.Second},
 		watches:     watchList{watches: map[format.ID]watch{}},
-		quotas:      newQuotas(nodeLimits, len(config.Genesis.Applications)),
+		pools:       newPools(),
+		connections: connectionTable{node: quotas, open: map[net.Conn]*connection{}, hosts: map[string]*host{}},
+		unconnected: &connection{holder: fair.Holder{Connection: 1}, quotas: quotas},
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -146,19 +155,16 @@ func New(config Config) *Server {
 func (s *Server) Handler() http.Handler {
 	path, service := apiv1connect.NewNodeServiceHandler(s,
 		connect.WithInterceptors(coder{s}),
-		connect.WithReadMaxBytes(maxRequestBytes),
-		// Hashes and signatures do not compress, and Connect would inflate a hostile
-		// message to its end, whatever the bound.
-		connect.WithCompression("gzip", nil, nil),
+		connect.WithConditionalHandlerOptions(codecsFor),
 	)
 	mux := http.NewServeMux()
-	mux.Handle(path, s.metered(service))
-	web := s.metered(page.New(page.Config{Genesis: s.genesis, History: s.history, Latency: s.metrics.latency, Logger: s.log}))
+	mux.Handle(path, service)
+	web := page.New(page.Config{Genesis: s.genesis, History: s.history, Latency: s.metrics.latency, Logger: s.log})
 	mux.Handle("GET /{$}", web)
 	mux.Handle("GET /page/", web)
-	mux.Handle("GET /readyz", s.metered(http.HandlerFunc(s.serveReadiness)))
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "live\n") })
-	return mux
+	return s.gate(mux)
 }
 
 // Run serves handler, which is [Server.Handler] or a decorator of it, until ctx
@@ -178,8 +184,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener, handler http.Ha
 		return server.Close()
 	})
 	err := group.Wait()
-	// Taking every place waits for the calls under way, and admits no more.
-	_ = s.quotas.calls.Acquire(context.WithoutCancel(ctx), nodeLimits.calls)
+	s.serving.Lock() // waits for the calls under way, and admits no more
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -196,57 +201,25 @@ func (s *Server) httpServer(ctx context.Context, handler http.Handler) *http.Ser
 		Protocols: &protocols,
 		TLSConfig: s.config.TLS.Clone(),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          int(connectionLimits.calls),
+			MaxConcurrentStreams:          maxConnectionCalls,
+			MaxReadFrameSize:              maxFrameBytes,
 			MaxReceiveBufferPerConnection: receiveWindow,
 			MaxReceiveBufferPerStream:     receiveWindow,
 			SendPingTimeout:               pingTimeout,
 			PingTimeout:                   pingTimeout,
-			WriteByteTimeout:              maxSendWait,
+			WriteByteTimeout:              maxClientWait,
 		},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, s.newConnectionQuotas())
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, s.connections.add(socket))
 		},
-		ConnState: (&doorman{hosts: map[string]int{}}).observe,
+		ConnState: s.connections.observe,
 		// What strangers do to a connection is no news to the operator.
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 	}
-}
-
-// metered counts each call against the quotas, before its body is read.
-func (s *Server) metered(next http.Handler) http.Handler {
-	refusals := connect.NewErrorWriter()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{body: r.Body, controller: http.NewResponseController(w)}
-		if c.quotas, _ = r.Context().Value(connectionKey{}).(*quotas); c.quotas == nil {
-			c.quotas = s.newConnectionQuotas() // a decorator made the request up
-		}
-		ctx := context.WithValue(r.Context(), callKey{}, c)
-		release, err := s.take(ctx, calls, 0)
-		if err != nil {
-			_ = refusals.Write(w, r, s.refusalError(s.refusalFor(err)))
-			return
-		}
-		defer release()
-		defer func() {
-			if c.after != nil {
-				c.after()
-			}
-		}()
-		if c.quotas.pace.Wait(ctx) != nil || s.quotas.pace.Wait(ctx) != nil {
-			panic(http.ErrAbortHandler) // the caller has gone, or the node is stopping
-		}
-		switch r.URL.Path {
-		case apiv1connect.NodeServiceSubmitStreamProcedure, apiv1connect.NodeServiceStreamMegablocksProcedure:
-		default:
-			deadline := time.Now().Add(unaryTimeout)
-			_, _ = c.controller.SetReadDeadline(deadline), c.controller.SetWriteDeadline(deadline)
-		}
-		next.ServeHTTP(w, r.WithContext(ctx))
-	})
 }
 
 // height returns the newest height in history.

@@ -29,8 +29,13 @@ const (
 	// admitGroup is about how many of a stream's transactions are admitted at
 	// once, and so how finely streams take turns at the lane.
 	admitGroup = 1024
-	// maxUntoldRefusals ends a stream that sends much faster than it reads.
-	maxUntoldRefusals = 1 << 18
+	// These bound the memory of refusals that have yet to be sent, and end a stream
+	// that sends much faster than it reads. A refusal takes ordinalBytes, and each
+	// distinct reason about reasonBytes more.
+	maxUntoldBytes    = 2 << 20
+	maxAllUntoldBytes = 64 << 20
+	ordinalBytes      = 8
+	reasonBytes       = 384
 
 	// admissionDelay lets admissions share a message. A client needs them only when
 	// an attempt times out, seconds later. Refusals and receipts never wait.
@@ -60,7 +65,7 @@ type submitStream struct {
 	next       uint64 // the ordinal of the next transaction to arrive
 	closed     bool   // the client will send no more
 	refused    map[refusal][]uint64
-	untold     int
+	untold     int                    // the bytes of those, and of the ones being sent
 	lookups    map[format.ID]struct{} // watched already, so the watch list bounds them
 
 	// These belong to send.
@@ -77,11 +82,6 @@ type inboxBatch struct {
 
 // SubmitStream implements the service.
 func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
-	release, err := s.take(ctx, streams, 0)
-	if err != nil {
-		return err
-	}
-	defer release()
 	st := &submitStream{
 		Server: s, wire: wire, call: callOf(ctx), watcher: s.watches.open(),
 		received: wait.NewBell(), doubtful: wait.NewBell(), admitted: wait.NewBell(),
@@ -95,9 +95,10 @@ func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv
 	group.Go(func() error { return st.repeat(ctx, st.doubtful, st.recallNext) })
 	group.Go(func() error { return st.send(ctx) })
 	<-ctx.Done()
-	st.call.body.Close() // ends a Receive
-	err = group.Wait()
+	st.call.ignoreBody() // ends a wait for the next batch
+	err := group.Wait()
 	s.allInboxBytes.Add(-int64(st.inboxBytes))
+	s.allUntoldBytes.Add(-int64(st.untold))
 	if errors.Is(err, errNothingOwed) {
 		return nil
 	}
@@ -125,7 +126,7 @@ func (st *submitStream) repeat(ctx context.Context, wake <-chan struct{}, step f
 
 func (st *submitStream) receive() error {
 	for {
-		request, err := st.wire.Receive()
+		err := st.call.readBatch()
 		if errors.Is(err, io.EOF) {
 			st.mu.Lock()
 			st.closed = true
@@ -133,6 +134,10 @@ func (st *submitStream) receive() error {
 			st.watcher.wake.Ring()
 			return nil
 		}
+		if err != nil {
+			return err
+		}
+		request, err := st.wire.Receive()
 		if err != nil {
 			return err
 		}
@@ -155,13 +160,13 @@ func (st *submitStream) enqueue(txs [][]byte) error {
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.untold > maxUntoldRefusals {
-		return errSlowReader
+	if err := st.checkUntold(); err != nil {
+		return err
 	}
 	batch.first = st.next
 	st.next += uint64(len(txs))
 	if st.inboxCount >= maxInboxTransactions || st.inboxBytes >= maxInboxBytes ||
-		allowance(maxAllInboxBytes, int(nodeLimits.streams), int(st.allInboxBytes.Load()), st.inboxBytes) == 0 {
+		allowance(maxAllInboxBytes, maxSubmitStreams, int(st.allInboxBytes.Load()), st.inboxBytes) == 0 {
 		for ordinal := batch.first; ordinal < st.next; ordinal++ {
 			st.refuse(ordinal, errBusy)
 		}
@@ -174,7 +179,7 @@ func (st *submitStream) enqueue(txs [][]byte) error {
 	return nil
 }
 
-// account and refuse need st.mu.
+// account, refuse, addUntold and checkUntold need st.mu.
 func (st *submitStream) account(batch inboxBatch, sign int) {
 	st.inboxCount += sign * len(batch.txs)
 	st.inboxBytes += sign * batch.bytes
@@ -182,8 +187,25 @@ func (st *submitStream) account(batch inboxBatch, sign int) {
 }
 
 func (st *submitStream) refuse(ordinal uint64, why refusal) {
+	if st.refused[why] == nil {
+		st.addUntold(reasonBytes)
+	}
 	st.refused[why] = append(st.refused[why], ordinal)
-	st.untold++
+	st.addUntold(ordinalBytes)
+}
+
+func (st *submitStream) addUntold(bytes int) {
+	st.untold += bytes
+	st.allUntoldBytes.Add(int64(bytes))
+}
+
+// checkUntold ends the call if it is over its bounds, which frees a send that is stuck.
+func (st *submitStream) checkUntold() error {
+	if st.untold <= maxUntoldBytes && allowance(maxAllUntoldBytes, maxSubmitStreams, int(st.allUntoldBytes.Load()), st.untold) > 0 {
+		return nil
+	}
+	st.call.cancel(errSlowReader)
+	return errSlowReader
 }
 
 // admitNext answers the batches at the front of the inbox.
@@ -219,11 +241,11 @@ func (st *submitStream) admitNext(ctx context.Context) (more bool, err error) {
 	if len(st.lookups) > 0 {
 		st.doubtful.Ring()
 	}
-	if st.untold > 0 {
+	if len(st.refused) > 0 {
 		st.watcher.wake.Ring()
 	}
 	st.admitted.Ring()
-	return len(st.inbox) > 0, nil
+	return len(st.inbox) > 0, st.checkUntold()
 }
 
 // recallNext looks up one transaction that was ordered or had expired before
@@ -267,11 +289,14 @@ func (st *submitStream) send(ctx context.Context) error {
 			admitted = st.admitted
 		case <-st.watcher.wake:
 		}
-		reply, drained := st.answers()
+		reply, refusalBytes, drained := st.answers()
 		news, owed := st.watches.collect(st.watcher)
 		if err := st.tell(reply, news); err != nil {
 			return err
 		}
+		st.mu.Lock()
+		st.addUntold(-refusalBytes)
+		st.mu.Unlock()
 		if drained && !owed {
 			return errNothingOwed
 		}
@@ -280,7 +305,7 @@ func (st *submitStream) send(ctx context.Context) error {
 
 // answers takes the refusals, and reports whether the client has closed its
 // side and everything that it sent is answered.
-func (st *submitStream) answers() (reply *apiv1.SubmitStreamResponse, drained bool) {
+func (st *submitStream) answers() (reply *apiv1.SubmitStreamResponse, refusalBytes int, drained bool) {
 	reply = &apiv1.SubmitStreamResponse{Height: uint64(st.height())}
 	st.mu.Lock()
 	defer st.mu.Unlock()
@@ -292,8 +317,7 @@ func (st *submitStream) answers() (reply *apiv1.SubmitStreamResponse, drained bo
 		reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: st.describe(why), Ordinals: ordinals})
 	}
 	clear(st.refused)
-	st.untold = 0
-	return reply, st.closed && len(st.inbox) == 0
+	return reply, st.untold, st.closed && len(st.inbox) == 0
 }
 
 // tell sends a reply with the news, in as many messages as that takes.
@@ -309,7 +333,7 @@ func (st *submitStream) tell(reply *apiv1.SubmitStreamResponse, n news) error {
 		reply.LapseSignature = st.signLapse(reply.Lapsed)
 		reply.Pruned, n.pruned = packIDs(n.pruned)
 		reply.Height = uint64(st.height())
-		if err := st.call.send(func() error { return st.wire.Send(reply) }); err != nil {
+		if err := st.wire.Send(reply); err != nil {
 			return err
 		}
 		st.told, reply.Refusals = reply.Answered, nil

@@ -129,7 +129,7 @@ func (s *Server) Submit(ctx context.Context, request *connect.Request[apiv1.Subm
 		f, err = s.lookUpInTurn(ctx, a.id)
 	}
 	if err == nil && request.Msg.GetWait() && (f.State == history.Pending || f.State == history.Unknown && !lapsed(a.id, f)) {
-		awaitNews(ctx, w)
+		s.awaitNews(ctx, w)
 		f, err = s.lookUpInTurn(ctx, a.id)
 	}
 	switch {
@@ -148,8 +148,12 @@ func (s *Server) Submit(ctx context.Context, request *connect.Request[apiv1.Subm
 }
 
 // awaitNews waits for a watcher to be woken. It stops short of the caller's
-// deadline, so that the caller hears how things stand.
-func awaitNews(ctx context.Context, w *watcher) {
+// deadline, so that the caller hears how things stand. So it does at once if
+// there is no place to wait in.
+func (s *Server) awaitNews(ctx context.Context, w *watcher) {
+	if callOf(ctx).move(s.pools.receiptWaits) != nil {
+		return
+	}
 	wait := maxReceiptWait
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, time.Until(deadline)*9/10)

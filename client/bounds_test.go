@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/internal/api/apitest"
+)
+
+func TestALiarCannotMakeMuchOfFewBytes(t *testing.T) {
+	const size = 8 << 20
+	empties := func(field byte) []byte { return bytes.Repeat([]byte{field<<3 | 2, 0}, size/2) }
+	envelope := func(flags byte, b []byte) []byte {
+		return append(binary.BigEndian.AppendUint32([]byte{flags}, uint32(len(b))), b...)
+	}
+	details := `{"code": "internal", "details": [` + strings.Repeat("{},", size/3) + `{}]}`
+
+	chain := apitest.NewChain(t, 1)
+	once := client.ReadOptions{Route: client.Route{Retry: client.Retry{After: fromFirst.Retry.After, Tries: 1}}}
+	query := func(c *client.Client) error {
+		_, err := c.Query(t.Context(), note("a"), once)
+		return err
+	}
+	megablock := func(c *client.Client) error {
+		_, err := c.Megablock(t.Context(), true, once)
+		return err
+	}
+	submit := func(c *client.Client) error {
+		done := make(chan error, 1)
+		c.Start(t.Context(), client.Submission{
+			Bytes: chain.Sign(0, 5, sink).Bytes, Route: once.Route,
+			Done: func(_ *client.Receipt, err error) { done <- err },
+		})
+		return <-done
+	}
+	for name, lie := range map[string]struct {
+		ask         func(*client.Client) error
+		method      string
+		status      int
+		contentType string
+		body        []byte
+	}{
+		"reads":            {query, "Query", 200, "application/proto", empties(4)},
+		"parts":            {megablock, "GetMegablock", 200, "application/proto", protowire.AppendBytes([]byte{2<<3 | 2}, empties(3))},
+		"an error":         {query, "Query", 500, "application/json", []byte(details)},
+		"refusals":         {submit, "SubmitStream", 200, "application/connect+proto", envelope(0, empties(2))},
+		"a stream's error": {submit, "SubmitStream", 200, "application/connect+proto", envelope(2, []byte(`{"error": `+details+`}`))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasSuffix(r.URL.Path, "/"+lie.method) {
+					http.NotFound(w, r)
+					return
+				}
+				w.Header().Set("Content-Type", lie.contentType)
+				w.WriteHeader(lie.status)
+				_, _ = w.Write(lie.body)
+			}))
+			server.Config.Protocols = new(http.Protocols)
+			server.Config.Protocols.SetUnencryptedHTTP2(true)
+			server.Start()
+			defer server.Close()
+			c, err := client.New(client.Config{Genesis: chain.Genesis, Endpoints: []client.Endpoint{{URL: server.URL}}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			err = lie.ask(c)
+			runtime.ReadMemStats(&after)
+			// Receiving takes a few times the size, in buffers that double.
+			if ratio := (after.TotalAlloc - before.TotalAlloc) / size; err == nil || ratio > 16 {
+				t.Errorf("got %v, and allocated %d bytes for each that was sent", err, ratio)
+			}
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/megablock/internal/fair"
+)
+
+const maxConnections = 4096
+
+// A connection is what the calls on one socket share.
+type connection struct {
+	socket net.Conn // nil in [Server.unconnected]
+	holder fair.Holder
+	host   *host
+	quotas *quotas
+
+	calls    atomic.Int32 // under way
+	lastUsed atomic.Int64 // in Unix nanoseconds
+}
+
+type host struct {
+	quotas      *quotas
+	connections int // guarded by the lock of the table
+}
+
+// hostOf names the host behind an address. Anyone with one IPv6 address has a
+// whole /64 of them.
+func hostOf(address net.Addr) string {
+	parsed, _ := netip.ParseAddrPort(address.String())
+	ip := parsed.Addr().Unmap()
+	if ip.Is6() {
+		return netip.PrefixFrom(ip, 64).Masked().String()
+	}
+	return ip.String()
+}
+
+// count notes that a call has begun, with 1, or ended, with -1.
+func (c *connection) count(change int32) {
+	c.calls.Add(change)
+	c.lastUsed.Store(time.Now().UnixNano())
+}
+
+// close never waits for the client, as closing TLS in good order would.
+func (c *connection) close() {
+	switch socket := c.socket.(type) {
+	case *tls.Conn:
+		socket.NetConn().Close()
+	case net.Conn:
+		socket.Close()
+	}
+}
+
+// compareWorth orders connections by which to close first: those of the host with
+// the most, then those without a call, and then the longest unused.
+func compareWorth(a, b *connection) int {
+	return cmp.Or(
+		cmp.Compare(b.host.connections, a.host.connections),
+		cmp.Compare(min(a.calls.Load(), 1), min(b.calls.Load(), 1)),
+		cmp.Compare(a.lastUsed.Load(), b.lastUsed.Load()),
+	)
+}
+
+// A connectionTable holds at most maxConnections. It turns no newcomer away, since
+// that may be a health check, and closes another to make room.
+type connectionTable struct {
+	node *quotas
+
+	mu     sync.Mutex
+	serial uint64
+	open   map[net.Conn]*connection
+	hosts  map[string]*host
+}
+
+func (t *connectionTable) add(socket net.Conn) *connection {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.open) >= maxConnections {
+		victim := t.leastWorth()
+		t.remove(victim)
+		victim.close()
+	}
+	name := hostOf(socket.RemoteAddr())
+	if t.hosts[name] == nil {
+		t.hosts[name] = &host{quotas: t.node.below(nodeLimits)}
+	}
+	h := t.hosts[name]
+	h.connections++
+	t.serial++
+	c := &connection{socket: socket, holder: fair.Holder{Host: name, Connection: t.serial}, host: h, quotas: h.quotas.below(connectionLimits)}
+	c.lastUsed.Store(time.Now().UnixNano())
+	t.open[socket] = c
+	return c
+}
+
+func (t *connectionTable) leastWorth() (least *connection) {
+	for _, c := range t.open {
+		if least == nil || compareWorth(c, least) < 0 {
+			least = c
+		}
+	}
+	return least
+}
+
+func (t *connectionTable) remove(c *connection) {
+	delete(t.open, c.socket)
+	c.host.connections--
+	if c.host.connections == 0 {
+		delete(t.hosts, c.holder.Host)
+	}
+}
+
+// observe is for [http.Server.ConnState].
+func (t *connectionTable) observe(socket net.Conn, state http.ConnState) {
+	if state != http.StateClosed {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c := t.open[socket]; c != nil {
+		t.remove(c)
+	}
+}

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/apicodec"
+	"tidewater.example/megablock/internal/fair"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// The most bytes that a request may have. Each is room for its content in JSON.
+const (
+	maxTransactionRequestBytes = format.MaxTxBytes * 3 / 2
+	maxQuestionRequestBytes    = 2 * maxQuestionBytes
+	maxLookupRequestBytes      = 128 * maxLookups
+	maxPlainRequestBytes       = 4 << 10
+	// maxBatchBytes bounds a message of a submit stream: room for a batch of 256 KiB
+	// and one more of the largest transactions.
+	maxBatchBytes = 512 << 10
+)
+
+// The slack of the codecs is ample for the longest lists that the handlers allow,
+// so that a caller who sends a few too many is told the limit.
+const (
+	requestSlack = 64 * maxLookups
+	batchSlack   = 64 * maxBatchTransactions
+)
+
+func codecsFor(spec connect.Spec) []connect.HandlerOption {
+	if spec.Procedure == apiv1connect.NodeServiceSubmitStreamProcedure {
+		return []connect.HandlerOption{apicodec.ForHandler(batchSlack)}
+	}
+	return []connect.HandlerOption{apicodec.ForHandler(requestSlack)}
+}
+
+// terms are what a call must meet before its handler sees it.
+type terms struct {
+	places   *fair.Pool
+	maxBytes int64
+	// duplex marks a submit stream, which reads its own messages and bounds its replies.
+	duplex  bool
+	unpaced bool
+}
+
+func (p *pools) termsFor(path string) terms {
+	switch path {
+	case apiv1connect.NodeServiceSubmitProcedure:
+		return terms{places: p.submissions, maxBytes: maxTransactionRequestBytes}
+	case apiv1connect.NodeServiceSubmitStreamProcedure:
+		return terms{places: p.submitStreams, maxBytes: maxBatchBytes, duplex: true}
+	case apiv1connect.NodeServiceStreamMegablocksProcedure:
+		return terms{places: p.megablockStreams, maxBytes: maxPlainRequestBytes}
+	case apiv1connect.NodeServiceDryRunProcedure:
+		return terms{places: p.reads, maxBytes: maxTransactionRequestBytes}
+	case apiv1connect.NodeServiceQueryProcedure:
+		return terms{places: p.reads, maxBytes: maxQuestionRequestBytes}
+	case apiv1connect.NodeServiceGetReceiptsProcedure:
+		return terms{places: p.reads, maxBytes: maxLookupRequestBytes}
+	case "/livez", "/readyz":
+		return terms{places: p.probes, unpaced: true}
+	default:
+		return terms{places: p.reads, maxBytes: maxPlainRequestBytes}
+	}
+}
+
+// gate lets a call through to next once it has a place, its request has arrived
+// within its bounds, and its turn has come.
+func (s *Server) gate(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		why := s.serve(w, r, next)
+		if why == nil {
+			return
+		}
+		// A client can leave even a refusal unread, so that needs a place too.
+		c := s.newCall(context.WithoutCancel(r.Context()), w, r, terms{})
+		defer c.end()
+		c.ignoreBody()
+		if c.move(s.pools.refusals) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		_ = errorWriter.Write(c, r, why) // finish knows if it failed
+		c.finish()
+	})
+}
+
+// serve returns why it refused a call, or nil if next has answered it.
+func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler) error {
+	if !s.serving.TryRLock() {
+		return s.refusalError(errStopping)
+	}
+	defer s.serving.RUnlock()
+	c := s.newCall(r.Context(), w, r, s.pools.termsFor(r.URL.Path))
+	defer c.end()
+	if err := c.enter(); err != nil {
+		return s.connectError(c.ctx, err)
+	}
+	r = r.WithContext(c.ctx)
+	r.Body = &c.message
+	next.ServeHTTP(c, r)
+	c.finish()
+	return nil
+}
+
+func (c *call) enter() error {
+	if err := c.move(c.terms.places); err != nil {
+		return err
+	}
+	if !c.terms.duplex {
+		if err := c.readRequest(); err != nil {
+			return err
+		}
+	}
+	if c.terms.unpaced {
+		return nil
+	}
+	return c.connection.quotas.keepPace(c.ctx)
+}
