@@ -251,10 +251,16 @@ func (c *cluster) copyDisk(i int) (restore func()) {
 	return func() {
 		check(c.t, os.RemoveAll(n.engineDir()))
 		check(c.t, os.CopyFS(n.engineDir(), os.DirFS(filepath.Join(backup, "engine"))))
-		for _, file := range must.Get(os.ReadDir(n.signerDir())) {
-			old := must.Get(os.ReadFile(filepath.Join(backup, "signer", file.Name())))
-			check(c.t, os.WriteFile(filepath.Join(n.signerDir(), file.Name()), old, 0o600))
-		}
+		c.restoreSigner(i, backup)
+	}
+}
+
+// restoreSigner overwrites a node's signer's files with those in a copy of its disk.
+func (c *cluster) restoreSigner(i int, backup string) {
+	dir := c.nodes[i].signerDir()
+	for _, file := range must.Get(os.ReadDir(dir)) {
+		old := must.Get(os.ReadFile(filepath.Join(backup, "signer", file.Name())))
+		check(c.t, os.WriteFile(filepath.Join(dir, file.Name()), old, 0o600))
 	}
 }
 

@@ -93,7 +93,7 @@ func (v *voter) relock(record *signer.Record) error {
 	e := v.engine
 	height := record.Abstain + 1
 	if e.Newest() >= height {
-		return v.signer.Relock(signer.Statement{})
+		return v.signer.Forgo()
 	}
 	free := record.BarredRounds[0]
 	if !v.heardAll(signer.Position{Height: height, Round: free - 1, Step: signer.Precommit}, record.Gone) {

@@ -219,6 +219,17 @@ func (s *Signer) Relock(precommit Statement) error {
 	})
 }
 
+// Forgo ends a recovery without a lock, by barring the rest of the height at which it
+// resumed. That is for a height that has been decided meanwhile: a prevote there could still
+// release the locks of validators who do not know.
+func (s *Signer) Forgo() error {
+	return s.update(func(r *Record) {
+		if !r.Lost {
+			*r = Record{Abstain: r.Abstain + 1, BarredRounds: [2]int{r.BarredRounds[1]}}
+		}
+	})
+}
+
 func (s *Signer) update(change func(*Record)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

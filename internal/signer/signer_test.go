@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -121,6 +122,81 @@ func TestLostRecord(t *testing.T) {
 		expect(9, ErrAbstaining)
 		expect(10, nil)
 	}
+}
+
+func TestACopyIsLostUnlessTheKeyHasNeverSigned(t *testing.T) {
+	copyOf := func(dir string) string {
+		copied := filepath.Join(t.TempDir(), "signer")
+		check(t, os.CopyFS(copied, os.DirFS(dir)))
+		return copied
+	}
+	path := copyOf(create(t))
+	_, err := open(t, path).Sign(statement(1, 0, Prevote, blocks[1]), false)
+	check(t, err)
+	moved := filepath.Join(t.TempDir(), "moved")
+	check(t, os.Rename(path, moved))
+	if open(t, moved).Record().Lost {
+		t.Error("a record that was renamed is lost")
+	}
+	if runtime.GOOS == "linux" && !open(t, copyOf(moved)).Record().Lost {
+		t.Error("a copy passes for the record")
+	}
+}
+
+func TestAWitnessedSignatureLosesTheRecord(t *testing.T) {
+	path := create(t)
+	_, err := open(t, path).Sign(statement(5, 1, Prevote, blocks[1]), false)
+	check(t, err)
+	if must.Get(open(t, path).Witness(Position{5, 1, Prevote})) {
+		t.Error("its own signature has lost the record")
+	}
+	if !must.Get(open(t, path).Witness(Position{9, 0, Propose})) || !open(t, path).Record().Lost {
+		t.Error("a later signature has not")
+	}
+	check(t, open(t, path).Abstain(7))
+	if through := open(t, path).Record().Abstain; through != 9 {
+		t.Errorf("it abstains through %d", through)
+	}
+}
+
+func TestRecovery(t *testing.T) {
+	none, a, b := blocks[0], blocks[1], blocks[2]
+	path := filepath.Join(t.TempDir(), "signer")
+	expect := func(want Statement, block Block, refusal error) {
+		t.Helper()
+		want.Time = 1
+		got, err := open(t, path).Sign(want, false) // each after a restart
+		if !errors.Is(err, refusal) || got.Block != block {
+			t.Fatalf("at the %v: signed %v with error %v", want.Position, got.Block, err)
+		}
+		if opening, ok := open(t, path).Record().Opening(want.Height); ok && got.Position == opening.Position && got.Time != 0 {
+			t.Fatal("a second recovery would sign another opening")
+		}
+	}
+	check(t, Recover(nil, path, []int{3}))
+	must.Get(open(t, path).Witness(Position{8, 4, Prevote}))
+	if err := open(t, path).Resume(6, [2]int{2, 1}); !errors.Is(err, ErrPast) {
+		t.Fatalf("it resumes two heights below a signature: %v", err)
+	}
+	check(t, open(t, path).Resume(8, [2]int{2, 1}))
+	expect(statement(8, 4, Precommit, none), none, ErrAbstaining)
+	expect(statement(8, 5, Prevote, a), none, ErrAbstaining)
+	expect(statement(8, 5, Precommit, a), none, nil)
+	expect(statement(8, 6, Prevote, a), none, ErrAbstaining)
+
+	check(t, open(t, path).Relock(statement(8, 3, Precommit, b)))
+	expect(statement(8, 6, Prevote, a), b, nil)
+	expect(statement(9, 0, Prevote, a), none, ErrAbstaining)
+	expect(statement(9, 1, Precommit, a), none, nil)
+	expect(statement(9, 2, Prevote, a), a, nil)
+	expect(statement(10, 0, Prevote, a), a, nil)
+
+	check(t, Recover(nil, path, nil))
+	check(t, open(t, path).Resume(11, [2]int{2, 1}))
+	check(t, open(t, path).Forgo())
+	expect(statement(11, 3, Prevote, none), none, ErrAbstaining)
+	expect(statement(12, 0, Prevote, a), none, ErrAbstaining)
+	expect(statement(12, 2, Prevote, a), a, nil)
 }
 
 func TestFailedWriteReleasesNothing(t *testing.T) {
