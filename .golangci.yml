@@ -37,6 +37,7 @@ linters:
             - "**/internal/execute/**"
             - "**/internal/history/**"
             - "**/internal/lane/**"
+            - "**/internal/standing/**"
             - "!$test"
           deny:
             - {pkg: tidewater.example/megablock/internal/api, desc: the API sits above the core}

@@ -105,7 +105,7 @@ type Route struct {
 // not verify, or the node is catching up or dissenting. Such an endpoint, or
 // one that does not reply at all, is avoided for 10 seconds. While all are
 // avoided the request waits, and uses up no tries, and each is taken back as
-// soon as its status says that it is ready.
+// soon as its status says that it takes submissions.
 type Retry struct {
 	After time.Duration // default 3 s
 	Tries int           // attempts in all; default 20
@@ -319,5 +319,5 @@ func (l *link) ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, recallTimeout)
 	defer cancel()
 	status, err := l.service.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
-	return err == nil && status.Msg.GetReady()
+	return err == nil && status.Msg.GetAdmitting()
 }

@@ -29,11 +29,12 @@ groups:
           summary: The node is not running, or keeps exiting.
 
       - alert: MegablockStalled
-        expr: changes(megablock_execute_height[1m]) == 0
+        expr: max without (votes) (megablock_api_stalled) == 1 or changes(megablock_execute_height[1m]) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The node has applied no megablock for over a minute.
+          summary: The node has seen nothing commit for over half a minute.
+          votes: '{{ range printf "megablock_api_stalled{instance=%q}" $labels.instance | query }}{{ .Labels.votes }}{{ end }}'
 
       - alert: MegablockNotVoting
         expr: megablock_api_voting == 0
@@ -47,7 +48,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: The node takes no submissions, or cannot expect them to settle.
+          summary: The node is not current, sees nothing commit, or lacks an application.
 
       - alert: MegablockApplicationDown
         expr: megablock_execute_running == 0 or increase(megablock_supervise_restarts_total[10m]) > 3

@@ -10,6 +10,7 @@ tests:
       - { series: megablock_execute_height, values: 0+10x20 stale _x2 240+10x40 }
       - { series: megablock_api_ready, values: 1x20 stale _x2 0x5 1x34 }
       - { series: megablock_api_voting, values: 1x20 stale _x2 0x10 1x29 }
+      - { series: megablock_api_stalled, values: 0x20 stale _x2 0x10 1x1 0x27 }
       - { series: megablock_execute_disputed, values: 0x64 }
       - { series: megablock_execute_dissenting, values: 0x64 }
       - { series: megablock_engine_equivocations_total, values: 0x64 }
@@ -72,3 +73,18 @@ tests:
           - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="signer"}' }
           - { value: 1, labels: '{alertname="MegablockSlowDisk", instance="history"}' }
           - { value: 1, labels: '{alertname="MegablockDamagedDisk", instance="i"}' }
+
+  - name: a stall is reported with its votes, though they change
+    interval: 10s
+    input_series:
+      - { series: 'megablock_api_stalled{instance="a"}', values: 0x5 stale }
+      - { series: 'megablock_api_stalled{instance="a", votes="north: no vote"}', values: _x6 1 1 stale }
+      - { series: 'megablock_api_stalled{instance="a", votes="north: prevote nil"}', values: _x8 1x5 }
+    alert_rule_test:
+      - alertname: MegablockStalled
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations:
+              summary: The node has seen nothing commit for over half a minute.
+              votes: "north: prevote nil"

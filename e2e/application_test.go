@@ -65,7 +65,7 @@ func TestAFaultyApplicationIsFoundReplayedAndMended(t *testing.T) {
 		return evidence != ""
 	})
 	home := string(faulty.home)
-	wantText(t, run(t, "status", "--home", home), "ALARM", "dissent on counter", evidence)
+	wantText(t, awaitFailingStatus(t, home, "differs from the committed one"), "ALARM", "dissent on counter", evidence)
 	runFailing(t, "stop it first", "replay", "--home", home, evidence)
 
 	faulty.process.stop()

@@ -59,6 +59,10 @@ type machine struct {
 
 func (m *machine) run(block string) (output string) {
 	m.t.Helper()
+	block, stops := strings.CutPrefix(block, "sudo systemctl stop megablock\n")
+	if stops {
+		m.service.stop()
+	}
 	scripts := regexp.MustCompile(`sudo systemctl (re)?start megablock\n`).Split(block, -1)
 	for i, script := range scripts {
 		if i > 0 {
@@ -125,6 +129,14 @@ func TestTheOperatorsHandbook(t *testing.T) {
 	lost.service.stop()
 	check(t, errors.Join(os.RemoveAll(lost.home), os.Mkdir(lost.home, 0o700)))
 	lost.run(h.block("tar -x"))
+
+	t.Log("two of the four lose their signers' records")
+	for _, m := range machines[:2] {
+		m.service.stop()
+		check(t, os.RemoveAll(filepath.Join(m.home, "signer")))
+	}
+	recovery := strings.Replace(h.block("recover-signer"), "megablock recover-signer", `basename "$MEGABLOCK_HOME" | megablock recover-signer`, 1)
+	together(machines[:2], recovery)
 
 	t.Log("the network upgrades, and one validator reaches the halt height only after the rest have gone on")
 	late, rest := machines[0], machines[1:]

@@ -117,7 +117,7 @@ func TestEquivocationIsShownToTheOperator(t *testing.T) {
 	witness.process.stop()
 	start(witness)
 	awaitReady(witness)
-	wantText(t, run(t, "status", "--home", string(witness.home)), "ALARM", victim.name+" signed two prevotes")
+	wantText(t, run(t, "status", "--wait", "--home", string(witness.home)), "ALARM", victim.name+" signed two prevotes")
 	(&books{network: n}).checkNewest(n.nodes[:3]...)
 }
 

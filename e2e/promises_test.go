@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +19,7 @@ import (
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/keyfile"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 func TestEveryHeightIsTheSameEverywhere(t *testing.T) {
@@ -201,23 +205,48 @@ func errorCode(err error) apiv1.ErrorCode {
 	return apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED
 }
 
+// A staleNode stands at an old height, and unlike a real one takes that for the newest.
+type staleNode struct {
+	apiv1connect.UnimplementedNodeServiceHandler
+	real   apiv1connect.NodeServiceClient
+	height uint64
+}
+
+func (s staleNode) GetStatus(ctx context.Context, r *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	reply, err := s.real.GetStatus(ctx, connect.NewRequest(r.Msg))
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&apiv1.GetStatusResponse{Height: s.height, GenesisHash: reply.Msg.GenesisHash}), nil
+}
+
+func (s staleNode) Query(ctx context.Context, r *connect.Request[apiv1.QueryRequest]) (*connect.Response[apiv1.QueryResponse], error) {
+	if r.Msg.MinHeight > s.height {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("not reached"))
+	}
+	r.Msg.Height = s.height
+	return s.real.Query(ctx, connect.NewRequest(r.Msg))
+}
+
 func TestACommandReadsNothingOlderThanTheLastOneSaw(t *testing.T) {
-	n := startNetwork(t, 1, 0)
-	validator, behind := n.nodes[0], n.nodes[1]
-	behind.awaitHeight(1)
-	behind.process.stop()
+	n := newNetwork(t, 1)
+	validator := n.nodes[0]
+	validator.configure(func(c *config.Config) { c.History.Archive = true })
+	start(validator)
+	awaitReady(validator)
+	_, service := apiv1connect.NewNodeServiceHandler(staleNode{real: validator.raw, height: 1})
+	behind := httptest.NewUnstartedServer(service)
+	behind.Config.Protocols = new(http.Protocols)
+	behind.Config.Protocols.SetHTTP1(true)
+	behind.Config.Protocols.SetUnencryptedHTTP2(true)
+	behind.Start()
+	defer behind.Close()
+
 	home := config.Home(t.TempDir())
 	check(t, n.genesis.Save(home.GenesisFile()))
 	check(t, keyfile.Save(home.AccountKeyFile("alice"), alice))
+	query := []string{"query", "--home", string(home), "--node", behind.URL, "ledger", "account", "@alice", "--timeout"}
+	run(t, append(query, patience.String())...) // a home that has seen nothing takes the old state
 	run(t, "tx", "--home", string(home), "--timeout", patience.String(), "--from", "alice", "ledger burn USD 1")
-
-	t.Log("the follower comes back, and cannot learn that it is behind")
-	signal(syscall.SIGSTOP, validator)
-	defer signal(syscall.SIGCONT, validator)
-	start(behind)
-	await(t, "the follower to offer its old state", func() bool {
-		_, err := ask(behind.raw.Query, &apiv1.QueryRequest{Application: "ledger", Question: &apiv1.QueryRequest_Key{Key: accountKey(payee)}})
-		return err == nil
-	})
-	runFailing(t, "what an earlier command saw", "query", "--home", string(home), "--node", behind.API, "--timeout", "4s", "ledger", "account", "@alice")
+	runFailing(t, "what an earlier command saw", append(query, "4s")...)
 }

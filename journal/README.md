@@ -35,6 +35,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | **Operating** | |
 | [processes](processes.md) | Who starts a validator's thirteen processes, and how do they end? |
 | [upgrades](upgrades.md) | How does a node get past heights whose rules its program no longer has? |
+| [current](current.md) | When may a node answer for the newest state, and when is it ready? |
 | [page](page.md) | What web page can a busy validator afford? |
 | [guides](guides.md) | What keeps the guides true, and what should raise an alert? |
 | [growth](growth.md) | Does a validator that runs for long grow, in memory or on disk? |

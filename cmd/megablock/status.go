@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ func (c *cli) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show a node's phase, height and alarms",
 		Long: "It asks the node of this home or, from a client's home, every validator in the genesis.\n" +
-			"It fails if no node answers.",
+			"It fails unless some node is ready, and none says that the chain has stalled.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			urls, err := c.statusURLs(flags)
@@ -74,9 +75,9 @@ func (c *cli) showStatus(ctx context.Context, p prober, wait bool) error {
 		return err
 	}
 	if len(all) == 1 {
-		return c.show(all[0])
+		return errors.Join(c.show(all[0]), all.trouble())
 	}
-	return c.show(all)
+	return errors.Join(c.show(all), all.trouble())
 }
 
 func (c *cli) statusURLs(flags dialFlags) ([]string, error) {
@@ -211,7 +212,7 @@ func (s nodeStatus) progress() string {
 	if s.err != nil {
 		return "no answer yet from " + s.url
 	}
-	if s.GetLag() == 0 {
+	if s.GetLag() == 0 || s.Admitting {
 		return strings.TrimSuffix(s.phase()+": "+s.GetDetail(), ": ")
 	}
 	line := fmt.Sprintf("%s %s, height %d of %d", bar(s.Height, s.NetworkHeight), s.phase(), s.Height, s.NetworkHeight)
@@ -229,14 +230,62 @@ func (s nodeStatus) writeText(w io.Writer) {
 		fmt.Fprintf(w, "because\t%s\n", s.Detail)
 	}
 	fmt.Fprintf(w, "height\t%d, kept from %d\n", s.Height, s.OldestHeight)
-	if !s.Ready && s.Lag > 0 {
+	if !s.Admitting && s.Lag > 0 {
 		fmt.Fprintf(w, "progress\t%s\n", s.progress())
 	}
-	fmt.Fprintln(w, "\napplication\trunning\theight\tbacklog")
+	fmt.Fprintln(w, "\napplication\tstate\theight\tbacklog")
 	for _, app := range s.Applications {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", app.Name, yesNo(app.Connected), app.Height, app.Backlog)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", app.Name, stateOf(app), app.Height, app.Backlog)
 	}
+	s.writeStall(w)
 	s.writeAlarms(w)
+}
+
+func stateOf(app *apiv1.ApplicationStatus) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(app.State.String(), "STATE_"), "_", " "))
+}
+
+// applications names those of a node's applications that are not current.
+func (s nodeStatus) applications() string {
+	const named = 2 // more would not fit the line
+	var ailing []string
+	for _, app := range s.GetApplications() {
+		if app.State != apiv1.ApplicationStatus_STATE_CURRENT {
+			ailing = append(ailing, app.Name+" "+stateOf(app))
+		}
+	}
+	switch {
+	case s.err != nil:
+		return "-"
+	case len(ailing) == 0:
+		return "current"
+	case len(ailing) > named:
+		return fmt.Sprintf("%s and %d more", strings.Join(ailing[:named], ", "), len(ailing)-named)
+	}
+	return strings.Join(ailing, ", ")
+}
+
+// writeStall shows who votes for what, and who is locked on what.
+func (s nodeStatus) writeStall(w io.Writer) {
+	stall := s.GetStall()
+	if stall == nil {
+		return
+	}
+	waited := (time.Duration(stall.WaitedMs) * time.Millisecond).Round(time.Second)
+	fmt.Fprintf(w, "\nALARM from %s: it has waited %v for height %d, and is in round %d.\n", s.url, waited, stall.Height, stall.Round)
+	if len(stall.Voters) > 0 {
+		fmt.Fprintln(w, "\nvalidator\tpower\tconnected\tprevote\tprecommit\tlocked on")
+	}
+	for _, v := range stall.Voters {
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\n", v.Validator, v.Power, yesNo(v.Connected), voteText(v.Prevote), voteText(v.Precommit), voteText(v.Lock))
+	}
+}
+
+func voteText(vote *apiv1.Vote) string {
+	if vote == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.8s in round %d", cmp.Or(vote.Block, "nil"), vote.Round)
 }
 
 func (s nodeStatus) writeAlarms(w io.Writer) {
@@ -275,11 +324,37 @@ func (all networkStatus) silence() error {
 	return fmt.Errorf("%s does not answer: start it, or name another with --node (%w)", who, all[0].err)
 }
 
+func (s nodeStatus) stalled() bool { return s.GetPhase() == apiv1.Phase_PHASE_STALLED }
+
+// trouble returns an error unless some node is ready, and none says that the chain
+// has stalled. So a liar can raise a false alarm, but cannot hide a true one.
+func (all networkStatus) trouble() error {
+	if i := slices.IndexFunc(all, nodeStatus.stalled); i >= 0 {
+		return fmt.Errorf("the chain has stalled, says %s: %s", all[i].url, all[i].Detail)
+	}
+	if slices.ContainsFunc(all, nodeStatus.GetReady) {
+		return nil
+	}
+	first := all[slices.IndexFunc(all, func(s nodeStatus) bool { return s.err == nil })]
+	if len(all) == 1 {
+		return fmt.Errorf("the node is not ready: %s", first.Detail)
+	}
+	return fmt.Errorf("no node is ready; %s says: %s", first.url, first.Detail)
+}
+
 func (all networkStatus) writeText(w io.Writer) {
-	fmt.Fprintln(w, "node\tAPI\tphase\theight\tlag\tready\tvoting")
+	fmt.Fprintln(w, "node\tAPI\tphase\theight\tlag\tready\tvoting\tapplications")
 	for _, s := range all {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
-			cmp.Or(s.GetValidator(), "-"), s.url, s.phase(), s.GetHeight(), s.GetLag(), yesNo(s.GetReady()), yesNo(s.GetVoting()))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n",
+			cmp.Or(s.GetValidator(), "-"), s.url, s.phase(), s.GetHeight(), s.GetLag(), yesNo(s.GetReady()), yesNo(s.GetVoting()), s.applications())
+	}
+	// One node's view of the votes will do, and best that of one which is current.
+	witness := slices.IndexFunc(all, nodeStatus.stalled)
+	if witness < 0 {
+		witness = slices.IndexFunc(all, func(s nodeStatus) bool { return s.GetStall() != nil })
+	}
+	if witness >= 0 {
+		all[witness].writeStall(w)
 	}
 	for _, s := range all {
 		s.writeAlarms(w)

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/standing"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -81,7 +82,7 @@ func TestSubmitRefusals(t *testing.T) {
 		{"EXPIRED", never, chain.Sign(0, 1, sink).Bytes, apitest.Health{}},
 		{"EXPIRY_TOO_FAR", later, chain.Sign(0, 100, sink).Bytes, apitest.Health{}},
 		{"CATCHING_UP", elsewhere, good, apitest.Health{Unready: execute.ErrCatchingUp}},
-		{"CATCHING_UP", elsewhere, good, apitest.Health{CutOff: true}},
+		{"CATCHING_UP", elsewhere, good, apitest.Health{Doubt: standing.ErrCutOff}},
 		{"DISSENTING", elsewhere, good, apitest.Health{Unready: execute.ErrDissenting}},
 		{"BACKLOG", later, good, apitest.Health{Unready: backlog}},
 		{"OVERLOADED", later, good, apitest.Health{Lane: &lane.OverloadedError{}}},
@@ -212,38 +213,6 @@ func FuzzRequests(f *testing.F) {
 			t.Errorf("got %s", reply.Body)
 		}
 	})
-}
-
-func TestLivenessIsNotReadiness(t *testing.T) {
-	_, node := start(t)
-	for _, c := range []struct {
-		health apitest.Health
-		phase  apiv1.Phase
-		ready  int
-	}{
-		{apitest.Health{}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
-		{apitest.Health{Unready: execute.ErrCatchingUp}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
-		{apitest.Health{Unready: execute.ErrCatchingUp, Lag: 500}, apiv1.Phase_PHASE_REPLAYING, http.StatusServiceUnavailable},
-		{apitest.Health{Unreached: 1}, apiv1.Phase_PHASE_LIVE, http.StatusOK},
-		{apitest.Health{Unreached: 2}, apiv1.Phase_PHASE_STALLED, http.StatusServiceUnavailable},
-		{apitest.Health{CutOff: true}, apiv1.Phase_PHASE_STARTING, http.StatusServiceUnavailable},
-		{apitest.Health{Unready: execute.ErrDissenting}, apiv1.Phase_PHASE_DISSENTING, http.StatusServiceUnavailable},
-	} {
-		node.Set(c.health)
-		for path, want := range map[string]int{"/livez": http.StatusOK, "/readyz": c.ready} {
-			response, err := http.Get(node.URL + path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if response.Body.Close(); response.StatusCode != want {
-				t.Errorf("%v: %s gave %d, want %d", c.phase, path, response.StatusCode, want)
-			}
-		}
-		status, err := node.Service.GetStatus(t.Context(), connect.NewRequest(&apiv1.GetStatusRequest{}))
-		if err != nil || status.Msg.GetPhase() != c.phase || status.Msg.GetLag() != uint64(c.health.Lag) {
-			t.Errorf("%v: got %v, %v", c.phase, status, err)
-		}
-	}
 }
 
 func TestReadsAreNeverStale(t *testing.T) {

@@ -115,6 +115,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 	if err != nil {
 		return nil, err
 	}
+	stale := s.current()
 	for _, text := range request.Msg.GetIds() {
 		var id format.ID
 		if err := id.UnmarshalText([]byte(text)); err != nil {
@@ -126,7 +127,10 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 				return err
 			}
 			// A receipt is true at every later height. Anything else may be stale.
-			if f.State != history.Final && (asOf(f) < least || s.behind()) {
+			if stale != nil && f.State.MayChange() {
+				return stale
+			}
+			if f.State != history.Final && asOf(f) < least {
 				return history.ErrNotYet
 			}
 			response.Fates = append(response.Fates, s.describeFate(id, f, proofs.wanted))

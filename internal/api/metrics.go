@@ -57,7 +57,10 @@ func (s *Server) exportStatus() {
 			return 0
 		})
 	}
-	flag("megablock_api_ready", "Whether the node takes submissions, and can expect them to settle.", func() bool { return s.status().GetReady() })
+	flag("megablock_api_ready", "Whether the node is current, sees the chain advance, and runs every application.", func() bool { return s.status().GetReady() })
+	if s.config.Metrics != nil {
+		s.config.Metrics.MustRegister(stallGauge{s})
+	}
 	if s.config.Validator != "" {
 		flag("megablock_api_voting", "Whether the validator votes.", func() bool { return s.status().GetVoting() })
 	}

@@ -80,12 +80,14 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 // queryHeight waits briefly until an application can answer a request, and
 // returns the height at which it will.
 func (s *Server) queryHeight(ctx context.Context, part format.Part, request heightRequest) (format.Height, error) {
-	height, exact, err := wanted(request)
+	height, exact, err := s.wanted(request)
 	if err != nil {
 		return 0, err
 	}
-	if s.behind() && (!exact || height > s.height()) {
-		return 0, errCatchingUp
+	if height > s.height() {
+		if err := s.current(); err != nil {
+			return 0, err
+		}
 	}
 	newest, err := s.awaitApplication(ctx, part, height)
 	if exact {
@@ -186,10 +188,10 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 	if tx.Genesis() != s.genesisHash {
 		return nil, execute.ErrWrongNetwork
 	}
-	if s.behind() {
-		return nil, errCatchingUp
+	least, err := s.floor(format.Height(request.Msg.GetMinHeight()))
+	if err != nil {
+		return nil, err
 	}
-	least := format.Height(request.Msg.GetMinHeight())
 	var first format.Part
 	for i, leg := range tx.Legs {
 		part, err := s.part(leg.App)

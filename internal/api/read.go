@@ -19,10 +19,6 @@ const (
 	// The client has seen that height committed, so it is normally a matter of
 	// milliseconds.
 	maxHeightWait = time.Second
-	// A node that is more than maxLag heights, and more than maxLagTime, behind
-	// the network does not pass off what it has as the newest.
-	maxLag     = 3
-	maxLagTime = 2 * time.Second
 	// maxHeightsAhead is how far above the node's height a stream may start. Its client
 	// has normally seen the height below, on a node that is at most a little ahead.
 	maxHeightsAhead = 64
@@ -30,15 +26,28 @@ const (
 	maxHeldHeights = 64
 )
 
-// behind reports whether the node is catching up.
-func (s *Server) behind() bool {
-	tolerance := max(maxLag, format.Height(maxLagTime/s.genesis.BlockInterval.Duration))
-	return s.config.Catchup.Newest() > s.height()+tolerance
+// current returns a refusal unless the node may pass off its newest state as the
+// network's. What is true at a named height, or for ever, needs no such leave.
+func (s *Server) current() error {
+	if err := s.config.Standing.Check(); err != nil {
+		return refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "%v; use another", err)
+	}
+	return nil
+}
+
+// floor returns the lowest height that may answer for the newest state. That is
+// the node's own, however far an application trails it, so that no answer is
+// older than one that the node has given before.
+func (s *Server) floor(least format.Height) (format.Height, error) {
+	if err := s.current(); err != nil {
+		return 0, err
+	}
+	return max(least, s.height()), nil
 }
 
 // awaitHistory runs read, in its turn at a resource, until that no longer fails
 // with [history.ErrNotYet]. It gives up at the deadline, or at once if the node
-// is far behind. The height is for the refusal to name.
+// is not current. The height is for the refusal to name.
 func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) error {
 	for {
 		grown := s.history.Grown()
@@ -51,8 +60,8 @@ func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadlin
 		if !errors.Is(err, history.ErrNotYet) {
 			return err
 		}
-		if s.behind() {
-			return errCatchingUp
+		if err := s.current(); err != nil {
+			return err
 		}
 		select {
 		case <-grown:
@@ -72,10 +81,11 @@ type heightRequest interface {
 
 // wanted returns the lowest height that can answer a request, and whether only
 // that one can.
-func wanted(request heightRequest) (height format.Height, exact bool, err error) {
+func (s *Server) wanted(request heightRequest) (height format.Height, exact bool, err error) {
 	switch height, least := request.GetHeight(), request.GetMinHeight(); {
 	case height == 0:
-		return format.Height(max(least, 1)), false, nil
+		floor, err := s.floor(format.Height(max(least, 1)))
+		return floor, false, err
 	case height < least:
 		return 0, false, malformed("height %d is below min_height %d", height, least)
 	default:
@@ -89,12 +99,9 @@ func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.heigh
 
 // certificateFor returns the certificate of the height that answers a request.
 func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
-	height, exact, err := wanted(request)
+	height, exact, err := s.wanted(request)
 	if err != nil {
 		return nil, err
-	}
-	if !exact && s.behind() {
-		return nil, errCatchingUp
 	}
 	if oldest := s.oldest(); exact && height < oldest {
 		return nil, prunedBelow(oldest)
@@ -179,7 +186,10 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[apiv1.StreamMegablocksRequest], stream *connect.ServerStream[apiv1.StreamMegablocksResponse]) error {
 	height := format.Height(request.Msg.GetFromHeight())
 	if height == 0 {
-		height = max(s.height(), 1)
+		var err error
+		if height, err = s.floor(1); err != nil {
+			return err
+		}
 	}
 	if height > s.height()+maxHeightsAhead {
 		return notReached(height)

@@ -76,8 +76,13 @@ type Engine interface {
 
 // A Catchup knows how far the node is behind. See [catchup.Source].
 type Catchup interface {
-	Newest() format.Height
 	Status() catchup.Status
+}
+
+// A Standing knows whether the node is current. See [standing.Monitor].
+type Standing interface {
+	Check() error
+	Goal() format.Height
 }
 
 // A Network knows which validators the node is connected to.
@@ -94,6 +99,7 @@ type Config struct {
 	Lane     Lane
 	Engine   Engine
 	Catchup  Catchup
+	Standing Standing
 	Network  Network
 
 	Validator string             // this node's name in the genesis; empty for a follower
@@ -159,7 +165,7 @@ func (s *Server) Handler() http.Handler {
 	)
 	mux := http.NewServeMux()
 	mux.Handle(path, service)
-	web := page.New(page.Config{Genesis: s.genesis, History: s.history, Latency: s.metrics.latency, Logger: s.log})
+	web := page.New(page.Config{Genesis: s.genesis, History: s.history, Current: s.current, Latency: s.metrics.latency, Logger: s.log})
 	mux.Handle("GET /{$}", web)
 	mux.Handle("GET /page/", web)
 	mux.HandleFunc("GET /readyz", s.serveReadiness)

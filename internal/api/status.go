@@ -1,19 +1,18 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/standing"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -27,34 +26,64 @@ func (s *Server) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStat
 	return connect.NewResponse(s.status()), nil
 }
 
-// serveReadiness tells a load balancer whether to send submissions here.
-func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	status := s.status()
+// serveReadiness tells a load balancer whether to send clients here. One whose
+// clients use only some applications lists them in the parameter "applications",
+// and is not told of the others.
+func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) {
+	matters := everyApplication
+	if query := r.URL.Query(); query.Has("applications") {
+		names := strings.FieldsFunc(query.Get("applications"), func(c rune) bool { return c == ',' })
+		for _, name := range names {
+			if _, err := s.part(name); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
+			}
+		}
+		matters = func(name string) bool { return slices.Contains(names, name) }
+	}
+	status := s.statusFor(matters)
 	if status.GetReady() {
 		fmt.Fprintf(w, "ready at height %d\n", status.GetHeight())
 		return
 	}
-	http.Error(w, fmt.Sprintf("not ready at height %d of %d: %s", status.GetHeight(), status.GetNetworkHeight(), status.GetDetail()),
-		http.StatusServiceUnavailable)
+	reason := fmt.Sprintf("not ready at height %d of %d: %s", status.GetHeight(), status.GetNetworkHeight(), status.GetDetail())
+	if votes := describeVotes(status.GetStall()); votes != "" {
+		reason += "\n" + votes
+	}
+	http.Error(w, reason, http.StatusServiceUnavailable)
 }
 
-func (s *Server) status() *apiv1.GetStatusResponse {
+func everyApplication(string) bool { return true }
+
+func (s *Server) status() *apiv1.GetStatusResponse { return s.statusFor(everyApplication) }
+
+// statusFor returns the status, with a phase that goes by the applications that matter.
+func (s *Server) statusFor(matters func(application string) bool) *apiv1.GetStatusResponse {
 	executor, engine, progress := s.executor.Status(), s.config.Engine.Status(), s.config.Catchup.Status()
-	links := s.links()
+	health := health{
+		doubt: s.config.Standing.Check(), goal: s.config.Standing.Goal(), progress: progress,
+		executing: executor.Ready, abstention: engine.Reason, stall: s.stall(engine),
+	}
+	if s.config.Validator == "" {
+		health.abstention = ""
+	}
 	status := &apiv1.GetStatusResponse{
 		Height: uint64(progress.Height), Network: s.genesis.Network, GenesisHash: s.genesisHash.String(),
 		Validator: s.config.Validator, Release: s.config.Release,
-		Phase: phases[progress.Phase], Voting: engine.Voting, Detail: cmp.Or(progress.Detail, engine.Reason),
+		Voting: engine.Voting, Admitting: health.doubt == nil && executor.Ready, Stall: health.stall,
 		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),
-		OldestHeight: uint64(s.history.Oldest()), Peers: links.peers,
+		OldestHeight: uint64(s.history.Oldest()), Peers: s.peers(),
 	}
-	dissenting := ""
 	for _, app := range executor.Applications {
+		state := applicationState(app, progress.Height, health.goal, standing.MaxLag(s.genesis))
+		if absence, absent := absences[state]; absent && matters(app.Name) {
+			health.absent = append(health.absent, app.Name+absence)
+		}
 		status.Applications = append(status.Applications, &apiv1.ApplicationStatus{
-			Name: app.Name, Connected: app.Running, Height: uint64(app.Height), Backlog: uint64(app.Singles + app.Bundles),
+			Name: app.Name, State: state, Connected: app.Running, Height: uint64(app.Height), Backlog: uint64(app.Singles + app.Bundles),
 		})
 		if app.Dissenting {
-			dissenting = app.Name
+			health.dissenting = app.Name
 			status.Disagreements = append(status.Disagreements, disagreement(apiv1.Disagreement_KIND_DISSENT, app))
 		}
 		if app.Disputed {
@@ -66,60 +95,20 @@ func (s *Server) status() *apiv1.GetStatusResponse {
 			Validator: s.genesis.Validators[e.Validator].Name, Height: uint64(e.Height), Round: uint32(e.Round), Kind: e.Step,
 		})
 	}
-	switch {
-	case dissenting != "":
-		status.Phase, status.Detail = apiv1.Phase_PHASE_DISSENTING, dissenting+" computed a result that differs from the committed one"
-	case links.cutOff:
-		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, errCutOff.message
-	case status.Phase == apiv1.Phase_PHASE_LIVE && !executor.Ready:
-		status.Phase, status.Detail = apiv1.Phase_PHASE_STARTING, "waiting for the applications"
-	case status.Phase == apiv1.Phase_PHASE_LIVE && !links.quorum && s.quiet():
-		status.Phase, status.Detail = apiv1.Phase_PHASE_STALLED, "nothing commits, and this node reaches no more than two thirds of the power"
-	}
-	status.Ready = executor.Ready && status.Phase != apiv1.Phase_PHASE_STARTING && status.Phase != apiv1.Phase_PHASE_STALLED
+	status.Phase, status.Detail = health.judge()
+	status.Ready = status.Phase == apiv1.Phase_PHASE_LIVE
 	status.Detail = strings.ToValidUTF8(status.Detail, "?")
 	return status
 }
 
-var phases = [...]apiv1.Phase{
-	catchup.Restoring: apiv1.Phase_PHASE_RESTORING,
-	catchup.Replaying: apiv1.Phase_PHASE_REPLAYING,
-	catchup.Live:      apiv1.Phase_PHASE_LIVE,
-}
-
-// links says what a node's connections amount to.
-type links struct {
-	peers uint32 // other validators
-	// quorum means that they and the node itself could commit.
-	quorum bool
-	// cutOff means that the node is a validator without which, and unknown to which,
-	// the rest could be committing. Where nobody can commit, none is cut off, and
-	// transactions wait in the lanes for the quorum to return.
-	cutOff bool
-}
-
-func (s *Server) links() (l links) {
-	var reached, unreached int64
+// peers counts the other validators to which the node is connected.
+func (s *Server) peers() (n uint32) {
 	for i := range s.genesis.Validators {
-		peer, power := mesh.Peer(i), s.genesis.Validators[i].Power
-		if !s.config.Network.Up(peer) {
-			unreached += power
-			continue
-		}
-		if reached += power; peer != s.config.Network.Self() {
-			l.peers++
+		if peer := mesh.Peer(i); peer != s.config.Network.Self() && s.config.Network.Up(peer) {
+			n++
 		}
 	}
-	quorum := s.genesis.Quorum()
-	l.quorum, l.cutOff = reached >= quorum, s.config.Validator != "" && unreached >= quorum
-	return l
-}
-
-// quiet reports whether the next megablock is overdue. Links alone do not tell: a
-// follower needs only one, and a validator gets certificates from any peer.
-func (s *Server) quiet() bool {
-	_, headerTime := s.history.Last()
-	return time.Since(time.UnixMilli(headerTime)) > maxLagTime+maxLag*s.genesis.BlockInterval.Duration
+	return n
 }
 
 func disagreement(kind apiv1.Disagreement_Kind, app execute.ApplicationStatus) *apiv1.Disagreement {

@@ -99,8 +99,8 @@ func (s *Server) admit(ctx context.Context, w *watcher, encoded [][]byte) []admi
 // may have announced a height that the executor's replay window lacks yet, and
 // a duplicate from that height must not pass for new.
 func (s *Server) check(ctx context.Context, txs []*format.Tx) []error {
-	if s.links().cutOff {
-		return slices.Repeat([]error{errCutOff}, len(txs))
+	if err := s.current(); err != nil {
+		return slices.Repeat([]error{err}, len(txs))
 	}
 	if announced := s.height(); s.executor.Height() < announced {
 		ctx, cancel := context.WithTimeout(ctx, maxWindowWait)
@@ -131,6 +131,9 @@ func (s *Server) Submit(ctx context.Context, request *connect.Request[apiv1.Subm
 	if err == nil && request.Msg.GetWait() && (f.State == history.Pending || f.State == history.Unknown && !lapsed(a.id, f)) {
 		s.awaitNews(ctx, w)
 		f, err = s.lookUpInTurn(ctx, a.id)
+	}
+	if err == nil && f.State.MayChange() {
+		err = s.current() // it may have been cut off during the wait
 	}
 	switch {
 	case err != nil:

@@ -33,6 +33,8 @@ type application struct {
 	// committed is the newest height that the process has been given, and durable
 	// the newest that it would come back with.
 	committed, durable format.Height
+	// caughtUp says that this session has been near the node's own height.
+	caughtUp bool
 	// answered is the newest height whose results this node's copy has produced.
 	answered format.Height
 	// backlog is the application's queue after backlogAt.
@@ -59,8 +61,10 @@ type printed struct {
 // open makes s the current session, or with nil ends it. Either way what this
 // node reported before is withdrawn.
 func (a *application) open(s *session, info protocol.Info) {
+	caughtUp := s != nil && a.x.isNear(info.Height)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.caughtUp = caughtUp
 	if a.session = s; s != nil {
 		a.committed, a.durable = info.Height, info.Durable
 		a.runBacklog()

@@ -316,9 +316,11 @@ func (a *application) commit(s *session, head *step, height format.Height) error
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
+	near := a.x.isNear(height)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.committed, a.durable = height, min(durable, height)
+	a.caughtUp = a.caughtUp || near
 	a.changed.Fire()
 	return nil
 }

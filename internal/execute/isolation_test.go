@@ -228,6 +228,34 @@ func TestApplicationThatLostItsDataIsReplayed(t *testing.T) {
 	})
 }
 
+func TestOnlyAnApplicationThatRestartsHasToCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		status := func() execute.ApplicationStatus { return n.Status().Applications[partOf("a")] }
+		n.process("a").stall(time.Minute)
+		for range 20 {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		if s := status(); !s.CaughtUp || s.Height != 0 {
+			t.Errorf("while it hangs: %+v", s)
+		}
+		time.Sleep(2 * time.Minute)
+
+		n.process("a").stall(time.Minute)
+		n.restart("a", vault)
+		time.Sleep(5 * time.Second)
+		if s := status(); !s.Running || s.CaughtUp {
+			t.Errorf("while it replays: %+v", s)
+		}
+		time.Sleep(2 * time.Minute)
+		if s := status(); !s.CaughtUp || s.Height != c.Newest() {
+			t.Errorf("after its replay: %+v", s)
+		}
+	})
+}
+
 func TestNodeRestartsWithABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(2))

@@ -14,6 +14,9 @@ type Status struct {
 type ApplicationStatus struct {
 	Name    string
 	Running bool
+	// CaughtUp says that it has replayed what it missed before it began to run. It
+	// stays so if it is slow afterwards.
+	CaughtUp bool
 	// Height is the newest that this node's copy answers queries at, and Durable
 	// the newest that it would come back with.
 	Height, Durable format.Height
@@ -60,11 +63,14 @@ func (x *Executor) Status() Status {
 	return status
 }
 
+// isNear reports whether a driver at height is as close to the node as one that keeps up.
+func (x *Executor) isNear(height format.Height) bool { return height+leadHeights >= x.Height() }
+
 func (a *application) status() ApplicationStatus {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return ApplicationStatus{
-		Name: a.Name, Running: a.session != nil, Height: a.committed, Durable: a.durable,
+		Name: a.Name, Running: a.session != nil, CaughtUp: a.caughtUp, Height: a.committed, Durable: a.durable,
 		Dissenting: a.dissent != 0, Disputed: len(a.tally.Disputed()) > 0, Alarm: a.alarm,
 	}
 }

@@ -114,6 +114,9 @@ const (
 
 func (s State) String() string { return [...]string{"unknown", "pending", "pruned", "final"}[s] }
 
+// MayChange reports whether a node that is further on may know better.
+func (s State) MayChange() bool { return s == Unknown || s == Pending }
+
 // A Fate is what has become of a transaction.
 type Fate struct {
 	State State

@@ -29,6 +29,7 @@ import (
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/standing"
 )
 
 const (
@@ -234,9 +235,12 @@ func (n *node) assemble() error {
 	}
 	chain := decorate(n.haltChain(executor), n.options.WrapChain)
 
+	monitor := standing.New(standing.Config{
+		Genesis: n.genesis, Network: n.network, Greeting: consensus.Current, Newest: source.Newest, Height: executor.Height,
+	})
 	server := api.New(api.Config{
 		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,
-		Engine: consensus, Catchup: source, Network: n.network,
+		Engine: consensus, Catchup: source, Standing: monitor, Network: n.network,
 		Validator: n.validator.Name, Key: n.nodeKey, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
 	})
 	handler := decorate(server.Handler(), n.options.WrapHandler)
@@ -244,6 +248,8 @@ func (n *node) assemble() error {
 	n.add("lanes", lanes.Run)
 	n.add("catch-up", source.Run)
 	n.add("executor", executor.Run)
+	n.add("standing", monitor.Run)
+	n.add("health", server.LogHealth)
 	n.add("API", func(ctx context.Context) error { return server.Run(ctx, n.apiPort, handler) })
 	n.add("consensus", func(ctx context.Context) error { return consensus.Run(ctx, chain) })
 	if n.config.HaltHeight != 0 {

@@ -89,7 +89,11 @@ func (p *page) transaction(r *http.Request) (t transaction, err error) {
 	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
 		return t, err
 	}
+	stale := p.Current()
 	fate, err := p.History.Lookup(id)
+	if err == nil && stale != nil && fate.State.MayChange() {
+		return t, staleError{stale}
+	}
 	if err != nil || fate.State != history.Final {
 		return transaction{ID: id, Expiry: id.Expiry(), State: fate.State.String(), Height: fate.AsOf}, err
 	}

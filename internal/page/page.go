@@ -49,6 +49,8 @@ const (
 type Config struct {
 	Genesis *genesis.Genesis
 	History *history.Store
+	// Current returns why the node's newest state may not be the network's, or nil.
+	Current func() error
 	Latency prometheus.Histogram // seconds from admission to receipt
 	Logger  *slog.Logger
 }
@@ -86,6 +88,9 @@ func New(config Config) http.Handler {
 }
 
 var errBusy = errors.New("this node's page is busy; try again")
+
+// A staleError is the reason for which [Config.Current] held an answer back.
+type staleError struct{ error }
 
 // answer serves as JSON what view returns. A slow reader holds up nobody, since
 // the reply is written after the turn.
@@ -132,7 +137,7 @@ func (p *page) explain(err error) (status int, message string) {
 		return http.StatusBadRequest, err.Error()
 	case errors.Is(err, history.ErrNotYet), isPruned(err):
 		return http.StatusNotFound, err.Error()
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errBusy), errors.As(err, new(staleError)):
 		return http.StatusServiceUnavailable, err.Error()
 	}
 	p.faultLog.Do(func() { p.Logger.Error("the page failed on a local fault", "error", err) })

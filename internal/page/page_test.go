@@ -55,7 +55,7 @@ func start(t testing.TB, g *genesis.Genesis) *fixture {
 		_, _ = store.Close(), log.Close()
 	})
 	config := Config{
-		Genesis: g, History: store, Logger: slog.Default(),
+		Genesis: g, History: store, Logger: slog.Default(), Current: func() error { return nil },
 		Latency: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency", Buckets: []float64{0.5, 1}}),
 	}
 	return &fixture{historytest.NewChain(g), t, log, config, New(config)}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/standing"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -42,8 +43,13 @@ type Health struct {
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
 	Kept        format.Height // the oldest height that the applications can read
-	CutOff      bool          // whether its links to all others are down
-	Unreached   int           // or else to how many, after the first
+	Doubt       error         // why it is not current, other than that
+	Goal        format.Height // the height at which it found the network
+	Consensus   engine.Status // all but whether it votes
+	// Trail is how far each application is behind the node. Replaying says that
+	// they have not caught up since they started, and Down that they do not run.
+	Trail           format.Height
+	Replaying, Down bool
 	// Hang, unless nil, holds up the lane until it is closed.
 	Hang chan struct{}
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
@@ -65,7 +71,7 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 	server := api.New(api.Config{
 		Genesis: c.Genesis, History: c.History, TLS: config,
 		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
-		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Network: consensus{n},
+		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 	})
 	n.Handler = server.Handler()
 	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, n.Handler) })
@@ -147,8 +153,9 @@ func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.H
 	if err := x.health.Load().Application; err != nil {
 		return 0, err
 	}
-	err := x.Await(ctx, least)
-	return x.Height(), err
+	trail := x.health.Load().Trail
+	err := x.Await(ctx, least+trail)
+	return x.Height() - trail, err
 }
 
 func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
@@ -173,11 +180,12 @@ func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error
 }
 
 func (x executor) Status() execute.Status {
-	status := execute.Status{Height: x.Height(), Ready: x.health.Load().Unready == nil}
+	health := x.health.Load()
+	status := execute.Status{Height: x.Height(), Ready: health.Unready == nil}
 	for _, app := range x.chain.Genesis.Applications {
 		status.Applications = append(status.Applications, execute.ApplicationStatus{
-			Name: app.Name, Running: true, Height: status.Height,
-			Dissenting: app.Name == Notes && errors.Is(x.health.Load().Unready, execute.ErrDissenting),
+			Name: app.Name, Running: !health.Down, CaughtUp: !health.Replaying, Height: status.Height - health.Trail,
+			Dissenting: app.Name == Notes && errors.Is(health.Unready, execute.ErrDissenting),
 		})
 	}
 	return status
@@ -185,10 +193,18 @@ func (x executor) Status() execute.Status {
 
 type source struct{ *Node }
 
-func (s source) Newest() format.Height { return s.chain.Height() + s.health.Load().Lag }
+func (s source) Goal() format.Height { return s.health.Load().Goal }
+
+func (s source) Check() error {
+	health := s.health.Load()
+	if health.Lag > 0 {
+		return standing.ErrBehind
+	}
+	return health.Doubt
+}
 
 func (s source) Status() catchup.Status {
-	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.Newest()}
+	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag}
 	if s.health.Load().Lag > 0 {
 		status.Phase = catchup.Replaying
 	}
@@ -198,10 +214,11 @@ func (s source) Status() catchup.Status {
 type consensus struct{ *Node }
 
 func (c consensus) Status() engine.Status {
-	return engine.Status{Voting: c.health.Load().Unready == nil}
-}
-func (consensus) Self() mesh.Peer { return 0 }
-func (c consensus) Up(peer mesh.Peer) bool {
 	health := c.health.Load()
-	return peer == 0 || !health.CutOff && int(peer) > health.Unreached
+	status := health.Consensus
+	status.Voting = health.Unready == nil
+	return status
 }
+
+func (consensus) Self() mesh.Peer   { return 0 }
+func (consensus) Up(mesh.Peer) bool { return true }

@@ -9,11 +9,8 @@ const phases = {
   PHASE_LIVE: ['Live', 'good'],
   PHASE_DISSENTING: ['Dissenting', 'bad'],
   PHASE_STALLED: ['Stalled', 'bad'],
+  PHASE_DEGRADED: ['Degraded', 'warn'],
 };
-
-// The chain counts as stalled after this many block intervals, and this long.
-const stallIntervals = 5;
-const stallMs = 5000;
 
 const notice = (tone, title, ...text) => html(`div.notice.${tone}`, html('strong', title), ...text);
 const sentence = text => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
@@ -24,16 +21,11 @@ function setPhase(text, tone) {
 }
 
 export class Health {
-  #height;
-  #grewAt;
   #behindFrom; // the height at which this page first saw the node behind
 
   // show returns whether the node is at the tip of a chain that moves.
-  show(status, network, newsError) {
-    if (status.height !== this.#height || !this.#grewAt) [this.#height, this.#grewAt] = [status.height, performance.now()];
-    const quietMs = performance.now() - this.#grewAt;
-    const live = ['PHASE_LIVE', 'PHASE_STALLED'].includes(status.phase);
-    const stalled = quietMs > Math.max(stallMs, stallIntervals * network.intervalMs);
+  show(status, newsError) {
+    const flowing = ['PHASE_LIVE', 'PHASE_DEGRADED', 'PHASE_DISSENTING'].includes(status.phase) && !status.stall;
     const behind = ['PHASE_RESTORING', 'PHASE_REPLAYING'].includes(status.phase);
     this.#behindFrom = behind ? this.#behindFrom ?? Number(status.height ?? 0) : undefined;
 
@@ -42,18 +34,19 @@ export class Health {
     document.body.classList.toggle('stale', !!newsError);
     fill(byId('identity'), name);
     fill(byId('release'), status.release && `Release ${status.release}.`);
-    setPhase(...(live && stalled ? ['Stalled', 'bad'] : phases[status.phase] ?? ['Unknown', 'warn']));
+    setPhase(...(phases[status.phase] ?? ['Unknown', 'warn']));
     fill(byId('notices'),
       status.disagreements?.map(disagreement),
       newsError && notice('warn', 'No news of megablocks', html('span', sentence(newsError.message))),
       behind && this.#progress(status),
       status.phase === 'PHASE_STARTING' && notice('warn', 'Starting', html('span', sentence(status.detail))),
-      live && stalled && notice('bad', `No megablock for ${duration(quietMs)}`,
+      status.phase === 'PHASE_DEGRADED' && notice('warn', 'Degraded', html('span', `This node serves the other applications: ${status.detail}.`)),
+      status.stall && notice('bad', `No megablock for ${duration(Number(status.stall.waitedMs))}`,
         html('span', `This node is connected to ${plural(status.peers ?? 0, 'other validator')}.`)),
-      live && !!status.validator && !status.voting && notice('warn', 'Not voting', html('span', sentence(status.detail))),
+      ['PHASE_LIVE', 'PHASE_STALLED'].includes(status.phase) && !!status.validator && !status.voting && notice('warn', 'Not voting', html('span', sentence(status.detail))),
       status.equivocations?.map(e => notice('warn', `${e.validator} signed twice`,
         html('span', `Two ${e.kind}s at height ${number(e.height ?? 0)}, round ${e.round ?? 0}.`))));
-    return !stalled && !behind;
+    return flowing;
   }
 
   showSilence(error) {

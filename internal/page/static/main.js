@@ -37,7 +37,7 @@ function show(status, news) {
   const follows = news.megablocks.length === 0 || news.megablocks[0].height === megablocks.at(-1)?.height + 1;
   megablocks = [...(follows ? megablocks : []), ...news.megablocks].slice(-keptMegablocks);
 
-  const flowing = health.show(status, network);
+  const flowing = health.show(status);
   const current = flowing ? megablocks : [];
   figures.show(status, current, news.latency);
   board.showRows(status, current);
@@ -47,7 +47,7 @@ function show(status, news) {
 
 // An alarm must show even if history cannot be read.
 function showStatusAlone(status, error) {
-  health.show(status, network, error);
+  health.show(status, error);
   board.showRows(status, []);
 }
 

@@ -39,7 +39,7 @@ const (
 	ErrorCode_ERROR_CODE_EXPIRED ErrorCode = 6
 	// The expiry lies more than a window beyond this validator's height.
 	ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR ErrorCode = 7
-	// The validator is behind the network.
+	// The validator is behind the network, or cannot know that it is not.
 	ErrorCode_ERROR_CODE_CATCHING_UP ErrorCode = 8
 	// The validator computed a result that differs from a committed one.
 	ErrorCode_ERROR_CODE_DISSENTING ErrorCode = 9

@@ -25,18 +25,21 @@ type Phase int32
 
 const (
 	Phase_PHASE_UNSPECIFIED Phase = 0
-	// It has yet to hear where the network is, has been cut off from it, or
-	// waits for its applications.
+	// It has yet to hear where the network is, has been cut off from it, or has
+	// seen nothing commit since it found it.
 	Phase_PHASE_STARTING Phase = 1
 	// It is fetching a snapshot.
 	Phase_PHASE_RESTORING Phase = 2
 	// It is running the megablocks that it missed.
 	Phase_PHASE_REPLAYING Phase = 3
-	Phase_PHASE_LIVE      Phase = 4
+	// It is current, the chain advances, and every application has caught up.
+	Phase_PHASE_LIVE Phase = 4
 	// Its result differs from a committed one, and it needs repair.
 	Phase_PHASE_DISSENTING Phase = 5
-	// It reaches no quorum, and nothing commits. What it admits waits for one.
+	// It is current, and nothing commits. What it admits waits.
 	Phase_PHASE_STALLED Phase = 6
+	// It would be live, but an application is down or catching up. It serves the others.
+	Phase_PHASE_DEGRADED Phase = 7
 )
 
 // Enum value maps for Phase.
@@ -49,6 +52,7 @@ var (
 		4: "PHASE_LIVE",
 		5: "PHASE_DISSENTING",
 		6: "PHASE_STALLED",
+		7: "PHASE_DEGRADED",
 	}
 	Phase_value = map[string]int32{
 		"PHASE_UNSPECIFIED": 0,
@@ -58,6 +62,7 @@ var (
 		"PHASE_LIVE":        4,
 		"PHASE_DISSENTING":  5,
 		"PHASE_STALLED":     6,
+		"PHASE_DEGRADED":    7,
 	}
 )
 
@@ -86,6 +91,64 @@ func (x Phase) Number() protoreflect.EnumNumber {
 // Deprecated: Use Phase.Descriptor instead.
 func (Phase) EnumDescriptor() ([]byte, []int) {
 	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
+type ApplicationStatus_State int32
+
+const (
+	ApplicationStatus_STATE_UNSPECIFIED ApplicationStatus_State = 0
+	ApplicationStatus_STATE_CURRENT     ApplicationStatus_State = 1
+	// It runs, and has fallen behind or hangs. The node stays ready.
+	ApplicationStatus_STATE_SLOW ApplicationStatus_State = 2
+	// It has not caught up since it started, or since the node found the network.
+	ApplicationStatus_STATE_CATCHING_UP ApplicationStatus_State = 3
+	// It does not run, or waits for a snapshot.
+	ApplicationStatus_STATE_DOWN ApplicationStatus_State = 4
+)
+
+// Enum value maps for ApplicationStatus_State.
+var (
+	ApplicationStatus_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_CURRENT",
+		2: "STATE_SLOW",
+		3: "STATE_CATCHING_UP",
+		4: "STATE_DOWN",
+	}
+	ApplicationStatus_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_CURRENT":     1,
+		"STATE_SLOW":        2,
+		"STATE_CATCHING_UP": 3,
+		"STATE_DOWN":        4,
+	}
+)
+
+func (x ApplicationStatus_State) Enum() *ApplicationStatus_State {
+	p := new(ApplicationStatus_State)
+	*p = x
+	return p
+}
+
+func (x ApplicationStatus_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ApplicationStatus_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_megablock_api_v1_status_proto_enumTypes[1].Descriptor()
+}
+
+func (ApplicationStatus_State) Type() protoreflect.EnumType {
+	return &file_megablock_api_v1_status_proto_enumTypes[1]
+}
+
+func (x ApplicationStatus_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ApplicationStatus_State.Descriptor instead.
+func (ApplicationStatus_State) EnumDescriptor() ([]byte, []int) {
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Disagreement_Kind int32
@@ -123,11 +186,11 @@ func (x Disagreement_Kind) String() string {
 }
 
 func (Disagreement_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_megablock_api_v1_status_proto_enumTypes[1].Descriptor()
+	return file_megablock_api_v1_status_proto_enumTypes[2].Descriptor()
 }
 
 func (Disagreement_Kind) Type() protoreflect.EnumType {
-	return &file_megablock_api_v1_status_proto_enumTypes[1]
+	return &file_megablock_api_v1_status_proto_enumTypes[2]
 }
 
 func (x Disagreement_Kind) Number() protoreflect.EnumNumber {
@@ -136,7 +199,7 @@ func (x Disagreement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Disagreement_Kind.Descriptor instead.
 func (Disagreement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{3, 0}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type GetStatusRequest struct {
@@ -186,7 +249,7 @@ type GetStatusResponse struct {
 	Validator string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
 	Release   string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
 	Phase     Phase  `protobuf:"varint,6,opt,name=phase,proto3,enum=megablock.api.v1.Phase" json:"phase,omitempty"`
-	// Whether it takes submissions, and can expect them to settle. /readyz says the same.
+	// Whether the phase is LIVE. /readyz says the same.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Whether it signs votes.
 	Voting bool `protobuf:"varint,8,opt,name=voting,proto3" json:"voting,omitempty"`
@@ -204,6 +267,11 @@ type GetStatusResponse struct {
 	Applications  []*ApplicationStatus `protobuf:"bytes,15,rep,name=applications,proto3" json:"applications,omitempty"`
 	Disagreements []*Disagreement      `protobuf:"bytes,16,rep,name=disagreements,proto3" json:"disagreements,omitempty"`
 	Equivocations []*Equivocation      `protobuf:"bytes,17,rep,name=equivocations,proto3" json:"equivocations,omitempty"`
+	// Whether it takes submissions. It does while the chain is stalled, and while
+	// an application is down, though it is not ready then.
+	Admitting bool `protobuf:"varint,20,opt,name=admitting,proto3" json:"admitting,omitempty"`
+	// Set while it has seen nothing commit for too long, whatever its phase.
+	Stall         *Stall `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +425,229 @@ func (x *GetStatusResponse) GetEquivocations() []*Equivocation {
 	return nil
 }
 
+func (x *GetStatusResponse) GetAdmitting() bool {
+	if x != nil {
+		return x.Admitting
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetStall() *Stall {
+	if x != nil {
+		return x.Stall
+	}
+	return nil
+}
+
+// A Stall is what a node knows of a height that does not commit.
+type Stall struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Round    uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	WaitedMs uint64                 `protobuf:"varint,3,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// Every validator, in the order of the genesis. A follower sees no votes, and lists none.
+	Voters        []*Voter `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stall) Reset() {
+	*x = Stall{}
+	mi := &file_megablock_api_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stall) ProtoMessage() {}
+
+func (x *Stall) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stall.ProtoReflect.Descriptor instead.
+func (*Stall) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stall) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Stall) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Stall) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Stall) GetVoters() []*Voter {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// A Voter is one validator's latest votes at a height, of those that the node has seen.
+type Voter struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	Power     int64                  `protobuf:"varint,2,opt,name=power,proto3" json:"power,omitempty"`
+	Connected bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
+	Prevote   *Vote                  `protobuf:"bytes,4,opt,name=prevote,proto3" json:"prevote,omitempty"`
+	Precommit *Vote                  `protobuf:"bytes,5,opt,name=precommit,proto3" json:"precommit,omitempty"`
+	// Its latest precommit for a block, which locked it on that block.
+	Lock          *Vote `protobuf:"bytes,6,opt,name=lock,proto3" json:"lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voter) Reset() {
+	*x = Voter{}
+	mi := &file_megablock_api_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voter) ProtoMessage() {}
+
+func (x *Voter) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voter.ProtoReflect.Descriptor instead.
+func (*Voter) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Voter) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *Voter) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *Voter) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
+}
+
+func (x *Voter) GetPrevote() *Vote {
+	if x != nil {
+		return x.Prevote
+	}
+	return nil
+}
+
+func (x *Voter) GetPrecommit() *Vote {
+	if x != nil {
+		return x.Precommit
+	}
+	return nil
+}
+
+func (x *Voter) GetLock() *Vote {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+type Vote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint32                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The hash of the block; empty for a nil vote.
+	Block         string `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_megablock_api_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Vote) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Vote) GetBlock() string {
+	if x != nil {
+		return x.Block
+	}
+	return ""
+}
+
 type ApplicationStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -364,14 +655,15 @@ type ApplicationStatus struct {
 	// The newest height that it has committed.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Its transactions that are ordered and not yet settled.
-	Backlog       uint64 `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog       uint64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	State         ApplicationStatus_State `protobuf:"varint,5,opt,name=state,proto3,enum=megablock.api.v1.ApplicationStatus_State" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplicationStatus) Reset() {
 	*x = ApplicationStatus{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[2]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +675,7 @@ func (x *ApplicationStatus) String() string {
 func (*ApplicationStatus) ProtoMessage() {}
 
 func (x *ApplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[2]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +688,7 @@ func (x *ApplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationStatus.ProtoReflect.Descriptor instead.
 func (*ApplicationStatus) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ApplicationStatus) GetName() string {
@@ -427,6 +719,13 @@ func (x *ApplicationStatus) GetBacklog() uint64 {
 	return 0
 }
 
+func (x *ApplicationStatus) GetState() ApplicationStatus_State {
+	if x != nil {
+		return x.State
+	}
+	return ApplicationStatus_STATE_UNSPECIFIED
+}
+
 // A Disagreement is an alarm about one application's result.
 type Disagreement struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -445,7 +744,7 @@ type Disagreement struct {
 
 func (x *Disagreement) Reset() {
 	*x = Disagreement{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[3]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +756,7 @@ func (x *Disagreement) String() string {
 func (*Disagreement) ProtoMessage() {}
 
 func (x *Disagreement) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[3]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +769,7 @@ func (x *Disagreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disagreement.ProtoReflect.Descriptor instead.
 func (*Disagreement) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Disagreement) GetKind() Disagreement_Kind {
@@ -529,7 +828,7 @@ type Equivocation struct {
 
 func (x *Equivocation) Reset() {
 	*x = Equivocation{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[4]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +840,7 @@ func (x *Equivocation) String() string {
 func (*Equivocation) ProtoMessage() {}
 
 func (x *Equivocation) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[4]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +853,7 @@ func (x *Equivocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Equivocation.ProtoReflect.Descriptor instead.
 func (*Equivocation) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Equivocation) GetValidator() string {
@@ -590,7 +889,7 @@ var File_megablock_api_v1_status_proto protoreflect.FileDescriptor
 const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x80\x05\n" +
+	"\x10GetStatusRequest\"\xcd\x05\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -610,12 +909,38 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x05peers\x18\x0e \x01(\rR\x05peers\x12G\n" +
 	"\fapplications\x18\x0f \x03(\v2#.megablock.api.v1.ApplicationStatusR\fapplications\x12D\n" +
 	"\rdisagreements\x18\x10 \x03(\v2\x1e.megablock.api.v1.DisagreementR\rdisagreements\x12D\n" +
-	"\requivocations\x18\x11 \x03(\v2\x1e.megablock.api.v1.EquivocationR\requivocations\"w\n" +
+	"\requivocations\x18\x11 \x03(\v2\x1e.megablock.api.v1.EquivocationR\requivocations\x12\x1c\n" +
+	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
+	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\"\x83\x01\n" +
+	"\x05Stall\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
+	"\twaited_ms\x18\x03 \x01(\x04R\bwaitedMs\x12/\n" +
+	"\x06voters\x18\x04 \x03(\v2\x17.megablock.api.v1.VoterR\x06voters\"\xed\x01\n" +
+	"\x05Voter\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x14\n" +
+	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x1c\n" +
+	"\tconnected\x18\x03 \x01(\bR\tconnected\x120\n" +
+	"\aprevote\x18\x04 \x01(\v2\x16.megablock.api.v1.VoteR\aprevote\x124\n" +
+	"\tprecommit\x18\x05 \x01(\v2\x16.megablock.api.v1.VoteR\tprecommit\x12*\n" +
+	"\x04lock\x18\x06 \x01(\v2\x16.megablock.api.v1.VoteR\x04lock\"2\n" +
+	"\x04Vote\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\tR\x05block\"\xa2\x02\n" +
 	"\x11ApplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x04R\abacklog\"\x99\x02\n" +
+	"\abacklog\x18\x04 \x01(\x04R\abacklog\x12?\n" +
+	"\x05state\x18\x05 \x01(\x0e2).megablock.api.v1.ApplicationStatus.StateR\x05state\"h\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_CURRENT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STATE_SLOW\x10\x02\x12\x15\n" +
+	"\x11STATE_CATCHING_UP\x10\x03\x12\x0e\n" +
+	"\n" +
+	"STATE_DOWN\x10\x04\"\x99\x02\n" +
 	"\fDisagreement\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.megablock.api.v1.Disagreement.KindR\x04kind\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
@@ -631,7 +956,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x12\n" +
-	"\x04kind\x18\x04 \x01(\tR\x04kind*\x95\x01\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind*\xa9\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x13\n" +
@@ -640,7 +965,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"PHASE_LIVE\x10\x04\x12\x14\n" +
 	"\x10PHASE_DISSENTING\x10\x05\x12\x11\n" +
-	"\rPHASE_STALLED\x10\x06B:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
+	"\rPHASE_STALLED\x10\x06\x12\x12\n" +
+	"\x0ePHASE_DEGRADED\x10\aB:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
 
 var (
 	file_megablock_api_v1_status_proto_rawDescOnce sync.Once
@@ -654,28 +980,38 @@ func file_megablock_api_v1_status_proto_rawDescGZIP() []byte {
 	return file_megablock_api_v1_status_proto_rawDescData
 }
 
-var file_megablock_api_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_megablock_api_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_megablock_api_v1_status_proto_goTypes = []any{
-	(Phase)(0),                // 0: megablock.api.v1.Phase
-	(Disagreement_Kind)(0),    // 1: megablock.api.v1.Disagreement.Kind
-	(*GetStatusRequest)(nil),  // 2: megablock.api.v1.GetStatusRequest
-	(*GetStatusResponse)(nil), // 3: megablock.api.v1.GetStatusResponse
-	(*ApplicationStatus)(nil), // 4: megablock.api.v1.ApplicationStatus
-	(*Disagreement)(nil),      // 5: megablock.api.v1.Disagreement
-	(*Equivocation)(nil),      // 6: megablock.api.v1.Equivocation
+	(Phase)(0),                   // 0: megablock.api.v1.Phase
+	(ApplicationStatus_State)(0), // 1: megablock.api.v1.ApplicationStatus.State
+	(Disagreement_Kind)(0),       // 2: megablock.api.v1.Disagreement.Kind
+	(*GetStatusRequest)(nil),     // 3: megablock.api.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),    // 4: megablock.api.v1.GetStatusResponse
+	(*Stall)(nil),                // 5: megablock.api.v1.Stall
+	(*Voter)(nil),                // 6: megablock.api.v1.Voter
+	(*Vote)(nil),                 // 7: megablock.api.v1.Vote
+	(*ApplicationStatus)(nil),    // 8: megablock.api.v1.ApplicationStatus
+	(*Disagreement)(nil),         // 9: megablock.api.v1.Disagreement
+	(*Equivocation)(nil),         // 10: megablock.api.v1.Equivocation
 }
 var file_megablock_api_v1_status_proto_depIdxs = []int32{
-	0, // 0: megablock.api.v1.GetStatusResponse.phase:type_name -> megablock.api.v1.Phase
-	4, // 1: megablock.api.v1.GetStatusResponse.applications:type_name -> megablock.api.v1.ApplicationStatus
-	5, // 2: megablock.api.v1.GetStatusResponse.disagreements:type_name -> megablock.api.v1.Disagreement
-	6, // 3: megablock.api.v1.GetStatusResponse.equivocations:type_name -> megablock.api.v1.Equivocation
-	1, // 4: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: megablock.api.v1.GetStatusResponse.phase:type_name -> megablock.api.v1.Phase
+	8,  // 1: megablock.api.v1.GetStatusResponse.applications:type_name -> megablock.api.v1.ApplicationStatus
+	9,  // 2: megablock.api.v1.GetStatusResponse.disagreements:type_name -> megablock.api.v1.Disagreement
+	10, // 3: megablock.api.v1.GetStatusResponse.equivocations:type_name -> megablock.api.v1.Equivocation
+	5,  // 4: megablock.api.v1.GetStatusResponse.stall:type_name -> megablock.api.v1.Stall
+	6,  // 5: megablock.api.v1.Stall.voters:type_name -> megablock.api.v1.Voter
+	7,  // 6: megablock.api.v1.Voter.prevote:type_name -> megablock.api.v1.Vote
+	7,  // 7: megablock.api.v1.Voter.precommit:type_name -> megablock.api.v1.Vote
+	7,  // 8: megablock.api.v1.Voter.lock:type_name -> megablock.api.v1.Vote
+	1,  // 9: megablock.api.v1.ApplicationStatus.state:type_name -> megablock.api.v1.ApplicationStatus.State
+	2,  // 10: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_status_proto_init() }
@@ -688,8 +1024,8 @@ func file_megablock_api_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_status_proto_rawDesc), len(file_megablock_api_v1_status_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   5,
+			NumEnums:      3,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

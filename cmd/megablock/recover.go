@@ -1,0 +1,95 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/internal/node"
+)
+
+func (c *cli) recoverCommand() *cobra.Command {
+	var (
+		gone   []string
+		answer string
+	)
+	cmd := &cobra.Command{
+		Use:   "recover-signer",
+		Short: "Let a validator that lost its signer's record vote on a stalled chain",
+		Long: `A validator that has lost the record of what its key signed sits out a few heights, and then votes again by itself.
+If such validators hold a third of the power or more, the others cannot commit those heights, and the chain stalls.
+Only then is this command needed. Stop the node, run it, and start the node, on each of those validators.
+It says what it assumes, and changes nothing until you confirm that. It deletes nothing.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var done node.Recovery
+			err := node.RecoverSigner(cmd.Context(), c.home, gone, func(r node.Recovery) error {
+				done = r
+				explainRecovery(c.stderr, r)
+				if answer == "" {
+					fmt.Fprintf(c.stderr, "If all that is true, type this validator's name, %s: ", r.Validator)
+					answer = readLine(cmd.Context(), cmd.InOrStdin())
+				}
+				if answer != r.Validator {
+					return errors.New("that was not this validator's name, so nothing has been changed")
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+			return c.show(recoveryView{done.Validator, done.Awaited})
+		},
+	}
+	cmd.Flags().StringSliceVar(&gone, "gone", nil, "validators, by `name`, that are down for good or known to lie, and are not waited for")
+	cmd.Flags().StringVar(&answer, "confirm", "", "this validator's `name`, in place of typing it")
+	return cmd
+}
+
+func explainRecovery(w io.Writer, r node.Recovery) {
+	fmt.Fprintf(w, "This lets %s vote although its record in %s may lack what its key has signed.\n", r.Validator, r.Dir)
+	if len(r.Awaited) > 0 {
+		fmt.Fprintf(w, "The node will first ask each of the others how far the voting has come, and sign only beyond that: %s.\n", strings.Join(r.Awaited, ", "))
+	}
+	fmt.Fprint(w, "\nIt assumes that:\n\n  - No other copy of this key runs, and none ever will.\n")
+	if len(r.Gone) > 0 {
+		fmt.Fprintf(w, "  - These hold no block or vote that the rest lack, or will never come back: %s.\n", strings.Join(r.Gone, ", "))
+	}
+	if r.Unwitnessed {
+		fmt.Fprint(w, "  - This node's data, or that of a validator that it asks, holds the newest block that was ever committed.\n"+
+			"    The others hold too little power to have seen every block, so NOTHING CAN CHECK THIS.\n")
+	} else {
+		fmt.Fprint(w, "  - The validators that have lost their records, those that are gone and those that lie\n"+
+			"    together hold less than two thirds of the power, and those that lie less than a third.\n")
+	}
+	fmt.Fprint(w, "\nOtherwise the key may sign twice, the chain may fork, and payments that have receipts may be undone.\n\n")
+}
+
+// readLine returns a line of input, or nothing if ctx ends first.
+func readLine(ctx context.Context, r io.Reader) string {
+	read := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(r).ReadString('\n') // what came before an error will do
+		read <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-read:
+		return line
+	case <-ctx.Done():
+		return ""
+	}
+}
+
+type recoveryView struct {
+	Validator string   `json:"validator"`
+	Awaited   []string `json:"awaited"`
+}
+
+func (v recoveryView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Now start %s. Until it votes, 'megablock status' says whom it waits for.\n", v.Validator)
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/signer"
+)
+
+// A Recovery is what [RecoverSigner] is about to do.
+type Recovery struct {
+	Validator string
+	Dir       string // of the signer's record
+	// Awaited are the other validators, each of which must answer before the key signs.
+	// Gone are those that need not.
+	Awaited, Gone []string
+	// Unwitnessed says that this validator and those that are gone hold two thirds of
+	// the power or more. They may then have decided what no other validator has seen.
+	Unwitnessed bool
+
+	gone []int // by index in the genesis
+}
+
+// RecoverSigner lets a stopped validator whose signer's record is lost vote again,
+// although the chain cannot go on without it: see [signer.Recover]. It changes nothing
+// unless confirm returns nil, and keeps the node from starting meanwhile.
+func RecoverSigner(ctx context.Context, home config.Home, gone []string, confirm func(Recovery) error) (err error) {
+	s, err := loadSettings(home)
+	if err != nil {
+		return err
+	}
+	if !s.isValidator() {
+		return errors.New("a follower signs nothing, and has no record to recover")
+	}
+	recovery, err := planRecovery(s.genesis, s.validator.Name, gone)
+	if err != nil {
+		return err
+	}
+	recovery.Dir = s.signerDir
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
+	if err := confirm(recovery); err != nil {
+		return err
+	}
+	return signer.Recover(nil, s.signerDir, recovery.gone)
+}
+
+func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, error) {
+	for _, name := range gone {
+		if name == self || !slices.ContainsFunc(g.Validators, func(v genesis.Validator) bool { return v.Name == name }) {
+			return Recovery{}, fmt.Errorf("%q is not another validator of this genesis", name)
+		}
+	}
+	r := Recovery{Validator: self}
+	var gonePower, awaitedPower int64
+	for i, v := range g.Validators {
+		switch {
+		case slices.Contains(gone, v.Name):
+			r.Gone = append(r.Gone, v.Name)
+			r.gone = append(r.gone, i)
+			gonePower += v.Power
+		case v.Name != self:
+			r.Awaited = append(r.Awaited, v.Name)
+			awaitedPower += v.Power
+		}
+	}
+	if g.TotalPower()-gonePower < g.Quorum() {
+		return Recovery{}, errors.New("the validators that are not gone would hold too little power to commit anything: bring some of the others back")
+	}
+	r.Unwitnessed = 3*awaitedPower <= g.TotalPower()
+	return r, nil
+}
