@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/config"
 )
 
 func (p *process) ended() bool {
@@ -79,6 +81,28 @@ func TestAFullDiskStopsANodeClearlyAndLosesNothing(t *testing.T) {
 	awaitReady(n.nodes...)
 	b.checkReceipts(n.nodes...)
 	b.checkNewest(n.nodes...)
+}
+
+func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {
+	n := startNetwork(t, 1, 1, 1, 1)
+	v, b := n.nodes[3], &books{network: n}
+	paid := b.pay(n.client)
+	// Work that waits is read at a start, and the node's own state must not need this.
+	v.awaitHeight(paid + 2)
+	v.process.stop()
+
+	files, err := filepath.Glob(filepath.Join(v.home.Data(config.Default()).Batches(), "*.log"))
+	check(t, err)
+	sender := format.AddressOf(alice)
+	for _, file := range files {
+		damaged := strings.ReplaceAll(readFile(t, file), string(sender[:]), string(make([]byte, len(sender))))
+		check(t, os.WriteFile(file, []byte(damaged), 0o600))
+	}
+	check(t, os.RemoveAll(v.home.Data(config.Default()).Application("ledger")))
+	start(v)
+	awaitReady(v)
+	b.checkNewest(v)
+	wantText(t, v.logs(), "the disk has lost data of a height")
 }
 
 // Each file of the node's and of the ledger's is damaged in turn, in the state

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -61,6 +62,44 @@ func TestThePastSurvivesACrashOrIsCalledPruned(t *testing.T) {
 		t.Errorf("of a payment at a pruned height it says %+v, %v", fate, err)
 	}
 	b.checkReceipts(archive)
+}
+
+func TestReplacingEveryDiskInTurnKeepsEveryReceipt(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	n.setWindow(40)
+	// Once the first heights are pruned, an empty disk can come back only by a snapshot.
+	for _, v := range n.nodes {
+		v.configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
+	}
+	start(n.nodes...)
+	for _, v := range n.nodes {
+		await(t, v.name+" to prune", func() bool { return v.status().GetOldestHeight() > uint64(n.genesis.Window+1) })
+	}
+	for _, v := range n.nodes {
+		v.process.stop()
+		v.configure(func(c *config.Config) { c.History = config.Default().History })
+	}
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+
+	b := &books{network: n}
+	first := b.pay(n.client)
+	stop := b.keepPaying()
+	for _, v := range n.nodes {
+		b.awaitMore(20)
+		v.process.stop()
+		check(t, os.RemoveAll(string(v.home.Data(config.Default()))))
+		start(v)
+		run(t, "status", "--wait", "--home", string(v.home))
+		wantText(t, readFile(t, v.home.Path("node.log")), "restored the node's state")
+		if oldest := v.status().GetOldestHeight(); oldest > uint64(first) {
+			t.Fatalf("%s is said to be back with the heights from %d, and the first receipt is of height %d", v.name, oldest, first)
+		}
+	}
+	stop()
+	b.checkReceipts(n.nodes...)
+	_, err := n.client.Megablock(patient(t), true, client.ReadOptions{Height: first})
+	check(t, err)
 }
 
 // checkOldest checks that a read of height 1 is refused with the oldest height

@@ -25,6 +25,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [client-trust](client-trust.md) | What may a client believe of a reply that has no proof? |
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
+| [backfill](backfill.md) | How do receipts survive when every disk is replaced in turn? |
 | [replay-speed](replay-speed.md) | How fast is a replay with all twelve applications, and where does the time go? |
 | **Applications** | |
 | [application-protocol](application-protocol.md) | What crosses the process boundary, and how often? |

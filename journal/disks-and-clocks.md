@@ -47,7 +47,7 @@ clients suffer until they retry: with them, the p99 was up to 2.1 s.
 The tests fill a real file system, and flip one bit in each file of a crashed node in turn. No answer was ever wrong, but:
 
 - A damaged batch of a decided height left every application waiting for ever, behind a node that called itself ready and went on
-  voting on others' reports. It now stops, and names the remedy. Fetching the batch again would be kinder, but a disk that has lost one thing should be looked at.
+  voting on others' reports. It now [fetches the batch again](backfill.md#a-damaged-batch), and raises an alarm for the disk.
 - Pebble reports some failures only through a call that must not return, so an application with a full disk or a damaged table ended in
   a panic. It now ends with an error and the remedy.
 

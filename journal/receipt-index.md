@@ -65,4 +65,4 @@ one that is served, and one that the state at its start needs. That is about 1 G
 - **We thought that skipped results could simply read as pruned.** Applications are imported some heights after the
   node's own state. A run on real machines caught a validator that said it kept heights from 1383 and answered
   *pruned* for 1391 to 1396. Such results are now pending while peers are asked for them, and if none has them the
-  oldest height moves.
+  oldest height moves, until a [backfill](backfill.md) finds them.

@@ -42,7 +42,7 @@ the gap. The two meet at about a minute's absence.
 
 A snapshot is taken when a replay would last over 20 s, reckoned at 50 MiB a second and 2 ms a height. That is a little
 over two minutes of Tidewater's traffic. It is later than the break-even on purpose, since a replay leaves the receipts
-and a snapshot does not. Within a window of the tip it is never chosen: it brings a window of records anyway.
+and after a snapshot they must be [fetched](backfill.md). Within a window of the tip it is never chosen: it brings a window of records anyway.
 
 Heights alone would not do. By the first table 2,000 empty ones are quicker than 100 full ones. So three peers are
 asked for the bytes, and the median counts. Each application makes the same choice later, from local history.

@@ -60,7 +60,7 @@ func (c *cli) statusCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
-	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until it is ready and votes, for as long as it takes unless --timeout is given")
+	cmd.Flags().BoolVar(&wait, "wait", false, "show progress until it is ready, votes and has its history back, for as long as it takes unless --timeout is given")
 	return cmd
 }
 
@@ -148,7 +148,7 @@ func (c *cli) awaitReady(ctx context.Context, p prober) error {
 	}
 	for poll := time.Tick(statusPoll); ; {
 		all := p.probe(ctx)
-		ready := all.count(nodeStatus.serving)
+		ready := all.count(nodeStatus.whole)
 		if ready == len(all) {
 			return nil
 		}
@@ -201,6 +201,13 @@ func (s nodeStatus) MarshalJSON() ([]byte, error) {
 // serving reports whether the node is ready and, if it is a validator, votes.
 func (s nodeStatus) serving() bool { return s.GetReady() && (s.Voting || s.Validator == "") }
 
+// whole reports whether the node serves, and has its history back.
+func (s nodeStatus) whole() bool { return s.serving() && s.GetBackfillHeights() == 0 }
+
+func (s nodeStatus) backfill() string {
+	return fmt.Sprintf("fetching older history, about %d heights to go: replace no other disk yet", s.GetBackfillHeights())
+}
+
 func (s nodeStatus) phase() string {
 	if s.err != nil {
 		return "no answer"
@@ -211,6 +218,9 @@ func (s nodeStatus) phase() string {
 func (s nodeStatus) progress() string {
 	if s.err != nil {
 		return "no answer yet from " + s.url
+	}
+	if s.serving() && s.GetBackfillHeights() > 0 {
+		return s.backfill()
 	}
 	if s.GetLag() == 0 || s.Admitting {
 		return strings.TrimSuffix(s.phase()+": "+s.GetDetail(), ": ")
@@ -230,6 +240,9 @@ func (s nodeStatus) writeText(w io.Writer) {
 		fmt.Fprintf(w, "because\t%s\n", s.Detail)
 	}
 	fmt.Fprintf(w, "height\t%d, kept from %d\n", s.Height, s.OldestHeight)
+	if s.BackfillHeights > 0 {
+		fmt.Fprintf(w, "history\t%s\n", s.backfill())
+	}
 	if !s.Admitting && s.Lag > 0 {
 		fmt.Fprintf(w, "progress\t%s\n", s.progress())
 	}
@@ -357,6 +370,9 @@ func (all networkStatus) writeText(w io.Writer) {
 		all[witness].writeStall(w)
 	}
 	for _, s := range all {
+		if s.GetBackfillHeights() > 0 {
+			fmt.Fprintf(w, "\n%s is %s.\n", s.url, s.backfill())
+		}
 		s.writeAlarms(w)
 	}
 }

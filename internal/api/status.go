@@ -72,7 +72,7 @@ func (s *Server) statusFor(matters func(application string) bool) *apiv1.GetStat
 		Validator: s.config.Validator, Release: s.config.Release,
 		Voting: engine.Voting, Admitting: health.doubt == nil && executor.Ready, Stall: health.stall,
 		NetworkHeight: uint64(progress.Newest), Lag: uint64(progress.Lag()), TimeLeftMs: uint64(progress.TimeLeft.Milliseconds()),
-		OldestHeight: uint64(s.history.Oldest()), Peers: s.peers(),
+		OldestHeight: uint64(s.history.Oldest()), BackfillHeights: uint64(progress.Backfill), Peers: s.peers(),
 	}
 	for _, app := range executor.Applications {
 		state := applicationState(app, progress.Height, health.goal, standing.MaxLag(s.genesis))

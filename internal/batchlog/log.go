@@ -57,7 +57,7 @@ type Log struct {
 	options Options
 	metrics *metrics
 	lastHit atomic.Pointer[file] // readers of history go through the files in order
-	attend  wait.Bell            // the active file is full, or the log has failed
+	attend  wait.Bell            // the active file is full or spent, or the log has failed
 
 	// Locks are taken in this order. Readers need only mu, so they wait for no disk.
 	syncing sync.Mutex
@@ -70,6 +70,7 @@ type Log struct {
 	files    []*file                // oldest first; the last is active; replaced, never changed in place
 	written  uint64                 // calls of Put so far
 	unsynced map[format.Hash]uint64 // the last call of Put for each digest, until a sync covers it
+	pruned   format.Height          // what Prune was given, if nothing has been put since
 	failure  error
 }
 
@@ -84,11 +85,32 @@ func Open(dir string, options Options) (*Log, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	l, err := openLog(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	l.metrics = newMetrics(options.Metrics, l.Size)
+	return l, nil
+}
+
+// OpenBeside opens another log with the same options, on the given file system. Its
+// syncs and its damage count in this log's metrics.
+func (l *Log) OpenBeside(dir string, fs vfs.FS) (*Log, error) {
+	options := l.options
+	options.FS = fs
+	other, err := openLog(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	other.metrics = l.metrics
+	return other, nil
+}
+
+func openLog(dir string, options Options) (*Log, error) {
 	l := &Log{dir: dir, options: options, attend: wait.NewBell(), unsynced: map[format.Hash]uint64{}}
 	if err := l.recover(); err != nil {
 		return nil, fmt.Errorf("open the batch log in %s: %w", dir, err)
 	}
-	l.metrics = newMetrics(options.Metrics, l.Size)
 	return l, nil
 }
 
@@ -149,6 +171,7 @@ func (l *Log) Put(entries ...Entry) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.written++
+	l.pruned = 0
 	for _, entry := range entries {
 		f.note(entry, f.size)
 		l.unsynced[entry.Digest] = l.written
@@ -209,11 +232,13 @@ func (l *Log) puts() uint64 {
 	return l.written
 }
 
-// rotate replaces the active file if it is full, and indexes the old one.
+// rotate replaces the active file if it is full, or if only its being active keeps it
+// from being pruned, and indexes the old one.
 func (l *Log) rotate() error {
 	old := l.newest()
 	l.mu.RLock()
-	due := l.failure == nil && old.size >= l.options.FileBytes
+	spent := old.size > 0 && old.until < l.pruned
+	due := l.failure == nil && (old.size >= l.options.FileBytes || spent)
 	l.mu.RUnlock()
 	if !due {
 		return nil
@@ -262,7 +287,8 @@ func (l *Log) Get(digest format.Hash) (Entry, error) {
 	return Entry{}, ErrNotFound
 }
 
-// Prune deletes the files in which every entry's Until is less than below.
+// Prune deletes the files in which every entry's Until is less than below. If the
+// active file is among them, it goes with the next call.
 func (l *Log) Prune(below format.Height) error {
 	var kept, doomed []*file
 	l.mu.Lock()
@@ -274,7 +300,9 @@ func (l *Log) Prune(below format.Height) error {
 		}
 	}
 	l.files = kept
+	l.pruned = below
 	l.mu.Unlock()
+	l.attend.Ring()
 	for _, f := range doomed {
 		// A crash in between leaves a file that is indexed and pruned again.
 		if err := errors.Join(l.options.FS.Remove(f.path+indexSuffix), l.options.FS.Remove(f.path)); err != nil {

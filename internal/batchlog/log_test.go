@@ -101,6 +101,18 @@ func TestPruneKeepsWhatIsStillNeeded(t *testing.T) {
 	}
 }
 
+func TestAFileThatNeverFillsIsPrunedToo(t *testing.T) {
+	l := open(t, t.TempDir(), Options{})
+	fill(t, l, 0, 10)
+	for range 2 {
+		must(t, l.Prune(10))
+		must(t, l.rotate())
+	}
+	if l.Size() != 0 {
+		t.Errorf("%d bytes are left", l.Size())
+	}
+}
+
 // The n-th write or sync fails, for every n. Then the power fails too.
 func TestFaultAtEveryWrite(t *testing.T) {
 	for n, faulted := 0, true; faulted; n++ {

@@ -36,6 +36,12 @@ func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse fu
 		value T
 		err   error
 	}
+	var none T
+	leave, err := p.pace.enter(ctx)
+	if err != nil {
+		return none, 0, err
+	}
+	defer leave()
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -57,7 +63,6 @@ func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse fu
 		outcomes <- o
 	}
 
-	var none T
 	s := newSearch(p, q)
 	for {
 		peer, start, wait := s.step(time.Now())

@@ -9,9 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -27,6 +29,24 @@ const (
 
 var errWrongBatches = errors.New("not the batches of the cut")
 
+// A fetcher gets the pieces of decided heights, from this node if it has them and
+// otherwise from peers, and checks each against a certificate.
+type fetcher struct {
+	genesis  *genesis.Genesis
+	verifier *certificate.Verifier
+	engine   Engine
+	history  *history.Store
+	peers    *peers
+	log      dataLog // where batches and transcripts go
+}
+
+// A dataLog is a [batchlog.Log], or [history.Logs].
+type dataLog interface {
+	Get(digest format.Hash) (batchlog.Entry, error)
+	Put(entries ...batchlog.Entry) error
+	Sync() error
+}
+
 // askWhole is [ask] for an encoding that is paged by bytes.
 func askWhole[T any](ctx context.Context, p *peers, q request, maxBytes int, parse func([]byte) (T, error)) (T, error) {
 	value, _, err := ask(ctx, p, q, maxBytes, func(payloads [][]byte) (T, error) {
@@ -40,38 +60,39 @@ func askWhole[T any](ctx context.Context, p *peers, q request, maxBytes int, par
 
 // megablock returns a decided height with its data synced to disk. It takes from
 // peers whatever this node lacks.
-func (s *Source) megablock(ctx context.Context, height format.Height) (*execute.Megablock, error) {
-	c, err := s.certificate(ctx, height)
+func (f *fetcher) megablock(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+	c, err := f.certificate(ctx, height)
 	if err != nil {
 		return nil, err
 	}
 	block := newMegablock(c)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		block.Batches, err = s.batches(ctx, c.Manifest)
+		block.Batches, err = f.batches(ctx, c.Manifest)
 		return err
 	})
 	group.Go(func() (err error) {
-		block.Transcript, err = s.transcript(ctx, c.Manifest)
+		block.Transcript, err = f.transcript(ctx, c.Manifest)
 		return err
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return block, s.config.Log.Sync()
+	return block, f.log.Sync()
 }
 
 // certificate returns the certificate of a decided height.
-func (s *Source) certificate(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
-	if c, err := s.config.Engine.Certificate(height); err == nil {
+func (f *fetcher) certificate(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
+	if c, err := f.engine.Certificate(height); err == nil {
 		return c, nil
 	}
-	if c, err := s.config.History.Certificate(height); err == nil {
+	if c, err := f.history.Certificate(height); err == nil {
 		return c, nil
 	}
 	q := request{kind: kindCertificate, height: height}
-	return askWhole(ctx, s.peers, q, certificate.MaxBytes, func(b []byte) (*certificate.Certificate, error) {
-		c, err := s.verifier.Verify(b)
+	return askWhole(ctx, f.peers, q, certificate.MaxBytes, func(b []byte) (*certificate.Certificate, error) {
+		f.peers.pace.charge(signatureCost * len(f.genesis.Validators))
+		c, err := f.verifier.Verify(b)
 		if err == nil && c.Height != height {
 			err = fmt.Errorf("it is of height %d", c.Height)
 		}
@@ -80,10 +101,10 @@ func (s *Source) certificate(ctx context.Context, height format.Height) (*certif
 }
 
 // batches returns the batches of a cut, once the batch log keeps them for its height.
-func (s *Source) batches(ctx context.Context, m *format.Manifest) ([]*format.Batch, error) {
+func (f *fetcher) batches(ctx context.Context, m *format.Manifest) ([]*format.Batch, error) {
 	var lacking []batchlog.Entry
 	batches, err := walkCut(m.Cut, func(_ int, digest format.Hash) ([]byte, error) {
-		entry, err := s.config.Log.Get(digest)
+		entry, err := f.log.Get(digest)
 		if err == nil && entry.Until < m.Height {
 			lacking = append(lacking, batchlog.Entry{Digest: digest, Bytes: entry.Bytes, Until: m.Height})
 		}
@@ -91,7 +112,7 @@ func (s *Source) batches(ctx context.Context, m *format.Manifest) ([]*format.Bat
 	})
 	if err != nil {
 		q := request{kind: kindBatches, height: m.Height}
-		batches, _, err = ask(ctx, s.peers, q, maxBatchesBytes, func(payloads [][]byte) ([]*format.Batch, error) {
+		batches, _, err = ask(ctx, f.peers, q, maxBatchesBytes, func(payloads [][]byte) ([]*format.Batch, error) {
 			return parseBatches(payloads, m.Cut)
 		})
 		if err != nil {
@@ -102,7 +123,7 @@ func (s *Source) batches(ctx context.Context, m *format.Manifest) ([]*format.Bat
 			lacking[i] = batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: m.Height}
 		}
 	}
-	return batches, s.config.Log.Put(lacking...)
+	return batches, f.log.Put(lacking...)
 }
 
 func countBatches(cut format.Cut) (count int) {
@@ -136,17 +157,17 @@ func walkCut(cut format.Cut, get func(i int, digest format.Hash) ([]byte, error)
 
 // transcript returns a manifest's transcript, or nil if it has none, once the batch
 // log keeps it for its height.
-func (s *Source) transcript(ctx context.Context, m *format.Manifest) ([]byte, error) {
+func (f *fetcher) transcript(ctx context.Context, m *format.Manifest) ([]byte, error) {
 	if m.Transcript == (format.Hash{}) {
 		return nil, nil
 	}
-	entry, err := s.config.Log.Get(m.Transcript)
+	entry, err := f.log.Get(m.Transcript)
 	if err == nil && entry.Until >= m.Height {
 		return entry.Bytes, nil
 	}
 	if err != nil {
 		q := request{kind: kindTranscript, height: m.Height}
-		entry.Bytes, err = askWhole(ctx, s.peers, q, format.MaxTranscriptBytes, func(b []byte) ([]byte, error) {
+		entry.Bytes, err = askWhole(ctx, f.peers, q, format.MaxTranscriptBytes, func(b []byte) ([]byte, error) {
 			if format.Sum(b) != m.Transcript {
 				return nil, errors.New("it has another digest")
 			}
@@ -156,11 +177,11 @@ func (s *Source) transcript(ctx context.Context, m *format.Manifest) ([]byte, er
 			return nil, err
 		}
 	}
-	return entry.Bytes, s.config.Log.Put(batchlog.Entry{Digest: m.Transcript, Bytes: entry.Bytes, Until: m.Height})
+	return entry.Bytes, f.log.Put(batchlog.Entry{Digest: m.Transcript, Bytes: entry.Bytes, Until: m.Height})
 }
 
 // Results implements [execute.Source].
-func (s *Source) Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
+func (f *fetcher) Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
 	sub, ok := m.SubBlock(part)
 	if !ok {
 		return nil, fmt.Errorf("a megablock has no part %d", part)
@@ -168,7 +189,7 @@ func (s *Source) Results(ctx context.Context, m *format.Manifest, part format.Pa
 		return nil, nil
 	}
 	q := request{kind: kindResults, height: m.Height, part: part}
-	return askWhole(ctx, s.peers, q, maxResultsBytes, func(b []byte) (format.Results, error) {
+	return askWhole(ctx, f.peers, q, maxResultsBytes, func(b []byte) (format.Results, error) {
 		results, err := format.ParseResults(b)
 		if err == nil && results.Root() != sub.Results {
 			return nil, errors.New("they have another root")

@@ -18,6 +18,9 @@ func newMetrics(registerer prometheus.Registerer, status func() Status) *metrics
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "lag_heights", Help: "Decided heights that this node lacks."},
 		func() float64 { return float64(status().Lag()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "backfill_heights", Help: "About how many heights this node has skipped, and has yet to fetch from peers.",
+	}, func() float64 { return float64(status().Backfill) })
 	return &metrics{
 		heights:      counter("heights_total", "Megablocks handed to the executor, by where they came from.", "way"),
 		snapshots:    counter("snapshots_total", "Snapshots restored, of the node's state or of an application.", "of"),

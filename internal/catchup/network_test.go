@@ -44,6 +44,8 @@ type network struct {
 	heights []*historytest.Height
 	cluster *meshtest.Cluster
 	nodes   []*node
+
+	retention history.Retention // of the nodes that are opened from now on
 }
 
 type node struct {
@@ -63,6 +65,7 @@ func newNetwork(t testing.TB, g *genesis.Genesis) *network {
 	return &network{
 		t: t, ctx: ctx, genesis: g, chain: historytest.NewChain(g),
 		cluster: meshtest.New(t, validators, 1), nodes: make([]*node, validators+1),
+		retention: history.Retention{Age: time.Second},
 	}
 }
 
@@ -88,7 +91,7 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	o := &node{face: &face{Network: n.cluster.Mesh(i)}, engine: newEngine()}
 	o.log = must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: disk}))
 	o.history = must.Get(history.Open(history.Config{
-		Genesis: n.genesis, Dir: dir + "/history", FS: disk, Log: o.log, Retention: history.Retention{Age: time.Second},
+		Genesis: n.genesis, Dir: dir + "/history", FS: disk, Log: o.log, Retention: n.retention,
 	}))
 	last, _ := o.history.Last()
 	o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})

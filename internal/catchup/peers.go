@@ -46,6 +46,7 @@ type peers struct {
 	network mesh.Network
 	logger  *slog.Logger
 	metrics *metrics
+	pace    *pace // nil if requests are urgent
 
 	mu        sync.Mutex
 	standings []standing // by validator
@@ -150,6 +151,16 @@ func (p *peers) credible(some map[mesh.Peer]bool) bool {
 	return 3*power > total
 }
 
+// unreachable returns the names of the validators that cannot be asked at present.
+func (p *peers) unreachable() (names []string) {
+	for i, v := range p.genesis.Validators {
+		if !p.network.Up(mesh.Peer(i)) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
 // signer returns a peer that is likely to hold a certificate's data.
 func (p *peers) signer(c *certificate.Certificate) mesh.Peer {
 	self := p.network.Self()
@@ -171,6 +182,7 @@ func (p *peers) call(ctx context.Context, peer mesh.Peer, q request) (page, erro
 	if err != nil {
 		return page{}, lied("%w", err)
 	}
+	p.pace.charge(len(reply.payload))
 	p.metrics.fetchedBytes.Add(float64(len(reply.payload)))
 	p.mu.Lock()
 	p.standings[peer].oldest = reply.oldest

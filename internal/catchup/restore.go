@@ -19,7 +19,7 @@ import (
 )
 
 // A snapshot is taken if a replay would last longer than snapshotTime. That is
-// well above what a snapshot takes, because a replay leaves the receipts.
+// well above what a snapshot takes, because a replay leaves no gap in history.
 // journal/replay-or-snapshot.md has the figures.
 const (
 	snapshotTime      = 20 * time.Second
@@ -121,7 +121,7 @@ func (s *Source) restore(ctx context.Context) error {
 		return err
 	}
 	heights := slices.Clone(waiting)
-	for h := max(height, s.config.Genesis.Window) - s.config.Genesis.Window + 1; h <= height; h++ {
+	for h := order.WindowStart(height, s.config.Genesis.Window); h <= height; h++ {
 		heights = append(heights, h)
 	}
 	slices.Sort(heights)
@@ -138,7 +138,7 @@ func (s *Source) restore(ctx context.Context) error {
 				past, _, err = s.past(groupCtx, h)
 			}
 			if _, needed := slices.BinarySearch(waiting, h); needed && err == nil {
-				past.Batches, err = s.digests(groupCtx, past.Certificate.Manifest)
+				past.Batches, _, err = s.digests(groupCtx, past.Certificate.Manifest)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -161,32 +161,37 @@ func (s *Source) restore(ctx context.Context) error {
 	return nil
 }
 
-// past fetches a height's certificate and record, and returns the heights whose
+// past gets a height's certificate and record, and returns the heights whose
 // work still waits after it.
-func (s *Source) past(ctx context.Context, height format.Height) (history.Past, []format.Height, error) {
-	c, err := s.certificate(ctx, height)
+func (f *fetcher) past(ctx context.Context, height format.Height) (history.Past, []format.Height, error) {
+	c, err := f.certificate(ctx, height)
 	if err != nil {
 		return history.Past{}, nil, err
+	}
+	if record, err := f.history.Record(height); err == nil {
+		waiting, err := record.Waiting(f.genesis)
+		return history.Past{Certificate: c, Record: record}, waiting, err
 	}
 	type verified struct {
 		record  *order.Record
 		waiting []format.Height
 	}
-	v, err := askWhole(ctx, s.peers, request{kind: kindRecord, height: height}, maxRecordBytes, func(b []byte) (v verified, err error) {
+	v, err := askWhole(ctx, f.peers, request{kind: kindRecord, height: height}, maxRecordBytes, func(b []byte) (v verified, err error) {
 		if v.record, err = order.ParseRecord(b); err == nil {
-			v.waiting, err = v.record.Verify(s.config.Genesis, c.Manifest)
+			v.waiting, err = v.record.Verify(f.genesis, c.Manifest)
 		}
 		return v, err
 	})
 	return history.Past{Certificate: c, Record: v.record}, v.waiting, err
 }
 
-// digests brings a cut's batches into the batch log, and keeps only their digests in memory.
-func (s *Source) digests(ctx context.Context, m *format.Manifest) ([]format.Hash, error) {
-	batches, err := s.batches(ctx, m)
-	digests := make([]format.Hash, len(batches))
-	for i, batch := range batches {
-		digests[i] = batch.Digest
+// digests brings a cut's batches into the log, and keeps only their digests and
+// their size in memory.
+func (f *fetcher) digests(ctx context.Context, m *format.Manifest) (digests []format.Hash, bytes int, err error) {
+	batches, err := f.batches(ctx, m)
+	for _, batch := range batches {
+		digests = append(digests, batch.Digest)
+		bytes += len(batch.Bytes)
 	}
-	return digests, err
+	return digests, bytes, err
 }

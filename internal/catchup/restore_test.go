@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
@@ -88,9 +89,13 @@ func TestAnOldTransactionIsStillInTheWindowAfterASnapshot(t *testing.T) {
 	if got, want := len(ordering.Queues[0]), len(state.Backlog().Queues[0]); got != want || !state.Has(old[0].Txs[0].ID) {
 		t.Error("a batch that had applied before the snapshot was queued again")
 	}
-	if fate := must.Get(o.history.Lookup(old[0].Txs[0].ID)); fate.State != history.Pruned {
-		t.Errorf("a transaction that had applied before the snapshot is %v", fate.State)
-	}
+	meshtest.Await(t, "the receipt of a transaction that had applied before the snapshot", func() bool {
+		fate := must.Get(o.history.Lookup(old[0].Txs[0].ID))
+		if fate.State != history.Pruned && fate.State != history.Final {
+			t.Fatalf("a transaction that had applied before the snapshot is %v", fate.State)
+		}
+		return fate.State == history.Final
+	})
 }
 
 func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {

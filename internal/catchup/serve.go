@@ -40,7 +40,6 @@ const (
 // A server answers peers from this node's history and applications.
 type server struct {
 	history      *history.Store
-	log          *batchlog.Log
 	applications []protocol.Application
 	fresh, past  *throttle
 	metrics      *metrics
@@ -48,7 +47,7 @@ type server struct {
 
 func newServer(config Config, metrics *metrics) *server {
 	limit := rate.Limit(cmp.Or(config.ServeRate, DefaultServeRate))
-	return &server{config.History, config.Log, config.Applications, newThrottle(limit), newThrottle(limit), metrics}
+	return &server{config.History, config.Applications, newThrottle(limit), newThrottle(limit), metrics}
 }
 
 func (s *server) answer(ctx context.Context, from mesh.Peer, message []byte) ([]byte, error) {
@@ -164,7 +163,7 @@ func (s *server) batches(q request) (page, error) {
 			reply.next = i
 			break
 		}
-		entry, err := s.log.Get(digests[i])
+		entry, err := s.history.Logs().Get(digests[i])
 		if err != nil {
 			return page{}, err
 		}

@@ -4,7 +4,8 @@
 // At the tip, a megablock is the engine's certificate and data that the lanes
 // hold already. Behind the tip it is replayed: many heights are fetched at once,
 // from many peers. Far behind, the node's own state and then each application are
-// restored from a snapshot. A follower is a node that is always a height behind.
+// restored from a snapshot, and a backfill later fetches the history that this skipped.
+// A follower is a node that is always a height behind.
 //
 // No peer is trusted. Certificates are checked against the genesis, and all else
 // against a certificate. Transactions' signatures are not checked again: the
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -70,6 +72,8 @@ type Config struct {
 	// ServeRate bounds the bytes a second that all peers together may fetch from
 	// behind the tip, and again at the tip. Zero means [DefaultServeRate].
 	ServeRate int
+	// BackfillRate bounds the bytes a second of a backfill. Zero means [DefaultBackfillRate].
+	BackfillRate int
 
 	Logger  *slog.Logger          // may be nil
 	Metrics prometheus.Registerer // may be nil
@@ -77,14 +81,15 @@ type Config struct {
 
 // A Source implements [execute.Source]. Only Next must not be called concurrently.
 type Source struct {
+	fetcher
 	config   Config
 	logger   *slog.Logger
 	metrics  *metrics
-	verifier *certificate.Verifier
-	peers    *peers
 	replay   *pipeline
+	backfill *backfill
 	progress progress
 	chunks   chan struct{} // a token for each chunk on its way to an application
+	mending  chan struct{} // a token for the one damaged height that is being fetched
 
 	nextSurvey time.Time // when Next may again ask whether a snapshot is faster
 
@@ -100,12 +105,16 @@ func New(config Config) *Source {
 	s := &Source{
 		config:     config,
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		verifier:   certificate.NewVerifier(config.Genesis),
+		mending:    make(chan struct{}, 1),
 		chunks:     make(chan struct{}, maxChunks),
 		nextImport: make([]time.Time, len(config.Genesis.Applications)),
 	}
 	s.metrics = newMetrics(config.Metrics, s.Status)
-	s.peers = newPeers(config.Genesis, config.Network, s.logger, s.metrics)
+	s.fetcher = fetcher{
+		genesis: config.Genesis, verifier: certificate.NewVerifier(config.Genesis), engine: config.Engine, history: config.History,
+		peers: newPeers(config.Genesis, config.Network, s.logger, s.metrics), log: config.Log,
+	}
+	s.backfill = newBackfill(s)
 	s.replay = newPipeline(s.megablock)
 	server := newServer(config, s.metrics)
 	config.Network.Serve(topicPages, server.answer)
@@ -113,11 +122,14 @@ func New(config Config) *Source {
 	return s
 }
 
-// Run fills gaps in history's results. It returns nil when ctx ends, and an error if
+// Run fills the gaps in history. It returns nil when ctx ends, and an error if
 // history fails. Either way, all that was being fetched ahead has ended.
 func (s *Source) Run(ctx context.Context) error {
 	defer s.replay.close()
-	return s.backfill(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.fillSkipped(ctx) })
+	group.Go(func() error { return s.backfill.run(ctx) })
+	return group.Wait()
 }
 
 // Newest implements [execute.Source].

@@ -28,6 +28,9 @@ type Status struct {
 	Newest   format.Height // the highest known to be decided
 	TimeLeft time.Duration // an estimate for this phase, or zero if there is none
 	Detail   string        // in words: what is being restored, or what is in the way
+	// Backfill estimates the heights that the node has skipped, and has yet to fetch.
+	// It is zero once history reaches as far back as the retention or the peers allow.
+	Backfill format.Height
 }
 
 // Lag returns how many decided heights the node lacks.
@@ -36,7 +39,9 @@ func (s Status) Lag() format.Height { return s.Newest - s.Height }
 // Status returns the source's status.
 func (s *Source) Status() Status {
 	height, _ := s.config.History.Last()
-	return s.progress.status(time.Now(), height, s.Newest())
+	status := s.progress.status(time.Now(), height, s.Newest())
+	status.Backfill = s.backfill.left()
+	return status
 }
 
 // sampleEvery is over how long the pace of a replay is measured.

@@ -201,6 +201,8 @@ func (c *cluster) RestoreApplication(_ context.Context, _ format.Part, app proto
 	return false, nil
 }
 
+func (c *cluster) Mend(context.Context, format.Height) error { return errors.ErrUnsupported }
+
 func (c *cluster) Results(_ context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
 	for _, n := range c.nodes {
 		if results := n.resultsAt(m.Height, part); results != nil {

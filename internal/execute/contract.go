@@ -9,6 +9,7 @@ package execute
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +83,19 @@ type Megablock struct {
 // ErrRestored is how a [Source] says that it has moved history to a snapshot.
 var ErrRestored = errors.New("history was restored from a snapshot")
 
+// A DamagedError is how [History] says that the disk has lost a batch or the
+// transcript of a height that it keeps.
+type DamagedError struct {
+	Height format.Height
+	Cause  error
+}
+
+func (e *DamagedError) Error() string {
+	return fmt.Sprintf("the data of height %d is damaged: %v", e.Height, e.Cause)
+}
+
+func (e *DamagedError) Unwrap() error { return e.Cause }
+
 // A Source supplies what the network has decided, however it comes by it.
 // Whatever it returns is verified. It waits and retries for as long as ctx allows.
 type Source interface {
@@ -101,6 +115,10 @@ type Source interface {
 
 	// Results fetches a sub-block's results from a peer.
 	Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error)
+
+	// Mend fetches again the data of a height that history has reported with a
+	// [DamagedError]. It fails if no peer supplies that in good time.
+	Mend(ctx context.Context, height format.Height) error
 }
 
 // History is the executor's durable state. A failed write is fatal.

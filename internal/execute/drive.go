@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -48,8 +47,12 @@ func (a *application) drive(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		// What the log has lost of a decided height does not come back by waiting.
-		if errors.As(err, new(fatalError)) || errors.Is(err, batchlog.ErrNotFound) {
+		if damaged, ok := errors.AsType[*DamagedError](err); ok {
+			if failure := a.x.source.Mend(ctx, damaged.Height); failure != nil && ctx.Err() == nil {
+				return fmt.Errorf("%w, and cannot be fetched again: %w", err, failure)
+			}
+		}
+		if errors.As(err, new(fatalError)) {
 			return err
 		}
 		starting := errors.Is(err, protocol.ErrUnavailable) && time.Since(began) < quietStart

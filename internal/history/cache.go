@@ -54,7 +54,8 @@ func countResults(results format.Results) (count int) {
 }
 
 // A cache keeps the values that were used last, and loads each only once however
-// many ask. Values never change, so none goes stale. It always has room for one.
+// many ask. It always has room for one. Whoever changes a value on disk
+// must then have the cache forget it.
 type cache[K comparable, V any] struct {
 	maxCount, maxBytes int
 	measure            func(V) int
@@ -64,6 +65,7 @@ type cache[K comparable, V any] struct {
 	byUse   list.List // of cached[K, V], the last used first
 	bytes   int
 	loading map[K]func() (V, error)
+	changes int // calls of forget, after which a load in progress may be stale
 }
 
 type cached[K comparable, V any] struct {
@@ -88,13 +90,14 @@ func (c *cache[K, V]) get(key K, load func() (V, error)) (V, error) {
 	}
 	shared, ok := c.loading[key]
 	if !ok {
+		changes := c.changes
 		shared = sync.OnceValues(func() (V, error) {
 			value, err := load()
-			if err == nil {
-				c.put(key, value)
-			}
 			c.mu.Lock()
 			defer c.mu.Unlock()
+			if err == nil && changes == c.changes {
+				c.add(key, value)
+			}
 			delete(c.loading, key)
 			return value, err
 		})
@@ -105,16 +108,35 @@ func (c *cache[K, V]) get(key K, load func() (V, error)) (V, error) {
 }
 
 func (c *cache[K, V]) put(key K, value V) {
-	entry := cached[K, V]{key, value, c.measure(value)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.add(key, value)
+}
+
+func (c *cache[K, V]) forget(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.changes++
+	delete(c.loading, key)
+	if element, ok := c.byKey[key]; ok {
+		c.remove(element)
+	}
+}
+
+func (c *cache[K, V]) add(key K, value V) {
 	if _, ok := c.byKey[key]; ok {
 		return
 	}
-	c.byKey[key], c.bytes = c.byUse.PushFront(entry), c.bytes+entry.bytes
+	entry := cached[K, V]{key, value, c.measure(value)}
+	c.byKey[key] = c.byUse.PushFront(entry)
+	c.bytes += entry.bytes
 	for c.byUse.Len() > c.maxCount || c.bytes > c.maxBytes && c.byUse.Len() > 1 {
-		evicted := c.byUse.Remove(c.byUse.Back()).(cached[K, V])
-		delete(c.byKey, evicted.key)
-		c.bytes -= evicted.bytes
+		c.remove(c.byUse.Back())
 	}
+}
+
+func (c *cache[K, V]) remove(element *list.Element) {
+	entry := c.byUse.Remove(element).(cached[K, V])
+	delete(c.byKey, entry.key)
+	c.bytes -= entry.bytes
 }

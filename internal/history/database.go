@@ -39,10 +39,9 @@ const (
 )
 
 var (
-	genesisKey   = []byte("\xffgenesis")
-	lastKey      = []byte("\xfflast")
-	baseKey      = []byte("\xffbase") // the base, then the floor
-	abandonedKey = []byte("\xffabandoned")
+	genesisKey = []byte("\xffgenesis")
+	lastKey    = []byte("\xfflast")
+	layoutKey  = []byte("\xfflayout")
 )
 
 func marksKey(part format.Part) []byte { return append([]byte("\xffmarks"), byte(part)) }

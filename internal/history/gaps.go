@@ -12,7 +12,8 @@ import (
 // An application that jumps to a snapshot, or whose store is ahead of history,
 // never runs some heights, and leaves a gap in their results. Those results read
 // as not yet here while they are fetched from peers. If that fails, the height is
-// abandoned: they read as pruned, and [Store.Oldest] moves past it.
+// abandoned: they read as pruned, and [Store.Oldest] moves past it until a backfill
+// reclaims it.
 
 // maxScan bounds the heights that one call of [Store.Missing] looks at.
 const maxScan = 4096
@@ -55,7 +56,7 @@ func (s *Store) Skipped(part format.Part) format.Height {
 func (s *Store) Missing(part format.Part, limit int) (missing []format.Height, err error) {
 	s.mu.RLock()
 	m := s.marks[part]
-	from, passed := max(m.checked, s.base, s.abandoned), min(s.last, max(s.retained, m.skipped))
+	from, passed := max(m.checked, s.base(), s.abandoned), min(s.last, max(s.retained, m.skipped))
 	s.mu.RUnlock()
 
 	checked := from
@@ -79,17 +80,32 @@ func (s *Store) Missing(part format.Part, limit int) (missing []format.Height, e
 	return missing, err
 }
 
-// Abandon gives up on all results that are missing up to a height.
+// Unchecked returns how many heights an import has jumped over, and
+// [Store.Missing] has yet to find complete.
+func (s *Store) Unchecked() (heights format.Height) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, m := range s.marks {
+		from, to := max(m.checked, s.base(), s.abandoned), min(m.skipped, s.last)
+		heights = max(heights, max(from, to)-from)
+	}
+	return heights
+}
+
+// checked returns the height up to which every application's results are checked.
+func (s *Store) checked() format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	checked := s.last
+	for _, m := range s.marks {
+		checked = min(checked, m.checked)
+	}
+	return checked
+}
+
+// Abandon leaves all results that are missing up to a height to a backfill.
 func (s *Store) Abandon(height format.Height) error {
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	height = max(height, s.held().abandoned)
-	if err := s.db.commit(func(b *pebble.Batch) { set(b, abandonedKey, codec.AppendUint(nil, height)) }); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.abandoned = height
-	s.grown.Fire()
-	return nil
+	return s.move(s.held().doubted(s.checked(), height))
 }

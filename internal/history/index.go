@@ -32,7 +32,6 @@ type place uint8
 const (
 	placeNode    = place(format.NodePart) // the node's list in the placement
 	placeResults = placeNode - 1          // the node's results
-	placeSkipped = placeNode - 2          // nowhere: it settled before a snapshot
 )
 
 func shard(id *format.ID) byte { return id[8] % indexShards }
@@ -51,15 +50,11 @@ func (e entries) add(id *format.ID, at place, index int) {
 	*values = binary.BigEndian.AppendUint64(*values, uint64(tag(id))<<32|uint64(at)<<24|uint64(index))
 }
 
-// addPlacement adds every ID that a cut ordered, as skipped if it is not open.
-func (e entries) addPlacement(p order.Placement, open func(*format.ID) bool) {
+// addPlacement adds every ID that a cut ordered.
+func (e entries) addPlacement(p order.Placement) {
 	add := func(ids []format.ID, at place) {
 		for i := range ids {
-			if open(&ids[i]) {
-				e.add(&ids[i], at, i)
-			} else {
-				e.add(&ids[i], placeSkipped, 0)
-			}
+			e.add(&ids[i], at, i)
 		}
 	}
 	add(p.Node, placeNode)
@@ -82,7 +77,7 @@ func (e entries) write(b *pebble.Batch, height format.Height) {
 // its index within its segment, so one key settles a whole segment.
 func writeIndex(b *pebble.Batch, record *order.Record, results format.Results) {
 	height, e := record.Manifest.Height, entries{}
-	e.addPlacement(record.Placement, func(*format.ID) bool { return true })
+	e.addPlacement(record.Placement)
 	for _, segment := range results {
 		for i := range segment.List {
 			e.add(&segment.List[i].ID, placeResults, i)
@@ -157,12 +152,12 @@ func (s *Store) Lookup(id format.ID) (Fate, error) {
 	}
 	// Every ID that expires at the base or later is in the index, if it was ordered.
 	var fate Fate
-	if len(leads) == 0 && id.Expiry() < held.base {
+	if len(leads) == 0 && id.Expiry() < held.base() {
 		fate.State = Pruned
 	}
 	for _, lead := range slices.Backward(leads) {
-		found, err := s.follow(lead, id, held.last)
-		if _, pruned := errors.AsType[*PrunedError](err); pruned || found.State == Unknown && id.Expiry() < held.base {
+		found, err := s.follow(lead, id, held)
+		if _, pruned := errors.AsType[*PrunedError](err); pruned || found.State == Unknown && id.Expiry() < held.base() {
 			found = Fate{State: Pruned}
 		} else if err != nil {
 			return Fate{}, fmt.Errorf("look up %s: %w", id, err)
@@ -208,28 +203,40 @@ func (s *Store) scan(id *format.ID) ([]lead, extent, error) {
 	return leads, held, iterator.Close()
 }
 
-// follow returns what one lead shows of an ID as of the height last. That is
+// follow returns what one lead shows of an ID as of an extent's last height. That is
 // Unknown if the lead is about another transaction.
-func (s *Store) follow(l lead, id format.ID, last format.Height) (Fate, error) {
+func (s *Store) follow(l lead, id format.ID, held extent) (Fate, error) {
 	switch l.place {
-	case placeSkipped:
-		return Fate{State: Pruned}, nil
 	case placeResults:
 		return s.final(l, id, l.height, format.NodePart)
 	case placeNode:
-		return s.pending(l, id)
+		return s.unsettled(l, id, held)
 	}
 	part, settled := format.Part(l.place), format.Height(0)
 	if err := s.db.getHeights(key(l.height, kindSettledAt, byte(part)), &settled); err != nil {
 		return Fate{}, err
 	}
-	if settled == 0 || settled > last {
-		return s.pending(l, id)
+	if settled == 0 || settled > held.last {
+		return s.unsettled(l, id, held)
 	}
 	fate, err := s.final(l, id, settled, part)
 	if errors.Is(err, ErrNotYet) {
 		fate, err = s.pending(l, id)
 		fate.Height, fate.Part = settled, part
+	}
+	return fate, err
+}
+
+// unsettled follows a lead that no height here is known to have settled. If it is
+// from below the base, one that is not here may have.
+func (s *Store) unsettled(l lead, id format.ID, held extent) (Fate, error) {
+	fate, err := s.pending(l, id)
+	if fate.State != Pending || l.height > held.base() {
+		return fate, err
+	}
+	waits, err := order.Waits(s.genesis, s, held.last, l.height, format.Part(l.place), id)
+	if !waits {
+		fate.State = Pruned
 	}
 	return fate, err
 }

@@ -3,10 +3,11 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"sort"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 )
@@ -25,6 +26,13 @@ const (
 // Run keeps history within its retention. It returns nil when ctx ends, and an
 // error if the store fails, upon which the node must stop.
 func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.logs.late.Run(ctx) })
+	group.Go(func() error { return s.keepPruning(ctx) })
+	return group.Wait()
+}
+
+func (s *Store) keepPruning(ctx context.Context) error {
 	ticker := time.NewTicker(pruneEvery)
 	defer ticker.Stop()
 	for {
@@ -41,8 +49,11 @@ func (s *Store) Run(ctx context.Context) error {
 	}
 }
 
-// Size returns the bytes that the store and the batch log take on disk.
-func (s *Store) Size() int64 { return s.db.size() + s.log.Size() }
+// Size returns the bytes that the store and the batch logs take on disk.
+func (s *Store) Size() int64 { return s.db.size() + s.logs.size() }
+
+// alwaysKept returns how many heights stay whatever the retention.
+func (s *Store) alwaysKept() format.Height { return max(minHeights, s.genesis.Window) }
 
 // Prune deletes the oldest heights, if history has outgrown its retention.
 //
@@ -55,20 +66,20 @@ func (s *Store) Prune() error {
 	s.mu.RLock()
 	held, retained := s.extent, s.retained
 	s.mu.RUnlock()
-	keep := max(minHeights, s.genesis.Window)
+	keep, start := s.alwaysKept(), held.stretches[0].base
 	limit := max(held.last, keep) - keep
-	if s.retention == (Retention{}) || limit <= held.base {
+	if s.retention == (Retention{}) || limit <= start {
 		return nil
 	}
-	wanted, err := s.nextBase(held, limit)
+	wanted, err := s.lastDoomed(held, limit)
 	if err != nil {
 		return err
 	}
-	if base := min(wanted, retained); base > held.base {
-		err = s.moveBase(held, base)
+	if through := min(wanted, retained); through > start {
+		err = s.trim(held, through)
 	}
 	var overdue format.Height
-	if needed := s.held().floor + keep; wanted > max(held.base, needed) {
+	if needed := s.held().floor + keep; wanted > max(start, needed) {
 		overdue = wanted - needed
 	}
 	s.noteOverdue(overdue)
@@ -85,47 +96,61 @@ func (s *Store) noteOverdue(heights format.Height) {
 	s.metrics.overdue.Set(float64(heights))
 }
 
-func (s *Store) moveBase(held extent, base format.Height) error {
-	at, err := s.summary(base)
+// trim deletes the heights up to through, but for what the state after them needs.
+func (s *Store) trim(held extent, through format.Height) error {
+	next := held.trimmed(through)
+	start := next.stretches[0].base
+	at, err := s.summary(start)
 	if err != nil {
 		return err
 	}
-	held.base, held.floor = base, max(held.floor, at.oldest)
-	if err := s.db.commit(func(b *pebble.Batch) { set(b, baseKey, held.encodeBase()) }); err != nil {
+	next.floor = max(held.floor, at.oldest)
+	if err := s.move(next); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.base, s.floor = held.base, held.floor
-	s.mu.Unlock()
-	s.logger.Debug("pruned history", "oldest", base+1)
-	return s.drop(held.floor)
+	s.logger.Debug("pruned history", "oldest", start+1)
+	return s.drop(next.floor)
 }
 
-// nextBase returns where the base belongs, from where it is up to limit.
-func (s *Store) nextBase(held extent, limit format.Height) (format.Height, error) {
-	first, err := s.summary(held.base + 1)
+// lastDoomed returns the newest height, up to limit, that lies beyond the retention,
+// or zero if it is not time to prune.
+func (s *Store) lastDoomed(held extent, limit format.Height) (doomed format.Height, err error) {
+	start := held.stretches[0].base + 1
+	first, err := s.summary(start)
 	if err != nil {
 		return 0, err
 	}
 	// Age is counted from the newest header, so a halted chain keeps its history.
-	beforeTime, beforeVolume := int64(0), int64(0)
+	keptSince, keptVolume := int64(0), int64(math.MaxInt64)
 	if age := s.retention.Age.Milliseconds(); age > 0 && held.tip.time-first.time > age+age/pruneSteps {
-		beforeTime = held.tip.time - age
+		keptSince = held.tip.time - age
 	}
 	if size, bound := s.Size(), s.retention.Bytes; bound > 0 && size > bound {
 		// A height's share of the disk is taken to be its share of the volume.
-		share := float64(bound-bound/pruneSteps) / float64(size)
-		beforeVolume = held.tip.volume - int64(share*float64(held.tip.volume-first.volume))
+		volume, err := s.volumeAbove(held, start)
+		if err != nil {
+			return 0, err
+		}
+		keptVolume = int64(float64(bound-bound/pruneSteps) / float64(size) * float64(volume))
 	}
-	if beforeTime <= 0 && beforeVolume == 0 {
-		return held.base, nil
+	if keptSince <= 0 && keptVolume == math.MaxInt64 {
+		return 0, nil
 	}
-	doomed := sort.Search(int(limit-held.base), func(i int) bool {
-		at, failure := s.summary(held.base + 1 + format.Height(i))
-		err = errors.Join(err, failure)
-		return err != nil || at.time >= beforeTime && at.volume > beforeVolume
-	})
-	return held.base + format.Height(doomed), err
+	kept := func(height format.Height) bool {
+		at, summaryErr := s.summary(height)
+		above, volumeErr := s.volumeAbove(held, height)
+		err = errors.Join(err, summaryErr, volumeErr)
+		return err != nil || at.time >= keptSince && above < keptVolume
+	}
+	for _, stretch := range held.stretches {
+		heights := max(min(stretch.last, limit), stretch.base) - stretch.base
+		count := sort.Search(int(heights), func(i int) bool { return kept(stretch.base + 1 + format.Height(i)) })
+		if count == 0 {
+			break
+		}
+		doomed = stretch.base + format.Height(count)
+	}
+	return doomed, err
 }
 
 // drop deletes what lies below a new floor, once a crash could not bring back the
@@ -134,5 +159,5 @@ func (s *Store) drop(floor format.Height) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	return errors.Join(s.db.dropBelow(floor), s.log.Prune(floor))
+	return errors.Join(s.db.dropBelow(floor), s.logs.prune(floor))
 }

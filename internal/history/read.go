@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -18,24 +18,25 @@ import (
 type summary struct {
 	time   int64         // of the header, in Unix milliseconds
 	oldest format.Height // see [order.Record.Oldest]
-	// volume is a running total of the bytes that heights have brought. Only
-	// differences at or above the base mean anything.
-	volume int64
+	// bytes is what the height brought, and volume a running total of that. Both are
+	// set only in a stretch, and volumes compare only within one.
+	bytes, volume int64
 	// batches lists the cut's. It is empty at a restored height whose work is done.
 	batches []format.Hash
 }
 
-func (s *summary) bytes() int { return 32 + len(s.batches)*len(format.Hash{}) }
+func (s *summary) size() int { return 40 + len(s.batches)*len(format.Hash{}) }
 
 func (s *summary) encode() []byte {
-	b := codec.AppendUint(make([]byte, 0, s.bytes()), uint64(s.time))
-	b = codec.AppendUint(codec.AppendUint(b, s.oldest), uint64(s.volume))
+	b := codec.AppendUint(make([]byte, 0, s.size()), uint64(s.time))
+	b = codec.AppendUint(b, s.oldest)
+	b = codec.AppendUint(codec.AppendUint(b, uint64(s.bytes)), uint64(s.volume))
 	return codec.AppendList(b, s.batches, func(digest format.Hash, b []byte) []byte { return append(b, digest[:]...) })
 }
 
 func parseSummary(b []byte) (*summary, error) {
 	return codec.Parse(b, func(r *codec.Reader) *summary {
-		s := &summary{time: int64(r.Uint()), oldest: format.Height(r.Uint()), volume: int64(r.Uint())}
+		s := &summary{time: int64(r.Uint()), oldest: format.Height(r.Uint()), bytes: int64(r.Uint()), volume: int64(r.Uint())}
 		s.batches = codec.List(r, math.MaxInt32, len(format.Hash{}), "batches", func(r *codec.Reader) (digest format.Hash) {
 			r.Fill(digest[:])
 			return digest
@@ -62,7 +63,7 @@ func (e extent) pruned(height format.Height) error {
 // explain says what an error in reading a height means. Up to the base there may
 // be gaps, and the base may have moved during the read.
 func (s *Store) explain(height format.Height, err error) error {
-	if held := s.held(); height <= held.base {
+	if held := s.held(); height <= held.base() {
 		return held.pruned(height)
 	}
 	return fmt.Errorf("read height %d from history: %w", height, err)
@@ -98,7 +99,7 @@ func (s *Store) Record(height format.Height) (*order.Record, error) {
 	return read(s, s.records, height, kindRecord, order.ParseRecord)
 }
 
-// Digests returns the digests of a height's batches, in order. The batch log has them.
+// Digests returns the digests of a height's batches, in order. [Store.Logs] has them.
 func (s *Store) Digests(height format.Height) ([]format.Hash, error) {
 	c, err := s.Certificate(height)
 	if err != nil {
@@ -121,18 +122,21 @@ func (s *Store) Batches(height format.Height) ([]*format.Batch, error) {
 		return nil, err
 	}
 	return s.batches.get(height, func() ([]*format.Batch, error) {
-		batches, err := loadBatches(s.log, digests)
-		if err != nil {
-			return nil, s.explain(height, err)
+		batches, err := loadBatches(s.logs, digests)
+		if err == nil {
+			return batches, nil
 		}
-		return batches, nil
+		if held := s.held(); height < held.floor {
+			return nil, held.pruned(height)
+		}
+		return nil, &execute.DamagedError{Height: height, Cause: err}
 	})
 }
 
-func loadBatches(log *batchlog.Log, digests []format.Hash) ([]*format.Batch, error) {
+func loadBatches(logs Logs, digests []format.Hash) ([]*format.Batch, error) {
 	batches := make([]*format.Batch, len(digests))
 	for i, digest := range digests {
-		entry, err := log.Get(digest)
+		entry, err := logs.Get(digest)
 		if err == nil {
 			batches[i], err = format.ParseBatch(entry.Bytes)
 		}
@@ -143,15 +147,21 @@ func loadBatches(log *batchlog.Log, digests []format.Hash) ([]*format.Batch, err
 	return batches, nil
 }
 
-// Transcript implements [execute.History].
+// Transcript implements [execute.History]. A height that came with a snapshot is
+// pruned even if it has none, so that nobody runs it by an unchecked record.
 func (s *Store) Transcript(height format.Height) ([]byte, error) {
+	if summary, err := s.summary(height); err != nil {
+		return nil, err
+	} else if summary.bytes == 0 {
+		return nil, s.held().pruned(height)
+	}
 	c, err := s.Certificate(height)
 	if err != nil || c.Manifest.Transcript == (format.Hash{}) {
 		return nil, err
 	}
-	entry, err := s.log.Get(c.Manifest.Transcript)
+	entry, err := s.logs.Get(c.Manifest.Transcript)
 	if err != nil {
-		return nil, s.explain(height, fmt.Errorf("transcript: %w", err))
+		return nil, s.explain(height, &execute.DamagedError{Height: height, Cause: fmt.Errorf("transcript: %w", err)})
 	}
 	return entry.Bytes, nil
 }
@@ -190,16 +200,23 @@ func (s *Store) Results(height format.Height, part format.Part) (format.Results,
 
 // Volume returns about how many bytes the heights after height have brought, as
 // far as they are held. It measures the work of replaying them.
-func (s *Store) Volume(height format.Height) (int64, error) {
-	held := s.held()
-	if height = max(height, held.base); height >= held.last {
-		return 0, nil
-	} else if height == 0 {
-		return held.tip.volume, nil
+func (s *Store) Volume(height format.Height) (int64, error) { return s.volumeAbove(s.held(), height) }
+
+func (s *Store) volumeAbove(held extent, height format.Height) (volume int64, err error) {
+	for _, stretch := range held.stretches {
+		from, to := max(height, stretch.base), min(stretch.last, held.last)
+		if from >= to {
+			continue
+		}
+		first, err := s.summary(from + 1)
+		if err != nil {
+			return 0, err
+		}
+		last, err := s.summary(to)
+		if err != nil {
+			return 0, err
+		}
+		volume += first.bytes + last.volume - first.volume
 	}
-	from, err := s.summary(height)
-	if err != nil {
-		return 0, err
-	}
-	return held.tip.volume - from.volume, nil
+	return volume, nil
 }

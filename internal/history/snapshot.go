@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/order"
@@ -35,7 +34,7 @@ func (p Past) summary() *summary {
 // staged is an [order.Archive] of a snapshot that is not installed yet.
 type staged struct {
 	snapshot Snapshot
-	log      *batchlog.Log
+	logs     Logs
 }
 
 func (s staged) Record(height format.Height) (*order.Record, error) {
@@ -46,12 +45,12 @@ func (s staged) Record(height format.Height) (*order.Record, error) {
 }
 
 func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
-	return loadBatches(s.log, s.snapshot[height].Batches)
+	return loadBatches(s.logs, s.snapshot[height].Batches)
 }
 
-// Install replaces all of history with a snapshot that is ahead of it, once that
-// has been checked against its certified root. A crash leaves either the old
-// history or the new. It must not run beside Append.
+// Install moves history to a snapshot that is ahead of it, once that has been
+// checked against its certified root. The heights that it held stay, beyond a [Gap].
+// A crash leaves either the old history or the new. It must not run beside Append.
 func (s *Store) Install(snapshot Snapshot) error {
 	s.moving.Lock()
 	defer s.moving.Unlock()
@@ -60,51 +59,45 @@ func (s *Store) Install(snapshot Snapshot) error {
 		return fmt.Errorf("install a snapshot that is not ahead of history, which ends at %d", held.last)
 	}
 	top := snapshot[heights[len(heights)-1]]
-	state, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s.log})
-	if err != nil {
+	if _, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s.logs}); err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 
-	open, base := openIDs(state.Backlog()), state.Height()
-	next := extent{floor: heights[0], base: base, last: base, tip: *top.summary(), abandoned: held.abandoned}
-	fill := func(b *pebble.Batch) {
-		_ = b.DeleteRange(key(0), key(held.last+s.genesis.Window+1), nil)
-		for _, height := range heights {
-			past, e := snapshot[height], entries{}
-			set(b, key(height, kindCertificate), past.Certificate.Bytes)
-			set(b, key(height, kindRecord), past.Record.Encode())
-			set(b, key(height, kindSummary), past.summary().encode())
-			e.addPlacement(past.Record.Placement, func(id *format.ID) bool { return open[*id] })
-			e.write(b, height)
-		}
-		set(b, lastKey, codec.AppendUint(nil, base))
-		set(b, baseKey, next.encodeBase())
+	next := extent{last: top.Certificate.Height, tip: *top.summary()}
+	// The applications will not run the old heights whose results they still owe.
+	next.layout = held.jumped(held.last, next.last).doubted(s.checked(), held.last)
+	if held.last == 0 {
+		next.floor = heights[0]
 	}
-	// Readers wait, so that none sees the new index with the old extent.
-	s.mu.Lock()
-	if err = s.db.commit(fill); err == nil {
-		s.extent = next
-		s.grown.Fire()
-	}
-	s.mu.Unlock()
+	err := s.db.commit(func(b *pebble.Batch) {
+		s.writeSnapshot(b, snapshot)
+		set(b, lastKey, codec.AppendUint(nil, next.last))
+		next.write(b)
+	})
 	if err != nil {
 		return err
 	}
-	return s.drop(next.floor)
+	s.mu.Lock()
+	s.extent = next
+	s.grown.Fire()
+	s.mu.Unlock()
+	return s.Sync()
 }
 
-func (e extent) encodeBase() []byte { return codec.AppendUint(codec.AppendUint(nil, e.base), e.floor) }
-
-// openIDs returns the transactions that are ordered and not settled.
-func openIDs(backlog order.Backlog) map[format.ID]bool {
-	open := map[format.ID]bool{}
-	for _, segment := range slices.Concat(backlog.Queues...) {
-		for _, tx := range segment.Txs {
-			open[tx.ID] = true
+// writeSnapshot adds to a batch what the store lacks of a snapshot. Of a height that
+// it holds, that can only be the list of batches.
+func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot) {
+	for height, past := range snapshot {
+		held, err := s.summary(height)
+		if err != nil || len(held.batches) < len(past.Batches) {
+			set(b, key(height, kindSummary), past.summary().encode())
+		}
+		if err != nil {
+			set(b, key(height, kindCertificate), past.Certificate.Bytes)
+			set(b, key(height, kindRecord), past.Record.Encode())
+			e := entries{}
+			e.addPlacement(past.Record.Placement)
+			e.write(b, height)
 		}
 	}
-	for _, b := range backlog.Waiting {
-		open[b.Tx.ID] = true
-	}
-	return open
 }

@@ -4,7 +4,8 @@
 // and history decides when they go.
 //
 // A store holds every height above its base, and whatever the state at the base
-// still needs. Pruning moves the base up, and so does a snapshot.
+// still needs. Pruning moves the base up. So does a snapshot, which keeps the older
+// heights beyond a gap, and a backfill then moves it down as far as the retention allows.
 //
 // A write can be read at once, before it is synced. That is safe because nothing
 // here decides anything: whatever a crash takes was certified, and comes back the
@@ -39,7 +40,7 @@ import (
 // to learn the results of one of its sub-blocks.
 var ErrNotYet = errors.New("not in history yet")
 
-// A PrunedError means that a height was pruned, or skipped by a snapshot.
+// A PrunedError means that a height was pruned, or skipped by a snapshot and not fetched since.
 type PrunedError struct {
 	Height format.Height // the one asked for
 	Oldest format.Height // the oldest one kept
@@ -71,7 +72,7 @@ type Config struct {
 // shared, and must not be changed.
 type Store struct {
 	genesis   *genesis.Genesis
-	log       *batchlog.Log
+	logs      Logs
 	retention Retention
 	logger    *slog.Logger
 	metrics   *metrics
@@ -88,7 +89,7 @@ type Store struct {
 	overdue format.Height // at the last pruning; guarded by moving
 
 	// Locks are taken in this order.
-	moving sync.Mutex   // held while the oldest height moves
+	moving sync.Mutex   // held while the layout changes
 	adding []sync.Mutex // by application; held while its results are added
 	mu     sync.RWMutex
 	extent
@@ -101,26 +102,17 @@ type Store struct {
 
 var _ execute.History = (*Store)(nil)
 
-// An extent is the heights that a store holds: floor <= base <= last.
-type extent struct {
-	floor format.Height // the oldest height that the state at the base needs
-	base  format.Height
-	last  format.Height
-	tip   summary // of the last height
-	// abandoned is the highest height that lacks results for good, if any does.
-	abandoned format.Height
-}
-
 // Open opens the store in the configured directory, creating it if need be.
 func Open(config Config) (*Store, error) {
 	logger, apps := cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), len(config.Genesis.Applications)
-	db, err := openDatabase(config.Dir, cmp.Or(config.FS, vfs.Default), logger)
+	fs := cmp.Or(config.FS, vfs.Default)
+	db, err := openDatabase(config.Dir, fs, logger)
 	if err != nil {
 		return nil, fmt.Errorf("open history in %s: %w", config.Dir, err)
 	}
 	s := &Store{
-		genesis: config.Genesis, log: config.Log, retention: config.Retention, logger: logger, db: db,
-		summaries:    newCache[format.Height](cachedHeights, cachedSmallBytes, (*summary).bytes),
+		genesis: config.Genesis, logs: Logs{live: config.Log}, retention: config.Retention, logger: logger, db: db,
+		summaries:    newCache[format.Height](cachedHeights, cachedSmallBytes, (*summary).size),
 		certificates: newCache[format.Height](cachedHeights, cachedSmallBytes, certificateBytes),
 		records:      newCache[format.Height](cachedHeights, cachedRecordBytes, recordBytes),
 		batches:      newCache[format.Height](cachedHeights, cachedBatchBytes, batchBytes),
@@ -128,7 +120,10 @@ func Open(config Config) (*Store, error) {
 		adding:       make([]sync.Mutex, apps),
 		marks:        make([]marks, apps),
 	}
-	if err := s.load(); err != nil {
+	if err = s.load(); err == nil {
+		s.logs.late, err = config.Log.OpenBeside(fs.PathJoin(config.Dir, "batches"), fs)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open history in %s: %w", config.Dir, err), db.close())
 	}
 	s.fresh = slices.Repeat([]format.Height{s.last}, apps)
@@ -138,16 +133,25 @@ func Open(config Config) (*Store, error) {
 
 // load reads the store's extent, or claims an empty store for the genesis.
 func (s *Store) load() error {
+	s.stretches = []stretch{{0, growing}}
 	want := s.genesis.Hash()
 	switch got, err := s.db.get(genesisKey); {
 	case errors.Is(err, pebble.ErrNotFound):
-		return s.db.commit(func(b *pebble.Batch) { set(b, genesisKey, want[:]) })
+		return s.db.commit(func(b *pebble.Batch) {
+			set(b, genesisKey, want[:])
+			set(b, layoutKey, s.encode())
+		})
 	case err != nil:
 		return err
 	case !bytes.Equal(got, want[:]):
 		return fmt.Errorf("it belongs to the genesis %x, not %s: use that genesis, or an empty data directory", got, want)
 	}
-	err := errors.Join(s.db.getHeights(lastKey, &s.last), s.db.getHeights(baseKey, &s.base, &s.floor), s.db.getHeights(abandonedKey, &s.abandoned))
+	encoded, err := s.db.get(layoutKey)
+	if err != nil {
+		return fmt.Errorf("read its layout: %w", err)
+	}
+	s.layout, err = parseLayout(encoded)
+	err = errors.Join(err, s.db.getHeights(lastKey, &s.last))
 	for part := range s.marks {
 		err = errors.Join(err, s.db.getHeights(marksKey(format.Part(part)), &s.marks[part].skipped, &s.marks[part].checked))
 	}
@@ -163,7 +167,7 @@ func (s *Store) load() error {
 }
 
 // Close syncs the store and releases it. No other call may be in progress.
-func (s *Store) Close() error { return errors.Join(s.Sync(), s.db.close()) }
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.logs.late.Close(), s.db.close()) }
 
 func (s *Store) held() extent {
 	s.mu.RLock()
@@ -179,13 +183,12 @@ func (s *Store) Last() (height format.Height, headerTime int64) {
 
 // Base returns the oldest height from which an application can be brought up by
 // a replay.
-func (s *Store) Base() format.Height { return s.held().base }
+func (s *Store) Base() format.Height { return s.held().base() }
 
 // Oldest returns the height from which on every receipt is held, or will be. It is
 // one more than the last in a store that is new, or was just restored from a snapshot.
+// It falls during a backfill.
 func (s *Store) Oldest() format.Height { return s.held().oldest() }
-
-func (e extent) oldest() format.Height { return max(e.base, e.abandoned) + 1 }
 
 // Durable returns the newest height that would survive a power loss.
 func (s *Store) Durable() format.Height {
@@ -250,10 +253,12 @@ func (s *Store) Append(block *execute.Megablock, record *order.Record, results f
 	}
 	encoded := record.Encode()
 	tip := &summary{time: c.Time, oldest: record.Oldest}
-	tip.volume = held.tip.volume + int64(len(c.Bytes)+len(encoded)+len(block.Transcript))
+	tip.bytes = int64(len(c.Bytes) + len(encoded) + len(block.Transcript))
 	for _, batch := range block.Batches {
-		tip.batches, tip.volume = append(tip.batches, batch.Digest), tip.volume+int64(len(batch.Bytes))
+		tip.batches = append(tip.batches, batch.Digest)
+		tip.bytes += int64(len(batch.Bytes))
 	}
+	tip.volume = held.tip.volume + tip.bytes
 
 	err = s.db.commit(func(b *pebble.Batch) {
 		set(b, key(height, kindCertificate), c.Bytes)

@@ -24,16 +24,22 @@ const window = 10
 type fixture struct {
 	*Store
 	t     testing.TB
+	log   *batchlog.Log
 	close func()
 }
 
 func open(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retention) *fixture {
 	t.Helper()
+	return openWithFiles(t, g, fs, retention, 256<<10)
+}
+
+func openWithFiles(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retention, logFileBytes int64) *fixture {
+	t.Helper()
 	dir := ""
 	if fs == vfs.Default {
 		dir = t.TempDir()
 	}
-	log := must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: fs, FileBytes: 256 << 10}))
+	log := must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: fs, FileBytes: logFileBytes}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = log.Run(ctx) })
@@ -41,7 +47,7 @@ func open(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retention) *fix
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{s, t, sync.OnceFunc(func() {
+	f := &fixture{s, t, log, sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
 		_, _ = s.Close(), log.Close()

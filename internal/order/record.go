@@ -75,7 +75,7 @@ type Record struct {
 
 // Record returns what the settlement leaves in history, once m is decided.
 func (s *Settlement) Record(m *format.Manifest, window format.Height) *Record {
-	r := &Record{Manifest: m, Placement: s.placement, Oldest: windowStart(s.height, window), before: s.before, head: s.head}
+	r := &Record{Manifest: m, Placement: s.placement, Oldest: WindowStart(s.height, window), before: s.before, head: s.head}
 	for part, work := range s.Work {
 		var heights []format.Height
 		for _, segment := range work.Segments {
@@ -89,9 +89,9 @@ func (s *Settlement) Record(m *format.Manifest, window format.Height) *Record {
 	return r
 }
 
-// windowStart returns the oldest height that can have ordered an ID which is
+// WindowStart returns the oldest height that can have ordered an ID which is
 // still in the window after height, or a bundle which still waits.
-func windowStart(height, window format.Height) format.Height {
+func WindowStart(height, window format.Height) format.Height {
 	return max(height, window) - window + 1
 }
 

@@ -55,12 +55,12 @@ func Restore(g *genesis.Genesis, m *format.Manifest, archive Archive) (*State, e
 		return nil, fmt.Errorf("the record of height %d does not match the node's root", m.Height)
 	}
 	s := &State{genesis: g, height: m.Height, window: window{}}
-	for height := windowStart(m.Height, g.Window); height <= m.Height; height++ {
+	for height := WindowStart(m.Height, g.Window); height <= m.Height; height++ {
 		record, err := archive.Record(height)
 		if err != nil {
 			return nil, err
 		}
-		if height == windowStart(m.Height, g.Window) {
+		if height == WindowStart(m.Height, g.Window) {
 			s.chain = record.before
 		}
 		s.chain = record.Placement.extend(s.chain)
@@ -110,6 +110,35 @@ func (o outline) waiting() []format.Height {
 	return slices.Compact(heights)
 }
 
+// Waiting returns the heights that ordered work which still waits after the
+// record's height, oldest first.
+func (r *Record) Waiting(g *genesis.Genesis) ([]format.Height, error) {
+	head, err := readHead(g, r.head)
+	return head.waiting(), err
+}
+
+// Waits reports whether a transaction still waits after a height, given the height
+// that ordered it and the part that it was placed in. The archive is trusted.
+func Waits(g *genesis.Genesis, archive Archive, height, ordered format.Height, part format.Part, id format.ID) (bool, error) {
+	record, err := archive.Record(height)
+	if err != nil {
+		return false, err
+	}
+	head, err := readHead(g, record.head)
+	if err != nil {
+		return false, err
+	}
+	if part != format.NodePart || len(head.indexes[ordered]) == 0 {
+		return slices.Contains(head.parts[ordered], part), nil
+	}
+	batches, err := archive.Batches(ordered)
+	if err != nil {
+		return false, err
+	}
+	txs := flatten(batches)
+	return slices.ContainsFunc(head.indexes[ordered], func(index int) bool { return txs[index].ID == id }), nil
+}
+
 // Unsettled returns, for each application, the height that ordered its oldest
 // segment which still waits after the record's height, or zero if none does.
 func (r *Record) Unsettled(g *genesis.Genesis) ([]format.Height, error) {
@@ -138,7 +167,7 @@ func (r *Record) Verify(g *genesis.Genesis, m *format.Manifest) (waiting []forma
 	if err != nil {
 		return nil, err
 	}
-	waiting, oldest := head.waiting(), windowStart(m.Height, g.Window)
+	waiting, oldest := head.waiting(), WindowStart(m.Height, g.Window)
 	if len(waiting) > 0 {
 		oldest = min(oldest, waiting[0])
 	}

@@ -75,8 +75,8 @@ type Store struct {
 	lastID      protocol.Version
 	committed   *version // nil once closed
 	committedID protocol.Version
-	kept        []keptState // held, by rising height; the last is the committed one
-	past        []pastState // those before the first that is kept, after a restart
+	kept        []keptState    // held, by rising height; the last is the committed one
+	past        []pastState    // those before the first that is kept, after a restart
 	leases      map[int]*lease // by importer
 }
 

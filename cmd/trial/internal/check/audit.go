@@ -260,6 +260,13 @@ func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format
 	for _, receipt := range receipts {
 		request.Ids = append(request.Ids, receipt.ID.String())
 	}
+	getStatus := func(ctx context.Context) (*apiv1.GetStatusResponse, error) {
+		return call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
+	}
+	before, err := persist(ctx, getStatus)
+	if err != nil {
+		return err
+	}
 	reply, err := persist(ctx, func(ctx context.Context) (*apiv1.GetReceiptsResponse, error) {
 		return call(ctx, v.GetReceipts, request)
 	})
@@ -269,22 +276,21 @@ func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format
 	if len(reply.GetFates()) != len(receipts) {
 		return fmt.Errorf("%d fates for %d IDs", len(reply.GetFates()), len(receipts))
 	}
-	// The status comes second, because the oldest height only rises.
-	status, err := persist(ctx, func(ctx context.Context) (*apiv1.GetStatusResponse, error) {
-		return call(ctx, v.GetStatus, &apiv1.GetStatusRequest{})
-	})
+	status, err := persist(ctx, getStatus)
 	if err != nil {
 		return err
 	}
+	// Pruning raises the oldest height meanwhile, and a backfill lowers it.
+	oldest := max(before.GetOldestHeight(), status.GetOldestHeight())
 	for i, fate := range reply.GetFates() {
 		given := receipts[i]
 		again, err := format.ParseReceipt(fate.GetReceipt().GetProof())
 		switch state := fate.GetState(); {
-		case state == apiv1.Fate_STATE_PRUNED && (uint64(given.Height) < status.GetOldestHeight() || !v.honest):
+		case state == apiv1.Fate_STATE_PRUNED && (uint64(given.Height) < oldest || !v.honest):
 			// A repaired application skips heights, whatever the retention.
 		case state != apiv1.Fate_STATE_FINAL:
 			c.findings.violate(record.RuleFinality, "the receipt of %s at height %d is lost: %s, which keeps heights %d to %d, says %v",
-				given.ID, given.Height, v, status.GetOldestHeight(), status.GetHeight(), state)
+				given.ID, given.Height, v, oldest, status.GetHeight(), state)
 		case err != nil || !sameReceipt(given, again):
 			c.findings.violate(record.RuleFinality, "the receipt of %s changed: it was %v at height %d, and on %s is %v at %d",
 				given.ID, given.Outcome, given.Height, v, again.Outcome, again.Height)

@@ -121,6 +121,8 @@ func (s *stage) RestoreApplication(context.Context, format.Part, protocol.Applic
 	return false, nil
 }
 
+func (s *stage) Mend(context.Context, format.Height) error { return errors.ErrUnsupported }
+
 func (s *stage) Results(context.Context, *format.Manifest, format.Part) (format.Results, error) {
 	return nil, errors.New("there are no peers")
 }

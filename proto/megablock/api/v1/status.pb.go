@@ -260,8 +260,11 @@ type GetStatusResponse struct {
 	NetworkHeight uint64 `protobuf:"varint,10,opt,name=network_height,json=networkHeight,proto3" json:"network_height,omitempty"`
 	Lag           uint64 `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	TimeLeftMs    uint64 `protobuf:"varint,12,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
-	// The oldest height that it keeps.
+	// The height from which on it has every receipt. It falls during a backfill.
 	OldestHeight uint64 `protobuf:"varint,13,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	// About how many heights it has skipped by a snapshot, and has yet to fetch. It is
+	// 0 once history reaches as far back as its retention, or the peers that it reaches.
+	BackfillHeights uint64 `protobuf:"varint,22,opt,name=backfill_heights,json=backfillHeights,proto3" json:"backfill_heights,omitempty"`
 	// How many other validators it is connected to.
 	Peers         uint32               `protobuf:"varint,14,opt,name=peers,proto3" json:"peers,omitempty"`
 	Applications  []*ApplicationStatus `protobuf:"bytes,15,rep,name=applications,proto3" json:"applications,omitempty"`
@@ -393,6 +396,13 @@ func (x *GetStatusResponse) GetTimeLeftMs() uint64 {
 func (x *GetStatusResponse) GetOldestHeight() uint64 {
 	if x != nil {
 		return x.OldestHeight
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetBackfillHeights() uint64 {
+	if x != nil {
+		return x.BackfillHeights
 	}
 	return 0
 }
@@ -889,7 +899,7 @@ var File_megablock_api_v1_status_proto protoreflect.FileDescriptor
 const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xcd\x05\n" +
+	"\x10GetStatusRequest\"\xf8\x05\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -905,7 +915,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x03lag\x18\v \x01(\x04R\x03lag\x12 \n" +
 	"\ftime_left_ms\x18\f \x01(\x04R\n" +
 	"timeLeftMs\x12#\n" +
-	"\roldest_height\x18\r \x01(\x04R\foldestHeight\x12\x14\n" +
+	"\roldest_height\x18\r \x01(\x04R\foldestHeight\x12)\n" +
+	"\x10backfill_heights\x18\x16 \x01(\x04R\x0fbackfillHeights\x12\x14\n" +
 	"\x05peers\x18\x0e \x01(\rR\x05peers\x12G\n" +
 	"\fapplications\x18\x0f \x03(\v2#.megablock.api.v1.ApplicationStatusR\fapplications\x12D\n" +
 	"\rdisagreements\x18\x10 \x03(\v2\x1e.megablock.api.v1.DisagreementR\rdisagreements\x12D\n" +

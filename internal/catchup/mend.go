@@ -1,0 +1,54 @@
+package catchup
+
+import (
+	"context"
+
+	"tidewater.example/megablock/format"
+)
+
+// mendTimeout bounds the search for a damaged height, for which applications wait.
+const mendTimeout = 2 * attemptTimeout
+
+// Mend implements [execute.Source].
+func (s *Source) Mend(ctx context.Context, height format.Height) error {
+	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
+	defer cancel()
+	// Every application meets the same damage. The first mends it, and the rest find it done.
+	select {
+	case s.mending <- struct{}{}:
+		defer func() { <-s.mending }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if s.readData(height) == nil {
+		return nil
+	}
+	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
+	c, err := s.history.Certificate(height)
+	if err != nil {
+		return err
+	}
+	late := s.fetcher
+	late.log = s.history.Logs()
+	if _, err := late.batches(ctx, c.Manifest); err != nil {
+		return err
+	}
+	if height > s.history.Base() {
+		if _, err := late.transcript(ctx, c.Manifest); err != nil {
+			return err
+		}
+	}
+	if err := late.log.Sync(); err != nil {
+		return err
+	}
+	return s.readData(height) // A disk that loses this copy too must not be fed for ever.
+}
+
+// readData fails if history cannot read the batches or the transcript that it keeps of a height.
+func (s *Source) readData(height format.Height) error {
+	_, err := s.history.Batches(height)
+	if err == nil && height > s.history.Base() {
+		_, err = s.history.Transcript(height)
+	}
+	return err
+}

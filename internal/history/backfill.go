@@ -1,0 +1,227 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/order"
+)
+
+// ErrMoved means that pruning or a snapshot has changed a [Gap] while it was being filled.
+var ErrMoved = errors.New("the gap in history has moved")
+
+// A Gap is the heights below [Store.Oldest] that the retention has room for. It is
+// filled from the top down. The zero value means that there is none.
+type Gap struct {
+	// The heights above Bottom and up to Top are to be fetched next.
+	Bottom, Top format.Height
+	// ResultsOnly means that they are held but for some results. Those go to
+	// [Store.AddResults], and then [Store.Reclaim] is told. Otherwise the heights go to
+	// [Store.Extend].
+	ResultsOnly bool
+	// Left estimates the heights that are wanted, in this gap and those below it.
+	Left format.Height
+
+	floor format.Height // at the time
+}
+
+// Gap returns what a backfill should fetch next.
+func (s *Store) Gap() (Gap, error) {
+	held := s.held()
+	base, left := held.base(), held.lacking()
+	if left > 0 {
+		room, err := s.room(held)
+		if err != nil && s.held().floor != held.floor {
+			return s.Gap() // Pruning came in between.
+		}
+		if err != nil {
+			return Gap{}, err
+		}
+		left = min(left, room)
+	}
+	if held.abandoned > base {
+		bottom := max(held.sound, base)
+		return Gap{Bottom: bottom, Top: held.abandoned, ResultsOnly: true, Left: left + held.abandoned - bottom}, nil
+	}
+	if left == 0 {
+		return Gap{}, nil
+	}
+	gap := Gap{Bottom: base - min(left, base), Top: base, Left: left, floor: held.floor}
+	if i := held.unbroken(); i > 0 {
+		gap.Bottom = max(gap.Bottom, held.stretches[i-1].last)
+	}
+	return gap, nil
+}
+
+// room estimates how many more heights the retention covers below the base. It ends
+// where pruning would have cut, which is a step short of where pruning starts, so the
+// two do not undo each other's work. Older stretches do not count: they give way.
+func (s *Store) room(held extent) (format.Height, error) {
+	base := held.base()
+	room := float64(base)
+	if age := s.retention.Age; age > 0 {
+		at, err := s.summary(base)
+		if err != nil {
+			return 0, err
+		}
+		spare := age.Milliseconds() - (held.tip.time - at.time)
+		room = min(room, float64(spare)/float64(max(s.genesis.BlockInterval.Milliseconds(), 1)))
+	}
+	if bound := s.retention.Bytes; bound > 0 {
+		own, err := s.volumeAbove(held, base)
+		if err != nil {
+			return 0, err
+		}
+		all, err := s.volumeAbove(held, 0)
+		if err != nil {
+			return 0, err
+		}
+		if own > 0 {
+			used := max(float64(s.Size())*float64(own)/float64(all), 1)
+			spare := float64(bound-bound/pruneSteps) - used
+			room = min(room, spare/used*float64(held.last-base))
+		}
+	}
+	always := float64(s.alwaysKept()) - float64(held.last-base)
+	return format.Height(math.Ceil(max(room, always, 0))), nil
+}
+
+// Needs returns what the state after a record's height needs, if that is to be the
+// base, and the store lacks: some heights, each with whether its batches are needed too.
+func (s *Store) Needs(record *order.Record) (map[format.Height]bool, error) {
+	waiting, err := record.Waiting(s.genesis)
+	if err != nil {
+		return nil, err
+	}
+	needs, height := map[format.Height]bool{}, record.Manifest.Height
+	// What lies in the window of the present base is held.
+	heldFrom := order.WindowStart(s.Base(), s.genesis.Window)
+	for h := order.WindowStart(height, s.genesis.Window); h <= height && h < heldFrom; h++ {
+		if _, err := s.summary(h); err != nil {
+			needs[h] = false
+		}
+	}
+	for _, h := range waiting {
+		if _, err := s.Digests(h); err != nil {
+			needs[h] = true
+		}
+	}
+	return needs, nil
+}
+
+// A Whole is all that history keeps of a height. Each piece must be the one that the
+// certificate names, and its batches and transcript must be synced in [Store.Logs].
+type Whole struct {
+	Past
+	Results   map[format.Part]format.Results
+	DataBytes int // of the batches and the transcript
+}
+
+// Extend adds the top heights of a gap, oldest first, and lowers the base past them.
+// below has the record of the new base, and all that it [Store.Needs]. A crash leaves
+// all of it or none. It does not wait for the disk, and announces nothing.
+func (s *Store) Extend(gap Gap, heights []Whole, below Snapshot) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	held := s.held()
+	if held.base() != gap.Top || held.floor != gap.floor || held.abandoned > gap.Top || held.lacking() == 0 {
+		return ErrMoved
+	}
+	base := gap.Top - format.Height(len(heights))
+	next := held.extended(base)
+	next.floor = 0
+	if base > 0 {
+		if err := s.checkBase(base, below); err != nil {
+			return fmt.Errorf("extend history to height %d: %w", base+1, err)
+		}
+		next.floor = min(held.floor, below[base].Record.Oldest)
+	}
+	volume := held.tip.volume
+	if gap.Top < held.last {
+		above, err := s.summary(gap.Top + 1)
+		if err != nil {
+			return err
+		}
+		volume = above.volume - above.bytes
+	}
+
+	err := s.db.commit(func(b *pebble.Batch) {
+		s.writeSnapshot(b, below)
+		for _, whole := range slices.Backward(heights) {
+			volume -= whole.write(b, volume)
+		}
+		next.write(b)
+	})
+	if err != nil {
+		return err
+	}
+	for height := range below {
+		s.summaries.forget(height)
+	}
+	for height := base + 1; height <= gap.Top; height++ {
+		s.summaries.forget(height)
+		s.records.forget(height)
+	}
+	s.publish(next)
+	return nil
+}
+
+// checkBase fails unless a snapshot completes the state at a height. A lookup would
+// call a transaction unknown whose record was left out.
+func (s *Store) checkBase(base format.Height, below Snapshot) error {
+	if below[base].Record == nil {
+		return fmt.Errorf("height %d is missing", base)
+	}
+	needs, err := s.Needs(below[base].Record)
+	if err != nil {
+		return err
+	}
+	for height, withBatches := range needs {
+		if past := below[height]; past.Record == nil || withBatches && len(past.Batches) == 0 {
+			return fmt.Errorf("height %d is missing", height)
+		}
+	}
+	return nil
+}
+
+// write adds the height to a batch, with a running total of volume, and returns its own share of that.
+func (w Whole) write(b *pebble.Batch, volume int64) int64 {
+	// No certificate covers what a record says was settled, but the results say the same.
+	record, height := *w.Record, w.Certificate.Height
+	record.Settled = make([][]format.Height, len(record.Manifest.Apps))
+	for part := range record.Settled {
+		for _, segment := range w.Results[format.Part(part)] {
+			record.Settled[part] = append(record.Settled[part], segment.Ordered)
+		}
+	}
+	encoded, summary := record.Encode(), w.summary()
+	summary.bytes = int64(len(w.Certificate.Bytes) + len(encoded) + w.DataBytes)
+	summary.volume = volume
+
+	set(b, key(height, kindCertificate), w.Certificate.Bytes)
+	set(b, key(height, kindRecord), encoded)
+	set(b, key(height, kindSummary), summary.encode())
+	for part, results := range w.Results {
+		if len(results) > 0 {
+			set(b, key(height, kindResults, byte(part)), encodeResults(results))
+		}
+	}
+	writeIndex(b, &record, w.Results[format.NodePart])
+	return summary.bytes
+}
+
+// Reclaim notes that a gap of results only is filled above a height.
+func (s *Store) Reclaim(gap Gap, above format.Height) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	held := s.held()
+	if held.abandoned != gap.Top {
+		return ErrMoved
+	}
+	return s.move(held.reclaimed(above))
+}

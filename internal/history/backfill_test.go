@@ -1,0 +1,264 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/order"
+)
+
+// fetch puts a height's data in the store's logs, as a backfill would.
+func (f *fixture) fetch(h *historytest.Height) Whole {
+	whole := Whole{
+		Past:    Past{Certificate: must.Get(certificate.Parse(h.Certificate)), Record: h.Record},
+		Results: map[format.Part]format.Results{format.NodePart: h.NodeResults}, DataBytes: len(h.Transcript),
+	}
+	for part, results := range h.Results {
+		whole.Results[format.Part(part)] = results
+	}
+	f.check(f.Logs().Put(batchlog.Entry{Digest: h.Manifest.Transcript, Bytes: h.Transcript, Until: h.Manifest.Height}))
+	for _, batch := range h.Batches {
+		whole.Batches = append(whole.Batches, batch.Digest)
+		whole.DataBytes += len(batch.Bytes)
+		f.check(f.Logs().Put(batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: h.Manifest.Height}))
+	}
+	return whole
+}
+
+// prepare fetches at most so many heights of a gap, and returns what adds them.
+func (f *fixture) prepare(chain []*historytest.Height, gap Gap, most format.Height) func() error {
+	base := gap.Top - min(most, gap.Top-gap.Bottom)
+	if gap.ResultsOnly {
+		for _, h := range chain[base:gap.Top] {
+			for part, results := range h.Results {
+				f.check(f.AddResults(h.Manifest.Height, format.Part(part), results))
+			}
+		}
+		return func() error { return f.Reclaim(gap, base) }
+	}
+	var heights []Whole
+	for _, h := range chain[base:gap.Top] {
+		heights = append(heights, f.fetch(h))
+	}
+	below := Snapshot{}
+	if base > 0 {
+		needs := must.Get(f.Needs(chain[base-1].Record))
+		if !needs[base] {
+			needs[base] = false
+		}
+		for height, withBatches := range needs {
+			h := chain[height-1]
+			below[height] = Past{Certificate: must.Get(certificate.Parse(h.Certificate)), Record: h.Record}
+			if withBatches {
+				below[height] = f.fetch(h).Past
+			}
+		}
+	}
+	return func() error { return f.Extend(gap, heights, below) }
+}
+
+// backfill takes one step, and reports whether there was one to take.
+func (f *fixture) backfill(chain []*historytest.Height, most format.Height) bool {
+	f.t.Helper()
+	gap := must.Get(f.Gap())
+	if gap.Left > 0 {
+		f.check(f.prepare(chain, gap, most)())
+	}
+	return gap.Left > 0
+}
+
+// A model is a chain, and what has become of each of its transactions.
+type model struct {
+	chain            *historytest.Chain
+	heights          []*historytest.Height
+	ids              []format.ID
+	ordered, settled map[format.ID]format.Height
+}
+
+func (m *model) grow(r *rapid.T, slow []format.Part) *historytest.Height {
+	shapes := rapid.SampledFrom([][]format.Part{{0}, {1}, {0, 1}, {7}})
+	var txs []*format.Tx
+	for range 2 {
+		tx := m.chain.Tx(m.chain.Height()+format.Height(rapid.IntRange(0, 5).Draw(r, "expiry")), shapes.Draw(r, "legs")...)
+		txs = append(txs, tx)
+		m.ids = append(m.ids, tx.ID)
+	}
+	h := m.chain.Next(txs, slow...)
+	m.heights = append(m.heights, h)
+	for _, id := range slices.Concat(append(slices.Clone(h.Record.Placement.Segments), h.Record.Placement.Node)...) {
+		m.ordered[id] = m.chain.Height()
+	}
+	for _, segment := range slices.Concat(append(slices.Clone(h.Results), h.NodeResults)...) {
+		for _, result := range segment.List {
+			m.settled[result.ID] = m.chain.Height()
+		}
+	}
+	return h
+}
+
+// compare checks every answer of a store. Only what ended below its oldest height may be pruned.
+func (m *model) compare(f *fixture) {
+	oldest := f.Oldest()
+	for _, id := range m.ids {
+		want, ended := Unknown, id.Expiry()+1
+		if m.settled[id] > 0 {
+			want, ended = Final, m.settled[id]
+		} else if m.ordered[id] > 0 {
+			want, ended = Pending, oldest
+		}
+		if ended >= oldest || must.Get(f.Lookup(id)).State != Pruned {
+			f.expect(id, want)
+		}
+	}
+	if base := f.Base(); base > 0 {
+		must.Get(order.Restore(f.genesis, m.heights[base-1].Manifest, f))
+	}
+	var volume int64
+	for height := m.chain.Height(); height >= oldest; height-- {
+		must.Get(f.Megablock(height, true))
+		volume += must.Get(f.summary(height)).bytes
+	}
+	if got := must.Get(f.Volume(oldest - 1)); got != volume {
+		f.t.Fatalf("the volume from height %d is %d, want %d", oldest, got, volume)
+	}
+}
+
+func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		g, disk := historytest.Genesis(2, 2, 4), vfs.NewMem()
+		retention := Retention{Age: time.Duration(rapid.SampledFrom([]int{0, 1, 90}).Draw(r, "age")) * time.Second}
+		f := open(t, g, disk, retention)
+		defer func() { f.close() }()
+		m := &model{chain: historytest.NewChain(g), ordered: map[format.ID]format.Height{}, settled: map[format.ID]format.Height{}}
+		slow, count := rapid.SliceOfN(rapid.SampledFrom([]format.Part{0, 1}), 0, 1), rapid.IntRange(1, 40)
+		jump := func() {
+			slow := slow.Draw(r, "slow")
+			for range count.Draw(r, "skipped") {
+				m.grow(r, slow)
+			}
+			f.check(f.Install(f.stage(m.heights)))
+			_, err := f.Transcript(m.chain.Height())
+			wantPruned(t, err, m.chain.Height()+1)
+		}
+		prepared := func() error { return nil }
+		actions := []func(){
+			jump,
+			func() {
+				slow := slow.Draw(r, "slow")
+				for range count.Draw(r, "heights") {
+					f.add(m.grow(r, slow))
+				}
+			},
+			func() { f.add(m.grow(r, nil), 1); jump() },
+			func() { f.add(m.grow(r, nil), 1); f.check(f.Abandon(m.chain.Height())) },
+			func() { f.backfill(m.heights, format.Height(count.Draw(r, "step"))) },
+			func() { f.backfill(m.heights, 1) },
+			func() { // Anything may happen while a step is being fetched.
+				if err := prepared(); !errors.Is(err, ErrMoved) {
+					f.check(err)
+				}
+				prepared = func() error { return nil }
+				if gap := must.Get(f.Gap()); gap.Left > 0 {
+					prepared = f.prepare(m.heights, gap, 3)
+				}
+			},
+			func() {
+				f.Retain(m.chain.Height())
+				for part := range format.Part(2) {
+					must.Get(f.Missing(part, 1))
+				}
+				f.check(f.Prune())
+			},
+			func() {
+				f.close()
+				f = open(t, g, disk, retention)
+				prepared = func() error { return nil }
+			},
+		}
+		for range rapid.IntRange(1, 16).Draw(r, "actions") {
+			actions[rapid.IntRange(0, len(actions)-1).Draw(r, "action")]()
+			m.compare(f)
+		}
+
+		for f.backfill(m.heights, 7) {
+		}
+		m.compare(f)
+		covered := max(minHeights, format.Height(retention.Age/time.Second))
+		if retention.Age == 0 || covered > m.chain.Height() {
+			covered = m.chain.Height()
+		}
+		if f.Oldest() > m.chain.Height()-covered+1 {
+			t.Fatalf("history starts at %d of %d, and its retention covers %d", f.Oldest(), m.chain.Height(), covered)
+		}
+	})
+}
+
+// Were late batches to lie among new ones, pruning would free no file until it had
+// taken all that the backfill brought.
+func TestABackfillFillsItsRetentionAndIsPrunedInItsTurn(t *testing.T) {
+	const retention = 96 << 20
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.Default, Retention{Bytes: retention}, 4<<20)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = f.logs.late.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
+
+	var heights []*historytest.Height
+	grow := func() *historytest.Height {
+		heights = append(heights, chain.Next(chain.Traffic(1000)))
+		return heights[len(heights)-1]
+	}
+	settle := func() {
+		// Without this the size would depend on how busy the machine is.
+		f.check(f.db.pebble.Flush())
+		f.Retain(chain.Height())
+		for range 4 { // A node prunes far more often than its history turns over.
+			f.check(f.Prune())
+			f.db.pebble.TestOnlyWaitForCleaning()
+		}
+		if size := f.Size(); size > retention*5/4 {
+			t.Fatalf("%d MiB at height %d, from height %d", size>>20, chain.Height(), f.Oldest())
+		}
+	}
+	// The old disk is full, and the gap alone is more than the retention.
+	for chain.Height() < 200 {
+		f.add(grow())
+	}
+	for chain.Height() < 600 {
+		grow()
+	}
+	f.check(f.Install(f.stage(heights)))
+	for f.backfill(heights, 10) {
+		f.add(grow())
+		settle()
+	}
+	fetched := chain.Height() - f.Oldest()
+	if f.Oldest() <= 201 || fetched < 2*minHeights {
+		t.Fatalf("history starts at %d of %d", f.Oldest(), chain.Height())
+	}
+	for range 22 { // until about the last of them is due
+		for range 10 {
+			f.add(grow())
+		}
+		if settle(); chain.Height()-f.Oldest() < fetched*3/4 {
+			t.Fatalf("of %d heights, pruning has left %d", fetched, chain.Height()-f.Oldest())
+		}
+	}
+	if gap := must.Get(f.Gap()); gap.Left > 0 {
+		t.Errorf("it would fetch again what it has pruned: %+v", gap)
+	}
+}
