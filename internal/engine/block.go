@@ -6,6 +6,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine/wire"
@@ -87,12 +88,12 @@ func (r *roster) checkContent(height format.Height, name signer.Block, content [
 // that its commit is for. The state machine takes two blocks with one hash for the
 // same, and panics when a quorum votes for the twin of the one that it holds.
 func (r *roster) checkBlock(height format.Height, hash format.Hash, content []byte) error {
+	if !r.hasBlockShape(content) {
+		return errors.New("not one manifest, one commit and no evidence")
+	}
 	var message cmtproto.Block
 	if err := message.Unmarshal(content); err != nil {
 		return err
-	}
-	if len(message.Evidence.Evidence) > 0 {
-		return errors.New("blocks carry no evidence")
 	}
 	block, err := types.BlockFromProto(&message)
 	if err != nil {
@@ -117,4 +118,31 @@ func (r *roster) checkBlock(height format.Height, hash format.Hash, content []by
 		return errors.New("the first block follows no commit")
 	}
 	return nil
+}
+
+// hasBlockShape counts the fields of an encoded block before it is decoded. A megabyte of
+// empty transactions or signatures would take a hundred times that to decode and hash.
+func (r *roster) hasBlockShape(content []byte) bool {
+	// These are for the header, the transactions, the evidence and the commit, in that order.
+	for _, limit := range [...]int{14, 1, 0, 3 + r.size()} {
+		_, kind, tagSize := protowire.ConsumeTag(content)
+		if tagSize < 0 || kind != protowire.BytesType {
+			return false
+		}
+		message, size := protowire.ConsumeBytes(content[tagSize:])
+		if size < 0 || !hasFewFields(message, limit) {
+			return false
+		}
+		content = content[tagSize+size:]
+	}
+	return len(content) == 0
+}
+
+func hasFewFields(message []byte, limit int) bool {
+	for range limit {
+		if _, _, size := protowire.ConsumeField(message); size > 0 {
+			message = message[size:]
+		}
+	}
+	return len(message) == 0
 }

@@ -87,25 +87,26 @@ func (g *greeting) reopen() {
 	g.known = false
 }
 
-// maxRecoveryRound bounds the round that a liar can send a recovering validator to. The
-// state machine keeps something for every round, and honest ones take days to get this far.
-const maxRecoveryRound = 1 << 14
+// maxRoundLead is how far beyond a third of the power a validator's round is believed in a
+// recovery. It bounds how far a liar can send the chain, whose waits grow with the round.
+const maxRoundLead = 64
 
 // barredRounds returns how many rounds of the open height, and of the next, a key may have
 // signed in, given the furthest votes of all validators who are not gone. If one of them
-// claims an absurd round, it returns that validator instead, and otherwise -1.
+// claims a round far beyond the rest, it returns that validator instead, and otherwise -1.
 //
 // The first honest validator to enter a round saw a quorum finish the one before. If the
 // faulty and the forgetful together hold under two thirds of the power, one of that quorum
 // has shown as much. For the same reason nobody has left round 0 of the next height.
-func barredRounds(voters []Voter, gone []int) (rounds [2]int, liar int) {
+func (r *roster) barredRounds(voters []Voter, gone []int) (rounds [2]int, liar int) {
 	furthest := 0
+	limit := r.roundReached(voters) + maxRoundLead
 	for validator, voter := range voters {
 		if slices.Contains(gone, validator) {
 			continue
 		}
 		round := voter.furthest().Round
-		if round > maxRecoveryRound {
+		if round > limit {
 			return rounds, validator
 		}
 		furthest = max(furthest, round)

@@ -44,6 +44,9 @@ type pause struct {
 	pointless bool
 	// brief says that the round's proposer is on [probation], or has yet to finish the height before.
 	brief bool
+	// collecting says that this node proposes next, and may yet learn of a lock in this round.
+	// The wait is then neither skipped nor brief: one who is locked would vote against it.
+	collecting bool
 	// paced says that the round which this pause opens has a proposer who is present,
 	// and has not proposed yet.
 	paced bool
@@ -59,6 +62,8 @@ func (w pause) deadline() time.Time {
 	}
 	end, brief := w.since, w.brief && w.round < briskRounds
 	switch {
+	case w.collecting:
+		end = end.Add(grown(precommitWait, precommitGrowth))
 	case w.pointless:
 		end = end.Add(min(time.Duration(max(w.round-briskRounds+1, 0))*restGrowth, maxWait))
 	case brief && w.what == awaitProposal:

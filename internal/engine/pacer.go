@@ -174,11 +174,14 @@ func (p *pacer) poll(now time.Time) time.Duration {
 		p.began[what] = now
 	}
 	w := p.assess(what, voters)
+	if w.collecting {
+		p.repair.urgent.Ring()
+	}
 	switch left := w.deadline().Sub(now); {
 	case left <= 0:
 		p.fire(p.turn.Round, what)
 		return linkPoll
-	case !w.pointless && what >= awaitPrevotes:
+	case w.collecting || !w.pointless && what >= awaitPrevotes:
 		return min(left, votePoll)
 	default:
 		return min(left, linkPoll)
@@ -215,10 +218,14 @@ func (p *pacer) assess(what awaited, voters []Voter) pause {
 		// Only a session that saw the last height end knows who took part in that.
 		w.brief = w.brief || proposal == nil && !p.slot.IsZero() && p.inbox.lags(p.roster.proposer(turn), turn.Height)
 	case awaitPrevotes:
-		w.pointless = p.hopeless(voters, signer.Prevote) || p.holdsPolka()
+		best, outstanding := p.support(voters, signer.Prevote)
+		w.pointless = best+outstanding < p.roster.quorum || p.holdsPolka()
 	case awaitPrecommits:
-		w.pointless = p.hopeless(voters, signer.Precommit)
-		w.paced = p.coming(wire.Turn{Height: turn.Height, Round: turn.Round + 1})
+		best, outstanding := p.support(voters, signer.Precommit)
+		w.pointless = best+outstanding < p.roster.quorum
+		next := wire.Turn{Height: turn.Height, Round: turn.Round + 1}
+		w.paced = p.coming(next)
+		w.collecting = best < p.roster.quorum && p.roster.proposer(next) == p.voter.self && p.mayLearnOfLock(voters)
 	}
 	return w
 }
@@ -229,11 +236,10 @@ func (p *pacer) coming(turn wire.Turn) bool {
 	return proposal == nil && !passed && p.inbox.present(p.roster.proposer(turn))
 }
 
-// hopeless reports whether no block can reach a quorum in a step of this turn, with
-// the votes that have come and those of the validators who are present.
-func (p *pacer) hopeless(voters []Voter, step signer.Step) bool {
+// support returns the power that has voted for the leading block in a step of this turn,
+// and that of the validators who are present and may yet vote.
+func (p *pacer) support(voters []Voter, step signer.Step) (best, outstanding int64) {
 	at := signer.Position{Height: p.turn.Height, Round: p.turn.Round, Step: step}
-	var outstanding, best int64
 	support := map[signer.Block]int64{}
 	for validator, voter := range voters {
 		switch vote := voter.latest(step); {
@@ -244,7 +250,23 @@ func (p *pacer) hopeless(voters []Voter, step signer.Step) bool {
 			outstanding += p.roster.power(validator)
 		}
 	}
-	return best+outstanding < p.roster.quorum
+	return best, outstanding
+}
+
+// mayLearnOfLock reports whether a validator is locked by a later polka than this node
+// holds, or is present and could still be in this turn.
+func (p *pacer) mayLearnOfLock(voters []Voter) bool {
+	valid := p.inbox.valid(p.turn.Height)
+	// A round has one polka at most.
+	id, polka := p.inbox.view().set(p.turn.Round, signer.Prevote).TwoThirdsMajority()
+	known := polka && id.IsZero() || valid.round() >= p.turn.Round
+	for validator, voter := range voters {
+		undecided := !known && validator != p.voter.self && !voter.passed(p.turn.Round, signer.Precommit)
+		if voter.lockedAfter(valid) || undecided && p.inbox.present(validator) {
+			return true
+		}
+	}
+	return false
 }
 
 // holdsPolka reports whether this node has a polka of this turn together with its block.

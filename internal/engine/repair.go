@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/wait"
 )
 
 const (
@@ -40,12 +40,19 @@ const (
 // pass over them.
 type repair struct {
 	*Engine
+	urgent wait.Bell // this node proposes next, and must know of every lock
 	asking sync.WaitGroup
 	order  []int // the other validators, with the one asked longest ago first; it belongs to run
 
 	mu       sync.Mutex
-	busy     map[int]bool
-	notUntil []time.Time // by validator
+	busy     map[int]question // by validator
+	notUntil []time.Time      // by validator
+}
+
+// A question is an ask that is yet to be answered.
+type question struct {
+	began    time.Time
+	greeting bool
 }
 
 func newRepair(e *Engine) *repair {
@@ -53,7 +60,8 @@ func newRepair(e *Engine) *repair {
 	return &repair{
 		Engine:   e,
 		order:    slices.DeleteFunc(rand.Perm(e.roster.size()), func(validator int) bool { return mesh.Peer(validator) == e.network.Self() }),
-		busy:     map[int]bool{},
+		urgent:   wait.NewBell(),
+		busy:     map[int]question{},
 		notUntil: make([]time.Time, e.roster.size()),
 	}
 }
@@ -66,19 +74,22 @@ func (r *repair) run(ctx context.Context) {
 	for stallAsked := time.Now(); ; {
 		select {
 		case <-tick.C:
+		case <-r.urgent:
+			r.askLocked(ctx)
+			continue
 		case <-ctx.Done():
 			return
 		}
+		now := time.Now()
 		r.greet(ctx)
 		if r.voter == nil {
-			if r.inFlight() < followerAsks {
+			if r.awaited(now) < followerAsks {
 				r.askNext(ctx, anyone)
 			}
 			continue
 		}
-		now := time.Now()
 		next := r.store.height() + 1
-		r.askNext(ctx, r.leaders(next, now))
+		r.askNext(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
 		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) >= stallAfter || r.Newest() > next) {
 			stallAsked = now
 			r.askNext(ctx, anyone)
@@ -101,23 +112,28 @@ func (r *repair) greet(ctx context.Context) {
 	}
 }
 
-// leaders returns whether a validator's own votes show that it has what this node needs
-// at a height: the certificate, or, once that is overdue, a later valid block.
-func (r *repair) leaders(height format.Height, now time.Time) func(validator int) bool {
-	var voters []Voter
-	if r.inbox.overdue(now) >= stallAfter {
-		voters = r.inbox.voters(height)
-	}
+// askLocked asks every validator whose precommit shows that it has a later valid block.
+func (r *repair) askLocked(ctx context.Context) {
+	height := r.store.height() + 1
 	valid := r.inbox.valid(height)
-	return func(validator int) bool {
-		return r.inbox.claimsAbove(validator, height) || voters != nil && voters[validator].lockedAfter(valid)
+	for validator, voter := range r.inbox.voters(height) {
+		if voter.lockedAfter(valid) {
+			r.ask(ctx, validator, false)
+		}
 	}
 }
 
-func (r *repair) inFlight() int {
+// awaited returns how many asks a follower still expects the next certificate from. An honest
+// validator answers as soon as it has one, which is within a block interval or so.
+func (r *repair) awaited(now time.Time) (asks int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.busy)
+	for _, q := range r.busy {
+		if !q.greeting && now.Sub(q.began) < 2*r.roster.genesis.BlockInterval.Duration {
+			asks++
+		}
+	}
+	return asks
 }
 
 // askNext asks the validator that was asked longest ago among those that suit, if there is one.
@@ -137,10 +153,10 @@ func (r *repair) ask(ctx context.Context, validator int, greeting bool) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.busy[validator] || time.Now().Before(r.notUntil[validator]) {
+	if _, busy := r.busy[validator]; busy || time.Now().Before(r.notUntil[validator]) {
 		return false
 	}
-	r.busy[validator] = true
+	r.busy[validator] = question{time.Now(), greeting}
 	r.asking.Go(func() {
 		pause := r.call(ctx, validator, greeting)
 		r.mu.Lock()

@@ -71,9 +71,9 @@ func (v *voter) resume(gone []int) error {
 	if !v.heardAll(signer.Position{Height: height}, gone) {
 		return nil
 	}
-	rounds, liar := barredRounds(e.inbox.voters(height), gone)
+	rounds, liar := e.roster.barredRounds(e.inbox.voters(height), gone)
 	if liar >= 0 {
-		v.setObstacle(fmt.Sprintf("its recovery must be repeated without %s, which claims an impossible round", e.roster.genesis.Validators[liar].Name))
+		v.setObstacle(fmt.Sprintf("%s claims a round far beyond the others: if that lasts it is lying, and the recovery must be repeated without it", e.roster.genesis.Validators[liar].Name))
 		return nil
 	}
 	v.blindThrough = 0

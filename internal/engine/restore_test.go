@@ -1,13 +1,18 @@
 package engine
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/signer"
@@ -205,4 +210,32 @@ func TestCurrentIsAtLeastWhatWasDecidedBeforeTheStart(t *testing.T) {
 			t.Errorf("node %d would be current at height %d", i, height)
 		}
 	}
+}
+
+// After its recovery the key is offered a new block. It must vote for the one that its
+// forgotten precommit may have helped to decide.
+func TestARecoveredKeyIsLockedOnTheValidBlock(t *testing.T) {
+	recovering := func(fs vfs.FS, dir string) error { return signer.Recover(fs, dir, nil) }
+	onStageAfter(t, 4, recovering, func(t *testing.T, s *stage) {
+		s.expect(t, 2, signer.Precommit, none)
+		x := s.proposal(wire.Turn{Height: 1}, nil)
+		s.showValid(t, 0, x)
+		s.vote(2, signer.Precommit, none, 1, 2, 3)
+		s.propose(3)
+		s.pass(2 * linkPoll)
+		s.expect(t, 3, signer.Prevote, x.Block)
+	})
+}
+
+func TestARestartResumesInTheRoundOfTheLastSignature(t *testing.T) {
+	signed := func(fs vfs.FS, dir string) error {
+		key := must.Get(signer.Open(fs, dir, certificatetest.Key(0), func(signer.Statement) []byte { return nil }))
+		_, err := key.Sign(signer.Statement{Position: signer.Position{Height: 1, Round: 5, Step: signer.Propose}}, false)
+		return errors.Join(err, key.Close())
+	}
+	onStageAfter(t, 4, signed, func(t *testing.T, s *stage) {
+		if round := s.Status().Round; round != 5 {
+			t.Errorf("it is in round %d", round)
+		}
+	})
 }

@@ -160,24 +160,26 @@ func TestForgedPolkasAreRefused(t *testing.T) {
 	})
 }
 
-// Among many validators, asking them in turn would take too long for the next proposer.
-func TestWhoeverHasLockedIsAskedFirst(t *testing.T) {
-	onStage(t, 40, func(t *testing.T, s *stage) {
-		s.pass(stallAfter)
+// Validator 0 proposes in round 2. The others' nil precommits end round 1, but for one that
+// locks. That validator must be asked before the proposal, and not again if it shows nothing.
+func TestTheNextProposerCollectsLocks(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		x := s.proposal(wire.Turn{Height: 1, Round: 1}, nil)
+		s.vote(1, signer.Precommit, none, 1, 2)
+		s.pass(precommitWait / 2)
 		s.takeAsked()
-		locked := s.repair.order[20]
-		s.vote(0, signer.Precommit, s.proposal(wire.Turn{Height: 1}, nil).Block, locked)
-		s.pass(repairTick)
-		if asked := s.takeAsked(); len(asked) == 0 || int(asked[0]) != locked {
-			t.Fatalf("validator %d has locked, and it asked %v", locked, asked)
+		s.vote(1, signer.Precommit, x.Block, 3)
+		s.pass(votePoll)
+		if asked := s.takeAsked(); !slices.Contains(asked, 3) || s.Status().Round != 1 {
+			t.Fatalf("in round %d it has asked %v", s.Status().Round, asked)
 		}
-		// The answer has no valid block, so that was a boast.
-		s.pass(boastPause - repairTick)
-		for _, peer := range s.takeAsked() {
-			if int(peer) == locked {
-				t.Fatal("a boaster is asked again")
-			}
+		s.pass(precommitWait / 2)
+		if asked := s.takeAsked(); slices.Contains(asked, 3) {
+			t.Fatal("a boaster is asked again")
 		}
+		s.showValid(t, 1, x)
+		s.pass(votePoll)
+		s.expect(t, 2, signer.Prevote, x.Block)
 	})
 }
 

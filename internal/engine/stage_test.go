@@ -45,6 +45,11 @@ func newStage(validators int) *stage {
 // onStage runs a test in fake time, at height 1 of validators of equal power. Of four,
 // validators 1, 3, 0 and 2 propose the first rounds.
 func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
+	onStageAfter(t, validators, func(vfs.FS, string) error { return nil }, test)
+}
+
+// onStageAfter first lets the test change the signer's new directory.
+func onStageAfter(t *testing.T, validators int, prepare func(vfs.FS, string) error, test func(t *testing.T, s *stage)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(validators)
 		config := Config{
@@ -53,6 +58,7 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 		}
 		config.Genesis.Time = time.Now()
 		check(t, signer.Create(config.FS, config.SignerDir))
+		check(t, prepare(config.FS, config.SignerDir))
 		s.Engine = must.Get(New(config))
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)

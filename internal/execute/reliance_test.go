@@ -201,3 +201,30 @@ func TestDisputeStopsTheRoundsThatLeaveItOut(t *testing.T) {
 		}
 	})
 }
+
+// Validator 3 has helped 0 and 1 to a polka, and hides its reports from validator 2. Every
+// proposer now proposes that manifest again, so no round can leave the application out.
+func TestAManifestWithAPolkaIsAcceptedBesideAHungCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.nodes[2].process("a").stall(time.Hour)
+		c.nodes[3].alterStandings(func(to mesh.Peer, s *report.Standing) {
+			if to == 2 {
+				s.Reports = nil
+			}
+		})
+		c.submit(touching("a"))
+		m := c.propose(0)
+		if votes := c.votes(0, m); votes != 3 {
+			t.Fatalf("%d votes", votes)
+		}
+		round := c.round(1)
+		round.Polka = true
+		for round.Number = 1; !c.nodes[2].Verify(t.Context(), round, m.Encode()); round.Number++ {
+			if round.Number == 20 {
+				t.Fatal("it has refused the valid block in 20 rounds")
+			}
+		}
+	})
+}

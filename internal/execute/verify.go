@@ -27,6 +27,10 @@ const verifyItem = 5 * time.Microsecond
 // Verify reports whether this node may vote for a proposed manifest: its data
 // is valid and on disk, and each result is the one that this node computed or,
 // where its own copy is late, the one that a quorum has reported to it.
+//
+// A polka counts as such a report, once this node's own copy has had its time.
+// Were it refused, one hung copy could stop every application: proposers offer
+// nothing but that manifest, so no round can leave the application out.
 func (x *Executor) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
 	defer x.metrics.time(stageVerify)()
 	err := x.verify(ctx, round, manifest)
@@ -70,10 +74,11 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	group, ctx := errgroup.WithContext(ctx)
 	for part, a := range x.apps {
 		group.Go(func() error {
-			if err := a.verify(ctx, bases[part], p.tasks[part], m.Apps[part]); err != nil {
-				return fmt.Errorf("%s: %w", a.Name, err)
+			err := a.verify(ctx, bases[part], p.tasks[part], m.Apps[part])
+			if err == nil || round.Polka && errors.Is(err, errLate) {
+				return nil
 			}
-			return nil
+			return fmt.Errorf("%s: %w", a.Name, err)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -83,6 +88,8 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	return nil
 }
 
+var errLate = errors.New("its result is late")
+
 // verify checks one sub-block.
 func (a *application) verify(ctx context.Context, b base, tasks []*task, want format.SubBlock) error {
 	products := a.await(ctx, b, tasks)
@@ -91,10 +98,11 @@ func (a *application) verify(ctx context.Context, b base, tasks []*task, want fo
 		return errors.New("validators disagree on its results")
 	}
 	if len(products) < len(tasks) {
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			a.miss(b.open.height, tasks[len(tasks)-1].segment == nil)
+		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return ctx.Err()
 		}
-		return errors.New("its result is late")
+		a.miss(b.open.height, tasks[len(tasks)-1].segment == nil)
+		return errLate
 	}
 	got, truthful := summarize(b.root, tasks, products)
 	if !truthful {
