@@ -11,6 +11,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [isolation](isolation.md) | Wait for a slow application or leave it out? Trust only oneself, or reports too? |
 | **Consensus** | |
 | [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |
+| [termination](termination.md) | How did one validator halt the chain for good, and why does every height end now? |
 | [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
 | [probation](probation.md) | Why did a faulty third break the limits under load, and what should its turns cost? |
 | [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |

@@ -32,9 +32,9 @@ The plan was option 2. It was dropped before it was built, on that count of mess
 
 ## What follows from the choice
 
-**Nothing is relayed.** An author sends its message once to everyone. A node that has made
-no progress for 250 ms tells one random peer what it holds, and gets the rest: votes, the
-proposal, or certificates. In a test where half of all pushes vanish and every running
+**Nothing is relayed.** An author sends its message once to everyone. A node whose height is
+250 ms overdue tells one peer after another what it holds, and gets the rest: votes, the
+proposal, the valid block, or certificates. In a test where half of all pushes vanish and every running
 validator is needed, heights still commit. With 100 validators and no faults, each sent 199.0
 messages a height, against a floor of 199 (198 votes and its share of the proposal).
 
@@ -45,11 +45,11 @@ validators) and one synced append. There is no trusted height to paste, nothing 
 lie about, and no second write for a crash to come before. The replay of proposer rotation in
 `LoadValidators`, which its authors put at up to 100 ms a height, is gone too.
 
-**A height takes six syncs, not ten**: the log and the signer for each vote, the certificate,
-and the log's end marker. [Only three](critical-path.md) are waited for between a proposal and its receipts.
+**A height takes five syncs, not ten**: the signer's record for each vote, the justification before each, and the
+certificate. [Only three](critical-path.md) are waited for between a proposal and its receipts.
 
-**The write-ahead log is rewritten at every start**, to the marker of the last height and the
-intact records after it. CometBFT's own repair covers only some tears.
+**CometBFT's write-ahead log is not used.** At first it was. [termination.md](termination.md) says why it went, and what else this choice had
+left us to prove.
 
 ## Measurements
 
@@ -67,7 +67,7 @@ instant, so their 301 ms says little about 100 machines.
 
 - That the log could go, with the lock kept by the signer alone. Two validators locked in
   different rounds then deadlock after a total crash: the prevotes that would release the
-  earlier lock are gone. The log keeps them.
+  earlier lock are gone. The justification now keeps them.
 - That the reactor could go. Only it can empty a private queue of statistics, on which the
   state machine blocks after 1,000 votes. It runs without peers.
 - That the proposer could send its block when it signs. CometBFT hands the signer only a hash,
@@ -84,10 +84,8 @@ instant, so their 301 ms says little about 100 machines.
 
 ## The price
 
-- The engine leans on more than CometBFT's documented interfaces: it sets the proposer through
-  an exported field, supplies the timer and the keys that check votes, and leaves methods of the stores unimplemented.
-  An upgrade means reading `consensus/state.go` again.
-- Each jump leaks two goroutines inside CometBFT's log, which also takes over SIGHUP.
+- The engine leans on more than CometBFT's documented interfaces. [docs/cometbft.md](../docs/cometbft.md) lists each use, with its test.
+- Termination is no longer CometBFT's. We did not see that at first, and one faulty validator could halt the chain.
 - Equivocation is saved and reported, but not put into blocks. A validator that tells different
   peers different things is caught when repair or the next block brings the two together. One
   that splits only its prevotes, and delays nobody, can go unseen.

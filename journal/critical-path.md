@@ -34,6 +34,8 @@ Two more were measured apart, in three pairs of runs each at a load of about 50:
 5. CometBFT's event bus has no buffer by default, so each vote waited for another goroutine. With one, precommits to certificate fell from 3.9 to 3.4 ms.
 6. A proposal leaves before the log's sync, like the prevote. From the precommits to the next proposal fell from 10.7 to 9.0 ms, and the block is no longer built a third time to compare.
 
+CometBFT's log has [since gone](termination.md), and steps 4 and 6 with it. The justification's sync stands where the log's did before a precommit.
+
 ## Around the engine
 
 To verify a megablock, and again to apply it, the lanes synced the batch log twice: for the batches, then for the transcript. That is free when the log is

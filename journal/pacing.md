@@ -15,7 +15,7 @@ in consensus is added to the period.
 2. **Rewrite the timeouts in the shared configuration**, from callbacks. A wait, once begun,
    cannot be ended when a link fails or a proposer passes.
 3. **Supply the timer.** This is the choice. Each deadline is a pure function of what is known
-   (`wait.deadline`), and is looked at again as that changes.
+   (`pause.deadline`), and is looked at again as that changes.
 
 A proposer is absent if its link is down, if it has voted at neither of the last two heights, or
 if it has said that it passes. The first plan had a status message for "not ready". Votes

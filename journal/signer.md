@@ -8,20 +8,19 @@ restart together. Reading CometBFT's signer showed three gaps. It renames its fi
 syncing the directory, so a power loss can undo a signature. It does not know the lock. And the
 state machine never asks again for a refused vote, so a gate that refuses can stall a height for ever.
 
-## The file
+## The files
 
 | Way to save | Time, on a busy machine |
 |---|---|
 | new file, sync, rename, sync the directory | 3.3 ms |
-| overwrite the older of two checksummed pages, sync | 0.6 ms |
+| overwrite the older of two checksummed copies, sync | 0.6 ms |
 
-It is paid twice a height, on the critical path, so the second won. The directory is synced
-when the file is opened. A torn page falls back to the other one, which is right because its
-signature had not left. A page that rots later looks like an old copy, and is handled as one.
+It is paid twice a height, on the critical path, so the second won (`durable.Register`). A torn copy falls back to the other one, which is right
+because its signature had not left. One that rots later looks like an old record, and is handled as one. The [justification](termination.md) is kept in the same way.
 
 ## A gate that refuses nothing
 
-1. **Refuse, and restart consensus when the gate opens.** Slow, and each restart leaks.
+1. **Refuse, and restart consensus when the gate opens.** Slow.
 2. **Vote nil while not ready.** This was the first idea, and it is unsafe. In CometBFT a
    quorum of nil prevotes releases every lock. If locked validators prevote nil, a block that
    one node has already decided can be abandoned.
@@ -29,49 +28,63 @@ signature had not left. A page that rots later looks like an old copy, and is ha
    vote signed late is a slow message. Nothing is lost by holding nil votes too: if the ready
    validators are a quorum they do not need them, and if not, no height can commit anyway.
 
-Every statement takes that path, ready or not. So the state machine never waits for the key,
-which can be any `crypto.Signer`, and it no longer syncs its log a second time for its own vote.
+Every statement takes that path, ready or not. So the state machine never waits for the key, which can be any `crypto.Signer`.
 
 The queue had a fault that the engine's own tests missed and a test on real processes found.
 A vote at the last height of an abstention could never be signed, and stayed at the front until a
 later height was decided. If that height needed this validator, the chain halted.
 
 The signer, too, answers where it could refuse. Asked again for a position, it returns what it
-signed there. Asked to prevote against its lock, it signs the prevote for the lock. So a node
-that has lost its log still casts the vote that the quorum may need.
+signed there. Asked to prevote against its lock, it signs the prevote for the lock. That is what keeps
+the lock across a restart, since the state machine starts with none.
 
 ## After a start
 
-A node greets every validator, and signs nothing until more than two thirds of the power,
-itself included, have answered. An answer holds the newest certificate, and the latest
-statement seen from the greeter's key. Both are signed, so a liar can only keep quiet.
+A node greets every validator, and signs nothing until more than two thirds of the power have **vouched** for their newest certificate. A validator vouches, to
+others or to itself, only if its record is whole and it holds the certificate below its last signature. An answer also has the latest statement seen
+from the greeter's key. Certificates and statements are signed, so a liar can only keep quiet.
 
-| The file | Then |
+If the record is whole the key then votes at once. If it is lost, the key abstains through the newest height shown plus two. To vote at h+2 it saw a quorum precommit h+1.
+That quorum shares an honest validator with the one that vouched, which therefore holds h. The limit is saved, so a restart does not lift it.
+
+**The first version's proof was off by one.** It let the wiped validator count itself, so the shared validator could be the one that had forgotten. With a traitor and a laggard it
+abstained through height 5, having signed through 19, and two honest validators decided differently. Requiring a quorum of *others* is not enough either: two wiped
+validators would serve as each other's laggard. Hence vouching.
+
+A fresh genesis needs no special rule, because `init` creates the record. The cost is that nothing else may ever create it.
+
+## Noticing an old record
+
+A record counts as lost once anything shows that it is not the newest.
+
+| Sign | Catches |
 |---|---|
-| is there, and nothing later is shown | it votes at once, from its record |
-| is missing or unreadable | it abstains through the newest certificate's height plus two |
-| is there, and a later signature is shown | the same, or through that signature's height if higher |
+| A peer, a certificate, a polka or a relayed vote has a later signature. Peers save what they last saw, every second. | Any rollback, if a witness answers. |
+| The node's own data has one. | The record rolled back alone. |
+| The file's inode or time of birth is not the one written in it. The inode alone would not do: ext4 reuses it at once. | A restore by `cp -r`, `tar` or `rsync`, even of every validator together, which once forked a test network. |
 
-Why two: to vote at height h+2 the key saw a quorum precommit h+1. They had all decided h, and
-one of them is honest and among those who answer. The limit is saved, so a restart does not lift it.
+The last has a price: a home that is moved to another file system abstains for two heights, and a third that do so at once need a recovery. We prefer that to a fork.
 
-A fresh genesis needs no special rule, because `init` creates the file. The cost is that
-nothing else may ever create it, and a missing file is never taken for a new validator.
+What remains is a disk image rolled back or files overwritten in place, or a record copied before its first signature, when the later votes reached nobody who answers. New homes must be
+copyable, so the last cannot be told from one. Such a validator counts toward the faulty third.
 
-## What is not covered
+## When a third has lost its records
 
-- An old copy is noticed only if a peer that answers remembers a later vote, or a recent
-  certificate holds one. A vote that reached only nodes outside the answering quorum can be
-  signed again. That is the price of voting at once; such a validator counts toward the faulty third.
-- If a third of the power has lost its files, the chain stops until operators step in. So does
-  a network of one. Only they can know that the keys have not voted.
-- The signer keeps the lock but not the locked block. If every validator that holds that block
-  also loses its synced log, the height cannot commit.
+Then nobody can carry the chain past the abstention. Simply lifting it would be unsafe: the open height may already be decided, by precommits that the keys have forgotten.
+`signer.Recover` is the operator's statement that the faulty, the forgetful and those named as gone together hold under two thirds. Every quorum then includes a validator that remembers, so the key asks **all** of them:
+
+1. It bars the rounds up to one past the furthest shown, and round 0 of the next height. It signs a nil precommit just beyond, which draws the others there.
+2. Once each has voted past the barred rounds, it asks again, and locks on the latest valid block shown.
+
+We considered doing this without an operator whenever everyone answers. But if all disks are empty it would quietly start the chain again from the genesis.
+
+The first design had only step 1, and took its lock there. The [model](../spec) forked it with one wiped key and one traitor: an answer is not a promise, and a validator could still precommit in
+an old round afterwards. It found two more. A key recovered twice prevoted twice in the round that it had jumped to, so the only thing signed there is now a nil precommit
+without a time. And a recovery that a certificate overtook ended with no lock, where a late prevote could still release the locks of others.
+
+One limit stays. A key that is wiped and recovered twice at one height may later precommit a block in the round of its first nil precommit, if nobody shows it that. It looks like equivocation, and cannot split a decision.
 
 ## Tests
 
-Every test of the engine records all that each key sends, and fails on two statements for one
-position. Among them are wiped and restored disks at a stalled height, a crash of everyone
-between precommit and decision with intact, torn and missing logs, and random restarts under
-loss. Another test tears the signer's writes at random bytes. These stop engines inside one
-process and damage files by hand; real power losses are for `cmd/trial`.
+Every test of the engine records all that each key sends, and fails on two statements for one position. Other tests tear the signer's writes at random bytes, and cut the power at
+every operation of a save. The simulation does all of this together, from a seed. Real power losses are for `cmd/trial`.

@@ -1,0 +1,68 @@
+# Why every height ends
+
+## The problem
+
+Every workload passed, and one faulty validator of four could still stop the chain for good. A reader who set out to break the engine found two ways.
+Both reproduce at 07741de on the first attempt, and no restart cures either.
+
+1. CometBFT releases a lock only at the moment when a vote completes a later polka, and not if that polka's round is still to come. A validator that is
+   shown it early, and then skipped over that round, prevotes its old block for ever. `TestAPolkaOfASkippedRoundReleasesTheLock`.
+2. Replaying CometBFT's log does not always lead to the state that wrote it. An equivocator's second vote counts only under a claim, and claims are not
+   logged. The validator came back locked, by its signer, on a block that nobody could propose. A lost log did the same. `TestALockSurvivesARestartWithItsPolka`.
+
+They have one cause. Tendermint's proof of termination assumes that whatever an honest validator has acted on reaches them all, and is never forgotten.
+We had replaced the gossip and the storage, and had not asked what the proof needed of them.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| 1 | On entering a round, look for a later polka and clear CometBFT's lock. Five lines. | It works, but writes to the very fields that agreement rests on. |
+| 1 | **Deliver no vote before its round is reached.** | Chosen. CometBFT's own rule then always fires, and we never touch its lock. The engine must skip rounds itself. |
+| 1 | CometBFT 1.0, which has the paper's rule. | Its state machine is an internal package. |
+| 2 | Log the claims too. | It mends one history. A lost log still halts. |
+| 2 | Keep the log, and save the locked block beside it. | Two accounts of one state, and a third sync for each precommit. |
+| 2 | **No log. Save the evidence for each signature beside the signer's record.** | Chosen. It is the least that any restart must have, so a lost directory is no special case. |
+
+Only the chosen ones were built. `BenchmarkCriticalPath`, old and new in turn, three runs each on a machine with a load of 40, gave the same sum from
+proposal to certificate: 8.7 to 8.9 ms before, and 8.6 to 9.4 after. From the precommits to the next proposal takes up to 2.6 ms longer, since the
+certificate is saved before the proposal is signed.
+
+## The argument
+
+Suppose that more than two thirds of the power are honest, whole and connected, with delays under Δ.
+
+**They reach one height.** A key that has signed at a height has the certificate below it in its justification, and repair hands that on.
+
+**They reach one round, and keep moving.** A restart forgets all but a validator's own last votes, so a later vote must count for an earlier one (`progress`).
+Each honest validator's last vote is in its record, and repair relays everyone's furthest. Whoever is in the latest round saw a quorum finish the one before, so a
+blocking third is at most one round behind. The rest skip to them. There every honest validator has voted or will on a timeout, which is a quorum for each step.
+
+**Locks cannot differ for ever.** A locked validator has its block and polka, or later ones, on its disk. The latest of these valid blocks spreads by repair, and every
+proposer proposes its own with the polka attached. That polka releases each earlier lock on another block. It also stands in for a result that a validator's own copy is late with.
+
+**Nor can the faulty keep making new ones.** They could complete a polka for one straggler just after the next proposer had chosen, in every round. So once a third has
+precommitted nil, everyone precommits at once. The next proposer waits for the precommits of those present, and fetches the block of any that has locked.
+
+So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. All waits grow with the round, up to 20 s, also those that
+are skipped on a guess about who is present. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
+
+## What the first version got wrong
+
+The [model](../spec) and a second attack, both by people who had not written the code, found these within the hour. Each has a test.
+
+| Flaw | Cure |
+|---|---|
+| A state machine that has seen a decision ignores timeouts, and waits for the block. We held that back because its polka was of a later round. A halt. | Only the polka waits. |
+| A polka from a peer reached the vote set and not the pacer. Repair then took its votes for held. A halt. | They are noted like any votes. |
+| Proposers now always offer the valid block, so one hung application copy that refused it stopped every application. | `Round.Polka`. |
+| The late lock came at the same instant as the nil precommits, and the wait for precommits was skipped as pointless. With an 80 ms round trip each of a traitor's turns took 8 to 10 rounds and up to 21.5 s, and a height 3.8 s on average. | The next proposer keeps that wait. Such a turn now takes 2 rounds and at most 0.36 s, and a height 0.18 s. |
+| A block of 500,000 empty transactions took 133 to 242 MB to refuse. | Its fields are counted first. |
+| Two validators that sat on a follower's questions kept it up to 29 heights behind. | A question stops counting after two block intervals. |
+
+## Wrong guesses
+
+- That losing the log "costs time and nothing else", as a comment said. And, earlier, that the log could not go. It can, if the lock's polka stays.
+- That slow rounds would come soon enough to outlast a late lock. They do, after a traitor has had twenty seconds of every turn.
+- That timeouts could be sent to the state machine whenever due. It picks between its queues at random. Once the pacer counted votes as they arrived, a timeout could
+  overtake the precommits that were waiting behind a slow verification. They now share one queue.
