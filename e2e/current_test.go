@@ -84,6 +84,9 @@ func TestAnOldDiskDoesNotPassForCurrent(t *testing.T) {
 	late := b.pay(n.client)
 	earlyID, lateID := b.entries[0].ID, b.entries[len(b.entries)-1].ID
 
+	for _, v := range others {
+		v.awaitHeight(late)
+	}
 	signal(syscall.SIGSTOP, others...)
 	defer signal(syscall.SIGCONT, others...)
 	for _, v := range restored {
@@ -209,6 +212,35 @@ func TestAnApplicationThatIsDeadEverywhereIsShown(t *testing.T) {
 	await(t, "readiness for the ledger", func() bool { ready, _ := n.nodes[0].readiness("?applications=ledger"); return ready })
 	_, err := n.client.Submit(patient(t), tip())
 	check(t, err)
+}
+
+func TestAnApplicationThatNobodyCanRestoreIsNeverReady(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	n.setWindow(20)
+	for _, v := range n.nodes {
+		v.configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
+		start(v)
+	}
+	for _, v := range n.nodes {
+		await(t, "history to be pruned", func() bool {
+			status := v.status()
+			return status.GetOldestHeight() > 10
+		})
+	}
+	kill(n.nodes...)
+	for _, v := range n.nodes {
+		check(t, os.RemoveAll(config.Data(v.dataDir()).Application("exchange")))
+	}
+	start(n.nodes...)
+	for _, v := range n.nodes {
+		v.awaitDetail("restoring exchange")
+		v.awaitHeight(n.highest() + 5)
+		if ready, text := v.readiness(""); ready {
+			t.Error(text)
+		}
+		await(t, "readiness for the ledger", func() bool { ready, _ := v.readiness("?applications=ledger"); return ready })
+	}
+	wantText(t, awaitFailingStatus(t, n.clientHome(), "exchange"), "exchange down")
 }
 
 // Two of four wait for a remote signer that never comes, so every link is up and nothing commits.

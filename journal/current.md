@@ -19,7 +19,8 @@ The engine's greeting settles the start. The hard case comes later: a node that 
 | A lease that certificates extend, and that peers renew when none comes | Yes. It costs nothing while heights commit. |
 
 A third of the power is enough to renew it, since the rest are then no quorum. So both halves of an even split go on answering, and rightly. A lease that has run out comes back only by asking, because
-a node that wakes from a pause decides a height or two from the votes in its sockets. For up to the 5 s of the lease, a node whose links look well answers from before a cut. Liars can stretch that. A client's `min_height` is the defence against both.
+a node that wakes from a pause decides a height or two from the votes in its sockets. For up to the 5 s of the lease, a node whose links look well answers from before a cut. Liars can stretch that. And the greeting can miss a height that was decided as the node
+stopped, if no other node has assembled its certificate yet. A client's `min_height` is the defence against all three.
 
 ## Applications
 

@@ -55,7 +55,7 @@ func (h health) judge() (apiv1.Phase, string) {
 		return verdict(apiv1.Phase_PHASE_STARTING, h.doubt.Error())
 	case h.stall != nil:
 		return verdict(apiv1.Phase_PHASE_STALLED, append([]string{describeStall(h.stall)}, h.absent...)...)
-	case restoring:
+	case restoring && len(h.absent) > 0:
 		return verdict(apiv1.Phase_PHASE_RESTORING)
 	case !h.executing:
 		return verdict(apiv1.Phase_PHASE_STARTING, "waiting for the applications")
