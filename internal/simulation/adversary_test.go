@@ -167,15 +167,28 @@ func (a *adversary) answer(ctx context.Context, topic mesh.Topic, reply []byte) 
 	return reply, nil
 }
 
-// vote accepts whatever is wrong, and what is right only now and then.
-func (a *adversary) vote(round engine.Round, p *proposal) bool {
-	return p.flaw != nil || a.nodes[round.Proposer].adversary != nil || a.oneIn(2)
+// A crookedChain is what an adversary's engine takes for its executor.
+type crookedChain struct {
+	*adversary
+	executor *execute.Executor
 }
 
-func (a *adversary) propose(ctx context.Context, round engine.Round) ([]byte, error) {
+func (crookedChain) Ready() bool { return true }
+
+// Verify accepts whatever is wrong, and what is right only now and then.
+func (a crookedChain) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
+	return ctx.Err() == nil && a.ctx.Err() == nil &&
+		(a.oracle.judge(manifest).flaw != nil || a.nodes[round.Proposer].adversary != nil || a.oneIn(2))
+}
+
+func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
+	// Its executor has verified nothing on which it could build early.
+	if !a.executor.Ready() || round.Below != (format.Hash{}) {
+		return nil, errNoProposal
+	}
 	a.proposing = round.Height
 	defer func() { a.proposing = 0 }()
-	encoded, err := a.life.executor.Propose(ctx, round)
+	encoded, err := a.executor.Propose(ctx, round)
 	if err != nil {
 		return nil, err
 	}

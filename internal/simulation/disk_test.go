@@ -30,6 +30,10 @@ func (d disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (v
 	return d.slow(d.MemFS.ReuseForWrite(old, name, category))
 }
 
+func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.slow(d.MemFS.OpenReadWrite(name, category, options...))
+}
+
 func (d disk) slow(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
@@ -56,12 +60,30 @@ func (l *life) awaitSync() error {
 	return nil
 }
 
-func (l *life) awaitSyncOrFail() error {
-	if l.failSync && l.ctx.Err() == nil {
-		l.failSync = false
-		return errDisk
+// awaitSyncOr returns a function that fails the next sync once failing is set.
+func (l *life) awaitSyncOr(failing *bool) func() error {
+	return func() error {
+		if *failing && l.ctx.Err() == nil {
+			*failing = false
+			return errDisk
+		}
+		return l.awaitSync()
 	}
-	return l.awaitSync()
+}
+
+// noLoss clones a disk with all that has been written to it.
+func noLoss(d dice) vfs.CrashCloneCfg {
+	return vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: d.Rand}
+}
+
+// replaceDir gives a directory the content that it has on another disk, which may be none.
+func replaceDir(fs, from *vfs.MemFS, dir string) {
+	err := fs.RemoveAll(dir)
+	must.Get(vfs.Clone(from, fs, dir, dir, vfs.CloneSync))
+	root := must.Get(fs.OpenDir(""))
+	if err := errors.Join(err, root.Sync(), root.Close()); err != nil {
+		panic(err)
+	}
 }
 
 // survives reports whether all the entries would be in a batch log's files after

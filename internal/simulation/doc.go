@@ -1,18 +1,31 @@
-// Package simulation runs whole networks from one seed, in fake time, and checks
-// the promises at every step. It is tests only.
+// Package simulation runs networks from one seed, in fake time, and checks the
+// promises at every step. It is tests only.
 //
-// Each node is the product's own lanes, batch log, history, catch-up and
-// executor. The network, the disks, the applications and consensus are scripted.
-// The seed decides the validators and their powers, every delay, loss, partition
-// and crash, what the adversaries do, and the order in which goroutines run.
+// Every eighth seed is a network of whole nodes: the product's own engine, signer,
+// lanes, batch log, history, catch-up and executor. The others are bare: engines and
+// signers alone, so that consensus meets many more faults for the same time. The
+// network, the disks and the applications are scripted. The seed decides the validators
+// and their powers, every delay, loss, partition and crash, what the adversaries do,
+// and the order in which goroutines run.
 //
 //	go test ./internal/simulation                                      a few seeds, and the planted bugs
 //	go test ./internal/simulation -run Seeds -seeds 1-5000 -timeout 0  a range, on all cores
 //	go test ./internal/simulation -run Seeds -seeds 17 -story -v       one seed, told event by event
 //	go test ./internal/simulation -run Seeds -keep /tmp/sim            keeps the binary, which needs no Go:
-//	/tmp/sim -test.run Seeds -test.v -seeds 1-100000
+//	/tmp/sim -test.run Seeds -test.v -seeds 1-200000
 //
 // A seed names one history for one commit: any change to the product may alter it.
+//
+// The parts of a world are:
+//
+//	storm      crashes, lost and old disks, partitions, broken applications
+//	scheduler  loses, holds and reorders consensus messages until the calm
+//	byzantine  proposes, votes and answers with the adversaries' keys
+//	adversary  lies to lanes and executors, among whole nodes
+//	auditor    checks agreement, and that no honest key signs twice
+//	oracle     checks every vote, commit, receipt and read against a serial run
+//	clients    write and read, and demand progress of whole nodes in the calm
+//	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few
 // lines of the runtime overlaid (see seeded_test.go). There a goroutine runs until

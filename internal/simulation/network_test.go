@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -68,16 +69,22 @@ func (net *network) reaches(from, to *node) bool {
 	return from.running() && to.running() && len(net.links[from.peer][to.peer].cuts) == 0
 }
 
-// carry calls arrive after the link's delay, and says whether the message made it.
-func (net *network) carry(from, to *node, class mesh.Class, arrive func(delivered bool)) {
-	l, receiver := &net.links[from.peer][to.peer], to.life
+// carry calls arrive after the link's delay and the scheduler's, and says whether the message made it.
+func (net *network) carry(from, to *node, topic mesh.Topic, message []byte, arrive func(delivered bool)) {
+	l, receiver, class := &net.links[from.peer][to.peer], to.life, topic.Class
 	sent := net.reaches(from, to) && (from == to || net.Float64() >= net.loss)
 	at := time.Now().Add(l.delay + net.upTo(net.jitter))
 	if !at.After(l.arrival[class]) {
 		at = l.arrival[class].Add(1)
 	}
 	l.arrival[class] = at
-	time.AfterFunc(time.Until(at), func() { arrive(sent && receiver.ctx.Err() == nil && len(l.cuts) == 0) })
+	time.AfterFunc(time.Until(at), func() {
+		if !sent || len(l.cuts) > 0 {
+			arrive(false)
+			return
+		}
+		net.scheduler.admit(from, to, topic, message, func(admitted bool) { arrive(admitted && receiver.ctx.Err() == nil) })
+	})
 }
 
 // An endpoint is the [mesh.Network] of one life of a node.
@@ -110,7 +117,20 @@ func (e *endpoint) Serve(topic mesh.Topic, answer func(context.Context, mesh.Pee
 }
 
 func (e *endpoint) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	e.overhear(topic, message)
+	e.send(to, topic, message)
+}
+
+// overhear passes over the signatures of a process that has crashed. They are
+// recorded on a disk that nobody will read, and go nowhere.
+func (e *endpoint) overhear(topic mesh.Topic, message []byte) {
 	e.oracle.overhear(topic, message)
+	if e.life == e.node.life && (e.alive() || e.stopping) {
+		e.auditor.overhear(e.node, topic, message)
+	}
+}
+
+func (e *endpoint) send(to mesh.Peer, topic mesh.Topic, message []byte) {
 	if e.adversary != nil {
 		message = e.adversary.alter(topic, message)
 	}
@@ -124,17 +144,18 @@ func (e *endpoint) transmit(to *node, topic mesh.Topic, message []byte) {
 		return
 	}
 	e.note(message, int(e.peer), int(to.peer), int(topic.ID))
-	e.network.carry(e.node, to, topic.Class, func(delivered bool) {
-		if delivered {
-			to.life.endpoint.handlers[topic](e.peer, bytes.Clone(message))
+	e.network.carry(e.node, to, topic, message, func(delivered bool) {
+		if handle := to.life.endpoint.handlers[topic]; delivered && handle != nil {
+			handle(e.peer, bytes.Clone(message))
 		}
 	})
 }
 
 func (e *endpoint) Broadcast(topic mesh.Topic, message []byte) {
+	e.overhear(topic, message)
 	for _, n := range e.validators() {
 		if n != e.node {
-			e.Send(n.peer, topic, message)
+			e.send(n.peer, topic, message)
 		}
 	}
 }
@@ -147,7 +168,7 @@ func (e *endpoint) Call(ctx context.Context, peer mesh.Peer, topic mesh.Topic, r
 	}
 	e.note(request, int(e.peer), int(peer), int(topic.ID))
 	to, done, reply, err := e.nodes[peer], make(chan struct{}), []byte(nil), errLink
-	e.network.carry(e.node, to, topic.Class, func(delivered bool) {
+	e.network.carry(e.node, to, topic, request, func(delivered bool) {
 		if !delivered {
 			close(done)
 			return
@@ -155,7 +176,7 @@ func (e *endpoint) Call(ctx context.Context, peer mesh.Peer, topic mesh.Topic, r
 		server := to.life
 		server.tasks.Go(func() {
 			answer, failure := server.endpoint.answer(ctx, e.peer, topic, bytes.Clone(request))
-			e.network.carry(to, e.node, topic.Class, func(delivered bool) {
+			e.network.carry(to, e.node, topic, answer, func(delivered bool) {
 				if delivered && server.ctx.Err() == nil {
 					reply, err = answer, failure
 				}
@@ -175,6 +196,9 @@ func (e *endpoint) answer(ctx context.Context, from mesh.Peer, topic mesh.Topic,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
+	if topic == wire.AskTopic && e.adversary != nil && (e.bare || e.byzantine.replies != nil) {
+		return e.byzantine.answer(ctx, from, request)
+	}
 	reply, err := e.services[topic](ctx, from, request)
 	if err != nil {
 		return nil, errors.New(err.Error()) // no error keeps its identity across the mesh

@@ -15,11 +15,14 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/signer"
 )
 
 const (
@@ -32,19 +35,32 @@ const (
 type node struct {
 	*world
 	peer      mesh.Peer
-	power     int64      // zero on a follower
-	adversary *adversary // nil if it is honest
-	fragile   bool       // it may lose its data
+	power     int64 // zero on a follower
+	key       key
+	adversary *adversary // nil if it follows the protocol
+	fragile   bool       // it may lose its data, or come back with an old copy of its record
 	unsound   bool       // some application of it has computed wrong results
 
+	lastSigned format.Height
+	// A forgetful validator has lost its record, with signatures up to the forgotten
+	// height, and has not prevoted above that since.
+	forgetful  bool
+	forgotten  format.Height
+	rolledBack bool // it has come back with an old record
+
 	logDisk, historyDisk *vfs.MemFS
+	engineDisk, backup   *vfs.MemFS // with the signer's directory too
 	syncTime             time.Duration
-	failSync             bool
+	failLog, failEngine  bool // the next sync on that disk
 	wipes                int
 	processes            []*process
-	engine               *engineStub
 
-	life *life // the latest
+	// The state of a bareChain.
+	workTime          time.Duration
+	unready, doubting bool
+
+	life     *life // the latest
+	stopping bool  // that life has been told to end, and still has the disks
 }
 
 // A life is one run of a node's process, wired as in package node.
@@ -53,22 +69,31 @@ type life struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup // all that may use the stores
-	voting sync.Mutex     // consensus makes one call at a time
+	ended  chan struct{}  // closed when it has let go of the disks
+
+	started        time.Time
+	decidedAtStart format.Height
+	serving        bool // it has opened everything, and is on the network
 
 	endpoint *endpoint
+	engine   *engine.Engine
 	store    *history.Store
 	lanes    *lane.Lanes
-	executor *execute.Executor // nil until the node has started
-	accepted map[format.Hash]bool
-	early    *earlyBuild // on the manifest that it accepted last, if it proposes next
+	executor *execute.Executor
 }
 
 func newNode(w *world, peer mesh.Peer) *node {
-	n := &node{world: w, peer: peer, logDisk: vfs.NewCrashableMem(), historyDisk: vfs.NewCrashableMem(), syncTime: usualSyncTime}
-	n.engine = newEngineStub(n)
-	if int(peer) < len(w.genesis.Validators) {
-		n.power = w.genesis.Validators[peer].Power
+	n := &node{
+		world: w, peer: peer, syncTime: usualSyncTime, workTime: usualWorkTime,
+		logDisk: vfs.NewCrashableMem(), historyDisk: vfs.NewCrashableMem(), engineDisk: vfs.NewCrashableMem(),
 	}
+	if int(peer) < len(w.genesis.Validators) {
+		n.power, n.key = w.genesis.Validators[peer].Power, key{certificatetest.Key(int(peer))}
+		if err := signer.Create(n.engineDisk, signerDir); err != nil {
+			panic(err)
+		}
+	}
+	n.backUp()
 	for part := range w.genesis.Applications {
 		n.processes = append(n.processes, newProcess(n, format.Part(part)))
 	}
@@ -81,18 +106,32 @@ func (n *node) String() string { return fmt.Sprint("node", int(n.peer)) }
 func (n *node) evidenceDir() string { return filepath.Join(n.dir, fmt.Sprint(n, "-", n.wipes)) }
 
 func (n *node) alive() bool   { return n.life != nil && n.life.ctx.Err() == nil }
-func (n *node) running() bool { return n.alive() && n.life.executor != nil }
+func (n *node) running() bool { return n.alive() && n.life.serving }
+
+// honest reports whether a node counts as such. One that was rolled back may not know it.
+func (n *node) honest() bool { return n.adversary == nil && !n.rolledBack }
 
 func (n *node) start() {
 	if n.alive() || n.ctx.Err() != nil {
 		return
 	}
-	l := &life{node: n, accepted: map[format.Hash]bool{}}
+	if n.stopping {
+		n.kill()
+	}
+	l := &life{node: n, ended: make(chan struct{}), started: time.Now(), decidedAtStart: n.auditor.decided}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	n.life, l.endpoint = l, newEndpoint(l)
 	n.tell("%v starts", n)
-	logDisk, historyDisk := disk{n.logDisk, l.awaitSyncOrFail}, disk{n.historyDisk, l.awaitSync}
-	go func() { l.stopped("start", l.run(logDisk, historyDisk)) }()
+	logDisk, historyDisk := disk{n.logDisk, l.awaitSyncOr(&n.failLog)}, disk{n.historyDisk, l.awaitSync}
+	engineDisk := disk{n.engineDisk, l.awaitSyncOr(&n.failEngine)}
+	go func() {
+		defer close(l.ended)
+		if n.bare {
+			l.stopped("start", l.runBare(engineDisk))
+		} else {
+			l.stopped("start", l.run(logDisk, historyDisk, engineDisk))
+		}
+	}()
 }
 
 func (n *node) halt() {
@@ -105,8 +144,10 @@ func (n *node) halt() {
 // What the process still does goes to disks that nobody will read.
 func (n *node) crash(percent int) {
 	n.halt()
+	n.stopping = false
 	loss := vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: n.Rand}
 	n.logDisk, n.historyDisk = n.logDisk.CrashClone(loss), n.historyDisk.CrashClone(loss)
+	n.engineDisk = n.engineDisk.CrashClone(loss)
 }
 
 // kill leaves the applications running.
@@ -119,11 +160,21 @@ func (n *node) losePower() {
 	}
 }
 
+func (n *node) backUp() { n.backup = n.engineDisk.CrashClone(noLoss(n.dice)) }
+
+// forget takes the signer's record.
+func (n *node) forget() {
+	n.kill()
+	n.forgetful, n.forgotten = true, max(n.lastSigned, n.auditor.frontier.Height)
+	replaceDir(n.engineDisk, vfs.NewMem(), signerDir)
+}
+
+// wipe takes all but the signer's record.
 func (n *node) wipe() {
-	n.halt()
+	n.kill()
 	n.wipes++
 	n.logDisk, n.historyDisk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
-	n.engine = newEngineStub(n)
+	replaceDir(n.engineDisk, vfs.NewMem(), engineDir)
 	for _, p := range n.processes {
 		p.wipe()
 	}
@@ -142,7 +193,25 @@ func (l *life) stopped(part string, err error) {
 	}
 }
 
-func (l *life) run(logDisk, historyDisk disk) error {
+func (l *life) launch(part string, run func(context.Context) error) {
+	l.tasks.Go(func() { l.stopped(part, run(l.ctx)) })
+}
+
+// runBare runs an engine alone. An adversary needs none: see [byzantine].
+func (l *life) runBare(engineDisk disk) (err error) {
+	if l.adversary == nil {
+		if l.engine, err = l.openEngine(engineDisk, slog.New(storyHandler{life: l})); err != nil {
+			return err
+		}
+		l.runEngine(bareChain{l})
+	}
+	l.serving = true
+	<-l.ctx.Done()
+	l.tasks.Wait()
+	return nil
+}
+
+func (l *life) run(logDisk, historyDisk, engineDisk disk) error {
 	logger := slog.New(storyHandler{life: l})
 	log, err := batchlog.Open(logDir, batchlog.Options{FileBytes: logFileBytes, FS: logDisk, Logger: logger})
 	if err != nil {
@@ -162,18 +231,24 @@ func (l *life) run(logDisk, historyDisk disk) error {
 	l.oracle.checkRecovery(l)
 	defer l.store.Subscribe(func(s history.Settled) { l.oracle.checkSettled(l, s) })()
 
+	if l.engine, err = l.openEngine(engineDisk, logger); err != nil {
+		return err
+	}
 	source, err := l.assemble(log, logger)
 	if err != nil {
 		return err
 	}
-	run := func(part string, run func(context.Context) error) {
-		l.tasks.Go(func() { l.stopped(part, run(l.ctx)) })
+	l.launch("batch log", log.Run)
+	l.launch("history", l.store.Run)
+	l.launch("lanes", l.lanes.Run)
+	l.launch("catch-up", source.Run)
+	l.launch("executor", l.executor.Run)
+	if l.adversary != nil {
+		l.runEngine(crookedChain{l.adversary, l.executor})
+	} else {
+		l.runEngine(judgedChain{l})
 	}
-	run("batch log", log.Run)
-	run("history", l.store.Run)
-	run("lanes", l.lanes.Run)
-	run("catch-up", source.Run)
-	run("executor", l.executor.Run)
+	l.serving = true
 	l.tasks.Wait()
 	return nil
 }
@@ -184,6 +259,9 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 		apps = append(apps, connection{p, l})
 	}
 	last, _ := l.store.Last()
+	if c, err := l.store.Certificate(last); err == nil {
+		l.engine.Learn(c)
+	}
 	l.lanes = lane.New(lane.Config{Genesis: l.genesis, Network: l.endpoint, Log: log, Height: last, Capacity: laneCapacity, Logger: logger})
 	catching := catchup.Config{
 		Genesis: l.genesis, Network: l.endpoint, History: l.store, Log: log, Engine: l.engine,
@@ -195,7 +273,7 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 	}
 	if l.power > 0 {
 		catching.Lanes = l.lanes
-		executing.Network, executing.Lanes, executing.Proposes = l.endpoint, l.lanes, l.consensus.proposes
+		executing.Network, executing.Lanes, executing.Proposes = l.endpoint, l.lanes, l.engine.Proposes
 	}
 	if l.adversary != nil {
 		executing.Lanes = crookedLanes{l.lanes, l.adversary}

@@ -25,6 +25,7 @@ type oracle struct {
 	*world
 	batches     map[format.Hash]*format.Batch
 	transcripts map[format.Hash][]byte
+	judged      map[format.Hash]*proposal
 	chain       []*proposal // by height; the first stands for the genesis
 }
 
@@ -48,7 +49,7 @@ func (p *proposal) String() string {
 func newOracle(w *world) *oracle {
 	return &oracle{
 		world: w, batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
-		chain: []*proposal{{after: newSerial(w.genesis)}},
+		judged: map[format.Hash]*proposal{}, chain: []*proposal{{after: newSerial(w.genesis)}},
 	}
 }
 
@@ -65,8 +66,17 @@ func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 	}
 }
 
-// judge runs a manifest for the next height.
+// judge runs a manifest on the decided megablock below it.
 func (o *oracle) judge(encoded []byte) *proposal {
+	digest := format.Sum(encoded)
+	if o.judged[digest] == nil {
+		o.judged[digest] = o.runSerially(encoded)
+		o.tell("proposed: %v", o.judged[digest])
+	}
+	return o.judged[digest]
+}
+
+func (o *oracle) runSerially(encoded []byte) *proposal {
 	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded)), encoded: encoded}
 	var (
 		txs        []*format.Tx
@@ -90,7 +100,7 @@ func (o *oracle) judge(encoded []byte) *proposal {
 	if encoded := o.transcripts[p.Transcript]; encoded != nil {
 		p.data, transcript = append(p.data, encoded), must.Get(format.ParseTranscript(encoded))
 	}
-	p.after, p.flaw = o.now().next(p.Manifest, txs, transcript)
+	p.after, p.flaw = o.chain[p.Height-1].after.next(p.Manifest, txs, transcript)
 	return p
 }
 

@@ -1,14 +1,21 @@
 package simulation
 
 import (
+	"flag"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// plantedSeeds is the range in which each planted bug must be caught.
-const plantedSeeds = "1-2000"
+// Each planted bug must be caught by one of the first so many seeds of its kind.
+const wholeSeeds, bareSeeds = 2000, 20000
+
+// bugVariable names the bug that a process has.
+const bugVariable = "SIMULATION_BUG"
+
+var catchesFlag = flag.Int("catches", 1, "how many seeds should catch each planted bug, to measure how rare they are")
 
 // A plant is a bug in the product's code, and how its failure must start. In the
 // new text, BUG is true only while the bug is being hunted, so one build has them all.
@@ -55,31 +62,62 @@ var plants = []plant{
 		swap("internal/execute/read.go", "case height < least", "${0} && !BUG")},
 }
 
+// consensusPlants are hunted in bare worlds. Entries of one name are one bug.
+var consensusPlants = []plant{
+	{"a lock that is saved without its block", "progress",
+		swap("internal/engine/justification.go", "next.valid = block.Valid", "if !BUG { ${0} }")},
+	{"a signature that is saved without the certificate below it", "progress",
+		swap("internal/engine/justification.go", "next.tip = tip", "if !BUG { ${0} }")},
+	{"a later vote that does not stand in for an earlier one", "progress",
+		swap("internal/engine/progress.go", "last := v.furthest()", "${0}; if BUG { last = v.latest(step); return last.Height != 0 && last.Round == round }")},
+}
+
+// seedsOf returns the first so many seeds of bare worlds, or of whole ones.
+func seedsOf(bare bool, count int) (seeds []uint64) {
+	for seed := uint64(1); len(seeds) < count; seed++ {
+		if isBare(seed) == bare {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
-	const variable = "SIMULATION_BUG"
 	var edits []edit
-	for _, p := range plants {
+	for _, p := range slices.Concat(plants, consensusPlants) {
 		dir := path.Dir(p.file)
 		p.new = strings.ReplaceAll(p.new, "BUG", fmt.Sprintf("(plantedBug == %q)", p.name))
 		edits = append(edits, p.edit, edit{
 			file: path.Join(dir, "planted.go"),
-			new:  fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", path.Base(dir), variable),
+			new:  fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)\n", path.Base(dir), bugVariable),
 		})
 	}
 	binary := seededBinary(t, edits...)
 	for _, p := range plants {
-		t.Run(p.name, func(t *testing.T) {
-			caught, tried := false, 0
-			runSeeds(binary, parseSeeds(t, plantedSeeds), []string{variable + "=" + p.name}, func(r report) bool {
-				if tried++; r.Failure != "" && strings.HasPrefix(r.Failure, p.caught) {
-					caught = true
-					t.Logf("after %d seeds, seed %d: %.200s", tried, r.Seed, r.Failure)
-				}
-				return !caught
-			})
-			if !caught {
-				t.Errorf("none of the seeds %s fails with %q", plantedSeeds, p.caught)
-			}
-		})
+		t.Run(p.name, func(t *testing.T) { p.hunt(t, binary, seedsOf(false, wholeSeeds)) })
 	}
+	for _, p := range slices.CompactFunc(slices.Clone(consensusPlants), func(a, b plant) bool { return a.name == b.name }) {
+		t.Run(p.name, func(t *testing.T) { p.hunt(t, binary, seedsOf(true, bareSeeds)) })
+	}
+}
+
+func (p plant) hunt(t *testing.T, binary string, seeds []uint64) {
+	var caught []uint64
+	tried := 0
+	runSeeds(binary, seeds, []string{bugVariable + "=" + p.name}, func(r report) bool {
+		if tried++; r.Failure != "" && strings.HasPrefix(r.Failure, p.caught) {
+			caught = append(caught, r.Seed)
+			t.Logf("after %d seeds, seed %d: %.600s", tried, r.Seed, r.Failure)
+		}
+		return len(caught) < *catchesFlag
+	})
+	if len(caught) == 0 {
+		t.Fatalf("none of %d seeds fails with %q", tried, p.caught)
+	}
+	runSeeds(binary, caught, nil, func(r report) bool {
+		if r.Failure != "" {
+			t.Errorf("seed %d fails without the bug too: %s", r.Seed, r.Failure)
+		}
+		return true
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,12 +99,29 @@ func constant(file, name, value string) edit {
 	return edit{file, `(?m)^((?:const |\t)` + name + ` +=).*$`, "${1} " + value}
 }
 
-var seededBuild = edit{file: "internal/simulation/overlay_test.go", new: `package simulation
+// seededBuild ties this package to the seeded runtime, and engines to [genuine].
+var seededBuild = []edit{
+	{file: "internal/simulation/overlay_test.go", new: `package simulation
 
-import "runtime"
+import (
+	"runtime"
 
-func init() { seedRuntime = runtime.SeedScheduler }
-`}
+	"tidewater.example/megablock/internal/engine"
+)
+
+func init() {
+	seedRuntime = runtime.SeedScheduler
+	engine.IsGenuine = func(public, message, signature []byte) bool {
+		return genuine[signedMessage{string(public), string(message), string(signature)}]
+	}
+}
+`},
+	{file: "internal/engine/genuine.go", new: `package engine
+
+var IsGenuine func(public, message, signature []byte) bool
+`},
+	swap("internal/engine/key.go", "!k.PubKey.VerifySignature(message, signature)", "!IsGenuine(k.Bytes(), message, signature) && ${0}"),
+}
 
 // seededBinary returns the path of a seeded build of these tests, with further
 // edits to the module. No file on disk is changed.
@@ -119,7 +137,7 @@ func seededBinary(t *testing.T, edits ...edit) string {
 	library := filepath.Join(strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOROOT").Output()))), "src")
 	for root, edits := range map[string][]edit{
 		library:                         runtimeEdits,
-		must.Get(filepath.Abs("../..")): append(append(edits, scaleEdits...), seededBuild),
+		must.Get(filepath.Abs("../..")): slices.Concat(edits, scaleEdits, seededBuild),
 	} {
 		for _, e := range edits {
 			if err := e.apply(root, sources); err != nil {
@@ -144,6 +162,11 @@ func seededBinary(t *testing.T, edits ...edit) string {
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("the seeded build failed: %v\n%s", err, output)
+	}
+	if *keepFlag != "" {
+		if err := os.WriteFile(*keepFlag, must.Get(os.ReadFile(binary)), 0o755); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return binary
 }

@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	seedsFlag = flag.String("seeds", "1-100", "a seed, or a `range` of them")
+	seedsFlag = flag.String("seeds", "1-400", "a seed, or a `range` of them")
 	storyFlag = flag.Bool("story", false, "print every event, and the nodes' logs")
 	keepFlag  = flag.String("keep", "", "copy the seeded binary to this `path`")
 )
@@ -35,7 +35,7 @@ const (
 	reportPrefix   = "report: "
 	// workerSeeds is the most seeds that one process is given.
 	workerSeeds = 100
-	// seedTimeout is when a seed, which takes a tenth of a second, is taken to spin.
+	// seedTimeout is when a seed, which takes a fraction of a second, is taken to spin.
 	seedTimeout = 2 * time.Minute
 	// maxFailures ends a range early.
 	maxFailures = 20
@@ -51,11 +51,6 @@ type report struct {
 
 func TestSeeds(t *testing.T) {
 	binary := seededBinary(t)
-	if *keepFlag != "" {
-		if err := os.WriteFile(*keepFlag, must.Get(os.ReadFile(binary)), 0o755); err != nil {
-			t.Fatal(err)
-		}
-	}
 	seeds := parseSeeds(t, *seedsFlag)
 	passed, failed, counts := 0, 0, map[string]int{}
 	runSeeds(binary, seeds, nil, func(r report) bool {

@@ -1,13 +1,17 @@
 package simulation
 
-import "time"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // storm strikes with one fault after another. Each seed has its own few kinds,
 // since a mix of all would keep the chain from getting anywhere.
 func (w *world) storm() {
 	all := []func(*node){
 		w.crash, w.blackout, w.failDisk, w.slowDisk, w.wipe,
-		w.partition, w.isolate, w.degradeLinks,
+		w.restart, w.loseEngineDir, w.partition, w.isolate, w.degradeLinks, w.meddle,
 		w.stallApplication, w.stallEverywhere, w.crashApplication, w.corruptApplication, w.corruptWidely,
 	}
 	kinds := make([]func(*node), 1+w.IntN(6))
@@ -26,13 +30,19 @@ func (w *world) storm() {
 	}
 }
 
-// heal ends every fault but the adversaries.
+// heal ends every fault but the adversaries, who may stop meddling with consensus.
 func (w *world) heal() {
 	w.calm = true
 	w.tell("all heals")
 	w.network.mend()
+	if !w.oneIn(3) {
+		w.tell("the adversaries fall silent")
+		w.byzantine.fallSilent()
+	}
+	w.scheduler.end()
 	for _, n := range w.nodes {
-		n.syncTime, n.failSync = usualSyncTime, false
+		n.syncTime, n.failLog, n.failEngine = usualSyncTime, false, false
+		n.workTime, n.unready, n.doubting = usualWorkTime, false, false
 		for _, p := range n.processes {
 			p.mend()
 		}
@@ -46,7 +56,29 @@ func (w *world) strike(fault string, whom any) {
 }
 
 // later undoes a fault after a while.
-func (w *world) later(undo func()) { time.AfterFunc(w.upTo(4*time.Second), undo) }
+func (w *world) later(undo func()) {
+	limit := 4 * time.Second
+	if w.bare && w.oneIn(2) { // its storms are short
+		limit = 200 * ms
+	}
+	time.AfterFunc(w.upTo(limit), undo)
+}
+
+// restart stops a node cleanly, and starts it as soon as it has ended.
+func (w *world) restart(n *node) {
+	if !n.alive() {
+		return
+	}
+	w.strike("clean restart", n)
+	l := n.life
+	n.halt()
+	n.stopping = true
+	go func() {
+		if <-l.ended; n.life == l {
+			n.start()
+		}
+	}()
+}
 
 func (w *world) crash(n *node) {
 	if w.oneIn(2) {
@@ -78,7 +110,11 @@ func (w *world) blackout(*node) {
 
 func (w *world) failDisk(n *node) {
 	w.strike("failed sync", n)
-	n.failSync = true
+	if w.bare || w.oneIn(3) {
+		n.failEngine = true
+	} else {
+		n.failLog = true
+	}
 }
 
 func (w *world) slowDisk(n *node) {
@@ -99,8 +135,90 @@ func (w *world) wipe(*node) {
 		default:
 			w.strike("node wiped", n)
 			n.wipe()
+			if !w.oneIn(4) {
+				n.forget()
+			}
 			w.later(n.start)
 		}
+	}
+}
+
+func (w *world) loseEngineDir(n *node) {
+	w.strike("engine's directory lost", n)
+	n.kill()
+	replaceDir(n.engineDisk, vfs.NewMem(), engineDir)
+	w.later(n.start)
+}
+
+func (w *world) restoreEngineDir(n *node) {
+	w.strike("old engine's directory", n)
+	n.kill()
+	replaceDir(n.engineDisk, n.backup, engineDir)
+	w.later(n.start)
+}
+
+// mayForget reports whether a validator can lose its record. The operators' recovery
+// needs over a third of the power honest and whole.
+func (w *world) mayForget(n *node) bool {
+	others := w.power(func(other *node) bool { return other != n && other.honest() && !other.forgetful })
+	return w.unattended || 3*others > w.genesis.TotalPower()
+}
+
+// loseRecord takes a validator's record, and mostly all else.
+func (w *world) loseRecord(n *node) {
+	if !w.mayForget(n) {
+		return
+	}
+	w.strike("record lost", n)
+	if !w.oneIn(4) {
+		n.wipe()
+	}
+	n.forget()
+	w.later(n.start)
+}
+
+// restoreDisk puts back an old copy of the fragile node's whole disk. Nothing may
+// show that, so the node counts toward the faulty third from then on.
+func (w *world) restoreDisk(*node) {
+	for _, n := range w.nodes {
+		if n.fragile && w.mayForget(n) {
+			w.strike("old disk", n)
+			n.kill()
+			n.engineDisk, n.rolledBack = n.backup.CrashClone(noLoss(w.dice)), n.power > 0
+			w.later(n.start)
+		}
+	}
+}
+
+// recoverEarly is an operator who does not wait for the storm to end.
+func (w *world) recoverEarly(*node) {
+	gone := pick(w.dice, nil, w.faulty())
+	for _, n := range w.validators() {
+		if n.forgetful && !w.unattended && w.oneIn(2) && !n.isWhole() {
+			w.recover(n, gone)
+		}
+	}
+}
+
+// meddle hands consensus among whole nodes to the adversaries for a while.
+func (w *world) meddle(*node) {
+	w.strike("meddling with consensus", "all")
+	w.scheduler.redraw([]func(*node){w.crash, w.restart})
+	w.byzantine.redraw()
+	w.later(w.scheduler.end)
+}
+
+// troubleChain makes a bareChain slow, unready or doubtful until the calm.
+func (w *world) troubleChain(n *node) {
+	w.strike("troubled chain", n)
+	switch w.IntN(3) {
+	case 0:
+		n.workTime = 2 * time.Second
+	case 1:
+		n.unready = true
+		w.later(func() { n.unready = false })
+	default:
+		n.doubting = true
 	}
 }
 

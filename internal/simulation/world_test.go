@@ -18,8 +18,13 @@ import (
 
 const ms = time.Millisecond
 
-// A world is one run: a storm of faults under traffic, then a calm in which only
-// the adversaries go on, and the network must recover.
+// wholeEvery makes every eighth seed one of whole nodes.
+const wholeEvery = 8
+
+func isBare(seed uint64) bool { return seed%wholeEvery != 0 }
+
+// A world is one run: a storm of faults, then a calm in which only the adversaries
+// go on, and the network must recover.
 type world struct {
 	dice
 	seed  uint64
@@ -30,11 +35,16 @@ type world struct {
 
 	genesis *genesis.Genesis
 	nodes   []*node // the validators, then any follower
+	bare    bool    // nodes are engines alone, with no transactions and no applications
 	pruning bool    // nodes keep little history, and use snapshots
 	calm    bool
+	// unattended says that any number of records may be lost, and that no operator recovers one.
+	unattended bool
 
 	network   *network
-	consensus *consensus
+	scheduler *scheduler
+	byzantine *byzantine
+	auditor   *auditor
 	oracle    *oracle
 	clients   *clients
 
@@ -45,9 +55,10 @@ type world struct {
 
 func newWorld(seed uint64, dir string) *world {
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, 0))}, seed: seed, dir: dir, began: time.Now(),
+		dice: dice{rand.New(rand.NewPCG(seed, 0))}, seed: seed, dir: dir, began: time.Now(), bare: isBare(seed),
 		history: fnv.New64a(), counts: map[string]int{},
 	}
+	genuine = map[signedMessage]bool{}
 	w.ctx, w.end = context.WithCancel(context.Background())
 	w.genesis = &genesis.Genesis{
 		Network: "simulation", Time: w.began, Validators: certificatetest.Validators(w.drawPowers()...),
@@ -55,20 +66,28 @@ func newWorld(seed uint64, dir string) *world {
 		Window:        pick[format.Height](w.dice, 6, 10, 20), Quarantine: w.oneIn(4),
 		Applications: vaultGenesis(2+w.IntN(3), w.oneIn(4)),
 	}
-	if w.pruning = w.oneIn(4); w.pruning { // short heights, so that an absence outlasts the history
+	if w.bare {
+		w.genesis.BlockInterval.Duration, w.genesis.Applications = pick(w.dice, 50*ms, 250*ms), nil
+		w.unattended = w.oneIn(5)
+	} else if w.pruning = w.oneIn(4); w.pruning { // short heights, so that an absence outlasts the history
 		w.genesis.BlockInterval.Duration, w.genesis.Window = 100*ms, 6
 	}
 	for i := range len(w.genesis.Validators) + pick(w.dice, 0, 0, 0, 1) {
 		w.nodes = append(w.nodes, newNode(w, mesh.Peer(i)))
 	}
-	w.network, w.consensus, w.oracle, w.clients = newNetwork(w), &consensus{world: w}, newOracle(w), newClients(w)
+	w.network, w.scheduler = newNetwork(w), newScheduler(w)
+	w.auditor, w.oracle, w.clients = newAuditor(w), newOracle(w), newClients(w)
 	w.tell("interval %v, window %d, quarantine %t, pruning %t, applications %+v",
 		w.genesis.BlockInterval, w.genesis.Window, w.genesis.Quarantine, w.pruning, w.genesis.Applications)
 	w.cast()
+	w.byzantine = newByzantine(w)
 	return w
 }
 
 func (w *world) drawPowers() []int64 {
+	if w.bare && w.oneIn(2) { // the smallest network with an adversary, where coincidences are likeliest
+		return []int64{1, 1, 1, 1}
+	}
 	switch w.IntN(20) {
 	case 0: // enough validators for hand-offs between lanes
 		return slices.Repeat([]int64{1}, 8)
@@ -87,15 +106,15 @@ func (w *world) drawPowers() []int64 {
 // cast shares out the faulty third among adversaries and a node that loses its data.
 func (w *world) cast() {
 	room, vices := w.genesis.TotalPower()-w.quorum(), drawVices(w.dice)
-	if w.oneIn(4) {
-		vices = 0
+	hostile, fragile := !w.oneIn(4), false
+	if w.bare {
+		hostile, vices = !w.oneIn(8), 0
 	}
-	fragile := false
 	for _, i := range w.Perm(len(w.nodes)) {
 		n := w.nodes[i]
 		switch {
 		case n.power > room:
-		case vices != 0 && n.power > 0:
+		case hostile && n.power > 0:
 			n.adversary, room = &adversary{node: n, vices: vices}, room-n.power
 		case !fragile:
 			n.fragile, fragile, room = true, true, room-n.power
@@ -103,6 +122,9 @@ func (w *world) cast() {
 		w.tell("%v has power %d; adversary %v, fragile %t", n, n.power, n.adversary, n.fragile)
 	}
 }
+
+// faulty returns the validators that count toward the faulty third.
+func (w *world) faulty() []*node { return slices.DeleteFunc(slices.Clone(w.nodes), (*node).honest) }
 
 // quorum does not ask the genesis, which is under test.
 func (w *world) quorum() int64 { return w.power(func(*node) bool { return true })*2/3 + 1 }
@@ -121,18 +143,13 @@ func (w *world) validators() []*node { return w.nodes[:len(w.genesis.Validators)
 func (w *world) run() report {
 	for _, n := range w.nodes {
 		n.start()
-		if n.adversary != nil {
-			go n.adversary.run()
-		}
 	}
-	go w.consensus.run()
-	go w.clients.write()
-	go w.clients.read()
-	w.storm()
-	w.heal()
-	deadline := time.Now().Add(recoveryTime)
-	w.clients.demandProgress(deadline)
-	w.oracle.audit(deadline)
+	go w.byzantine.run()
+	if w.bare {
+		w.runBare()
+	} else {
+		w.runWhole()
+	}
 
 	r := report{Seed: w.seed, History: fmt.Sprintf("%016x", w.history.Sum64()), Failure: w.failure, Counts: w.counts}
 	w.end()
@@ -143,12 +160,30 @@ func (w *world) run() report {
 	return r
 }
 
+func (w *world) runWhole() {
+	for _, n := range w.byzantine.members {
+		go n.adversary.run()
+	}
+	go w.clients.write()
+	go w.clients.read()
+	w.storm()
+	w.heal()
+	deadline := time.Now().Add(recoveryTime)
+	w.clients.demandProgress(deadline)
+	w.oracle.audit(deadline)
+}
+
 // fail ends the run. A failure starts with the promise that is broken.
 func (w *world) fail(text string, args ...any) {
+	w.complain(text, args...)
+	w.end()
+}
+
+// complain fails the run, but lets it go on to show whether worse follows.
+func (w *world) complain(text string, args ...any) {
 	if w.ctx.Err() == nil {
 		w.failure = fmt.Sprintf("%s (at %v)", fmt.Sprintf(text, args...), time.Since(w.began))
 		w.tell("FAILURE: %s", w.failure)
-		w.end()
 	}
 }
 
@@ -208,3 +243,12 @@ func (d dice) upTo(limit time.Duration) time.Duration {
 }
 
 func pick[T any](d dice, among ...T) T { return among[d.IntN(len(among))] }
+
+// some draws one to three things, perhaps the same. A run that does a few things
+// often gets further than one that does everything now and then.
+func some[T any](d dice, among ...T) (drawn []T) {
+	for range 1 + d.IntN(3) {
+		drawn = append(drawn, pick(d, among...))
+	}
+	return drawn
+}

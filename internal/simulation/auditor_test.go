@@ -1,0 +1,227 @@
+package simulation
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/signer"
+)
+
+// The auditor sees every signature that leaves a validator, whether or not it
+// arrives anywhere. It checks that:
+//
+//   - no honest key signs two statements for one position, or proposes out of turn;
+//   - at each height there is at most one block for which a certificate could be
+//     assembled, if the adversaries signed whatever is missing;
+//   - no node holds a certificate for anything else.
+type auditor struct {
+	*world
+	heights  map[format.Height]*signatures
+	decided  format.Height // the highest for which a quorum has signed
+	frontier wire.Turn     // the furthest in which an honest validator has signed
+}
+
+// signatures are all that has been signed at one height.
+type signatures struct {
+	blocks    []*block
+	proposals []*wire.Proposal
+	byVoter   map[signer.Position][]wire.Vote // proposers' statements too
+	rounds    []int                           // in which honest validators have signed, as they began to
+	honest    int                             // how many of the signatures are theirs
+
+	// certifiable is an honest precommit that the adversaries could make part of a certificate.
+	certifiable *signer.Statement
+}
+
+// A block is the content of a proposal.
+type block struct {
+	id      signer.Block
+	content []byte
+	*types.Block
+}
+
+func (b *block) manifest() []byte { return b.Txs[0] }
+
+func nameOf(id signer.Block) string {
+	if id.IsNil() {
+		return "nil"
+	}
+	return fmt.Sprintf("%.6s", id.Hash)
+}
+
+func newAuditor(w *world) *auditor {
+	return &auditor{world: w, heights: map[format.Height]*signatures{}, frontier: wire.Turn{Height: 1}}
+}
+
+func (a *auditor) at(height format.Height) *signatures {
+	if a.heights[height] == nil {
+		a.heights[height] = &signatures{byVoter: map[signer.Position][]wire.Vote{}}
+	}
+	return a.heights[height]
+}
+
+func (s *signatures) block(id signer.Block) *block {
+	if i := slices.IndexFunc(s.blocks, func(b *block) bool { return b.id == id }); i >= 0 {
+		return s.blocks[i]
+	}
+	return nil
+}
+
+// votes returns those for a block at a position, at most one of each validator.
+func (a *auditor) votes(at signer.Position, id signer.Block) (votes []wire.Vote) {
+	for _, v := range a.at(at.Height).byVoter[at] {
+		if v.Block == id && !hasVoted(votes, v.Validator) {
+			votes = append(votes, v)
+		}
+	}
+	slices.SortFunc(votes, func(a, b wire.Vote) int { return a.Validator - b.Validator })
+	return votes
+}
+
+// voteOf returns a validator's first vote at a position.
+func (a *auditor) voteOf(n *node, at signer.Position) (_ wire.Vote, voted bool) {
+	for _, v := range a.at(at.Height).byVoter[at] {
+		if v.Validator == int(n.peer) {
+			return v, true
+		}
+	}
+	return wire.Vote{}, false
+}
+
+func hasVoted(votes []wire.Vote, validator int) bool {
+	return slices.ContainsFunc(votes, func(v wire.Vote) bool { return v.Validator == validator })
+}
+
+// couldBeQuorum reports whether votes would be a quorum with those of all adversaries.
+func (a *auditor) couldBeQuorum(votes []wire.Vote) bool {
+	return a.power(func(n *node) bool { return n.adversary != nil || hasVoted(votes, int(n.peer)) }) >= a.quorum()
+}
+
+// proposer returns whose turn it is. The adversaries must know that further ahead
+// than an engine will say, so this repeats the engine's order.
+func (a *auditor) proposer(turn wire.Turn) *node {
+	angle := uint64(turn.Height)*0x61c8864680b583eb + uint64(turn.Round)*0x6a09e667f3bcc909
+	point, _ := bits.Mul64(angle, uint64(a.genesis.TotalPower()))
+	for _, n := range a.validators() {
+		if point < uint64(n.power) {
+			return n
+		}
+		point -= uint64(n.power)
+	}
+	panic("a point beyond the total power")
+}
+
+func turnOf(s signer.Statement) wire.Turn { return wire.Turn{Height: s.Height, Round: s.Round} }
+
+// overhear is told of each message that a validator sends.
+func (a *auditor) overhear(from *node, topic mesh.Topic, message []byte) {
+	switch topic {
+	case wire.VoteTopic:
+		a.record(from, must.Get(wire.ParseVote(message)))
+	case wire.ProposalTopic:
+		a.recordProposal(from, must.Get(wire.ParseProposal(message)))
+	}
+}
+
+func (a *auditor) recordProposal(from *node, p *wire.Proposal) {
+	height := a.at(p.Height)
+	if slices.ContainsFunc(height.proposals, func(known *wire.Proposal) bool { return known.Statement == p.Statement }) {
+		return
+	}
+	if a.proposer(turnOf(p.Statement)) != from {
+		a.fail("protocol: %v signs the %v out of turn", from, p.Position)
+	}
+	height.proposals = append(height.proposals, p)
+	if height.block(p.Block) == nil {
+		var message cmtproto.Block
+		if err := message.Unmarshal(p.Content); err != nil {
+			panic(err)
+		}
+		height.blocks = append(height.blocks, &block{p.Block, p.Content, must.Get(types.BlockFromProto(&message))})
+	}
+	a.record(from, p.Statement)
+}
+
+func (a *auditor) record(from *node, s signer.Statement) {
+	height, vote := a.at(s.Height), wire.Vote{Validator: int(from.peer), Statement: s}
+	others := height.byVoter[s.Position]
+	if slices.Contains(others, vote) {
+		return
+	}
+	height.byVoter[s.Position] = append(others, vote)
+	if *storyFlag {
+		a.tell("%v signs a %v for %s", from, s.Position, nameOf(s.Block))
+	}
+	if from.honest() && hasVoted(others, vote.Validator) {
+		a.fail("double signature: %v signs a second %v", from, s.Position)
+	}
+	if s.Step == signer.Precommit && !s.Block.IsNil() {
+		a.checkPrecommit(s)
+	}
+	if from.adversary != nil {
+		return
+	}
+	from.life.checkSignature(s)
+	height.honest++
+	if !slices.Contains(height.rounds, s.Round) {
+		height.rounds = append(height.rounds, s.Round)
+	}
+	if s.After(signer.Position{Height: a.frontier.Height, Round: a.frontier.Round, Step: signer.Precommit}) {
+		a.frontier = turnOf(s)
+		a.count("rounds")
+	}
+	a.scheduler.react(from, s)
+	a.byzantine.react(s)
+}
+
+func (a *auditor) checkPrecommit(s signer.Statement) {
+	height, votes := a.at(s.Height), a.votes(s.Position, s.Block)
+	if !a.couldBeQuorum(votes) {
+		return
+	}
+	if first := height.certifiable; first == nil {
+		height.certifiable = &s
+	} else if first.Block != s.Block {
+		a.fail("agreement: at height %d there can be a certificate for %s in round %d, and for %s in round %d",
+			s.Height, nameOf(first.Block), first.Round, nameOf(s.Block), s.Round)
+	}
+	if s.Height > a.decided && a.power(func(n *node) bool { return hasVoted(votes, int(n.peer)) }) >= a.quorum() {
+		a.decide(s)
+	}
+}
+
+func (a *auditor) decide(s signer.Statement) {
+	b := a.at(s.Height).block(s.Block)
+	if b == nil || s.Height != a.decided+1 {
+		a.fail("agreement: after height %d, a quorum has signed a %v for %s", a.decided, s.Position, nameOf(s.Block))
+		return
+	}
+	a.decided = s.Height
+	a.tell("DECIDED height %d in round %d: %s", s.Height, s.Round, nameOf(s.Block))
+	if a.proposer(turnOf(s)).adversary != nil {
+		a.count("heights decided in an adversary's round")
+	}
+	if a.bare && isFlawed(b.manifest()) {
+		a.fail("validity: height %d is decided for a manifest that every honest validator refuses", s.Height)
+	} else if !a.bare {
+		a.oracle.decide(a.oracle.judge(b.manifest()))
+	}
+	a.byzantine.propose(wire.Turn{Height: s.Height + 1})
+}
+
+// checkCertificate is told of each certificate that an engine yields.
+func (a *auditor) checkCertificate(n *node, c *certificate.Certificate) {
+	height := a.at(c.Height)
+	if c.Height > a.decided || !slices.Equal(height.block(height.certifiable.Block).manifest(), c.Manifest.Encode()) {
+		a.fail("agreement: %v holds a certificate of height %d that no quorum has signed", n, c.Height)
+	}
+}

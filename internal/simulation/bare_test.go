@@ -1,0 +1,233 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/signer"
+)
+
+const (
+	// storms is how many a bare world has. A dead end shows only in a calm, so there
+	// are many short storms rather than one long one, which might undo its own work.
+	storms = 3
+
+	// The bounds on progress in a calm. Once validators that are honest and whole and
+	// have more than two thirds of the power are voting, a height is decided within
+	// so many further turns of such validators to propose: turnsAlone if the adversaries
+	// are silent, and otherwise turnsOpposed.
+	turnsAlone, turnsOpposed = 12, 24
+	// stepTime bounds the time between honest signatures: the engine's longest waits for
+	// precommits and then for a proposal, and some repair.
+	stepTime = 45 * time.Second
+	// startTime bounds the wait for those validators to vote, and for any node to catch up.
+	startTime = 30 * time.Second
+)
+
+// runBare alternates storms and calms.
+func (w *world) runBare() {
+	all := []func(*node){
+		w.crash, w.crash, w.restart, w.blackout, w.failDisk, w.slowDisk,
+		w.loseEngineDir, w.restoreEngineDir, w.loseRecord, w.restoreDisk, w.recoverEarly,
+		w.partition, w.isolate, w.degradeLinks, w.scheduler.detain, w.troubleChain,
+	}
+	faults, shuns := some(w.dice, all...), w.oneIn(3)
+	if w.oneIn(3) {
+		faults = append(faults, w.loseRecord)
+	}
+	for range storms {
+		w.calm = false
+		for range 1 + w.IntN(3) {
+			if shuns {
+				w.scheduler.shun()
+			}
+			w.phase(faults)
+		}
+		w.heal()
+		if w.unattended && w.power((*node).isHonestAndWhole) < w.quorum() {
+			return
+		}
+		w.demandConsensus()
+	}
+}
+
+// phase draws what the adversaries and the network do, and lets a few rounds pass.
+func (w *world) phase(faults []func(*node)) {
+	w.tell("a phase begins")
+	if w.oneIn(2) {
+		w.network.mend()
+	}
+	w.scheduler.redraw(faults)
+	w.byzantine.redraw()
+	victims := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.adversary != nil })
+	if w.oneIn(2) {
+		pick(w.dice, victims...).backUp()
+	}
+	for range w.IntN(3) {
+		pick(w.dice, faults...)(pick(w.dice, victims...))
+	}
+	leak, patience := pick(w.dice, 10, 50, 1000), w.upTo(5*time.Second)
+	for range 1 + w.IntN(5) {
+		turn, deadline := w.auditor.frontier, time.Now().Add(patience)
+		for turn == w.auditor.frontier {
+			if !sleep(w.ctx, w.upTo(100*ms)) || time.Now().After(deadline) {
+				return
+			}
+			if w.oneIn(leak) {
+				w.scheduler.release(pick(w.dice, victims...))
+			}
+		}
+	}
+}
+
+// demandConsensus sees that the next height or two are decided within the bounds,
+// and that every honest node learns of it and knows that it is current.
+func (w *world) demandConsensus() {
+	w.awaitQuorum()
+	bound := turnsOpposed
+	if w.byzantine.offers == nil {
+		bound = turnsAlone
+	}
+	target := w.auditor.decided + pick[format.Height](w.dice, 1, 1, 2)
+	for height := w.auditor.decided + 1; height <= target; height++ {
+		w.demandDecision(height, bound)
+	}
+	for _, n := range w.nodes {
+		current := func() bool {
+			if !n.running() {
+				return false
+			}
+			_, known := n.life.engine.Current()
+			return known && n.life.engine.Newest() >= target
+		}
+		if n.honest() && !w.await(time.Now().Add(startTime), current) {
+			w.fail("progress: %v is not current at height %d: %s", n, target, w.describe())
+		}
+	}
+}
+
+// awaitQuorum waits until honest validators with a quorum of the power would vote.
+// It plays the operators if too many of them have lost their records.
+func (w *world) awaitQuorum() {
+	voting := func() bool {
+		return w.power(func(n *node) bool { return n.honest() && n.running() && n.life.engine.Status().Voting }) >= w.quorum()
+	}
+	// At first the operators may hope for answers from the adversaries.
+	for _, gone := range [][]*node{pick(w.dice, nil, w.byzantine.members), w.faulty()} {
+		if w.await(time.Now().Add(w.upTo(2*time.Second)), voting) {
+			return
+		}
+		if w.power((*node).isHonestAndWhole) < w.quorum() {
+			for _, n := range w.validators() {
+				if n.adversary == nil && !n.isWhole() {
+					w.recover(n, gone)
+				}
+			}
+		}
+	}
+	if w.await(time.Now().Add(startTime), voting) {
+		return
+	}
+	// A liar can send a recovering key to a round that the others would take days to reach.
+	// They skip to it only once over a third of the power is there, so more are recovered.
+	recovering := func(n *node) bool { return n.honest() && n.power > 0 && n.record().Recovering }
+	if w.power(recovering) == 0 {
+		w.fail("progress: no quorum of honest validators votes: %s", w.describe())
+		return
+	}
+	for _, n := range w.validators() {
+		if n.honest() && !recovering(n) && 3*w.power(recovering) <= w.genesis.TotalPower() {
+			w.count("operators' recoveries of a record that was whole")
+			n.forgetful, n.forgotten = true, n.lastSigned
+			w.recover(n, w.faulty())
+		}
+	}
+	// Each recovery moves the others on by two rounds, of two votes each.
+	if !w.await(time.Now().Add(4*time.Duration(len(w.nodes))*stepTime), voting) {
+		w.fail("progress: no quorum of honest validators votes after the recoveries: %s", w.describe())
+	}
+}
+
+// demandDecision counts the rounds that begin from now on, and fail although their
+// proposer is honest and whole.
+func (w *world) demandDecision(height format.Height, bound int) {
+	signed := w.auditor.at(height)
+	next, failed := len(signed.rounds), 0
+	for w.ctx.Err() == nil && w.auditor.decided < height {
+		before := signed.honest
+		if !w.await(time.Now().Add(stepTime), func() bool { return w.auditor.decided >= height || signed.honest > before }) {
+			w.fail("progress: no honest validator signs at height %d: %s", height, w.describe())
+		}
+		for ; next+1 < len(signed.rounds); next++ {
+			if n := w.auditor.proposer(wire.Turn{Height: height, Round: signed.rounds[next]}); n.honest() && (!n.forgetful || n.isWhole()) {
+				failed++
+			}
+		}
+		if failed >= bound {
+			w.fail("progress: %d honest turns have failed at height %d: %s", failed, height, w.describe())
+		}
+	}
+	if failed > 0 {
+		w.count(fmt.Sprintf("heights in a calm at which honest turns failed: %2d of at most %d", failed, bound-1))
+	}
+}
+
+// isWhole reports whether a validator's record lets it vote at the open height.
+func (n *node) isWhole() bool {
+	if n.power == 0 {
+		return false
+	}
+	record := n.record()
+	whole := !record.Lost && !record.Recovering && record.Abstain <= n.newest()
+	if !whole && !n.forgetful && n.honest() {
+		n.fail("recovery: %v has given up a record that was intact: %+v", n, record)
+	}
+	return whole
+}
+
+func (n *node) isHonestAndWhole() bool { return n.honest() && n.isWhole() }
+
+// newest returns the highest height whose certificate an honest validator holds.
+func (w *world) newest() (height format.Height) {
+	for _, n := range w.validators() {
+		if n.honest() && n.running() {
+			height = max(height, n.life.engine.Newest())
+		}
+	}
+	return height
+}
+
+// recover is the operator's command.
+func (w *world) recover(n *node, gone []*node) {
+	var indices []int
+	for _, other := range gone {
+		if other != n {
+			indices = append(indices, int(other.peer))
+		}
+	}
+	w.count("operators' recoveries")
+	w.tell("the operator recovers %v, without %v", n, gone)
+	n.kill()
+	if err := signer.Recover(n.engineDisk, signerDir, indices); err != nil {
+		w.fail("recovery: %v: %v", n, err)
+	}
+	n.start()
+}
+
+// describe says where the validators stand, for a failure.
+func (w *world) describe() (text string) {
+	for _, n := range w.nodes {
+		if n.running() && n.adversary == nil {
+			status := n.life.engine.Status()
+			text += fmt.Sprintf("\n%v is at height %d, round %d", n, status.Height, status.Round)
+			if n.power > 0 {
+				lock := n.record().Lock
+				text += fmt.Sprintf(", last locked on %s by its %v. %s", nameOf(lock.Block), lock.Position, status.Reason)
+			}
+		}
+	}
+	return text
+}

@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/signer"
+)
+
+const engineDir, signerDir = "engine", "signer"
+
+var errNoProposal = errors.New("there is no proposal, on purpose")
+
+// A key is a consensus key whose signatures no engine of its world need check. That
+// saves over a quarter of a bare world's time. Any other signature is checked as ever.
+type key struct{ ed25519.PrivateKey }
+
+// genuine holds all that the keys of this world have signed.
+var genuine map[signedMessage]bool
+
+type signedMessage struct{ public, message, signature string }
+
+func (k key) sign(message []byte) []byte {
+	signature := ed25519.Sign(k.PrivateKey, message)
+	genuine[signedMessage{string(k.PrivateKey[ed25519.SeedSize:]), string(message), string(signature)}] = true
+	return signature
+}
+
+func (k key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return k.sign(message), nil
+}
+
+func (l *life) openEngine(fs disk, logger *slog.Logger) (*engine.Engine, error) {
+	config := engine.Config{Genesis: l.genesis, FS: fs, Dir: engineDir, Network: l.endpoint, Logger: logger}
+	if l.power > 0 {
+		config.Key, config.SignerDir = l.key, signerDir
+		// A vote may have been saved and never sent. It counts all the same.
+		for _, s := range l.record().Signed[signer.Prevote:] {
+			if s.HasSignature() && l.ctx.Err() == nil {
+				l.auditor.record(l.node, s)
+			}
+		}
+	}
+	return engine.New(config)
+}
+
+// runEngine runs the engine, and shows the auditor what it yields.
+func (l *life) runEngine(chain engine.Chain) {
+	l.launch("consensus", func(ctx context.Context) error { return l.engine.Run(ctx, chain) })
+	if l.adversary == nil {
+		l.tasks.Go(l.auditCertificates)
+		l.tasks.Go(l.auditCurrent)
+	}
+}
+
+func (l *life) auditCertificates() {
+	for height := max(l.engine.Newest(), 1); l.ctx.Err() == nil; height++ {
+		if c, err := l.engine.Await(l.ctx, height); err == nil && l.ctx.Err() == nil {
+			l.auditor.checkCertificate(l.node, c)
+		}
+	}
+}
+
+// auditCurrent sees that a node does not take an old height for the chain's. It may
+// be one short: a quorum can have precommitted a block whose certificate nobody holds yet.
+func (l *life) auditCurrent() {
+	for sleep(l.ctx, 20*ms) {
+		if height, known := l.engine.Current(); known {
+			if height+1 < l.decidedAtStart && !l.rolledBack {
+				l.complain("current: %v started after height %d was decided, and takes %d for current", l.node, l.decidedAtStart, height)
+			}
+			return
+		}
+	}
+}
+
+// checkSignature is told of each new signature of a validator that is no adversary.
+func (l *life) checkSignature(s signer.Statement) {
+	if s.Height > l.forgotten && s.Step == signer.Prevote {
+		l.forgetful = false
+	}
+	// What it had signed before a crash, and not yet sent, may come late.
+	if s.Height+1 < l.decidedAtStart && s.Time >= l.started.UnixNano() && !l.rolledBack {
+		l.complain("current: %v started after height %d was decided, and signs a %v", l.node, l.decidedAtStart, s.Position)
+	}
+	l.lastSigned = max(l.lastSigned, s.Height)
+}
+
+// record returns what the signer would remember after a crash now.
+func (n *node) record() *signer.Record {
+	s := must.Get(signer.Open(n.engineDisk.CrashClone(noLoss(n.dice)), signerDir, nil, nil))
+	defer func() { _ = s.Close() }()
+	return s.Record()
+}
+
+// A judgedChain is an honest node's executor, whose every verdict the oracle checks.
+type judgedChain struct{ *life }
+
+func (c judgedChain) Ready() bool { return c.executor.Ready() }
+
+func (c judgedChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
+	manifest, err := c.executor.Propose(ctx, round)
+	if err == nil && round.Below != (format.Hash{}) {
+		c.count("proposals built early")
+	}
+	return manifest, err
+}
+
+func (c judgedChain) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
+	yes := c.executor.Verify(ctx, round, manifest)
+	if c.ctx.Err() != nil {
+		return yes
+	}
+	c.tell("%v says %t at height %d, round %d", c.node, yes, round.Height, round.Number)
+	if yes {
+		c.oracle.checkVote(c.node, c.oracle.judge(manifest))
+	}
+	return yes
+}
+
+// A bareChain is all that a node has beside its engine in a bare world.
+type bareChain struct{ *life }
+
+func (c bareChain) Ready() bool { return !c.unready }
+
+func (c bareChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
+	if !sleep(ctx, c.upTo(c.workTime)) || c.doubting && c.oneIn(2) {
+		return nil, errNoProposal
+	}
+	return c.newManifest(round.Height, round.Time, false), nil
+}
+
+func (c bareChain) Verify(ctx context.Context, _ engine.Round, manifest []byte) bool {
+	return sleep(ctx, c.upTo(c.workTime)) && !isFlawed(manifest) && (!c.doubting || c.oneIn(2))
+}
+
+// flawMark, as its transcript, makes a manifest of a bare world invalid.
+var flawMark = format.Hash{1}
+
+// newManifest never returns the same twice, so a key that proposes again proposes something else.
+func (w *world) newManifest(height format.Height, time int64, flawed bool) []byte {
+	m := &format.Manifest{Height: height, Time: time, Apps: []format.SubBlock{{Root: vault(w.Uint64()).root()}}}
+	if flawed {
+		m.Transcript = flawMark
+	}
+	m.Root = m.CombinedRoot()
+	return m.Encode()
+}
+
+func isFlawed(manifest []byte) bool {
+	return must.Get(format.ParseManifest(manifest)).Transcript == flawMark
+}
+
+// usualWorkTime is the longest that a call of a healthy bareChain takes.
+const usualWorkTime = 10 * time.Millisecond
