@@ -41,7 +41,7 @@ type Resolver struct {
 	end     int // queue[settled:end] are the window, and have one rank
 	window  int // the size of the next window
 	least   int // the bundles that it has at least
-	lap     int // passes that this lap may take
+	longest int // the most legs of any bundle in this lap
 	passes  int // passes in this lap
 	lapFrom int // what was settled when this lap began
 
@@ -101,6 +101,10 @@ func NewResolver(holdings Holdings, bundles, retries []*Bundle) *Resolver {
 // Done reports whether every bundle is settled or given up.
 func (r *Resolver) Done() bool { return r.settled == len(r.queue) }
 
+// InLap reports whether the next pass goes on with a window, so that to stop now
+// would waste the passes before.
+func (r *Resolver) InLap() bool { return r.settled < r.end && r.passes < r.lap() }
+
 // Retrying reports whether the next pass runs one of the retries. Each runs alone.
 func (r *Resolver) Retrying() bool { return r.queue[r.settled].rank == retried }
 
@@ -142,21 +146,23 @@ func (r *Resolver) Pass() []Call {
 func (r *Resolver) resize() {
 	switch {
 	case r.settled == r.end:
-		if r.passes > 0 && r.passes < r.lap {
+		if r.passes > 0 && r.passes < r.lap() {
 			r.window = min(2*r.window, mostWindow)
 			r.least = min(2*r.least, leastBundles)
 		}
 		r.beginLap(r.queue[r.settled:])
-	case r.passes == r.lap:
+	case r.passes == r.lap():
 		r.window = max(min(cost(r.queue[r.lapFrom:r.settled]), r.window/2), leastWindow)
 		r.beginLap(r.queue[r.settled:r.end])
 	}
 }
 
+func (r *Resolver) lap() int { return max(leastLap, r.longest+lapSlack) }
+
 // beginLap makes a window of the first of the unsettled jobs.
 func (r *Resolver) beginLap(jobs []*job) {
 	r.end, r.lapFrom = r.settled, r.settled
-	r.passes, r.lap = 0, leastLap
+	r.passes, r.longest = 0, 0
 	if r.Retrying() {
 		jobs = jobs[:1]
 	}
@@ -169,7 +175,7 @@ func (r *Resolver) beginLap(jobs []*job) {
 		if j.guess.Purses == nil {
 			j.guess.Entry = format.Entry{Bundle: j.Position, Purses: make([]format.Purse, len(j.Parts))}
 		}
-		r.lap = max(r.lap, len(j.Parts)+lapSlack)
+		r.longest = max(r.longest, len(j.Parts))
 		r.end++
 	}
 }
@@ -177,7 +183,7 @@ func (r *Resolver) beginLap(jobs []*job) {
 // Fit says that there is time for only so many more passes like the last. If the
 // window may need more it is halved, since one that is cut off settles nothing.
 func (r *Resolver) Fit(passes int) {
-	if size := r.end - r.settled; size > 1 && passes < r.lap-r.passes {
+	if size := r.end - r.settled; size > 1 && r.passes+passes <= r.longest {
 		r.shorten(size / 2)
 	}
 }
@@ -205,7 +211,7 @@ func (r *Resolver) Abandon(part format.Part) { r.abandoned = r.abandoned.With(pa
 // ends before the first bundle that did not finish.
 //
 // It reports whether the passes are being wasted: only deferred bundles are left,
-// some have settled, and they have now run up as much again.
+// some have had their turn, and they have now run up as much again.
 func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) (wasted bool) {
 	var overran []*job
 	finished := len(r.dealt)
@@ -238,7 +244,8 @@ func (r *Resolver) Observe(calls []Call, results [][]protocol.Result) (wasted bo
 	}
 	r.giveUp(overran)
 	again := r.deferDebtors(front)
-	return again && r.settled > 0 && r.queue[r.settled-1].rank > retried
+	hadTurn := len(overran) > 0 || r.settled > 0 && r.queue[r.settled-1].rank > retried
+	return again && hadTurn
 }
 
 // firstItems returns the jobs behind an application's first n items of this pass,

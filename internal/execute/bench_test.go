@@ -105,7 +105,7 @@ func (m *market) passes(bundles ...*bundle.Bundle) *passes {
 func (m *market) byPasses(ctx context.Context, bundles []*bundle.Bundle) (format.Transcript, int) {
 	p := m.passes(bundles...)
 	defer p.release()
-	p.resolve(ctx, allowance{total: time.Hour, spare: time.Hour, call: time.Hour})
+	p.resolve(ctx, allowance{usual: time.Hour, spare: time.Hour, call: time.Hour})
 	return p.resolver.Transcript(), p.count
 }
 

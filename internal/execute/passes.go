@@ -13,20 +13,23 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// An allowance is the time that passes may take. They end within total + call + hang.
+// An allowance is the time that passes may take. They end within usual + extra + call.
 type allowance struct {
-	total time.Duration // no pass begins after this
+	usual time.Duration // no window is opened after this
 	spare time.Duration // nor after this, once only those who waste passes are left
+	extra time.Duration // for finishing a window, and for calls that stall or hang
 	call  time.Duration // the budget of each call
-	hang  time.Duration // how long past its budget a call is taken to hang
 }
 
-// proposerAllowance leaves a height its pace whatever the bundles are, and lets it
-// run over only for passes that settle many.
+// proposerAllowance leaves a height its pace whatever chains of bundles wait, and
+// lets it run over only for passes that settle many, or for slow applications.
 func proposerAllowance(interval time.Duration, round int) allowance {
-	total := min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond)
-	// The three calls that get a stalled application deferred leave time for the others.
-	return allowance{total: total, spare: interval / 4, call: total / 5, hang: patience(round, 0)}
+	return allowance{
+		usual: min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond),
+		spare: interval / 4,
+		extra: patience(round, 0),
+		call:  grace,
+	}
 }
 
 // A branch is a line of versions outside the session's tree, which nobody commits.
@@ -55,33 +58,38 @@ func newPasses(height format.Height, time int64, resolver *bundle.Resolver, from
 // resolve runs passes until the resolver is done or the allowance is spent. What has
 // settled by then stands, whichever calls have failed or run out of time.
 func (p *passes) resolve(ctx context.Context, allowed allowance) {
-	ctx, cancel := context.WithTimeout(ctx, allowed.total+allowed.call+allowed.hang)
+	r, start := p.resolver, time.Now()
+	deadline := start.Add(allowed.usual + allowed.extra)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(allowed.call))
 	defer cancel()
-	for spent := time.Duration(0); spent < allowed.total && !p.resolver.Done() && ctx.Err() == nil; {
+	var spent time.Duration // of the usual time
+	for !r.Done() && (spent < allowed.usual || r.InLap()) && time.Now().Before(deadline) && ctx.Err() == nil {
+		retrying := r.Retrying()
 		budget := allowed.call
-		if p.resolver.Retrying() {
-			budget = max(budget, allowed.total-spent)
+		if retrying {
+			budget = allowed.usual
 		}
 		began := time.Now()
-		wasted, failed := p.pass(ctx, budget, allowed.hang)
-		if failed {
-			continue // A process that hangs must not use up the others' time.
-		}
+		wasted, stalled := p.pass(ctx, budget, allowed.extra)
 		took := time.Since(began)
-		spent += took
-		if wasted && spent >= allowed.spare {
+		if wasted && time.Since(start) >= allowed.spare {
 			return
 		}
+		// An application that stalls must not use up the time of the others' bundles.
+		if !stalled || retrying {
+			spent += took
+		}
 		if took > 0 {
-			p.resolver.Fit(int((allowed.total - spent) / took))
+			r.Fit(int(time.Until(deadline) / took))
 		}
 	}
 }
 
-// pass runs one pass. It returns what [bundle.Resolver.Observe] does, and whether a call failed.
-func (p *passes) pass(ctx context.Context, budget, hang time.Duration) (wasted, failed bool) {
+// pass runs one pass. It returns what [bundle.Resolver.Observe] does, and whether
+// some call finished nothing.
+func (p *passes) pass(ctx context.Context, budget, extra time.Duration) (wasted, stalled bool) {
 	// The budget is the application's to keep. The timeout is for one that cannot.
-	ctx, cancel := context.WithTimeout(ctx, budget+hang)
+	ctx, cancel := context.WithTimeout(ctx, budget+extra)
 	defer cancel()
 	calls := p.resolver.Pass()
 	results, errs := make([][]protocol.Result, len(calls)), make([]error, len(calls))
@@ -94,10 +102,10 @@ func (p *passes) pass(ctx context.Context, budget, hang time.Duration) (wasted, 
 	for i, err := range errs {
 		if err != nil {
 			p.resolver.Abandon(calls[i].Part)
-			failed = true
 		}
+		stalled = stalled || len(results[i]) == 0
 	}
-	return p.resolver.Observe(calls, results), failed
+	return p.resolver.Observe(calls, results), stalled
 }
 
 func (p *passes) call(ctx context.Context, call bundle.Call, budget time.Duration) ([]protocol.Result, error) {

@@ -68,8 +68,8 @@ func TestBurstOfSlowLegsSettles(t *testing.T) {
 	}{
 		"of one pass":      {shortInterval, copies(300, work, leg("b", "touch", 0, 0))},
 		"with long blocks": {time.Second, copies(600, work, leg("b", "touch", 0, 0))},
-		"of many passes": {shortInterval, copies(30, slices.Concat(
-			[]format.Leg{leg("mint", "lend", 0, 1)}, slices.Repeat([]format.Leg{work}, 6), []format.Leg{leg("mint", "repay", 0, 0)},
+		"of many passes": {shortInterval, copies(10, slices.Concat(
+			[]format.Leg{leg("mint", "lend", 0, 1)}, slices.Repeat([]format.Leg{work}, 14), []format.Leg{leg("mint", "repay", 0, 0)},
 		)...)},
 		"that each outlast a call": {shortInterval, copies(2, leg("a", "work", 0, 100), leg("b", "touch", 0, 0))},
 	} {
@@ -141,11 +141,22 @@ func TestBusyPayerIsNotTakenForAChain(t *testing.T) {
 	})
 }
 
+// On a machine that is short of CPU a call is slow whatever its size. Smaller
+// windows would only settle less, and the backlog would grow for ever.
+func TestSlowCallsStillSettleWholeWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, 40*time.Millisecond)
+		ids := c.submit(copies(1500, leg("mint", "lend", 0, 1), leg("a", "touch", 0, 0), leg("mint", "repay", 0, 0))...)
+		c.decide(0)
+		c.expectApplied(ids)
+	})
+}
+
 func TestDeadlineBoundsThePasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newTimedCluster(t, shortInterval, 25*time.Millisecond)
+		c := newTimedCluster(t, shortInterval, 40*time.Millisecond)
 		c.submit(chained(slices.Repeat([]string{"a"}, format.MaxLegs-2)...))
-		c.decideWithin(200 * time.Millisecond)
+		c.decideWithin(400 * time.Millisecond)
 	})
 }
 
@@ -158,9 +169,11 @@ func TestApplicationThatStallsInThePassesHoldsUpOnlyItsOwnBundles(t *testing.T) 
 				for payer := range 20 {
 					c.submitAs(keyOf(payer), []format.Leg{leg("a", "sleep", 0, 3), leg("b", "touch", 0, 0)})
 				}
-				ids := c.submit([]format.Leg{leg("b", "lend", 0, 1), leg("c", "touch", 0, 0), leg("b", "repay", 0, 0)})
-				c.decideWithin(400 * time.Millisecond)
-				c.expectApplied(ids)
+				for range 2 { // The second height also retries the legs that overran.
+					ids := c.submit([]format.Leg{leg("b", "lend", 0, 1), leg("c", "touch", 0, 0), leg("b", "repay", 0, 0)})
+					c.decideWithin(325 * time.Millisecond)
+					c.expectApplied(ids)
+				}
 			})
 		})
 	}
