@@ -84,6 +84,11 @@ also in the checker's own tests, on chains made by hand. The skipped fsync is co
 even open again. One missing sync among many would need the power to fail at the right moment, which the stores' own crash
 tests arrange and a trial does not.
 
+That case also found a bug in the checker. When three validators come back with nothing, they start a second chain from the genesis, and the checker
+rightly reports a height committed twice. But it also said that supply was not conserved. It reckons a validator's books from the keys that the model has written,
+and the second chain had written others. So once it has seen a fork, which fails the run, it no longer infers lost money or half a bundle from a
+value that differs from the model's. It still reports the value.
+
 ## Bugs inside the node
 
 Once blocks were short and syncs had left the critical path, we asked the same of single lines, changed in a copy of the source. Each ran once,

@@ -305,7 +305,8 @@ func sameReceipt(a, b format.Receipt) bool {
 
 // auditState compares a validator's newest state with the model's. If it can
 // read every key that was ever written, it also knows the real books: they are
-// the model's, which balance, and the differences.
+// the model's, which balance, and the differences. That fails after a fork, since the
+// other branch wrote keys that the model has never heard of.
 func (c *Checker) auditState(ctx context.Context, v *validator, height format.Height) error {
 	var (
 		keys, probed []model.Key
@@ -347,7 +348,7 @@ func (c *Checker) auditState(ctx context.Context, v *validator, height format.He
 		}
 		r.counts.reads += len(reads)
 	})
-	if all && excess != (model.Amounts{}) {
+	if all && !c.findings.forked.Load() && excess != (model.Amounts{}) {
 		c.findings.violate(record.RuleAtomicity, "supply is not conserved: the books on %s differ from it by %v", v, excess)
 	}
 	return nil

@@ -93,6 +93,7 @@ func (cs *commits) decide(height format.Height, block format.Hash) {
 	if first, known := cs.decided[height]; !known {
 		cs.decided[height] = decision{block, cs.findings.now()}
 	} else if first.block != block {
+		cs.findings.forked.Store(true)
 		cs.findings.violate(record.RuleFinality, "height %d was committed twice: as block %s, and as %s", height, first.block, block)
 	}
 }

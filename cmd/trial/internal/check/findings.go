@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -21,6 +22,10 @@ type findings struct {
 
 type dossier struct {
 	log *slog.Logger
+	// forked is set once a height has been committed twice. A validator may then hold
+	// another branch than the model, so a difference between them says nothing of
+	// where money went.
+	forked atomic.Bool
 
 	mu     sync.Mutex
 	list   record.Findings

@@ -90,7 +90,7 @@ func (r *replay) judgeValue(read reading) (excess model.Amounts) {
 		return excess
 	}
 	r.findings.violate(record.RuleModel, "at height %d, %s from %s is [%s], and in the model [%s]", read.Height, key, read.source, show(read.Value), show(want))
-	if read.bundle != (format.ID{}) {
+	if read.bundle != (format.ID{}) && !r.findings.forked.Load() {
 		if before, err := r.model.Read(key, read.Height-1); err == nil && bytes.Equal(read.Value, before) {
 			r.findings.violate(record.RuleAtomicity, "the bundle %s applied at height %d, and on %s left %s unchanged", read.bundle, read.Height, read.source, key)
 		}
