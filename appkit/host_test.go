@@ -67,7 +67,7 @@ func tallyOptions() Options {
 		Accounts: []Address{{1}},
 		Genesis: &genesis.Genesis{
 			Network: "test", Time: time.Unix(1e9, 0), BlockInterval: genesis.Duration{Duration: time.Second}, Window: 60,
-			Validators:   []genesis.Validator{{Power: 1, ConsensusKey: Address{1}, NodeKey: Address{2}}},
+			Validators:   []genesis.Validator{{Power: 1, ConsensusKey: Address{2}, NodeKey: Address{3}}},
 			Applications: []genesis.Application{{Name: "tally"}, {Name: "other"}},
 		},
 	}

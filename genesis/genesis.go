@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
 	"tidewater.example/megablock/format"
 )
 
@@ -173,12 +175,20 @@ func (g *Genesis) validateValidators() error {
 		if consensusKeys[v.ConsensusKey] || nodeKeys[v.NodeKey] {
 			return fmt.Errorf("validator %d: a key is missing, or belongs to another validator", i)
 		}
+		if hasSmallOrder(v.ConsensusKey) || hasSmallOrder(v.NodeKey) {
+			return fmt.Errorf("validator %d: a key has small order, so anyone could sign for it", i)
+		}
 		if v.Name != "" && names[v.Name] {
 			return fmt.Errorf("validator %d: the name %q is taken", i, v.Name)
 		}
 		total, consensusKeys[v.ConsensusKey], nodeKeys[v.NodeKey], names[v.Name] = total+v.Power, true, true, true
 	}
 	return nil
+}
+
+func hasSmallOrder(key format.Address) bool {
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&key))
+	return err == nil && point.IsSmallOrder()
 }
 
 func (g *Genesis) validateApplications() error {

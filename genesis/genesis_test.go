@@ -22,7 +22,7 @@ func sample(powers ...int64) *genesis.Genesis {
 		},
 	}
 	for i, power := range powers {
-		key := format.Address{byte(i + 1)}
+		key := format.Address{byte(i + 2)}
 		g.Validators = append(g.Validators, genesis.Validator{Power: power, ConsensusKey: key, NodeKey: key, Mesh: "host:1"})
 	}
 	return g
@@ -79,6 +79,21 @@ func TestValidate(t *testing.T) {
 		spoil(g)
 		if err := g.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+// Anyone could vote with such a key, or connect with it.
+func TestValidateRefusesKeysOfSmallOrder(t *testing.T) {
+	identity, notCanonical := format.Address{1}, format.Address{1, 31: 0x80}
+	for _, key := range []format.Address{identity, notCanonical, {31: 0x80}} {
+		voter, peer := sample(1, 1), sample(1, 1)
+		voter.Validators[1].ConsensusKey = key
+		peer.Validators[1].NodeKey = key
+		for _, g := range []*genesis.Genesis{voter, peer} {
+			if err := g.Validate(); err == nil || !strings.Contains(err.Error(), "small order") {
+				t.Errorf("with the key %s: %v", key, err)
+			}
 		}
 	}
 }

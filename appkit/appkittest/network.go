@@ -68,7 +68,7 @@ func New(config Config) (*Network, error) {
 		n.genesis.Applications = append(n.genesis.Applications, section)
 	}
 	n.genesis.BlockInterval.Duration, n.genesis.Window = time.Second, genesis.DefaultWindow(time.Second)
-	n.genesis.Validators = []genesis.Validator{{Power: 1, ConsensusKey: format.Address{1}, NodeKey: format.Address{2}}}
+	n.genesis.Validators = []genesis.Validator{{Power: 1, ConsensusKey: format.Address{2}, NodeKey: format.Address{3}}}
 	if err := n.genesis.Validate(); err != nil {
 		return nil, err
 	}
