@@ -38,8 +38,24 @@ func TestADealCannotBeSwappedUnderWhoeverFundsIt(t *testing.T) {
 		wait 60s
 		erin: escrow open 7 @erin @carol 60 0
 		bob: ledger withdraw USD 500; escrow fund @erin 7 @dave @carol all => changed at 1
-		erin: escrow release @erin 7; escrow collect @erin 7; escrow open 7 @dave @erin 60 0
+		wait 60s
+		erin: escrow open 7 @dave @erin 60 0
 		bob: ledger withdraw USD 500; escrow fund @erin 7 @dave @carol all => changed at 1`)
+}
+
+// Erin has the arbiter refund one deal. While that is on its way she ends the deal herself,
+// and tries to put another under its ID, which the refund would hand to her.
+func TestAVerdictCannotReachALaterDeal(t *testing.T) {
+	network := start(t)
+	network.Play(t, `
+		erin: escrow open 7 @erin @carol 60 1; escrow fund @erin 7 @erin @carol all
+		erin: escrow release @erin 7; escrow collect @erin 7; escrow sponsor all
+		wait 60s
+		erin: escrow open 7 @dave @carol 60 0 => taken
+		bob: ledger withdraw USD 500; escrow fund @erin 7 @dave @carol all => changed at 1
+		carol: escrow refund @erin 7 => closed
+		erin: escrow collect @erin 7; ledger deposit @erin USD all => funds at 0`)
+	audit(t, network)
 }
 
 func TestStrangersEraseNothing(t *testing.T) {

@@ -62,6 +62,8 @@ whoever had just replaced a draft. That is true only if strangers share one spac
 | The creator and a reference of its choice | Chosen |
 
 Only the creator can use such an ID again. That matters where the money can go to somebody else, so `escrow fund` names the payee and the arbiter, and grants are never deleted.
+We first deleted a deal when it was collected, having thought only of payments. But a verdict moves money too: a payer could ask for a refund, end that deal ahead of it, and open
+another under its ID, which the arbiter's refund then handed to her with another's money in it. Naming the parties would not do, as both deals may have the same. So a funded deal stays.
 
 The same question, "what can run just before this payment?", found three more in the other applications. Rent went to whoever had registered a name as it expired, so `extend`
 names the owner. A paid vote could land in the poll's next round, or be wiped in its own, so `vote` names the round, which must end before the next. A liquidator who came second paid in

@@ -33,6 +33,8 @@ type deal struct {
 	state, held           uint64
 }
 
+// A deal that has been funded stays for good. If its ID came free, a verdict that
+// was still on its way could decide the next deal.
 var deals = owned.NewTable[deal]("deal")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
@@ -56,8 +58,8 @@ func open(leg *appkit.Leg, a struct {
 
 var errDecided = appkit.Reject(rule.Closed, "the deal is decided")
 
-// fund names the other parties, or the payer could end the deal just before
-// somebody funds it, and open another under its ID.
+// fund names the other parties, or the payer could open another deal under its
+// ID the moment that it lapses, just before somebody funds it.
 func fund(leg *appkit.Leg, o *owned.Object[deal], a struct {
 	payee, arbiter appkit.Address
 	portion        appkit.Portion
@@ -106,7 +108,10 @@ func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 	if err != nil {
 		return err
 	}
+	if d.held == 0 {
+		return appkit.Reject(rule.Funds, "there is nothing to collect")
+	}
 	leg.Give(till.Asset, d.held)
-	o.Delete()
+	d.held = 0
 	return nil
 }

@@ -40,8 +40,10 @@ func foundEscrow(app *application) {
 	app.on("collect @payer reference", deals.update(func(l *leg, d *deal) bool {
 		require(d.State != open, "early")
 		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
+		require(d.Held != 0, "funds")
 		l.give(usd, d.Held)
-		return false
+		d.Held = 0
+		return true
 	}))
 }
 
