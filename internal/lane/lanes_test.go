@@ -3,6 +3,7 @@ package lane
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"strings"
@@ -71,6 +72,14 @@ func (n *network) foreign() *format.Tx {
 	successor := *n.genesis
 	successor.Time = successor.Time.Add(time.Hour)
 	return signAs(successor.Hash(), 1)
+}
+
+// fromNobody returns a transaction from the zero address, which ZIP-215 alone would accept.
+func (n *network) fromNobody() *format.Tx {
+	draft := format.Draft{Genesis: n.genesisHash, Expiry: 1 << 40, Legs: []format.Leg{{App: "a"}}}
+	tx, err := format.ParseTx(append(draft.Unsigned(format.Address{}), make([]byte, ed25519.SignatureSize)...))
+	n.must(err)
+	return tx
 }
 
 func (n *network) run(i int, dir string) *node {
@@ -213,6 +222,19 @@ func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
 	}
 }
 
+// An ID has 192 bits of hash, so 2^96 tries find two transactions that share one.
+func TestASignatureProvesNothingForAnotherSender(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 0, 0)
+	own := n.submit(0, n.newTxs(1))[0]
+	theft := signAs(n.genesisHash, 1)
+	theft.ID = own.ID
+	copy(theft.Signature(), own.Signature())
+	if n.nodes[0].newChecker().all([]*format.Tx{theft}) {
+		t.Error("one sender's signature passes for another's")
+	}
+}
+
 func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 	t.Parallel()
 	const capacity = 100
@@ -267,6 +289,7 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 	for name, bad := range map[string]func(*network) *format.Tx{
 		"signature": func(n *network) *format.Tx { return forged(n.newTxs(1)[0]) },
 		"network":   (*network).foreign,
+		"sender":    (*network).fromNobody,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -292,6 +315,21 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 				t.Error("part of an invalid batch was ordered")
 			}
 		})
+	}
+}
+
+// An honest validator that took one of these would have its lane tainted everywhere.
+func TestPeersCannotPutInvalidTransactionsInALane(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 1, 0)
+	l, good := n.nodes[0].Lanes, n.newTxs(2)
+	bad := []*format.Tx{forged(n.newTxs(1)[0]), n.foreign(), n.fromNobody()}
+	l.receiveHandOff(3, encodeTxs(slices.Concat(bad, good[:1])))
+	_, err := l.answerSubmit(t.Context(), 4, encodeTxs(slices.Concat(bad, good[1:])))
+	n.must(err)
+	n.settle(good, 1)
+	if len(n.ordered) != len(good) {
+		t.Errorf("%d transactions were ordered", len(n.ordered))
 	}
 }
 

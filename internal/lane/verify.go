@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -23,11 +24,15 @@ type proven struct {
 	slots [provenSlots]format.Hash
 }
 
-// fingerprint covers the signature, which the ID does not.
+// fingerprint covers the signature, which the ID does not. It covers the sender in
+// full, or a collision in the ID's 192 bits of hash would be as good as anyone's key.
 func fingerprint(tx *format.Tx) format.Hash {
-	var b [len(format.ID{}) + 64]byte
-	copy(b[copy(b[:], tx.ID[:]):], tx.Signature())
-	return sha256.Sum256(b[:])
+	sender := tx.Sender()
+	b := make([]byte, 0, len(tx.ID)+len(sender)+ed25519.SignatureSize)
+	b = append(b, tx.ID[:]...)
+	b = append(b, sender[:]...)
+	b = append(b, tx.Signature()...)
+	return sha256.Sum256(b)
 }
 
 func (p *proven) slot(mark format.Hash) *format.Hash {
