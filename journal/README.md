@@ -15,6 +15,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
 | [probation](probation.md) | Why did a faulty third break the limits under load, and what should its turns cost? |
 | [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |
+| [model](model.md) | How can every run of the real lock, round and recovery rules be searched, and what did that find? |
 | **Transactions on their way** | |
 | [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |
 | [signatures](signatures.md) | How cheap can the node's largest cost be made? |

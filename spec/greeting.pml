@@ -1,0 +1,204 @@
+/*
+ * Several heights: lost directories, the greeting, abstention, and the height of a recovery.
+ *
+ * Three honest validators restart and lose their certificates as often as the adversary likes,
+ * and lose their signer's record up to WIPES times, several at once included. No key may sign
+ * twice. The traitor has no process: it signs everything, vouches for anyone, and shows
+ * whichever certificates it likes.
+ *
+ * A height has two votes here, so a position is a height and a step. The prevote stands for
+ * what a key can sign unaided: a proposal and a prevote in round 0, or an opening. The
+ * precommit stands for all that follows, which it signs only once a quorum has voted.
+ */
+#include "common.pml"
+
+#ifndef HEIGHTS
+#define HEIGHTS 5
+#endif
+#ifndef WIPES
+#define WIPES 2
+#endif
+#ifdef NO_SECOND_BLIND_HEIGHT
+#define BLIND_HEIGHTS 1
+#else
+#define BLIND_HEIGHTS 2
+#endif
+#define HONEST 3
+#define heightOf(position) roundOf(position)
+
+typedef Validator {
+	byte newest; /* the height of its newest certificate, which the engine's directory keeps */
+	byte heard;  /* in memory: bit j is set if honest validator j has answered as required */
+
+	/* The signer's directory. */
+	bool lost;
+	bool recovering;  /* the operator has asked for a recovery */
+	byte abstain;     /* the height up to which it signs nothing */
+	byte lastSigned;  /* the position of its last signature */
+	byte savedNewest; /* the height of the justification's certificate */
+
+	/* Only the checks read these. */
+	byte everSigned; /* the truth about the key */
+	byte resumed     /* up to this position, recovery.pml shows what it may sign again */
+}
+
+typedef Height {
+	byte precommits[Y + 1] /* by block: bit j is set if validator j has precommitted it */
+}
+
+Validator v[HONEST];
+Height heights[HEIGHTS + 1];
+byte top; /* the last height for which a certificate can be made */
+byte wipes;
+
+hidden byte i, j, k; /* scratch: `hidden` keeps it out of the state */
+
+#define open(me) (v[me].newest + 1)
+#define isQuorum(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + 1 >= QUORUM) /* with the traitor */
+
+/* ---- Signing ---- */
+
+/* A record that is not lost needs no greeting to be safe, so here it signs without one. */
+#define maySign(me, step) \
+	(open(me) <= HEIGHTS && !v[me].lost && open(me) > v[me].abstain && at(open(me), step) > v[me].lastSigned)
+
+#define hasVoted(j, height) (v[j].everSigned >= at(height, PREVOTE))
+#define mayPrecommit(me) (maySign(me, PRECOMMIT) && \
+	hasVoted(0, open(me)) + hasVoted(1, open(me)) + hasVoted(2, open(me)) + 1 >= QUORUM)
+
+inline sign(me, kind) {
+#ifndef NO_JUSTIFICATION
+	v[me].savedNewest = v[me].newest;
+#endif
+	v[me].lastSigned = at(open(me), kind);
+#ifndef UNTIL_FORK
+	require(v[me].lastSigned > v[me].everSigned || v[me].lastSigned <= v[me].resumed, "double signature");
+#endif
+	when(v[me].abstain > 0 && v[me].resumed == 0, reached("a key signs again after its abstention"));
+	v[me].everSigned = max(v[me].everSigned, v[me].lastSigned)
+}
+
+inline precommit(me, block) {
+	printf("%d precommits %c at height %d\n", me, letter(block), open(me));
+	sign(me, PRECOMMIT);
+	k = open(me);
+	heights[k].precommits[block] = heights[k].precommits[block] | (1 << me);
+	when(isQuorum(heights[k].precommits[block]), top = max(top, k));
+#ifdef UNTIL_FORK
+	require(!isQuorum(heights[k].precommits[X]) || !isQuorum(heights[k].precommits[Y]), "fork")
+#else
+	when(k <= top, heights[k].precommits[block] = 0) /* they no longer matter */
+#endif
+}
+
+/* ---- The greeting: greeting.go, restore.go ---- */
+
+#ifdef NO_VOUCHING
+#define vouches(j) true /* so a lost validator counts itself too */
+#else
+#define vouches(j) (!v[j].lost && v[j].newest >= v[j].abstain && open(j) >= heightOf(v[j].lastSigned))
+#endif
+
+/*
+ * A recovery takes any answer. It rests on the operator's word that the forgetful and the
+ * faulty hold under two thirds, so here the other honest validators remember their votes.
+ */
+#define remembers(j) (v[j].lastSigned >= v[j].everSigned || v[j].newest >= heightOf(v[j].everSigned))
+#define mayHear(me, peer) (v[me].lost && (v[me].recovering -> (peer != me && remembers(peer)) : vouches(peer)))
+
+/* An answer brings the answerer's newest certificate. */
+inline hear(me, peer) {
+	printf("%d hears %d, whose newest certificate is of height %d\n", me, peer, v[peer].newest);
+	v[me].heard = v[me].heard | (1 << peer);
+	v[me].newest = max(v[me].newest, v[peer].newest)
+}
+
+inline endGreeting(me) {
+	if
+	:: v[me].recovering ->
+		when(v[me].everSigned == at(open(me) + 1, PREVOTE), reached("a key had signed two heights above its recovery"));
+		v[me].abstain = v[me].newest;
+		v[me].resumed = at(open(me) + 1, PREVOTE);
+		require(v[me].everSigned <= v[me].resumed, "a key has signed beyond what its recovery bars")
+	:: else ->
+		v[me].abstain = v[me].newest + BLIND_HEIGHTS;
+		when(heightOf(v[me].everSigned) == v[me].abstain, reached("a key had signed at the last height of its abstention"));
+		when(v[(me + 1) % HONEST].abstain > 0, reached("a second validator comes back from a lost record"))
+	fi;
+	printf("%d abstains through height %d\n", me, v[me].abstain);
+	v[me].lost = false;
+	v[me].recovering = false;
+	v[me].heard = 0
+}
+
+/* ---- Faults ---- */
+
+/* The engine's directory is lost. An old or intact one is the same, followed by learning certificates. */
+inline restart(me) {
+	printf("%d restarts, and has lost its certificates\n", me);
+	v[me].heard = 0;
+	v[me].newest = v[me].savedNewest
+}
+
+inline wipe(me, recover) {
+	printf("%d loses its record\n", me);
+	wipes++;
+	v[me].lost = true;
+	v[me].recovering = recover;
+	v[me].abstain = 0;
+	v[me].lastSigned = 0;
+	v[me].savedNewest = 0;
+	v[me].resumed = 0;
+	restart(me)
+}
+
+/* ---- Calm ---- */
+
+/* A validator is whole if its record is not lost, and the chain has passed its abstention. */
+#define whole(j) (!v[j].lost && v[j].abstain <= max(v[0].newest, max(v[1].newest, v[2].newest)))
+
+/*
+ * Three whole validators exchange their certificates, and the traitor is silent. Each must
+ * then vouch, so that every greeting ends, and so none has signed above the open height.
+ */
+inline calm() {
+	printf("calm\n");
+	for (i : 0 .. HONEST - 1) {
+		for (j : 0 .. HONEST - 1) {
+			v[i].newest = max(v[i].newest, v[j].newest)
+		}
+	}
+	when(v[0].newest < top, reached("calm finds that every honest validator has lost the last certificate"));
+	require(vouches(0) && vouches(1) && vouches(2), "halt: a key has signed above the last certificate that is left")
+}
+
+/* ---- The search ---- */
+
+inline anyStep(me) {
+	if
+	:: d_step { v[me].newest < top -> v[me].newest++; printf("%d learns certificate %d\n", me, v[me].newest) }
+	:: d_step { maySign(me, PREVOTE) -> printf("%d prevotes at height %d\n", me, open(me)); sign(me, PREVOTE) }
+	:: d_step { mayPrecommit(me) -> precommit(me, X) }
+	:: d_step { mayHear(me, 0) -> hear(me, 0) }
+	:: d_step { mayHear(me, 1) -> hear(me, 1) }
+	:: d_step { mayHear(me, 2) -> hear(me, 2) }
+	:: d_step { v[me].lost && isQuorum(v[me].heard) -> endGreeting(me) }
+	:: d_step { restart(me) }
+	:: d_step { wipes < WIPES -> wipe(me, false) }
+#ifdef UNTIL_FORK
+	/* One block is enough to find a second signature. This search goes on until there are two certificates. */
+	:: d_step { mayPrecommit(me) -> precommit(me, Y) }
+#else
+	:: d_step { wipes < WIPES -> wipe(me, true) }
+#endif
+	fi
+}
+
+active proctype adversary() {
+	do
+	:: anyStep(0)
+	:: anyStep(1)
+	:: anyStep(2)
+	:: d_step { whole(0) && whole(1) && whole(2) -> probe(calm()) }
+	od
+}
