@@ -72,6 +72,10 @@ func (v *voter) resume(gone []int) error {
 		return nil
 	}
 	rounds, liar := e.roster.barredRounds(e.inbox.voters(height), gone)
+	// An answer with a certificate shows no votes, and may have come just now.
+	if e.Newest() >= height {
+		return nil
+	}
 	if liar >= 0 {
 		v.setObstacle(fmt.Sprintf("%s claims a round far beyond the others: if that lasts it is lying, and the recovery must be repeated without it", e.roster.genesis.Validators[liar].Name))
 		return nil
@@ -92,15 +96,17 @@ func (v *voter) resume(gone []int) error {
 func (v *voter) relock(record *signer.Record) error {
 	e := v.engine
 	height := record.Abstain + 1
+	free := record.BarredRounds[0]
+	heard := v.heardAll(signer.Position{Height: height, Round: free - 1, Step: signer.Precommit}, record.Gone)
+	valid := e.inbox.valid(height)
+	// This comes last, since an answer with a certificate shows no valid block.
 	if e.Newest() >= height {
 		return v.signer.Forgo()
 	}
-	free := record.BarredRounds[0]
-	if !v.heardAll(signer.Position{Height: height, Round: free - 1, Step: signer.Precommit}, record.Gone) {
+	if !heard {
 		return nil
 	}
 	var lock signer.Statement
-	valid := e.inbox.valid(height)
 	if valid != nil {
 		lock.Position = signer.Position{Height: height, Round: valid.round(), Step: signer.Precommit}
 		lock.Block = valid.Block()
