@@ -34,6 +34,9 @@ The client used to wait for *ready* to take a node back. It now asks only whethe
 
 An application that is dead everywhere now makes every node unready, and a load balancer would then drop them all. Calling them ready hid the fault. So `/readyz` takes the list of applications that matter to its caller.
 
+`rejoin_s` goes by readiness, so it now includes the applications. With 4 validators at 2,000 requests a second, it was 1.5 s after the blackout of `crashes`, and 17.5 s for the wiped validator
+of a shortened `absence`. After its even split had healed, `crashes` had no gap above 1.2 s. None of this has been measured with 100 validators.
+
 ## The signer's record
 
 It lay in `data/`, which the node's own error message told operators to empty. It is now beside it, and a configuration that puts it back inside is refused. `trial` keeps both on one disk image, so that a wipe and a power loss strike both.
