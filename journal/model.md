@@ -31,11 +31,12 @@ On one core of a busy machine. All are exhaustive. The times in CI include compi
 | Search | States | Time | In CI |
 |---|---|---|---|
 | `locks`, 3 rounds | 2.8 million | 8 s | yes |
-| `locks`, 4 rounds | 147 million | 334 s, in 13 GB | no |
+| `locks`, 4 rounds | 147 million | 380 s, in 12 GB | no |
 | `rounds`, 4 rounds | 5.9 million | 11 s | yes |
 | `greeting`, 2 lost records | 7.5 million | 15 s | yes |
 | `greeting`, 3 lost records | 65 million | 187 s, in 5 GB | no |
 | `recovery`, 4 rounds, 2 losses | 7.5 million | 20 s | yes |
+| `recovery`, 5 rounds, 1 loss | 49 million | 169 s, in 4 GB | no |
 | `recovery`, two keys | 321,000 | 4 s | yes |
 
 | Rule taken out | Found | After |
@@ -59,6 +60,9 @@ a model, and the search then confirmed it. Having to say exactly what a rule ass
    the next round, and the inbox held the block back until that round.
 4. **A halt after lost pushes.** A polka's votes reached CometBFT's vote set and not the pacer, and repair does not send what the set holds.
 5. **The fix for 1 forked.** A certificate ended the recovery with no lock, and the key could still prevote at that height.
+
+Comparing the code with the model's single steps also showed a race, which no model here can find: a recovery read the newest
+height before it had heard everyone, and not after.
 
 The first model of recovery could not have found 5, because it had no step for learning a certificate.
 A model is as good as its last comparison with the code, and [spec/README.md](../spec/README.md) lists what to compare.
