@@ -6,13 +6,20 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/order"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 func TestALiarCannotMakeMuchOfFewBytes(t *testing.T) {
@@ -83,5 +90,47 @@ func TestALiarCannotMakeMuchOfFewBytes(t *testing.T) {
 				t.Errorf("got %v, and allocated %d bytes for each that was sent", err, ratio)
 			}
 		})
+	}
+}
+
+// The certificate is true, so the client goes on to the results.
+func TestALiarCannotSendMoreResultsThanASubBlockHolds(t *testing.T) {
+	const count = 1<<20 + 1
+	chain := apitest.NewChain(t, 1)
+	chain.Offer(chain.Sign(0, 5, sink))
+	chain.Commit(apitest.Plan{})
+	part, _ := chain.Genesis.Part(apitest.Sink)
+	for name, results := range map[string]format.Results{
+		"results":  {{List: make([]format.Result, count)}},
+		"segments": slices.Repeat(format.Results{{List: make([]format.Result, 1)}}, 2),
+	} {
+		_, url := serveLiar(t, chain.Serve(0, nil).Service, lie(func(r *apiv1.GetMegablockResponse) {
+			r.Megablock.Parts[part].Results = results.Append(nil)
+		}))
+		c := must.Get(client.New(client.Config{Genesis: chain.Genesis, Endpoints: []client.Endpoint{{URL: url}}, Retry: client.Retry{After: time.Minute, Tries: 1}}))
+		defer c.Close()
+		if _, err := c.Megablock(t.Context(), false, client.ReadOptions{}); err == nil || !strings.Contains(err.Error(), "over the limit") {
+			t.Errorf("too many %s: %v", name, err)
+		}
+	}
+
+	// The most that can wait to settle, with a cut that overshot the bound and the height's own.
+	most := max(order.MaxQueueBytes, order.MaxWaitingBytes) + 2*format.MaxCutBytes
+	if smallest := chain.Sign(0, 1, format.Leg{App: "a"}); most/len(smallest.Bytes) >= count {
+		t.Errorf("an honest sub-block may have %d results", most/len(smallest.Bytes))
+	}
+}
+
+func TestALiarCannotSendTheClientElsewhere(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	server := httptest.NewUnstartedServer(http.RedirectHandler(chain.Serve(0, nil).URL+apiv1connect.NodeServiceGetRootsProcedure, http.StatusTemporaryRedirect))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	c := must.Get(client.New(client.Config{Genesis: chain.Genesis, Endpoints: []client.Endpoint{{URL: server.URL}}, Retry: client.Retry{After: time.Minute, Tries: 1}}))
+	defer c.Close()
+	if _, err := c.Sync(t.Context()); err == nil {
+		t.Error("the client called an address that it was not given")
 	}
 }

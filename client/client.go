@@ -213,8 +213,10 @@ func (c *Client) enrol(index int, endpoint Endpoint) error {
 	} else if endpoint.Validator != "" {
 		return fmt.Errorf("the genesis has no validator %q", endpoint.Validator)
 	}
+	// A redirect would let a node aim the client at any address, such as a private one.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	service := func(limit int) apiv1connect.NodeServiceClient {
-		return apicodec.NewClient(&http.Client{Transport: c.transport}, endpoint.URL, limit)
+		return apicodec.NewClient(&http.Client{Transport: c.transport, CheckRedirect: stay}, endpoint.URL, limit)
 	}
 	c.roster.everyone = append(c.roster.everyone, index)
 	c.links = append(c.links, &link{index: index, service: service(maxReplyBytes), bulk: service(maxMegablockBytes)})

@@ -13,6 +13,10 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
+// maxSubBlockResults is more than a sub-block can have. It settles only what was
+// waiting and what its height ordered, and a network bounds the bytes of both.
+const maxSubBlockResults = 1 << 20
+
 // A Megablock is what one height settled, verified against its certificate.
 //
 // Running each application's singles in order, and then the Bundles, reproduces
@@ -194,7 +198,8 @@ func (r reading) megablock(height uint64, reply *apiv1.Megablock, transactions b
 // verifySubBlock checks a part's results and transactions. Given the length of
 // a segment, unrun says how many results at its front have no transaction.
 func verifySubBlock(sub format.SubBlock, reply *apiv1.SubBlock, transactions bool, unrun func(int) int) ([]Settled, error) {
-	results, err := format.ParseResults(reply.GetResults())
+	segments := max(sub.Segments, 1) // the node's part counts none, and may have one
+	results, err := format.ParseResultsUpTo(reply.GetResults(), segments, maxSubBlockResults)
 	if err != nil {
 		return nil, err
 	}

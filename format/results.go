@@ -97,10 +97,17 @@ func (rs Results) Append(b []byte) []byte {
 
 // ParseResults decodes a sub-block's results.
 func ParseResults(b []byte) (Results, error) {
+	return ParseResultsUpTo(b, math.MaxInt32, math.MaxInt32)
+}
+
+// ParseResultsUpTo is [ParseResults] with limits on the segments, and on the
+// results in all of them. A result takes several times its encoding once hashed.
+func ParseResultsUpTo(b []byte, segments, results int) (Results, error) {
 	const resultBytes = len(ID{}) + 1
 	return codec.Parse(b, func(r *codec.Reader) Results {
-		return codec.List(r, math.MaxInt32, resultBytes, "segments", func(r *codec.Reader) *SegmentResults {
-			s := &SegmentResults{Ordered: Height(r.Uint()), List: codec.List(r, math.MaxInt32, resultBytes, "results", readResult)}
+		return codec.List(r, segments, resultBytes, "segments", func(r *codec.Reader) *SegmentResults {
+			s := &SegmentResults{Ordered: Height(r.Uint()), List: codec.List(r, results, resultBytes, "results", readResult)}
+			results -= len(s.List)
 			if len(s.List) == 0 {
 				r.Fail("empty segment")
 			}

@@ -42,7 +42,7 @@ validator rewrites only the Connect protocol, and would have stopped lying witho
 Ties go to the newcomer. With more honest connections than places, they therefore push each other out in turn. The other choice lets as many idle connections lock the door for good.
 
 Turns at history and at the applications stay semaphores, since the node itself ends them. A megablock's turn used to last until the client had read it, so 16 unread replies
-refused everyone else's. It now ends when the megablock is built.
+refused everyone else's. It now ends when the megablock is encoded.
 
 ## What we had not expected
 
@@ -56,4 +56,30 @@ refused everyone else's. It now ends when the megablock is built.
 `BenchmarkStart`, at 40,000 transactions a second through one stream with the client and the chain in the same process, took 4.9 to 5.6 s of CPU before and 5.3 to 5.4 s after,
 in three runs each, and allocates 4% more bytes. A context with a deadline for each batch was 5% of `BenchmarkWay`, whose batches are tiny, so a batch has a plain timer.
 
-Still unbounded in sum: receipts of old transactions that wait for streams which read slowly. Each stream's are bounded, and eight lookups at a time make them.
+## The second attack
+
+Someone who had not written these bounds then attacked them. The pools held. What failed lay around them, in what the libraries do before and after a handler.
+The memory is that of a test's process, which holds the attacker too, in one run each.
+
+| Attack | Before | After | Mend |
+|---|---|---|---|
+| 1,000 `OPTIONS *` on each of some 400 connections | 7,471 MiB, for ever | 228 MiB | net/http answered these itself. They now come to the gate. |
+| The same, with a header that HTTP/2 forbids | 3,666 MiB, for ever | 1,512 MiB, for 2 s | net/http still does, so every stream is born with a deadline, which the gate lifts. |
+| Calls for a megablock of 4 MiB, as JSON | 1,528 MiB for 400 | 568 MiB for 800 | Building is quick and encoding is not, so the turn covers both. |
+| 4,000 `GetReceipts` of 256 IDs | 896 MiB | 431 MiB | A reply claims its memory as it grows. |
+| 48 unread replies of 10 KiB, each after a large one | 110 MiB | under 24 MiB | Each sat in the large one's recycled buffer. A node no longer encodes into those. |
+| 32 streams that Connect refuses, and 3 MiB sent on each | 98 MiB | under 24 MiB | The body is closed before the refusal is written. |
+| Eight hosts abandon 80,000 calls a second, for 3 s of simulated time | another's call waits 8.6 s | under 1 s | A rate limiter keeps a cancelled turn. Calls now queue before it. |
+
+Receipts that wait for slow streams are now weighed, and when they reach their bound the host with the most loses a stream. They do not use a pool, because history announces
+them under a lock, where nothing may wait. Each also keeps its sub-block's results alive. Weighing those would count one sub-block once for every honest stream, so that has a deadline instead.
+
+A codec's error goes to the client past every interceptor, and so had no code. The codec now marks the message, and an interceptor refuses it. Decoding at the gate as well would
+have cost every request twice.
+
+## Still weak
+
+- Requests that net/http refuses by itself are bounded in time, and so by the rate at which the node can take them, but by no pool. It has no hook for them.
+- The receipts owed are shared by stream and not by host, and nobody gives way. By our reading, a few streams that keep 2^20 duplicates of a pending transaction watched would have everyone's submissions refused.
+- A liar can still make a client receive 256 MiB for a megablock, which takes about 1 GiB. A manifest counts batches and segments but not bytes, and a late segment's cut is in an older
+  manifest, so nothing certified gives a close bound. The client does refuse more segments than are certified, and more results than a sub-block can have, before it allocates them.

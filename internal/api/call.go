@@ -54,6 +54,11 @@ type call struct {
 	// message is the request's body as Connect sees it: what has arrived whole.
 	message      message
 	messageBytes *fair.Claim
+	// streaming is set by the handler that will read a duplex call's messages.
+	streaming bool
+
+	// preparing releases what covers the next reply, until Write claims its bytes.
+	preparing []func()
 
 	broken error // of a write, after which nothing more may be written
 }
@@ -79,6 +84,7 @@ func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 func (c *call) end() {
 	c.cancel(nil)
 	c.dropMessage()
+	c.endPreparing()
 	if c.place != nil {
 		c.place.Release()
 	}
@@ -251,8 +257,29 @@ func (c *call) receive(read func() error) error {
 	return context.Cause(ctx)
 }
 
+// keepUntilEncoded puts off release until the next reply has been encoded. Connect
+// does that after the handler, and it takes the most memory.
+func (c *call) keepUntilEncoded(release func()) { c.preparing = append(c.preparing, release) }
+
+// growReply claims the memory of a part of a reply, while the rest is being made.
+func (c *call) growReply(size int) error {
+	claim, err := c.claim(c.pools.unreadBytes, int64(size))
+	if err == nil {
+		c.keepUntilEncoded(claim.Release)
+	}
+	return err
+}
+
+func (c *call) endPreparing() {
+	for _, release := range c.preparing {
+		release()
+	}
+	c.preparing = nil
+}
+
 // Write implements [http.ResponseWriter].
 func (c *call) Write(b []byte) (n int, err error) {
+	c.endPreparing()
 	if len(b) > smallWriteBytes && !c.terms.duplex && c.broken == nil {
 		// The largest megablocks would never fit beside anything else.
 		var unread *fair.Claim
@@ -284,6 +311,9 @@ func (c *call) finish() {
 func (c *call) send(patience time.Duration, write func() error) {
 	if c.broken != nil {
 		return
+	}
+	if c.terms.duplex && !c.streaming {
+		c.ignoreBody() // Connect is refusing the stream
 	}
 	ctx := c.ctx
 	if ctx.Err() != nil {

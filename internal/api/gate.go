@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -31,10 +32,11 @@ const (
 )
 
 func codecsFor(spec connect.Spec) []connect.HandlerOption {
+	refuse := func(reason string) error { return malformed("%s", reason) }
 	if spec.Procedure == apiv1connect.NodeServiceSubmitStreamProcedure {
-		return []connect.HandlerOption{apicodec.ForHandler(batchSlack)}
+		return []connect.HandlerOption{apicodec.ForHandler(batchSlack, refuse)}
 	}
-	return []connect.HandlerOption{apicodec.ForHandler(requestSlack)}
+	return []connect.HandlerOption{apicodec.ForHandler(requestSlack, refuse)}
 }
 
 // terms are what a call must meet before its handler sees it.
@@ -72,6 +74,8 @@ func (p *pools) termsFor(path string) terms {
 func (s *Server) gate(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// From here on each write has a bound of its own, in place of strayTimeout.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if a decorator hides the connection
 		why := s.serve(w, r, next)
 		if why == nil {
 			return

@@ -103,6 +103,33 @@ func TestUnknownFieldsAreRefused(t *testing.T) {
 	}
 }
 
+func TestARequestThatDoesNotDecodeIsMalformed(t *testing.T) {
+	chain, node := start(t)
+	if status, reply := post(t, node, "GetRoots", `{"minheight": 1000}`); status != http.StatusBadRequest || !strings.Contains(fmt.Sprint(reply), "ERROR_CODE_MALFORMED") {
+		t.Errorf("got %d %v", status, reply)
+	}
+	unknown := []byte("\x78\x01")
+	for _, protocol := range []connect.ClientOption{connect.WithClientOptions(), connect.WithGRPC(), connect.WithGRPCWeb()} {
+		service := apiv1connect.NewNodeServiceClient(chain.HTTPClient(), node.URL, protocol)
+
+		roots := &apiv1.GetRootsRequest{}
+		roots.ProtoReflect().SetUnknown(unknown)
+		_, err := service.GetRoots(t.Context(), connect.NewRequest(roots))
+		wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_MALFORMED)
+
+		from := &apiv1.StreamMegablocksRequest{}
+		from.ProtoReflect().SetUnknown(unknown)
+		blocks := must.Get(service.StreamMegablocks(t.Context(), connect.NewRequest(from)))
+		blocks.Receive()
+		wantRefusal(t, blocks.Err(), apiv1.ErrorCode_ERROR_CODE_MALFORMED)
+
+		s := service.SubmitStream(t.Context())
+		_ = s.Send(&apiv1.SubmitStreamRequest{Transactions: make([][]byte, 100_000)})
+		_, err = s.Receive()
+		wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_MALFORMED)
+	}
+}
+
 func TestRequestsAreBoundedBeforeTheyAreDecoded(t *testing.T) {
 	chain, node := start(t)
 	empties := func(size int) []byte { return bytes.Repeat([]byte{1<<3 | 2, 0}, size/2) }

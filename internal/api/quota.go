@@ -21,6 +21,9 @@ const (
 
 	// maxQueueWait is how long a call waits for its turn before it is refused.
 	maxQueueWait = time.Second
+	// maxPacing is how many calls may have been promised a turn by one limiter. The
+	// others queue for that. It is a few milliseconds' worth, more than a timer's grain.
+	maxPacing = 128
 )
 
 // pools bound the calls under way, each kind apart, and the bytes that they hold.
@@ -36,7 +39,7 @@ type pools struct {
 	// takes about four times as many.
 	requestBytes *fair.Pool // from before a request is read until its call ends
 	batchBytes   *fair.Pool // of submit streams, from before a message is read until it is in the inbox
-	unreadBytes  *fair.Pool // of replies that the client has yet to take
+	unreadBytes  *fair.Pool // of replies that are growing, or that the client has yet to take
 }
 
 func newPools() pools {
@@ -64,7 +67,7 @@ type limits struct {
 	// queries counts dry runs too, and applies to each application, so that one
 	// which hangs holds up no other.
 	queries int64
-	// megablocks counts those being built, at tens of megabytes each.
+	// megablocks counts those being built and encoded, at tens of megabytes each.
 	megablocks int64
 }
 
@@ -79,6 +82,7 @@ var (
 type quotas struct {
 	above             *quotas // a connection's host's, or a host's node's
 	pace              *rate.Limiter
+	pacing            *semaphore.Weighted
 	reads, megablocks *semaphore.Weighted
 	queries           []*semaphore.Weighted // by application
 }
@@ -86,6 +90,7 @@ type quotas struct {
 func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
 		pace:       rate.NewLimiter(rate.Limit(l.pace), l.burst),
+		pacing:     semaphore.NewWeighted(maxPacing),
 		reads:      semaphore.NewWeighted(l.reads),
 		megablocks: semaphore.NewWeighted(l.megablocks),
 	}
@@ -103,11 +108,17 @@ func (q *quotas) below(l limits) *quotas {
 }
 
 // keepPace delays a call until its connection, its host and the node allow another.
+//
+// A limiter cannot take back a turn that it has promised, so calls that are abandoned
+// would push everyone's turns ever further off. Therefore a call waits in a queue,
+// which it may leave, and is promised a turn only when that is near.
 func (q *quotas) keepPace(ctx context.Context) error {
 	for ; q != nil; q = q.above {
-		if err := q.pace.Wait(ctx); err != nil {
+		if q.pacing.Acquire(ctx, 1) != nil {
 			return errBusy
 		}
+		time.Sleep(q.pace.Reserve().Delay())
+		q.pacing.Release(1)
 	}
 	return nil
 }

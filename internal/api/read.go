@@ -49,26 +49,38 @@ func (s *Server) floor(least format.Height) (format.Height, error) {
 // with [history.ErrNotYet]. It gives up at the deadline, or at once if the node
 // is not current. The height is for the refusal to name.
 func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) error {
+	release, err := s.awaitAndKeepTurn(ctx, height, deadline, r, read)
+	if err == nil {
+		release()
+	}
+	return err
+}
+
+// awaitAndKeepTurn is awaitHistory, but a read that succeeds keeps its turn.
+func (s *Server) awaitAndKeepTurn(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) (release func(), err error) {
 	for {
 		grown := s.history.Grown()
 		release, err := s.take(ctx, r, maxQueueWait)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		err = read()
+		if err == nil {
+			return release, nil
+		}
 		release()
 		if !errors.Is(err, history.ErrNotYet) {
-			return err
+			return nil, err
 		}
 		if err := s.current(); err != nil {
-			return err
+			return nil, err
 		}
 		select {
 		case <-grown:
 		case <-time.After(time.Until(deadline)):
-			return notReached(height)
+			return nil, notReached(height)
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -175,10 +187,7 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 		return nil, err
 	}
 	response := &apiv1.GetMegablockResponse{Height: uint64(c.Height)}
-	err = s.awaitHistory(ctx, c.Height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
-		response.Megablock, err = s.megablock(c.Height, request.Msg.GetWithTransactions())
-		return err
-	})
+	response.Megablock, err = s.awaitMegablock(ctx, c.Height, request.Msg.GetWithTransactions())
 	return connect.NewResponse(response), err
 }
 
@@ -199,22 +208,31 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 		return err
 	}
 	for {
-		response := &apiv1.StreamMegablocksResponse{Height: uint64(height)}
-		err := s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
-			response.Megablock, err = s.megablock(height, request.Msg.GetWithTransactions())
-			return err
-		})
+		block, err := s.awaitMegablock(ctx, height, request.Msg.GetWithTransactions())
 		if errors.Is(err, notReached(height)) {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(response); err != nil {
+		if err := stream.Send(&apiv1.StreamMegablocksResponse{Height: uint64(height), Megablock: block}); err != nil {
 			return err
 		}
 		height++
 	}
+}
+
+// awaitMegablock builds a megablock, in a turn that lasts until it is encoded.
+func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withTransactions bool) (block *apiv1.Megablock, err error) {
+	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
+		block, err = s.megablock(height, withTransactions)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	callOf(ctx).keepUntilEncoded(release)
+	return block, nil
 }
 
 func (s *Server) megablock(height format.Height, withTransactions bool) (*apiv1.Megablock, error) {

@@ -45,6 +45,10 @@ const (
 	// receiveWindow lets one stream carry 50 MB/s over a round trip of 80 ms.
 	receiveWindow = 4<<20 - 1
 
+	// strayTimeout ends the requests that net/http refuses by itself, for their
+	// headers. They never come to the gate, which lifts it, so no pool counts them.
+	// net/http applies it to the TLS handshake too.
+	strayTimeout  = 2 * time.Second
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
 	// A connection that is silent this long is pinged, and dropped after as long
@@ -217,12 +221,15 @@ func (s *Server) httpServer(ctx context.Context, handler http.Handler) *http.Ser
 		},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
+		WriteTimeout:      strayTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, s.connections.add(socket))
 		},
 		ConnState: s.connections.observe,
+		// Or else "OPTIONS *" would go round the gate.
+		DisableGeneralOptionsHandler: true,
 		// What strangers do to a connection is no news to the operator.
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 	}

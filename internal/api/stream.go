@@ -82,8 +82,11 @@ type inboxBatch struct {
 
 // SubmitStream implements the service.
 func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+	c := callOf(ctx)
+	c.streaming = true
 	st := &submitStream{
-		Server: s, wire: wire, call: callOf(ctx), watcher: s.watches.open(),
+		Server: s, wire: wire, call: c,
+		watcher:  s.watches.open(c.connection.holder.Host, func() { c.cancel(errSlowReader) }),
 		received: wait.NewBell(), doubtful: wait.NewBell(), admitted: wait.NewBell(),
 		refused: map[refusal][]uint64{}, lookups: map[format.ID]struct{}{},
 	}
@@ -294,10 +297,11 @@ func (st *submitStream) send(ctx context.Context) error {
 		if err := st.tell(reply, news); err != nil {
 			return err
 		}
+		st.watches.told(st.watcher)
 		st.mu.Lock()
 		st.addUntold(-refusalBytes)
 		st.mu.Unlock()
-		if drained && !owed {
+		if drained && !owed && ctx.Err() == nil { // an ended stream's news is dropped
 			return errNothingOwed
 		}
 	}

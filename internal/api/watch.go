@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -18,15 +19,29 @@ const (
 	// then, but at least minCapacity, for crowdedFor.
 	minCapacity = 4096
 	crowdedFor  = time.Second
+
+	// maxNewsBytes bounds the news that all streams together have yet to send. A piece
+	// takes newsBytes, and an old receipt fateBytes and its certificate besides.
+	maxNewsBytes = 128 << 20
+	newsBytes    = 48
+	// maxTellingTime bounds how long a stream takes over the news that it has collected.
+	// Each receipt keeps its whole sub-block's results in memory until then.
+	maxTellingTime = 2 * maxClientWait
 )
 
 // A watcher is owed the receipts of the IDs that it watches.
 type watcher struct {
 	wake wait.Bell // rung when there is news
 
+	// Only a stream has these. end ends it for reading too slowly, and must not block.
+	host string
+	end  func()
+	late *time.Timer // runs from collect until told
+
 	// The rest is guarded by the lock of the watch list.
 	watches int
 	news    news
+	untold  int // the bytes of news, and of what is being told
 	gone    bool
 }
 
@@ -35,6 +50,7 @@ type news struct {
 	receipts []due
 	// lapsed will never be ordered. Of pruned the node cannot tell.
 	lapsed, pruned []format.ID
+	bytes          int
 }
 
 func (n *news) len() int { return len(n.receipts) + len(n.lapsed) + len(n.pruned) }
@@ -68,6 +84,7 @@ type watchList struct {
 	watches map[format.ID]watch
 	count   int
 	streams []*watcher // which share the capacity
+	untold  int        // the sum of theirs
 
 	latency func(seconds float64) // unless nil, hears how long each receipt took
 
@@ -158,23 +175,24 @@ func (l *watchList) remove(w *watcher, ids ...format.ID) {
 	}
 }
 
-// release ends every watch of an ID, and lets tell add to each watcher's news.
-// It returns when the first began, if there was one. The caller holds the lock.
-func (l *watchList) release(id format.ID, tell func(*news)) (since int64, ok bool) {
+// release ends every watch of an ID, and lets tell add a piece of that many bytes
+// to each watcher's news. It returns when the first began, if there was one. The
+// caller holds the lock.
+func (l *watchList) release(id format.ID, bytes int, tell func(*news)) (since int64, ok bool) {
 	entry, ok := l.watches[id]
 	if !ok {
 		return 0, false
 	}
 	delete(l.watches, id)
 	l.count -= 1 + len(entry.more)
-	entry.first.release(tell)
+	l.inform(entry.first, bytes, tell)
 	for _, w := range entry.more {
-		w.release(tell)
+		l.inform(w, bytes, tell)
 	}
 	return entry.since, true
 }
 
-func (w *watcher) release(tell func(*news)) {
+func (l *watchList) inform(w *watcher, bytes int, tell func(*news)) {
 	if w.watches--; w.gone {
 		return
 	}
@@ -183,6 +201,28 @@ func (w *watcher) release(tell func(*news)) {
 		w.wake.Ring()
 	}
 	tell(&w.news)
+	if w.end == nil {
+		return
+	}
+	w.news.bytes += bytes
+	w.untold += bytes
+	l.untold += bytes
+	for l.untold > maxNewsBytes {
+		slowest := l.slowest()
+		l.drop(slowest)
+		slowest.end()
+	}
+}
+
+// slowest returns the stream with the most untold, of the host with the most.
+func (l *watchList) slowest() *watcher {
+	hosts := map[string]int{}
+	for _, w := range l.streams {
+		hosts[w.host] += w.untold
+	}
+	return slices.MaxFunc(l.streams, func(a, b *watcher) int {
+		return cmp.Or(cmp.Compare(hosts[a.host], hosts[b.host]), cmp.Compare(a.untold, b.untold))
+	})
 }
 
 // announce tells the watchers of a sub-block's results.
@@ -194,7 +234,7 @@ func (l *watchList) announce(sub history.Settled) {
 	for at.segment = range sub.Results {
 		list := sub.Results[at.segment].List
 		for at.index = 0; at.index < len(list) && l.count > 0; at.index++ {
-			if since, ok := l.release(list[at.index].ID, tell); ok && l.latency != nil {
+			if since, ok := l.release(list[at.index].ID, newsBytes, tell); ok && l.latency != nil {
 				l.latency(float64(max(now-since, 0)) / 1000)
 			}
 		}
@@ -208,11 +248,12 @@ func (l *watchList) conclude(id format.ID, f history.Fate, receipt due) {
 	defer l.mu.Unlock()
 	switch {
 	case f.State == history.Final:
-		l.release(id, func(n *news) { n.receipts = append(n.receipts, receipt) })
+		bytes := newsBytes + fateBytes + len(receipt.settled.Certificate.Bytes)
+		l.release(id, bytes, func(n *news) { n.receipts = append(n.receipts, receipt) })
 	case f.State == history.Pruned:
-		l.release(id, func(n *news) { n.pruned = append(n.pruned, id) })
+		l.release(id, newsBytes, func(n *news) { n.pruned = append(n.pruned, id) })
 	case lapsed(id, f):
-		l.release(id, func(n *news) { n.lapsed = append(n.lapsed, id) })
+		l.release(id, newsBytes, func(n *news) { n.lapsed = append(n.lapsed, id) })
 	case f.State == history.Pending:
 		if entry, ok := l.watches[id]; ok {
 			entry.ordered = true
@@ -221,19 +262,31 @@ func (l *watchList) conclude(id format.ID, f history.Fate, receipt due) {
 	}
 }
 
-// collect takes a watcher's news, and reports whether more is owed.
+// collect takes a stream's news, and reports whether more is owed. The news counts
+// against the stream until it calls told.
 func (l *watchList) collect(w *watcher) (n news, owed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n, w.news = w.news, news{}
+	w.late.Reset(maxTellingTime)
 	return n, w.watches > 0
 }
 
-// open returns a watcher for a stream.
-func (l *watchList) open() *watcher {
+// told notes that a stream has sent all the news that it collected.
+func (l *watchList) told(w *watcher) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := newWatcher()
+	w.late.Stop()
+	l.untold -= w.untold - w.news.bytes
+	w.untold = w.news.bytes
+}
+
+// open returns a watcher for a stream of a host.
+func (l *watchList) open(host string, end func()) *watcher {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := &watcher{wake: wait.NewBell(), host: host, end: end, late: time.AfterFunc(maxTellingTime, end)}
+	w.late.Stop()
 	l.streams = append(l.streams, w)
 	return w
 }
@@ -242,8 +295,16 @@ func (l *watchList) open() *watcher {
 func (l *watchList) close(w *watcher) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.drop(w)
+}
+
+func (l *watchList) drop(w *watcher) {
 	l.streams = slices.DeleteFunc(l.streams, func(other *watcher) bool { return other == w })
-	w.gone, w.news = true, news{}
+	l.untold -= w.untold
+	w.late.Stop()
+	w.gone = true
+	w.news = news{}
+	w.untold = 0
 }
 
 // sweep drops the watches of streams that have ended, and returns the IDs that
@@ -256,7 +317,7 @@ func (l *watchList) sweep(height format.Height, all bool) (expired []format.ID) 
 	for id, entry := range l.watches {
 		switch {
 		case entry.first.gone && !slices.ContainsFunc(entry.more, present):
-			l.release(id, nil)
+			l.release(id, 0, nil)
 		case id.Expiry() <= height && (all || !entry.ordered):
 			expired = append(expired, id)
 		}

@@ -1,12 +1,16 @@
 package api
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/history"
 )
 
@@ -31,7 +35,7 @@ func settled(txs ...*format.Tx) history.Settled {
 func TestWatchListMatchesACount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := &watchList{watches: map[format.ID]watch{}}
-		watchers, txs := []*watcher{l.open(), l.open(), l.open()}, txsWithIDs(0, 3)
+		watchers, txs := []*watcher{l.open("", func() {}), l.open("", func() {}), l.open("", func() {})}, txsWithIDs(0, 3)
 		var watching [3][3]int // by watcher and transaction
 		var told [3]int
 		for range 50 {
@@ -70,7 +74,7 @@ func TestWatchListMatchesACount(t *testing.T) {
 
 func TestFloodLeavesRoomForATrickle(t *testing.T) {
 	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
-	flood, trickle := l.open(), l.open()
+	flood, trickle := l.open("", func() {}), l.open("", func() {})
 	first := txsWithIDs(0, 10_000)
 	l.add(flood, first, now)
 	l.crowded(now)
@@ -91,13 +95,73 @@ func TestFloodLeavesRoomForATrickle(t *testing.T) {
 // The lane knows best when it has room again.
 func TestEqualStreamsAreLeftToTheLane(t *testing.T) {
 	l, now := &watchList{watches: map[format.ID]watch{}}, time.Now()
-	one, other := l.open(), l.open()
+	one, other := l.open("", func() {}), l.open("", func() {})
 	l.add(one, txsWithIDs(0, 6000), now)
 	l.add(other, txsWithIDs(6000, 4000), now)
 	l.crowded(now)
 	if n := l.add(one, txsWithIDs(10_000, 5000), now); n != 5000 {
 		t.Errorf("it got %d of 5000 places", n)
 	}
+}
+
+func TestUntoldReceiptsAreBoundedInSum(t *testing.T) {
+	const certificateBytes, slowStreams, each = 16 << 10, 64, 256
+	var (
+		l     = &watchList{watches: map[format.ID]watch{}}
+		ended = map[string]int{}
+		next  int
+	)
+	open := func(host string) *watcher { return l.open(host, func() { ended[host]++ }) }
+	old := due{settled: &history.Settled{Certificate: &certificate.Certificate{Bytes: make([]byte, certificateBytes)}}}
+	recall := func(w *watcher, count int) {
+		txs := txsWithIDs(next, count)
+		next += count
+		for _, tx := range txs[:l.add(w, txs, time.Time{})] {
+			l.conclude(tx.ID, history.Fate{State: history.Final}, old)
+		}
+	}
+	// The gateway has more than any one slow stream, and is sent more than the bound in all.
+	gateway := open("gateway")
+	for range slowStreams {
+		l.told(gateway)
+		recall(gateway, 2*each)
+		l.collect(gateway)
+
+		slow := open("slow")
+		recall(slow, each/2)
+		l.collect(slow) // and never told
+		recall(slow, each/2)
+	}
+	if held := (slowStreams - ended["slow"]) * each * certificateBytes; held > maxNewsBytes || ended["gateway"] > 0 {
+		t.Errorf("slow streams hold %d MiB, and these were ended: %v", held>>20, ended)
+	}
+	for _, w := range slices.Clone(l.streams) {
+		l.close(w)
+		l.told(w)
+	}
+	if l.untold != 0 {
+		t.Errorf("%d bytes are counted after all streams ended", l.untold)
+	}
+}
+
+// Each message may take its time, so a stream could fall behind for as long as it liked.
+func TestAStreamThatDawdlesOverItsNewsIsEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &watchList{watches: map[format.ID]watch{}}
+		var ended atomic.Bool
+		w := l.open("", func() { ended.Store(true) })
+		l.collect(w)
+		l.told(w)
+		time.Sleep(time.Hour)
+		if ended.Load() {
+			t.Fatal("a stream with nothing to tell was ended")
+		}
+		l.collect(w)
+		time.Sleep(time.Hour)
+		if !ended.Load() {
+			t.Error("a stream has been telling the same news for an hour")
+		}
+	})
 }
 
 func FuzzReadCall(f *testing.F) {
@@ -109,11 +173,12 @@ func FuzzReadCall(f *testing.F) {
 // 40,000 a second.
 func BenchmarkWatch(b *testing.B) {
 	l, txs := &watchList{watches: map[format.ID]watch{}}, txsWithIDs(0, 40_000)
-	w, sub := l.open(), settled(txs...)
+	w, sub := l.open("", func() {}), settled(txs...)
 	for b.Loop() {
 		l.add(w, txs, time.Time{})
 		l.announce(sub)
 		l.collect(w)
+		l.told(w)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(txs)), "ns/tx")
 }

@@ -29,7 +29,7 @@ var errLongError = fmt.Errorf("an error of over %d bytes", maxErrorBytes)
 // maxBytes, and none that is too dense. It skips fields that it does not know.
 func NewClient(client connect.HTTPClient, url string, maxBytes int) apiv1connect.NodeServiceClient {
 	return apiv1connect.NewNodeServiceClient(briefErrors{client}, url,
-		connect.WithCodec(binaryCodec{slack: min(replySlack, maxBytes)}),
+		connect.WithCodec(recyclingCodec{binaryCodec{slack: min(replySlack, maxBytes)}}),
 		connect.WithReadMaxBytes(maxBytes),
 		// Hashes and signatures do not compress, and a liar's zeros would too well.
 		connect.WithAcceptCompression("gzip", nil, nil))

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -30,20 +29,6 @@ var (
 	errGroup    = errors.New("the API has no groups") // which would nest without a schema
 )
 
-// ForHandler sets the codecs of a handler. They refuse a field that they do not
-// know, since ignoring a misspelt or newer one could drop a condition, such as
-// min_height, on which the caller relies.
-func ForHandler(slack int) connect.HandlerOption {
-	return connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{slack: slack, strict: true}),
-		connect.WithCodec(jsonCodec{name: "json", slack: slack}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8", slack: slack}),
-		// Hashes and signatures do not compress, and Connect would inflate a hostile
-		// message to its end, whatever the bound.
-		connect.WithCompression("gzip", nil, nil),
-	)
-}
-
 type binaryCodec struct {
 	slack  int
 	strict bool // refuses unknown fields
@@ -51,10 +36,13 @@ type binaryCodec struct {
 
 func (binaryCodec) Name() string { return "proto" }
 
-func (c binaryCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+func (binaryCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
 
-// MarshalAppend lets Connect reuse its buffers.
-func (binaryCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+// A recyclingCodec lets Connect reuse its buffers. It is not for a node, where a
+// small reply that nobody reads would hold the buffer of a large one.
+type recyclingCodec struct{ binaryCodec }
+
+func (recyclingCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
 }
 

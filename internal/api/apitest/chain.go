@@ -240,7 +240,11 @@ func (c *Chain) cut(manifest *format.Manifest, lose bool) (batches []*format.Bat
 	if lose {
 		return nil
 	}
-	for group := range slices.Chunk(txs, 1024) {
+	perBatch := 1024
+	for _, tx := range txs {
+		perBatch = min(perBatch, format.MaxBatchBytes/(len(tx.Bytes)+64))
+	}
+	for group := range slices.Chunk(txs, perBatch) {
 		batch := format.NewBatch(0, 1, format.Hash{byte(manifest.Height)}, group)
 		check(c.log.Put(batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: manifest.Height}))
 		batches, manifest.Cut = append(batches, batch), append(manifest.Cut, format.Run{Tip: batch.Digest, Count: 1})
