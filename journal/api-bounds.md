@@ -74,12 +74,16 @@ The memory is that of a test's process, which holds the attacker too, in one run
 Receipts that wait for slow streams are now weighed, and when they reach their bound the host with the most loses a stream. They do not use a pool, because history announces
 them under a lock, where nothing may wait. Each also keeps its sub-block's results alive. Weighing those would count one sub-block once for every honest stream, so that has a deadline instead.
 
+The last eighth of the receipts that may be owed was meant for streams with little. But each new stream got a share by the number open then, and the shares add up to more than the
+eighth: a few streams of duplicates took every place. Now the largest give way there too. Those duplicates were also a list, which each refusal searched under the lock that
+history's writer needs: with 200 streams of 4,096 copies, refusing one batch held it for 8.3 s on a loaded machine. They are now counted by stream, and it takes 0.3 ms.
+
 A codec's error goes to the client past every interceptor, and so had no code. The codec now marks the message, and an interceptor refuses it. Decoding at the gate as well would
 have cost every request twice.
 
 ## Still weak
 
 - Requests that net/http refuses by itself are bounded in time, and so by the rate at which the node can take them, but by no pool. It has no hook for them.
-- The receipts owed are shared by stream and not by host, and nobody gives way. By our reading, a few streams that keep 2^20 duplicates of a pending transaction watched would have everyone's submissions refused.
+- A flood of duplicates of a pending transaction can still hold seven eighths of the receipts that may be owed. Each other stream then has only its share of the rest, 128 at worst.
 - A liar can still make a client receive 256 MiB for a megablock, which takes about 1 GiB. A manifest counts batches and segments but not bytes, and a late segment's cut is in an older
   manifest, so nothing certified gives a close bound. The client does refuse more segments than are certified, and more results than a sub-block can have, before it allocates them.

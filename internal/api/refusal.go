@@ -60,6 +60,7 @@ var (
 	errBrokenOff    = malformed("the request ends within a message")
 	errStopping     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is stopping; use another")
 	errSlowReader   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
+	errOwedTooMuch  = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream is owed too many receipts, or reads them too slowly")
 	errCatchingUp   = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
 	errCutOff       = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
 	errDissenting   = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")

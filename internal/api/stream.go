@@ -86,7 +86,7 @@ func (s *Server) SubmitStream(ctx context.Context, wire *connect.BidiStream[apiv
 	c.streaming = true
 	st := &submitStream{
 		Server: s, wire: wire, call: c,
-		watcher:  s.watches.open(c.connection.holder.Host, func() { c.cancel(errSlowReader) }),
+		watcher:  s.watches.open(c.connection.holder.Host, func() { c.cancel(errOwedTooMuch) }),
 		received: wait.NewBell(), doubtful: wait.NewBell(), admitted: wait.NewBell(),
 		refused: map[refusal][]uint64{}, lookups: map[format.ID]struct{}{},
 	}

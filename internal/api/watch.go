@@ -15,6 +15,8 @@ const (
 	// maxWatches bounds the receipts that the node owes, in about 100 MB. It is
 	// 25 seconds of 40,000 submissions a second.
 	maxWatches = 1 << 20
+	// Making room takes a pass over every watch, so it makes room for this many.
+	freedWatches = maxWatches / 16
 	// Once the lane is full, its capacity is taken to be what was owed
 	// then, but at least minCapacity, for crowdedFor.
 	minCapacity = 4096
@@ -33,13 +35,13 @@ const (
 type watcher struct {
 	wake wait.Bell // rung when there is news
 
-	// Only a stream has these. end ends it for reading too slowly, and must not block.
+	// Only a stream has these. end ends it for holding too much, and must not block.
 	host string
 	end  func()
 	late *time.Timer // runs from collect until told
 
 	// The rest is guarded by the lock of the watch list.
-	watches int
+	watches int // means nothing once it is gone
 	news    news
 	untold  int // the bytes of news, and of what is being told
 	gone    bool
@@ -92,10 +94,10 @@ type watchList struct {
 	crowdedUntil time.Time
 }
 
-// A watch has an entry for each submission of one ID.
+// A watch counts the submissions of one ID, by watcher. It is never empty.
 type watch struct {
-	first *watcher
-	more  []*watcher
+	first *watcher // of the first submission, which is usually the only one; nil once taken back
+	more  map[*watcher]int
 	since int64 // when the first came, in Unix milliseconds
 	// ordered spares the sweep from looking the ID up again.
 	ordered bool
@@ -120,17 +122,75 @@ func (l *watchList) add(w *watcher, txs []*format.Tx, now time.Time) int {
 		capacity = l.capacity
 	}
 	unread := w.news.len()
-	n := min(len(txs), allowance(capacity, len(l.streams), l.count+unread, w.watches+unread), maxWatches-l.count)
+	n := min(len(txs), allowance(capacity, len(l.streams), l.count+unread, w.watches+unread))
+	if l.count+n > maxWatches {
+		l.makeRoom()
+	}
+	if w.gone {
+		return 0
+	}
+	n = min(n, maxWatches-l.count)
 	for _, tx := range txs[:n] {
-		if entry, ok := l.watches[tx.ID]; ok {
-			entry.more = append(entry.more, w)
-			l.watches[tx.ID] = entry
-		} else {
+		entry, ok := l.watches[tx.ID]
+		switch {
+		case !ok:
 			l.watches[tx.ID] = watch{first: w, since: now.UnixMilli()}
+		case entry.more == nil:
+			entry.more = map[*watcher]int{w: 1}
+			l.watches[tx.ID] = entry
+		default:
+			entry.more[w]++
 		}
 	}
 	w.watches, l.count = w.watches+n, l.count+n
 	return n
+}
+
+// makeRoom ends the streams with the most watches. Allowances alone do not leave
+// room, because those that were granted to a few streams stand when more come.
+func (l *watchList) makeRoom() {
+	watches := func(w *watcher) int { return w.watches }
+	live := 0
+	for _, w := range l.streams {
+		live += w.watches
+	}
+	for live > maxWatches-freedWatches {
+		w := l.largest(watches)
+		live -= w.watches
+		l.drop(w)
+		w.end()
+	}
+	for id, entry := range l.watches {
+		l.dropGone(id, entry)
+	}
+}
+
+// dropGone removes an ID's watches whose streams have ended, and reports whether any is left.
+func (l *watchList) dropGone(id format.ID, entry watch) (left bool) {
+	for w, count := range entry.more {
+		if w.gone {
+			delete(entry.more, w)
+			l.count -= count
+		}
+	}
+	if entry.first != nil {
+		if !entry.first.gone {
+			return true
+		}
+		entry.first = nil
+		l.count--
+	}
+	return l.store(id, entry)
+}
+
+// store keeps a watch unless it is empty, and reports whether it did.
+func (l *watchList) store(id format.ID, entry watch) bool {
+	if entry.first == nil && len(entry.more) == 0 {
+		delete(l.watches, id)
+		return false
+	}
+	l.watches[id] = entry
+	return true
 }
 
 // crowded notes that the lane is full. That matters here only if some stream has
@@ -150,27 +210,18 @@ func (l *watchList) remove(w *watcher, ids ...format.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, id := range ids {
-		entry, ok := l.watches[id]
-		if !ok {
-			continue
-		}
-		last := len(entry.more) - 1
-		i := last
-		for i >= 0 && entry.more[i] != w {
-			i--
-		}
+		entry := l.watches[id]
 		switch {
-		case i >= 0:
-			entry.more = slices.Delete(entry.more, i, i+1)
-			l.watches[id] = entry
-		case entry.first != w:
-			continue
-		case last >= 0:
-			entry.first, entry.more = entry.more[last], entry.more[:last]
-			l.watches[id] = entry
+		case entry.more[w] > 1:
+			entry.more[w]--
+		case entry.more[w] == 1:
+			delete(entry.more, w)
+		case entry.first == w:
+			entry.first = nil
 		default:
-			delete(l.watches, id)
+			continue
 		}
+		l.store(id, entry)
 		w.watches, l.count = w.watches-1, l.count-1
 	}
 }
@@ -184,16 +235,22 @@ func (l *watchList) release(id format.ID, bytes int, tell func(*news)) (since in
 		return 0, false
 	}
 	delete(l.watches, id)
-	l.count -= 1 + len(entry.more)
-	l.inform(entry.first, bytes, tell)
-	for _, w := range entry.more {
-		l.inform(w, bytes, tell)
+	if entry.first != nil {
+		l.inform(entry.first, bytes, tell)
+	}
+	for w, count := range entry.more {
+		for range count {
+			l.inform(w, bytes, tell)
+		}
 	}
 	return entry.since, true
 }
 
+// inform ends one watch, and keeps the news of all streams within maxNewsBytes.
 func (l *watchList) inform(w *watcher, bytes int, tell func(*news)) {
-	if w.watches--; w.gone {
+	l.count--
+	w.watches--
+	if w.gone {
 		return
 	}
 	// Only the first piece of news need wake the watcher, and the last watch.
@@ -208,20 +265,20 @@ func (l *watchList) inform(w *watcher, bytes int, tell func(*news)) {
 	w.untold += bytes
 	l.untold += bytes
 	for l.untold > maxNewsBytes {
-		slowest := l.slowest()
+		slowest := l.largest(func(w *watcher) int { return w.untold })
 		l.drop(slowest)
 		slowest.end()
 	}
 }
 
-// slowest returns the stream with the most untold, of the host with the most.
-func (l *watchList) slowest() *watcher {
+// largest returns the stream that holds the most, of the host that holds the most.
+func (l *watchList) largest(held func(*watcher) int) *watcher {
 	hosts := map[string]int{}
 	for _, w := range l.streams {
-		hosts[w.host] += w.untold
+		hosts[w.host] += held(w)
 	}
 	return slices.MaxFunc(l.streams, func(a, b *watcher) int {
-		return cmp.Or(cmp.Compare(hosts[a.host], hosts[b.host]), cmp.Compare(a.untold, b.untold))
+		return cmp.Or(cmp.Compare(hosts[a.host], hosts[b.host]), cmp.Compare(held(a), held(b)))
 	})
 }
 
@@ -313,12 +370,9 @@ func (l *watchList) drop(w *watcher) {
 func (l *watchList) sweep(height format.Height, all bool) (expired []format.ID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	present := func(w *watcher) bool { return !w.gone }
 	for id, entry := range l.watches {
-		switch {
-		case entry.first.gone && !slices.ContainsFunc(entry.more, present):
-			l.release(id, 0, nil)
-		case id.Expiry() <= height && (all || !entry.ordered):
+		left := l.dropGone(id, entry)
+		if left && id.Expiry() <= height && (all || !entry.ordered) {
 			expired = append(expired, id)
 		}
 	}

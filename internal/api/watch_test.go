@@ -104,6 +104,45 @@ func TestEqualStreamsAreLeftToTheLane(t *testing.T) {
 	}
 }
 
+// Each new stream gets a share of what is kept back, and those shares add up to more.
+func TestAFewStreamsCannotTakeEveryWatch(t *testing.T) {
+	l := &watchList{watches: map[format.ID]watch{}}
+	pending := slices.Repeat(txsWithIDs(0, 1), 1024)
+	gateway := l.open("gateway", func() { t.Error("the gateway's stream was ended") })
+	l.add(gateway, pending, time.Time{})
+	for i := range 64 {
+		flood := l.open("flood", func() {})
+		for l.add(flood, pending, time.Time{}) > 0 {
+		}
+		if i%2 == 1 {
+			l.close(flood)
+		}
+		for _, w := range []*watcher{gateway, newWatcher()} {
+			if l.add(w, txsWithIDs(1+i, 1), time.Time{}) != 1 || l.len() > maxWatches {
+				t.Fatalf("after %d streams there are %d watches, and no room for a trickle", i+1, l.len())
+			}
+		}
+	}
+	if l.announce(settled(pending[0])); len(gateway.news.receipts) != len(pending) {
+		t.Errorf("the gateway is told %d receipts, of %d", len(gateway.news.receipts), len(pending))
+	}
+}
+
+// A refusal takes its watch back under the lock that history needs to announce a
+// result. So it must not have to search through every copy that others have sent.
+func TestCopiesOfATransactionAreCountedAndNotListed(t *testing.T) {
+	const streams, copies = 200, 4096
+	l := &watchList{watches: map[format.ID]watch{}}
+	tx := txsWithIDs(0, 1)
+	for range streams {
+		l.add(l.open("", func() {}), slices.Repeat(tx, copies), time.Time{})
+	}
+	l.remove(l.streams[0], slices.Repeat([]format.ID{tx[0].ID}, copies)...)
+	if entries := len(l.watches[tx[0].ID].more); entries > streams || l.len() != (streams-1)*copies {
+		t.Errorf("%d watches of %d streams take %d entries", l.len(), streams, entries)
+	}
+}
+
 func TestUntoldReceiptsAreBoundedInSum(t *testing.T) {
 	const certificateBytes, slowStreams, each = 16 << 10, 64, 256
 	var (
