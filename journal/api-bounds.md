@@ -66,7 +66,7 @@ The memory is that of a test's process, which holds the attacker too, in one run
 | 1,000 `OPTIONS *` on each of some 400 connections | 7,471 MiB, for ever | 228 MiB | net/http answered these itself. They now come to the gate. |
 | The same, with a header that HTTP/2 forbids | 3,666 MiB, for ever | 1,512 MiB, for 2 s | net/http still does, so every stream is born with a deadline, which the gate lifts. |
 | Calls for a megablock of 4 MiB, as JSON | 1,528 MiB for 400 | 568 MiB for 800 | Building is quick and encoding is not, so the turn covers both. |
-| 4,000 `GetReceipts` of 256 IDs | 896 MiB | 431 MiB | A reply claims its memory as it grows. |
+| 4,000 `GetReceipts` of 256 IDs | 896 MiB | 297 MiB | A reply claims its memory before it is made. |
 | 48 unread replies of 10 KiB, each after a large one | 110 MiB | under 24 MiB | Each sat in the large one's recycled buffer. A node no longer encodes into those. |
 | 32 streams that Connect refuses, and 3 MiB sent on each | 98 MiB | under 24 MiB | The body is closed before the refusal is written. |
 | Eight hosts abandon 80,000 calls a second, for 3 s of simulated time | another's call waits 8.6 s | under 1 s | A rate limiter keeps a cancelled turn. Calls now queue before it. |

@@ -59,6 +59,7 @@ type call struct {
 
 	// preparing releases what covers the next reply, until Write claims its bytes.
 	preparing []func()
+	unclaimed int // bytes of that reply, too few to be worth a claim yet
 
 	broken error // of a write, after which nothing more may be written
 }
@@ -263,7 +264,12 @@ func (c *call) keepUntilEncoded(release func()) { c.preparing = append(c.prepari
 
 // growReply claims the memory of a part of a reply, while the rest is being made.
 func (c *call) growReply(size int) error {
-	claim, err := c.claim(c.pools.unreadBytes, int64(size))
+	c.unclaimed += size
+	if c.unclaimed <= smallWriteBytes {
+		return nil
+	}
+	claim, err := c.claim(c.pools.unreadBytes, int64(c.unclaimed))
+	c.unclaimed = 0
 	if err == nil {
 		c.keepUntilEncoded(claim.Release)
 	}

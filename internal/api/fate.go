@@ -16,8 +16,6 @@ const (
 	maxLookups = 256
 	// fateBytes is about what a fate takes in memory, with its receipt and path.
 	fateBytes = 1 << 10
-	// A reply to GetReceipts claims its memory in steps of at least growthBytes.
-	growthBytes = 16 << 10
 	// A watched transaction that lapses is noticed within sweepInterval, or four
 	// block intervals if sooner. Every fullSweep sweeps, so is a pending
 	// one whose result a snapshot has skipped.
@@ -108,7 +106,6 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		least    = format.Height(request.Msg.GetMinHeight())
 		deadline = time.Now().Add(maxHeightWait)
 		lapses   [][]byte
-		growth   int
 	)
 	// The reply states the node's height, even if it holds nothing that could be stale.
 	err = s.awaitHistory(ctx, least, deadline, reads, func() error {
@@ -120,19 +117,16 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 	if err != nil {
 		return nil, err
 	}
+	// All at once, so that a call which cannot be afforded costs no lookup.
+	if err := callOf(ctx).growReply(len(request.Msg.GetIds()) * fateBytes); err != nil {
+		return nil, err
+	}
 	stale := s.current()
 	for _, text := range request.Msg.GetIds() {
 		var id format.ID
 		if err := id.UnmarshalText([]byte(text)); err != nil {
 			return nil, malformed("ID: %v", err)
 		}
-		if growth >= growthBytes {
-			if err := callOf(ctx).growReply(growth); err != nil {
-				return nil, err
-			}
-			growth = 0
-		}
-		growth += fateBytes
 		var f history.Fate
 		err := s.awaitHistory(ctx, least, deadline, reads, func() (err error) {
 			if f, err = s.history.Lookup(id); err != nil {
@@ -160,8 +154,10 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		if c, err := proofs.certificate(f.Height); err != nil {
 			return nil, err
 		} else if c != nil {
+			if err := callOf(ctx).growReply(len(c.GetEncoding())); err != nil {
+				return nil, err
+			}
 			response.Certificates = append(response.Certificates, c)
-			growth += len(c.GetEncoding())
 		}
 	}
 	response.Height, response.LapseSignature = uint64(s.height()), s.signLapse(lapses)
