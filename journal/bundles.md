@@ -53,7 +53,7 @@ is ignored unless the placeholder turned out right. A leg that ran on a purse th
 
 **The window does not slide.** The earlier toy model topped the window up as bundles settled. Then aborts are
 discovered in every pass, and each one spoils the purses behind it. Here a window is finished before the next opens,
-so all its aborts are found together. It starts at 512 bundles, doubles when it settles within eight passes, and
+so all its aborts are found together. It starts at 512 bundles of three legs, doubles when it settles within eight passes, and
 otherwise shrinks to what those passes did settle.
 
 **An application whose items did not change is not called again.** The small applications usually run once.
@@ -68,8 +68,7 @@ leg that overdrew its holdings. A verifier derives the outcome from those purses
 ## What is still weak
 
 Bundles whose outcome turns on the one just before them settle about one for every two passes, whatever the window.
-The proposer then stops at its deadline and the rest wait, so such traffic slows down and starves nothing: the queues
-for different sets of applications take turns.
+We thought that such traffic would starve nothing, and were wrong: [turns.md](turns.md).
 
 ## Not built
 

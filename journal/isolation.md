@@ -65,7 +65,7 @@ of bundles filled, and the rest went on. [bundles.md](bundles.md) has the benchm
   cost, and long enough for reports on its cut to come back from 80 ms away. Only the first proposer of a spike pays it.
 - **A verifier waits 600 ms, plus 5 µs an item.** It pays that only if a spike begins between the proposer's run and its own.
 - **A bundle that overran is tried last, 1, 2, 4, 8... heights later.** One that merely met a spike runs at the next
-  height. A costly one costs a few proposers 50 ms each, and expires.
+  height. A costly one costs a few proposers 150 ms each, and expires.
 
 ## What short blocks brought out
 
@@ -73,8 +73,8 @@ All of the above passed with one-second blocks. With 250 ms blocks `spikes.json`
 
 On 31 validators, `shared` had a bystanders' p99 of 3,020 ms. The time between a proposer's run and the verifiers' is
 now a large share of the interval, so a spike often begins in it and fails the round. One spike failed two rounds: it
-reached 15 validators in the first and the other 16 in the second. A proposer of a later round now leaves out an
-application that is still stalled on the round before.
+reached 15 validators in the first and the other 16 in the second. A proposer of a later round then left out an
+application that was still stalled on its own node. The next section replaced that.
 
 On 4 validators, 20 reads were never answered after `hang`. Twenty seconds were now 80 heights, so the application
 caught up by replay, which hashes only at checkpoints, and the heights that those reads named existed nowhere. Replay now
@@ -84,14 +84,34 @@ Both runs then passed: on 31 validators the bystanders' p99 was 1,880 ms, which 
 found that the first cure starved an application that is always slow, if first rounds always fail. So such an
 application still settles whatever a quorum has reported.
 
+## Copies that hang elsewhere
+
+A proposer judged an application by its own copy. With one validator of four down and one copy hung on another, every round of the healthy two failed, for all applications.
+
+| Option | Why it lost, or won |
+|---|---|
+| In later rounds, settle only what a quorum has reported | A hang on legs fails the first round of every height. Liars can show their reports to proposers alone. |
+| In later rounds, settle nothing | Rounds are also late when proposers are absent, and other applications would never settle. |
+| Leave out whatever anyone complains of | One liar censors it for ever. |
+| Always wait for a quorum's reports | A round trip more at every height. |
+| **Validators say that they are late, and lots are drawn** | Chosen. |
+
+A validator that refuses a proposal for want of a result says so at once, and calls its copy late until that has run the like. While a quorum is present and on time, nothing changes,
+and liars alone cannot spoil that. Otherwise a proposer settles only what a quorum reports, and offers new work in half the rounds, which costs its patience and no round.
+After a refusal at this height, every second round leaves the application out, and the others draw lots. So a height commits at the next round of the first kind
+that has an honest proposer, and a slandered application gets in sooner or later. A dispute still stops every megablock.
+
+On 4 validators at 1,500 tx/s, with one killed and `names` paused on another for 20 s, the longest gap between heights fell from 3,115 to 239 ms, in one run each.
+Our first version let any finished segment clear a copy's lateness, and a copy that crashed on legs then failed a round at every height.
+
 ## What is still weak
 
 With a costly single (`input`) and one-second blocks, the exposed p99 was 7,850 ms against a limit of 8,000. An
 application runs its segments one after another, so costly singles that come close together add up. Nothing here
 makes a slow application faster.
 
-If copies that hang and Byzantine validators together hold a third of the power, the latter can show their reports to
-proposers alone, and rounds fail until a copy finishes. That follows from reading the code, and was not staged.
+If copies that hang and Byzantine validators together hold a third of the power, every height with work for that application loses a round or two. If the liars also slander the
+others, a bundle of k applications gets its lots at only one height in 2^(k+2), so long ones expire.
 
-There are no fees, so a client that sends many legs near the meter's limit can keep one application's bundles waiting.
+There are no fees, so many keys with legs near the meter's limit can keep one application's bundles waiting ([turns.md](turns.md)).
 None of the twelve has a method that costly.

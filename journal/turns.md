@@ -1,0 +1,79 @@
+# Whose bundle goes next
+
+## The problem
+
+A proposer has about 150 ms for its passes, and the first unsettled bundle holds up all behind it. An audit found two ways to use that.
+
+- **A chain.** A bundle collects what the one before paid into the sender's own invoice, carries it through 14 free legs, and pays it back in.
+  It costs 16 passes, where independent ones share theirs. The queues of different *sets* of applications took turns, and the sender chooses the set.
+  Large memos behind a chain then filled the bound on all waiting bundles, and large calls were sent again in each of 18 passes that no deadline could stop.
+- **Slow legs.** 300 bundles with a 1 ms leg all expired: a call that ran out of time was thrown away, and the next was as large.
+
+## What was built
+
+1. **Payers take turns by cost**, which is legs times (legs plus bytes of calls / 128), and those with little waiting go first. The payer is the sender until there are fees.
+   The same cost sizes a window, so a pass has at most 2.25 MiB of calls. A bundle may have 16 KiB.
+2. **Each pass is charged** to the payer and the applications of the bundle that it leaves at the front, and each settled bundle pays off an eighth of a pass. A call that
+   runs out of time is charged too. Whoever owes too much goes to the back, and once only such bundles are left the passes end at a quarter of the block interval.
+3. **Finished work stands.** A call that is cut short ends the window where it got to, and one that fails gives up only its application's unsettled bundles.
+   No window opens after 150 ms, no pass begins after 350, and a window that would not finish by then is halved.
+4. **No bound refuses a bundle for what others sent.** A payer has 8 MiB of its own. Past 64 MiB in all, those that have waited longest are refused, so a new one always has its turn.
+
+| Option | Why it lost |
+|---|---|
+| Cost as read from the bundle, and nothing else | A chain of two legs looks cheaper than an honest bundle of three. |
+| Charge payers only | Keys are free. |
+| Defer every user of any application in debt | A chain frames the ledger by adding a leg there. A bundle must touch all those in debt. |
+| A resolver for each group of applications | One bundle can name all twelve. |
+| A bound on waiting bundles for each application | Those that wait for a hung application would fill the ledger's too. |
+| 4 KiB for a whole bundle | Workloads send memos of 100 KB, and no pass carries a memo. |
+| Drop the manifest's `overruns` | Each of 100 proposers would find a 3 s leg again. It stays as the memory between heights, and a retry is now one more rank in the queue. |
+
+## The attacks, before and after
+
+4 validators on one shared machine, 125 ms blocks, no delay, one run each. The victims send 10 singles and 20 bundles a second, and their calm p99 was 116 to 147 ms.
+Before is `07741de`. The p99 is in ms.
+
+| Attack, from one key | Bundles' p99 | Singles' p99 | Heights a second |
+|---|---|---|---|
+| Control: independent bundles of 16 legs, 200 a second | 167 → 218 | 167 → 220 | 8.0 → 7.9 |
+| Chained, one set, 200 a second | 347 → 174 | 348 → 156 | 5.3 → 7.9 |
+| Chained, one burst of 1,000 | 11,400 → 208 | 347 → 212 | 6.0 → 7.9 |
+| Chained, 127 sets, 200 a second | 32,300 → 164 | 346 → 164 | 5.3 → 8.0 |
+| 2,500 chained, then 280 with memos of 120 KiB | 37,000, with 3,122 refusals → 237 | 348 → 237 | 5.3 → 7.9 |
+| 250 chained, then 250 with a call of 120 KiB | 499 of 500 failed → 181 | 1,528 → 181 | 2.2 → 8.0 |
+| A ring of 200 keys, 16 legs, 200 a second | 349 → 195 | 349 → 184 | 5.3 → 7.9 |
+| The same with 3 legs, 1,000 a second | 349 → 202 | 349 → 202 | 5.5 → 7.9 |
+
+The machine's load average was 3 to 11 before and 28 to 155 after. The first four rows were also run at 50 to 180, where the control had 636 ms and the others 258 to 396.
+The rings are weak evidence, since turns broke their order and many of their bundles were rejected. `TestChainedBundlesHoldUpNeitherOthersNorTheHeight` has chains that hold in any order.
+
+A chain costs as many passes as ever: 3,739 for 200 bundles, against 3,156. But it takes 87 heights to get them, not 18, and that holds for an honest chain too.
+A burst of 200 independent bundles of 16 legs from one key takes 5 heights, not 2.
+
+Honest traffic is unchanged. At 30,000 tx/s on 4 validators 80 ms apart, 12 to 15 s a phase, one run each:
+
+| | Passes | Build, ms | p99, ms |
+|---|---|---|---|
+| `steady.json` | 4.0 → 4.0 | 17.0 → 16.9 | 442 → 434 |
+| `hot.json`, `one_pool` | 4.0 → 4.0 | 17.3 → 17.5 | 438 → 440 |
+| `hot.json`, `many_bundles` | 8.6 → 8.5 | 34.0 → 34.5 | 444 → 440 |
+
+## Wrong guesses
+
+**Plain fair queueing was not fair.** It starts afresh at each height, so 80 keys with a backlog were first in line every time. Hence the payer's whole backlog counts.
+
+**A hard stop at 150 ms starved a slow machine.** With a load average of 111, `steady.json` failed with a bundles' p99 of 6.3 s. Calls were slow whatever their size, and halving
+the window each time only settled less: 256 of 1,500 in a test. A window under way now has 200 ms more. Side by side with the old code at a load of 100, both then
+missed the limit, at 2.6 s (old) and 3.4. At 160, with 6,000 bundles a second, the p99 was 1.2 s (old) and 1.9. A deadline that binds does cost such a machine something.
+
+**Deferring could starve.** A payer with slow legs was deferred twice before its first bundle settled, at every height. The passes now end early only after a deferred bundle has had its turn.
+
+## What is still weak
+
+**A fresh key for every bundle** is first in line if its bundles are the cheapest. Other applications' users get past after 54 passes, but those who touch all that the chain needs
+wait behind it: 4 heights behind 400 bundles, in a test with calls of 0.5 ms. By that measure about 800 a second keep them waiting for as long as they last. Chains in several
+applications, or diluted with eight harmless bundles a pass, can take the whole 150 ms. Only a payer that costs something ends this.
+
+A few dozen keys can push 64 MiB of memos past bundles that wait for a slow application, which are then refused and must be signed again. 55,000 waiting bundles cost
+each node about 10 ms a height, and the proposer 10 to 19 more. A bundle that alone needs over 350 ms, or 150 for one call, expires.
