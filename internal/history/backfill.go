@@ -160,13 +160,9 @@ func (s *Store) Extend(gap Gap, heights []Whole, below Snapshot) error {
 	if err != nil {
 		return err
 	}
-	for height := range below {
-		s.summaries.forget(height)
-	}
-	for height := base + 1; height <= gap.Top; height++ {
-		s.summaries.forget(height)
-		s.records.forget(height)
-	}
+	// Some of these heights have changed. Others are pruned, and only the floor has
+	// hidden them: they would pass for held, and the next step would leave them out.
+	s.forget(gap.Top)
 	s.publish(next)
 	return nil
 }

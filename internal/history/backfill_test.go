@@ -262,3 +262,36 @@ func TestABackfillFillsItsRetentionAndIsPrunedInItsTurn(t *testing.T) {
 		t.Errorf("it would fetch again what it has pruned: %+v", gap)
 	}
 }
+
+// Work that has waited for long takes the floor far down, past heights that nobody
+// has fetched. The store once held those, and must not think that it still does.
+func TestABackfillFetchesAgainWhatWasPrunedAMomentAgo(t *testing.T) {
+	const window, old, tip, stuck = 4, 10, 76, format.Part(1)
+	g := historytest.Genesis(2, 2, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: minHeights * time.Second})
+	paid := chain.Tx(old+window-1, 0)
+	txs := map[format.Height][]*format.Tx{5: {chain.Tx(5, stuck)}, old: {paid}}
+	var heights []*historytest.Height
+	for height := format.Height(1); height <= tip; height++ {
+		var slow []format.Part
+		if height <= 20 {
+			slow = []format.Part{stuck}
+		}
+		heights = append(heights, chain.Next(txs[height], slow...))
+	}
+	for _, h := range heights[:old] {
+		f.add(h)
+	}
+	f.expect(paid.ID, Final)
+
+	f.check(f.Install(f.stage(heights)))
+	f.Retain(tip)
+	f.check(f.Prune())
+	f.expect(paid.ID, Pruned)
+	for f.backfill(heights, 60) {
+		f.expect(paid.ID, Pruned)
+	}
+	if base := f.Base(); base > paid.ID.Expiry() {
+		t.Fatalf("the backfill ended at height %d", base)
+	}
+}

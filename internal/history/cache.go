@@ -2,6 +2,7 @@ package history
 
 import (
 	"container/list"
+	"maps"
 	"sync"
 
 	"tidewater.example/megablock/format"
@@ -21,6 +22,16 @@ const (
 type subBlockKey struct {
 	height format.Height
 	part   format.Part
+}
+
+// forget empties the caches of the heights up to through.
+func (s *Store) forget(through format.Height) {
+	stale := func(height format.Height) bool { return height <= through }
+	s.summaries.forget(stale)
+	s.certificates.forget(stale)
+	s.records.forget(stale)
+	s.batches.forget(stale)
+	s.results.forget(func(key subBlockKey) bool { return stale(key.height) })
 }
 
 func certificateBytes(c *certificate.Certificate) int { return 2 * len(c.Bytes) }
@@ -113,13 +124,15 @@ func (c *cache[K, V]) put(key K, value V) {
 	c.add(key, value)
 }
 
-func (c *cache[K, V]) forget(key K) {
+func (c *cache[K, V]) forget(stale func(K) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.changes++
-	delete(c.loading, key)
-	if element, ok := c.byKey[key]; ok {
-		c.remove(element)
+	maps.DeleteFunc(c.loading, func(key K, _ func() (V, error)) bool { return stale(key) })
+	for key, element := range c.byKey {
+		if stale(key) {
+			c.remove(element)
+		}
 	}
 }
 
