@@ -201,7 +201,12 @@ func (c *cluster) RestoreApplication(_ context.Context, _ format.Part, app proto
 	return false, nil
 }
 
-func (c *cluster) Mend(context.Context, format.Height) error { return errors.ErrUnsupported }
+func (c *cluster) Mend(context.Context, format.Height) error {
+	for _, n := range c.nodes {
+		n.damaged.Store(false)
+	}
+	return nil
+}
 
 func (c *cluster) Results(_ context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
 	for _, n := range c.nodes {
@@ -230,6 +235,9 @@ type node struct {
 	blocks  []*execute.Megablock
 	records [][]byte
 	results map[resultsKey]format.Results
+
+	skipped sync.Map    // by application: the last height given to Skip
+	damaged atomic.Bool // the batches of every height
 }
 
 type resultsKey struct {
@@ -302,10 +310,21 @@ func (n *node) Record(height format.Height) (*order.Record, error) {
 	return order.ParseRecord(n.records[height-1])
 }
 
-func (n *node) Batches(h format.Height) ([]*format.Batch, error) { return n.block(h).Batches, nil }
-func (n *node) Transcript(h format.Height) ([]byte, error)       { return n.block(h).Transcript, nil }
-func (n *node) Sync() error                                      { return nil }
-func (n *node) Retain(format.Height)                             {}
+func (n *node) Batches(h format.Height) ([]*format.Batch, error) {
+	if n.damaged.Load() {
+		return nil, &execute.DamagedError{Height: h, Cause: errors.New("a wrong checksum")}
+	}
+	return n.block(h).Batches, nil
+}
+
+func (n *node) Skip(part format.Part, height format.Height) error {
+	n.skipped.Store(part, height)
+	return nil
+}
+
+func (n *node) Transcript(h format.Height) ([]byte, error) { return n.block(h).Transcript, nil }
+func (n *node) Sync() error                                { return nil }
+func (n *node) Retain(format.Height)                       {}
 
 func (n *node) Last() (format.Height, int64) {
 	n.mu.Lock()

@@ -140,6 +140,10 @@ type History interface {
 	// empty or there already. They match the manifest.
 	AddResults(height format.Height, part format.Part, results format.Results) error
 
+	// Skip says that an application will not run the heights up to height, so that
+	// whatever results of those are missing must come from peers.
+	Skip(part format.Part, height format.Height) error
+
 	// Sync returns once everything added so far would survive a power loss.
 	// Concurrent calls share the work.
 	Sync() error

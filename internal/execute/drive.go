@@ -92,6 +92,10 @@ func (a *application) runSession(ctx context.Context) error {
 	if err := a.checkStart(ctx, info); err != nil {
 		return err
 	}
+	// History may be an older copy than the process's store, and lack its results.
+	if err := a.x.history.Skip(a.part, info.Height); err != nil {
+		return fatalError{err}
+	}
 
 	s := newSession(ctx, a, info)
 	a.open(s, info)
@@ -111,8 +115,9 @@ func (a *application) runSession(ctx context.Context) error {
 // cannot get there, or its operator has deleted its data.
 func (a *application) restore(ctx context.Context, height, rulesFrom format.Height) (restored bool, err error) {
 	if height > 0 && height < a.dissenting() && height+1 >= rulesFrom {
-		if _, err := a.x.decided.get(height + 1); err == nil {
-			return false, nil
+		// What is only damaged will be fetched again.
+		if _, err := a.x.decided.get(height + 1); err == nil || errors.As(err, new(*DamagedError)) {
+			return false, err
 		}
 	}
 	return a.x.source.RestoreApplication(ctx, a.part, a.process, height)

@@ -398,12 +398,35 @@ func TestNoSnapshotEndsADissent(t *testing.T) {
 			c.decide(0)
 		}
 
-		odd.stop()
-		odd.process("a").offered.Store(false)
-		odd.start()
+		for _, damaged := range []bool{false, true} {
+			odd.stop()
+			odd.process("a").offered.Store(false)
+			odd.damaged.Store(damaged)
+			odd.start()
+			time.Sleep(5 * time.Second)
+			if odd.process("a").offered.Load() || odd.Ready() {
+				t.Errorf("the dissenter may skip what it got wrong; damaged batches: %v; its status is %+v", damaged, odd.Status())
+			}
+		}
+	})
+}
+
+// Otherwise the node would say that it has all its history while it lacks those results.
+func TestHistoryIsToldOfTheHeightsThatAnApplicationWillNotRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		for range 20 {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		n := c.nodes[3]
+		n.stop()
+		n.blocks = n.blocks[:5] // an old copy of history alone
+		n.records = n.records[:5]
+		n.start()
 		time.Sleep(5 * time.Second)
-		if odd.process("a").offered.Load() || odd.Ready() {
-			t.Errorf("the dissenter may skip what it got wrong; its status is %+v", odd.Status())
+		if skipped, _ := n.skipped.Load(partOf("a")); skipped != c.Newest() {
+			t.Errorf("it has skipped to %v, want %d", skipped, c.Newest())
 		}
 	})
 }

@@ -35,7 +35,7 @@ func (s *Store) mark(part format.Part, change func(*marks)) error {
 	return s.db.commit(func(b *pebble.Batch) { set(b, marksKey(part), value) })
 }
 
-// Skip durably notes that an application is about to jump to height.
+// Skip durably notes that an application is at height, or is about to jump to it.
 func (s *Store) Skip(part format.Part, height format.Height) error {
 	if err := s.mark(part, func(m *marks) { m.skipped = max(m.skipped, height) }); err != nil {
 		return err
@@ -44,7 +44,7 @@ func (s *Store) Skip(part format.Part, height format.Height) error {
 }
 
 // Skipped returns the highest height that was given to [Store.Skip] for an
-// application, which is where an interrupted import was heading.
+// application. If that is above its own, an interrupted import was heading there.
 func (s *Store) Skipped(part format.Part) format.Height {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -80,7 +80,7 @@ func (s *Store) Missing(part format.Part, limit int) (missing []format.Height, e
 	return missing, err
 }
 
-// Unchecked returns how many heights an import has jumped over, and
+// Unchecked returns how many heights an application has passed over, and
 // [Store.Missing] has yet to find complete.
 func (s *Store) Unchecked() (heights format.Height) {
 	s.mu.RLock()
