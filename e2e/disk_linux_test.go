@@ -6,14 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/config"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 func (p *process) ended() bool {
@@ -87,22 +92,62 @@ func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {
 	n := startNetwork(t, 1, 1, 1, 1)
 	v, b := n.nodes[3], &books{network: n}
 	paid := b.pay(n.client)
-	// Work that waits is read at a start, and the node's own state must not need this.
+	// Only the replay is to need this, and not the node's own state.
 	v.awaitHeight(paid + 2)
 	v.process.stop()
 
-	files, err := filepath.Glob(filepath.Join(v.home.Data(config.Default()).Batches(), "*.log"))
-	check(t, err)
-	sender := format.AddressOf(alice)
-	for _, file := range files {
-		damaged := strings.ReplaceAll(readFile(t, file), string(sender[:]), string(make([]byte, len(sender))))
-		check(t, os.WriteFile(file, []byte(damaged), 0o600))
-	}
+	v.damageBatches()
 	check(t, os.RemoveAll(v.home.Data(config.Default()).Application("ledger")))
 	start(v)
 	awaitReady(v)
 	b.checkNewest(v)
 	wantText(t, v.logs(), "the disk has lost data of a height")
+}
+
+func TestADamagedBatchOfWorkThatWaitsIsFetchedAgainAtTheStart(t *testing.T) {
+	n := startNetwork(t, 1, 1, 1, 1)
+	v, others, b := n.nodes[3], n.nodes[:3], &books{network: n}
+	signalLedgers := func(s syscall.Signal) {
+		for _, other := range others {
+			check(t, syscall.Kill(awaitPID(t, other.home.ApplicationPIDFile("ledger")), s))
+		}
+	}
+	signalLedgers(syscall.SIGSTOP)
+	resume := sync.OnceFunc(func() { signalLedgers(syscall.SIGCONT) })
+	defer resume()
+	c, waiting := n.connect(others...), tip()
+	var paying errgroup.Group
+	paying.Go(func() error {
+		receipt, err := c.Submit(patient(t), waiting)
+		if err == nil {
+			b.record(receipt, waiting)
+		}
+		return err
+	})
+	await(t, "work that waits", func() bool {
+		return slices.ContainsFunc(v.status().GetApplications(), func(a *apiv1.ApplicationStatus) bool { return a.Backlog > 0 })
+	})
+	v.process.stop()
+	resume()
+	check(t, paying.Wait())
+
+	v.damageBatches()
+	start(v)
+	awaitReady(v)
+	b.checkNewest(v)
+	b.checkReceipts(v)
+	wantText(t, v.logs(), "the disk has lost data of a height")
+}
+
+// damageBatches spoils every batch of a stopped node that has a transaction of Alice's.
+func (v *node) damageBatches() {
+	files, err := filepath.Glob(filepath.Join(v.home.Data(config.Default()).Batches(), "*.log"))
+	check(v.t, err)
+	sender := format.AddressOf(alice)
+	for _, file := range files {
+		damaged := strings.ReplaceAll(readFile(v.t, file), string(sender[:]), string(make([]byte, len(sender))))
+		check(v.t, os.WriteFile(file, []byte(damaged), 0o600))
+	}
 }
 
 // Each file of the node's and of the ledger's is damaged in turn, in the state

@@ -48,4 +48,12 @@ round trips may hold it below its rate.
 ## A damaged batch
 
 A batch or transcript that a replay cannot read is fetched again, checked against its certificate, and put in the log of late batches. If no peer supplies
-it within two minutes the node stops, as it did before. It also still stops if the batch is of work that waits when it starts, since that is read before there are peers.
+it within two minutes the node stops, as it did before. The batches of work that waits are read at the start, before there are peers. If one is damaged, the node first
+fetches it over a mesh that runs for that alone. The alternative was an executor that exists without its state, which every one of its callers would have had to expect.
+
+## What an attack found
+
+- **A saved transaction was called unknown.** Pruning left heights in the caches, hidden only by the floor. Work that had waited for more than a window let a step lower the floor
+  past them, and the next step took them for held and left them out of the index. The random test missed it, because its own lookups emptied the caches. A step now empties them.
+- **It said that it was done while results were missing.** Only an import told history what it had passed over, and not an application whose store was newer than history's. Now every session does.
+- **A damaged batch let a dissenter take a snapshot**, as if its next height were pruned. The batch is now fetched again.

@@ -193,8 +193,10 @@ func TestPowerLossAtEveryWriteOfABackfill(t *testing.T) {
 	n.grow(window+2, 8, 2)
 	n.grow(2, 8)
 	o := n.restart(0, disk, Config{})
+	o.progress.begin(0, "an application", time.Now()) // holds the backfill until its first write is watched
 	n.jump(o)
 	armed.Store(true)
+	o.progress.end(0)
 	meshtest.Await(t, "the backfill to end", func() bool {
 		n.check(o.history.Sync())
 		return o.history.Oldest() == 1

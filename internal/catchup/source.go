@@ -63,7 +63,7 @@ type Config struct {
 	Network mesh.Network
 	History *history.Store
 	Log     *batchlog.Log // the one that History and Lanes use
-	Engine  Engine
+	Engine  Engine        // may be nil if the source is only to mend
 	Lanes   execute.Lanes // nil on a follower
 	// Applications, in genesis order, export their snapshots to peers.
 	Applications []protocol.Application

@@ -74,8 +74,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.onClose(unlock)
-	for _, step := range []func() error{n.claimData, n.openPorts, n.openStores, n.startApplications, n.connectMesh, n.assemble} {
-		if err := step(); err != nil {
+	mend := func() error { return n.mendHistory(ctx) }
+	for _, step := range []func() error{n.claimData, n.openPorts, n.openStores, mend, n.startApplications, n.connectMesh, n.assemble} {
+		err := step()
+		if ctx.Err() != nil {
+			return n.close()
+		}
+		if err != nil {
 			return errors.Join(err, n.close())
 		}
 	}
@@ -119,12 +124,17 @@ func (n *node) close() (err error) {
 	return err
 }
 
+func (n *node) openMeshPort() (err error) {
+	if n.isValidator() { // nobody dials a follower
+		n.meshPort, err = n.listen("mesh.listen", n.config.Mesh.Listen)
+	}
+	return err
+}
+
 // openPorts comes early, so that a port in use is found before anything starts.
 func (n *node) openPorts() (err error) {
-	if n.isValidator() { // nobody dials a follower
-		if n.meshPort, err = n.listen("mesh.listen", n.config.Mesh.Listen); err != nil {
-			return err
-		}
+	if err := n.openMeshPort(); err != nil {
+		return err
 	}
 	if n.apiPort, err = n.listen("api.listen", n.config.API.Listen); err != nil {
 		return err
@@ -168,8 +178,8 @@ func (n *node) openStores() (err error) {
 	return nil
 }
 
-func (n *node) connectMesh() error {
-	c := mesh.Config{Genesis: n.genesis.Hash(), Key: n.nodeKey, Logger: n.log, Metrics: n.metrics}
+func (n *node) newMesh(metrics prometheus.Registerer) (*mesh.Mesh, error) {
+	c := mesh.Config{Genesis: n.genesis.Hash(), Key: n.nodeKey, Logger: n.log, Metrics: metrics}
 	for _, v := range n.genesis.Validators {
 		address, overridden := n.config.Mesh.Dial[v.Name]
 		if !overridden {
@@ -180,7 +190,11 @@ func (n *node) connectMesh() error {
 	for _, key := range n.config.Mesh.Followers {
 		c.Followers = append(c.Followers, key[:])
 	}
-	m, err := mesh.New(c)
+	return mesh.New(c)
+}
+
+func (n *node) connectMesh() error {
+	m, err := n.newMesh(n.metrics)
 	if err != nil {
 		return err
 	}
