@@ -12,6 +12,10 @@
 // A transaction takes effect at most once. Retries send the same bytes, and the
 // client signs anew only when the earlier signing can never run.
 //
+// The client needs no tuning. It measures its endpoints, spreads requests over
+// the near ones, and sends a request that is overdue through a second endpoint
+// too, within a budget. See [Route] and [Retry].
+//
 // [Client.Submit] blocks until the receipt. [Client.Start] does the same work
 // without a goroutine or a timer for each transaction, for programs that have
 // many thousands in flight.
@@ -22,21 +26,21 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/apicodec"
 	"tidewater.example/megablock/internal/wait"
-	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -56,11 +60,6 @@ const (
 	// maxBatchRate a second.
 	defaultLinger = 2 * time.Millisecond
 	maxBatchRate  = 10_000
-
-	// Once all endpoints are avoided, each is asked this often whether it is ready
-	// again, and given this long to say so.
-	recallPeriod  = 250 * time.Millisecond
-	recallTimeout = time.Second
 )
 
 // A Config describes a client. Only Genesis is required.
@@ -89,26 +88,35 @@ type Endpoint struct {
 	Validator string
 }
 
-// A Route says where a request goes, and how hard to try. The zero value uses
-// any endpoint and the client's policy.
+// A Route says where a request goes, and how hard to try. The zero value leaves
+// both to the client.
 type Route struct {
-	// Entry lists indices of endpoints, one of which takes the first attempt.
-	// If it is empty, or all of them are being avoided, any other does.
+	// Entry lists indices of endpoints, among which the first attempt is drawn
+	// evenly. If all of them are being avoided, any other takes it.
+	//
+	// If it is empty the client draws among the endpoints that answer its probes
+	// soonest, and leans away from those that have lately let it down.
 	Entry []int
 	Retry Retry
 }
 
-// Retry is a retry policy. Zero fields take their defaults.
+// Retry is a retry policy. Zero fields take the client's, and then their defaults.
 //
-// A request without an answer is sent again, through another endpoint, After
-// the attempt. It is sent again at once if the connection fails, the reply does
-// not verify, or the node is catching up or dissenting. Such an endpoint, or
-// one that does not reply at all, is avoided for 10 seconds. While all are
-// avoided the request waits, and uses up no tries, and each is taken back as
-// soon as its status says that it takes submissions.
+// A request is sent again at once if the connection fails, the reply does not
+// verify, or the node is catching up or dissenting. Such an endpoint, or one that
+// does not reply at all, is avoided for 10 seconds, or until it answers a probe.
+// While all are avoided the request waits, and uses up no tries.
 type Retry struct {
-	After time.Duration // default 3 s
-	Tries int           // attempts in all; default 20
+	// After, unless zero, is a fixed timetable: a request without an answer is sent
+	// again that long after the attempt, through any other endpoint, near or far.
+	//
+	// By default the client hedges instead. It sends the same bytes through a second
+	// endpoint as soon as the first has refused them, has been silent for a few round
+	// trips, or has let later transactions overtake them. Hedges add at most about a
+	// third to the load. Beyond that budget a request is sent again after 3 seconds,
+	// unless it was admitted and the network has stopped committing.
+	After time.Duration
+	Tries int // attempts in all, hedges included; default 20
 }
 
 func (r Retry) or(fallback Retry) Retry {
@@ -121,6 +129,24 @@ func (r Retry) or(fallback Retry) Retry {
 	return r
 }
 
+func (r Retry) fixed() bool { return r.After > 0 }
+
+// timeout returns when an attempt is given up.
+func (r Retry) timeout() time.Duration {
+	if r.fixed() {
+		return r.After
+	}
+	return defaultAfter
+}
+
+// rest returns how long a request of some age waits when it cannot be sent.
+func (r Retry) rest(age time.Duration) time.Duration {
+	if r.fixed() {
+		return r.After
+	}
+	return reviewAfter(age)
+}
+
 // A Client talks to one network. It is safe for concurrent use.
 type Client struct {
 	genesis     *genesis.Genesis
@@ -130,7 +156,9 @@ type Client struct {
 	retry       Retry
 	linger      time.Duration
 	batches     *rate.Limiter
-	roster      roster
+	roster      *roster
+	hedger      *hedger
+	probes      atomic.Uint64
 	links       []*link
 	shards      [shardCount]shard
 	transport   *http.Transport
@@ -158,11 +186,12 @@ func New(config Config) (*Client, error) {
 		genesis:     config.Genesis,
 		genesisHash: config.Genesis.Hash(),
 		verifier:    NewVerifier(config.Genesis),
-		retry:       config.Retry.or(Retry{After: 3 * time.Second, Tries: 20}),
+		retry:       config.Retry.or(Retry{Tries: defaultTries}),
 		minHeight:   config.MinHeight,
 		linger:      config.Linger,
 		batches:     rate.NewLimiter(maxBatchRate, len(endpoints)),
-		roster:      roster{members: make([]member, len(endpoints)), totalPower: config.Genesis.TotalPower(), epoch: now},
+		roster:      newRoster(len(endpoints), config.Genesis.TotalPower(), rand.Uint64()),
+		hedger:      newHedger(),
 		transport:   newTransport(config.TLS),
 		stale:       wait.NewBell(),
 	}
@@ -180,7 +209,7 @@ func New(config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.spawn(c.ringAlarms)
 	c.spawn(c.keepFresh)
-	c.spawn(c.recallEndpoints)
+	c.spawn(c.keepProbing)
 	return c, nil
 }
 
@@ -218,7 +247,6 @@ func (c *Client) enrol(index int, endpoint Endpoint) error {
 	service := func(limit int) apiv1connect.NodeServiceClient {
 		return apicodec.NewClient(&http.Client{Transport: c.transport, CheckRedirect: stay}, endpoint.URL, limit)
 	}
-	c.roster.everyone = append(c.roster.everyone, index)
 	c.links = append(c.links, &link{index: index, service: service(maxReplyBytes), bulk: service(maxMegablockBytes)})
 	return nil
 }
@@ -297,29 +325,3 @@ func (c *Client) keepFresh() {
 
 // suspectStale makes keepFresh ask now.
 func (c *Client) suspectStale() { c.stale.Ring() }
-
-// recallEndpoints keeps a short outage of the whole network, or of the way to it,
-// from costing the client the whole time for which endpoints are avoided.
-func (c *Client) recallEndpoints() {
-	for wait.Sleep(c.life, recallPeriod) {
-		var asking sync.WaitGroup
-		for _, l := range c.links {
-			if c.roster.recallable(l.index, time.Now()) {
-				asking.Go(func() {
-					if l.ready(c.life) {
-						c.roster.recall(l.index, time.Now())
-					}
-				})
-			}
-		}
-		asking.Wait()
-	}
-}
-
-// ready reports an endpoint's own word that it takes submissions.
-func (l *link) ready(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, recallTimeout)
-	defer cancel()
-	status, err := l.service.GetStatus(ctx, connect.NewRequest(&apiv1.GetStatusRequest{}))
-	return err == nil && status.Msg.GetAdmitting()
-}

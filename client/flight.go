@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/megablock/format"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -21,6 +22,10 @@ type flight struct {
 	twin *flight // the next flight with the same ID
 	over bool
 
+	footprint  footprint
+	launched   time.Time
+	launchedAt format.Height // the client's height then
+
 	tries int
 	// serial numbers the current attempt, or the wait before the next, so that
 	// news of earlier ones can be told apart.
@@ -30,41 +35,68 @@ type flight struct {
 	admitted bool     // the current attempt
 	lastErr  error
 
+	// The current attempt was sent at this time and height. The time is zero while
+	// the flight waits for an endpoint.
+	sent      time.Time
+	sentAt    format.Height
+	overtaken time.Time // when that was first seen, or zero
+	blamed    bool      // its endpoint has been charged with a miss
+	// suspect took the attempt before, and is charged if the current one does better.
+	suspect int
+
 	// watching lists the sessions that may yet bring the receipt.
 	watching []*session
 	first    [1]*session // backs watching, since most flights need one attempt
 	// unordered is who says that the expiry passed with the ID never ordered.
 	unordered testimony
-	probed    int // the serial during which the others were last asked
+	canvassed int // the serial during which the others were last asked
 }
 
-// probeSerial marks a sending that is no attempt. See turn.probe.
-const probeSerial = -1
+// canvassSerial marks a sending that is no attempt. See turn.canvass.
+const canvassSerial = -1
 
 var errFewWitnesses = errors.New("every endpoint says that the transaction expired unordered, " +
 	"but they hold too little power to make it safe to sign anew")
 
 // launch signs a flight if need be, and makes its first attempt.
 func (c *Client) launch(f *flight) {
-	if f.Bytes != nil {
-		f.id = identify(f.Bytes)
-	} else {
-		tx, err := f.sign()
-		if err != nil {
-			f.Done(nil, err)
-			return
-		}
-		f.id, f.Bytes = tx.ID, tx.Bytes
+	tx, err := f.transaction()
+	switch {
+	case err == nil:
+		f.id = tx.ID
+		f.Bytes = tx.Bytes
+		f.footprint = c.footprint(tx)
+	case f.Bytes != nil:
+		f.id = standIn(f.Bytes)
+	default:
+		f.Done(nil, err)
+		return
 	}
 	f.watching = f.first[:0]
+	f.suspect = none
 	t := c.begin(f.id)
 	defer t.end()
+	f.launched = t.now
+	f.launchedAt = t.Height()
+	t.hedger.begin(submitting, t.now)
 	t.shard.add(f)
 	t.attempt(f)
 }
 
-func (f *flight) sign() (*format.Tx, error) {
-	if f.Sign == nil {
+func (c *Client) footprint(tx *format.Tx) footprint {
+	parts := make([]format.Part, 0, 8)
+	for _, leg := range tx.Legs {
+		part, _ := c.genesis.Part(leg.App) // an unknown one is refused anyway
+		parts = append(parts, part)
+	}
+	return footprintOf(parts...)
+}
+
+func (f *flight) transaction() (*format.Tx, error) {
+	switch {
+	case f.Bytes != nil:
+		return format.ParseTx(f.Bytes)
+	case f.Sign == nil:
 		return nil, errors.New("the submission has neither Bytes nor Sign")
 	}
 	return f.Sign()
@@ -74,12 +106,9 @@ func (f *flight) unwatch(s *session) {
 	f.watching = slices.DeleteFunc(f.watching, func(other *session) bool { return other == s })
 }
 
-// identify returns a transaction's ID. Bytes that are no transaction get a
-// stand-in, which has expired and which no receipt names.
-func identify(encoded []byte) format.ID {
-	if tx, err := format.ParseTx(encoded); err == nil {
-		return tx.ID
-	}
+// standIn returns an ID for bytes that are no transaction. It has expired, and no
+// receipt names it.
+func standIn(encoded []byte) format.ID {
 	id := format.ID(format.Sum(encoded))
 	clear(id[:8])
 	return id
@@ -88,7 +117,8 @@ func identify(encoded []byte) format.ID {
 // attempt sends the flight through the next endpoint, or waits if there is none.
 func (t *turn) attempt(f *flight) {
 	f.serial++
-	f.session, f.admitted = nil, false
+	f.session = nil
+	f.sent = time.Time{}
 	switch {
 	case t.life.Err() != nil:
 		t.finish(f, nil, ErrClosed)
@@ -100,21 +130,72 @@ func (t *turn) attempt(f *flight) {
 		t.giveUp(f)
 		return
 	}
-	t.shard.alarms.set(t.now.Add(f.Route.Retry.After), alarm{f, f.serial})
 	if f.tries >= f.Route.Retry.Tries {
+		t.remind(f, f.Route.Retry.timeout())
 		return
 	}
-	endpoint := t.roster.choose(f.Route.Entry, f.endpoint, &f.unordered, t.now)
-	if endpoint == none {
+	if endpoint := t.roster.choose(f.choice(), t.now); endpoint != none {
+		t.dispatch(f, endpoint)
 		return
+	}
+	t.remind(f, f.Route.Retry.rest(t.now.Sub(f.launched)))
+}
+
+func (f *flight) choice() choice {
+	c := choice{duty: submitting, route: f.Route, previous: f.endpoint}
+	if f.endpoint != none {
+		c.spent = f.spent
+	}
+	return c
+}
+
+// spent reports whether an endpoint has nothing new to say. A fixed timetable goes back
+// to one that holds the flight, since it may run out of others.
+func (f *flight) spent(endpoint int) bool {
+	holds := func(s *session) bool { return s.link.index == endpoint }
+	return f.unordered.includes(endpoint) || !f.Route.Retry.fixed() && slices.ContainsFunc(f.watching, holds)
+}
+
+// dispatch makes an attempt.
+func (t *turn) dispatch(f *flight, endpoint int) {
+	f.suspect = none
+	if f.lastErr != nil && !f.blamed {
+		f.suspect = f.endpoint
 	}
 	f.tries++
 	f.endpoint = endpoint
-	if f.session = t.send(endpoint, sending{f, f.serial}, f.Bytes); f.session == nil {
+	f.sent = t.now
+	f.sentAt = t.Height()
+	f.overtaken = time.Time{}
+	f.admitted = false
+	f.blamed = false
+	f.session = t.carry(f, endpoint, f.serial)
+	switch {
+	case f.session == nil:
 		t.fail(f, errQueueFull)
-		return
+	case f.Route.Retry.fixed():
+		t.remind(f, f.Route.Retry.After)
+	default:
+		t.remind(f, admitWithin)
 	}
-	f.watching = append(f.watching, f.session)
+}
+
+// carry queues the flight's bytes for an endpoint, and returns nil if there is no room.
+func (t *turn) carry(f *flight, endpoint, serial int) *session {
+	s := t.send(endpoint, sending{f, serial}, f.Bytes)
+	if s == nil {
+		return nil
+	}
+	f.watching = append(f.watching, s)
+	if f.Attempt != nil {
+		f.Attempt(endpoint)
+	}
+	return s
+}
+
+// remind has the flight reviewed after a while, unless it has moved on by then.
+func (t *turn) remind(f *flight, after time.Duration) {
+	t.shard.alarms.set(t.now.Add(after), alarm{f, f.serial})
 }
 
 // hopeful reports whether a receipt may still arrive without another attempt.
@@ -131,20 +212,99 @@ func (t *turn) giveUp(f *flight) {
 // setBack ends the current attempt.
 func (t *turn) setBack(f *flight, err error) {
 	f.session, f.lastErr = nil, err
-	t.roster.disappoint(f.endpoint, t.now)
+	if f.Route.Retry.fixed() {
+		t.charge(f)
+	}
 	if f.Setback != nil {
 		f.Setback(Setback{Endpoint: f.endpoint, Err: err})
 	}
 }
 
+// charge counts the current attempt against its endpoint, once.
+func (t *turn) charge(f *flight) {
+	if !f.blamed {
+		f.blamed = true
+		t.roster.missed(f.endpoint, submitting)
+	}
+}
+
 // fail ends the current attempt by the endpoint's fault, and makes the next.
 func (t *turn) fail(f *flight, err error) {
-	t.roster.avoid(f.endpoint, t.now)
+	t.roster.failed(f.endpoint, errors.Is(err, ErrUnverifiable), t.now)
+	t.charge(f)
 	t.setBack(f, err)
 	t.attempt(f)
 }
 
-// timeOut handles the flight's alarm.
+// review handles the flight's alarm.
+func (t *turn) review(f *flight) {
+	if f.Route.Retry.fixed() || f.sent.IsZero() {
+		t.timeOut(f)
+		return
+	}
+	if f.ctx.Err() != nil {
+		t.finish(f, nil, context.Cause(f.ctx))
+		return
+	}
+	p := t.prospect(f)
+	why := p.judge()
+	switch why {
+	case timedOut:
+		t.timeOut(f)
+		return
+	case unheard:
+		t.roster.unheard(f.endpoint, f.sent, t.now)
+		t.charge(f)
+	case overtaken:
+		t.charge(f)
+	case onTime, dropped, slow:
+	}
+	if why != onTime && t.hedge(f, why) {
+		return
+	}
+	if p.age >= defaultAfter {
+		t.suspectStale() // without receipts, nothing else says whether heights commit
+	}
+	t.remind(f, reviewAfter(p.age))
+}
+
+func (t *turn) prospect(f *flight) prospect {
+	p := prospect{
+		age: t.now.Sub(f.sent), trip: t.roster.trip(f.endpoint), tries: f.tries,
+		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
+		heights: t.Height() - f.sentAt, blockInterval: t.genesis.BlockInterval.Duration,
+	}
+	if !f.overtaken.IsZero() {
+		p.overtakenFor = t.now.Sub(f.overtaken)
+	} else if t.hedger.overtaken(f.footprint, f.sent) {
+		f.overtaken = t.now
+	}
+	return p
+}
+
+// hedge sends the same bytes through one more endpoint, if there is one and the budget
+// allows. The receipt may still come from any that has them.
+func (t *turn) hedge(f *flight, why verdict) bool {
+	if f.tries >= f.Route.Retry.Tries || !t.hedger.allow(submitting, why, f.tries, t.now) {
+		return false
+	}
+	endpoint := t.roster.another(f.choice(), t.now)
+	if endpoint == none {
+		return false
+	}
+	switch {
+	case f.session == nil: // its refusal has been told
+	case f.admitted:
+		t.setBack(f, ErrLate)
+	default:
+		t.setBack(f, ErrSilent)
+	}
+	f.serial++
+	t.dispatch(f, endpoint)
+	return true
+}
+
+// timeOut gives up the current attempt, or ends the wait for an endpoint.
 func (t *turn) timeOut(f *flight) {
 	switch {
 	case f.session == nil:
@@ -206,32 +366,29 @@ func (t *turn) weigh(f *flight, refusal *Error) (blame, error) {
 func (t *turn) lapse(f *flight, s *session) {
 	endpoint := s.link.index
 	f.unwatch(s)
-	f.unordered.add(&t.roster, endpoint)
+	f.unordered.add(t.roster, endpoint)
 	switch {
 	case t.Height() < f.id.Expiry():
 		// The endpoint lies, or a new signing would be as stale as this one.
 		t.suspectStale()
-	case f.unordered.convincing(&t.roster):
+	case f.unordered.convincing(t.roster):
 		t.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
-	case f.unordered.unanimous(&t.roster):
+	case f.unordered.unanimous(t.roster):
 		f.lastErr = errFewWitnesses
 		t.giveUp(f)
-	case f.probed != f.serial:
-		f.probed = f.serial
-		t.probe(f)
+	case f.canvassed != f.serial:
+		f.canvassed = f.serial
+		t.canvass(f)
 	}
 }
 
-// probe asks every other endpoint about an expired flight, by sending it. A
+// canvass asks every other endpoint about an expired flight, by sending it. A
 // third of a hundred validators is more than a policy's tries could reach. The
 // bytes can no longer be ordered, so each reply is a receipt or a testimony.
-func (t *turn) probe(f *flight) {
-	for _, endpoint := range t.roster.everyone {
-		if f.unordered.includes(endpoint) || t.roster.avoided(endpoint, t.now) {
-			continue
-		}
-		if s := t.send(endpoint, sending{f, probeSerial}, f.Bytes); s != nil {
-			f.watching = append(f.watching, s)
+func (t *turn) canvass(f *flight) {
+	for _, endpoint := range t.roster.unavoided(t.now) {
+		if !f.unordered.includes(endpoint) {
+			t.carry(f, endpoint, canvassSerial)
 		}
 	}
 }
@@ -242,7 +399,23 @@ func (t *turn) settle(f *flight, endpoint int, receipt *Receipt) {
 		t.supersede(f, Setback{Endpoint: endpoint, Receipt: receipt})
 		return
 	}
+	t.learn(f, endpoint, receipt)
 	t.finish(f, receipt, nil)
+}
+
+// learn draws the lessons of a flight that ran, and whose receipt an endpoint brought.
+func (t *turn) learn(f *flight, endpoint int, receipt *Receipt) {
+	// Bytes that had been sent before settle early, and overtake nobody.
+	if receipt.Ordered > f.launchedAt && f.twin == nil {
+		t.hedger.settle(f.footprint, f.launched)
+	}
+	switch {
+	case endpoint != f.endpoint || f.blamed:
+	case f.lastErr == nil:
+		t.roster.served(endpoint, submitting)
+	case f.suspect != none:
+		t.roster.missed(f.suspect, submitting)
+	}
 }
 
 // supersede ends a flight that can never run, and launches a new signing in its

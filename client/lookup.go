@@ -92,11 +92,15 @@ func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fat
 	if err != nil || first.fate.Certain {
 		return first.fate, err
 	}
-	retry := o.Route.Retry.or(c.retry)
-	q := inquiry{roster: &c.roster}
+	o.Route.Retry = o.Route.Retry.or(c.retry)
+	retry := o.Route.Retry
+	q := inquiry{roster: c.roster, last: first.endpoint}
 	q.hear(first)
 	for round := 1; ; round++ {
 		next := time.Now().Add(retry.After)
+		if !retry.fixed() {
+			next = next.Add(pauseAfter(round + 1))
+		}
 		if fate := c.canvass(ctx, &q, o, call); fate != nil {
 			return fate, nil
 		}
@@ -157,12 +161,12 @@ func (r reading) receipt(id format.ID, encoded []byte, certificates []*apiv1.Cer
 type account struct {
 	endpoint int
 	fate     *Fate
-	err      error
 }
 
 // An inquiry tallies accounts of a transaction that is not known to be final.
 type inquiry struct {
 	roster *roster
+	last   int // the endpoint that was heard last
 	heard  testimony
 	// For each state, who reports it, and the lowest of their heights.
 	claims  [Pruned + 1]testimony
@@ -176,6 +180,7 @@ func (q *inquiry) hear(a account) {
 	}
 	q.claims[state].add(q.roster, a.endpoint)
 	q.heard.add(q.roster, a.endpoint)
+	q.last = a.endpoint
 }
 
 // leading returns the state with the most power behind it.
@@ -199,45 +204,63 @@ func (q *inquiry) verdict() *Fate {
 }
 
 // canvass asks endpoints that have not been heard, each once, and only as many
-// at a time as could settle the inquiry. It returns nil if it runs out of them.
+// at a time as could settle the inquiry. Unless the timetable is fixed, it stops
+// counting on those that are slow. It returns nil if it runs out of endpoints.
 func (c *Client) canvass(ctx context.Context, q *inquiry, o ReadOptions, call func(context.Context, *link) (account, error)) *Fate {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		accounts     = make(chan account, len(c.links))
-		asked        = make([]bool, len(c.links))
-		skip         = func(endpoint int) bool { return asked[endpoint] || q.heard.includes(endpoint) }
-		awaited      int
-		awaitedPower int64
+		replies = make(chan reply[account])
+		asked   = make([]bool, len(c.links))
+		open    int               // calls under way
+		hoped   = map[int]int64{} // the power of those that are counted on
+		overdue <-chan time.Time
 	)
+	spent := func(endpoint int) bool { return asked[endpoint] || q.heard.includes(endpoint) }
 	for q.verdict() == nil {
-		for q.claims[q.leading()].power+awaitedPower <= c.roster.totalPower/3 {
-			endpoint := c.roster.draw(c.roster.everyone, time.Now(), skip)
+		for q.claims[q.leading()].power+sum(hoped) <= c.roster.totalPower/3 {
+			endpoint := c.roster.another(choice{duty: answering, route: o.Route, previous: q.last, spent: spent}, time.Now())
 			if endpoint == none {
 				break
 			}
 			asked[endpoint] = true
-			awaited, awaitedPower = awaited+1, awaitedPower+c.roster.members[endpoint].power
-			go func() {
-				a, err := callOnce(ctx, c.links[endpoint], time.Now().Add(o.Route.Retry.or(c.retry).After), call)
-				accounts <- account{endpoint, a.fate, err}
-			}()
+			open++
+			hoped[endpoint] = c.roster.members[endpoint].power
+			o.noteAttempt(endpoint)
+			go deliver(ctx, c.links[endpoint], o.Route.Retry.timeout(), call, replies)
+			if !o.Route.Retry.fixed() {
+				overdue = time.After(readPatience(c.roster.trip(endpoint), 1))
+			}
 		}
-		if awaited == 0 {
+		if open == 0 {
 			return nil
 		}
-		a := <-accounts
-		awaited, awaitedPower = awaited-1, awaitedPower-c.roster.members[a.endpoint].power
-		switch {
-		case ctx.Err() != nil:
+		select {
+		case <-ctx.Done():
 			return nil
-		case a.err != nil:
-			c.noteSetback(o, a.endpoint, a.err)
-		case a.fate.State == Final:
-			return a.fate
-		default:
-			q.hear(a)
+		case <-overdue:
+			clear(hoped)
+		case r := <-replies:
+			open--
+			delete(hoped, r.endpoint)
+			switch {
+			case ctx.Err() != nil:
+				return nil
+			case r.err != nil:
+				c.noteSetback(o, r.endpoint, r.err, time.Now())
+			case r.result.fate.State == Final:
+				return r.result.fate
+			default:
+				q.hear(r.result)
+			}
 		}
 	}
 	return q.verdict()
+}
+
+func sum(powers map[int]int64) (total int64) {
+	for _, power := range powers {
+		total += power
+	}
+	return total
 }

@@ -48,7 +48,7 @@ type Settled struct {
 func (c *Client) Megablock(ctx context.Context, transactions bool, o ReadOptions) (*Megablock, error) {
 	r := c.newReading(o)
 	request := &apiv1.GetMegablockRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), WithTransactions: transactions}
-	block, err := ask(ctx, c, o, func(ctx context.Context, l *link) (*Megablock, error) {
+	block, err := ask(ctx, c, c.unhedged(o), func(ctx context.Context, l *link) (*Megablock, error) {
 		response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
@@ -59,6 +59,13 @@ func (c *Client) Megablock(ctx context.Context, transactions bool, o ReadOptions
 		return nil, err
 	}
 	return block, c.date(ctx, block, o.Route)
+}
+
+// unhedged puts a read on a fixed timetable, so that one call runs at a time. A
+// megablock may be slow to come merely because it is large.
+func (c *Client) unhedged(o ReadOptions) ReadOptions {
+	o.Route.Retry.After = o.Route.Retry.or(c.retry).timeout()
+	return o
 }
 
 // Megablocks yields every megablock from [ReadOptions.Height] on, or from the
@@ -110,7 +117,7 @@ func (f *follower) next(ctx context.Context) (*Megablock, error) {
 	r := f.client.newReading(f.options)
 	request := &apiv1.GetMegablockRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), WithTransactions: f.transactions}
 	var source *link
-	block, err := ask(ctx, f.client, f.options, func(ctx context.Context, l *link) (*Megablock, error) {
+	block, err := ask(ctx, f.client, f.client.unhedged(f.options), func(ctx context.Context, l *link) (*Megablock, error) {
 		response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(request))
 		if err != nil {
 			return nil, err
@@ -137,7 +144,7 @@ func (f *follower) dial(ctx context.Context, l *link) {
 // watch ends the stream unless it is stopped within a block interval and the
 // time allowed for a reply.
 func (f *follower) watch() *time.Timer {
-	return time.AfterFunc(f.client.genesis.BlockInterval.Duration+f.options.Route.Retry.or(f.client.retry).After, f.cancel)
+	return time.AfterFunc(f.client.genesis.BlockInterval.Duration+f.options.Route.Retry.or(f.client.retry).timeout(), f.cancel)
 }
 
 func (f *follower) receive() (*Megablock, error) {

@@ -3,25 +3,17 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/proof"
-	"tidewater.example/megablock/internal/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-const (
-	// maxHops bounds how many endpoints in a row a read tries, without waiting,
-	// when they lack a height or an application.
-	maxHops = 3
-	// heldHeights is how many recent certificates a read asks not to be sent.
-	heldHeights = 4
-)
+// heldHeights is how many recent certificates a read asks not to be sent.
+const heldHeights = 4
 
 // ReadOptions say at which height to read, and how. The zero value reads the
 // newest state, and never one older than the client has seen.
@@ -33,7 +25,9 @@ type ReadOptions struct {
 	MinHeight format.Height
 
 	Route Route
-	// Setback, unless nil, hears of each attempt that fails.
+	// Attempt, unless nil, hears of each call that is made, and Setback of each
+	// that fails.
+	Attempt func(endpoint int)
 	Setback func(Setback)
 }
 
@@ -69,75 +63,6 @@ func (r reading) verify(height uint64, evidence []byte) (*Certificate, error) {
 		return nil, err
 	}
 	return r.certificate(height, evidence)
-}
-
-// ask makes attempts until call succeeds, as [Retry] describes. A refusal that
-// blames the request is returned once enough power, or every endpoint, or the
-// last try has repeated it.
-func ask[T any](ctx context.Context, c *Client, o ReadOptions, call func(context.Context, *link) (T, error)) (T, error) {
-	var (
-		zero     T
-		retry    = o.Route.Retry.or(c.retry)
-		endpoint = none
-		accusers testimony
-		hops     int
-		err      error
-	)
-	for tries := 0; c.life.Err() == nil; {
-		next := time.Now().Add(retry.After)
-		if chosen := c.roster.choose(o.Route.Entry, endpoint, &accusers, time.Now()); chosen != none {
-			result, setback := callOnce(ctx, c.links[chosen], next, call)
-			if setback == nil {
-				return result, nil
-			}
-			if ctx.Err() != nil {
-				return zero, errors.Join(context.Cause(ctx), err)
-			}
-			endpoint, tries, err = chosen, tries+1, setback
-			blame := c.noteSetback(o, endpoint, err)
-			if blame == blameRequest {
-				accusers.add(&c.roster, endpoint)
-				if accusers.convincing(&c.roster) || accusers.unanimous(&c.roster) || tries >= retry.Tries {
-					return zero, err
-				}
-			}
-			if tries >= retry.Tries {
-				return zero, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, tries, err)
-			}
-			if blame == blameData {
-				hops++
-			}
-			if blame != blameLoad && hops < maxHops {
-				continue
-			}
-		}
-		if hops = 0; !wait.Sleep(ctx, time.Until(next)) {
-			return zero, errors.Join(context.Cause(ctx), err)
-		}
-	}
-	return zero, ErrClosed
-}
-
-func callOnce[T any](ctx context.Context, l *link, deadline time.Time, call func(context.Context, *link) (T, error)) (T, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	result, err := call(ctx, l)
-	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-		return result, ErrSilent
-	}
-	return result, callError(err)
-}
-
-func (c *Client) noteSetback(o ReadOptions, endpoint int, err error) blame {
-	if o.Setback != nil {
-		o.Setback(Setback{Endpoint: endpoint, Err: err})
-	}
-	c.roster.disappoint(endpoint, time.Now())
-	blame := blameFor(err)
-	if blame == blameEndpoint {
-		c.roster.avoid(endpoint, time.Now())
-	}
-	return blame
 }
 
 // Roots returns the certificate of a height. Its manifest holds the combined

@@ -1,120 +1,317 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 )
-
-// avoidFor is how long an endpoint is passed over after it failed, lied or
-// stayed silent.
-const avoidFor = 10 * time.Second
-
-// retryDraws is among how many endpoints a retry chooses. With a third of them
-// swallowing requests, one retry in 81 goes to such a one, and not one in 3. More
-// draws would heap the retries after a stall on a few endpoints.
-const retryDraws = 4
 
 // none stands where an endpoint's index is wanted and there is no such
 // endpoint.
 const none = -1
 
+const (
+	// avoidFor is how long an endpoint that failed gets no request at all, unless it
+	// answers a probe first. One that lied is not probed for as long.
+	avoidFor = 10 * time.Second
+
+	// The near endpoints are the quickest nearShare of them by weight, and all that
+	// are within nearMargin of those. At 100 validators an eighth is 12 lanes, which
+	// carry 15,000 transactions a second.
+	nearShare  = 1.0 / 8
+	nearMargin = 25 * time.Millisecond
+	// One first attempt in scoutEvery goes beyond the near endpoints. If those all
+	// swallow what they are sent, nothing else would show that the network works.
+	scoutEvery = 128
+	// rankFor is how long a ranking is used while only doubts change.
+	rankFor = 20 * time.Millisecond
+
+	// Each unit of doubt halves an endpoint's weight. A miss adds missDoubt, a success
+	// keeps keptDoubt of it, and one unit is forgotten in each forgetDoubt. So one that
+	// misses every other request, or more, gets a 256th of its share.
+	maxDoubt    = 8
+	missDoubt   = 2
+	keptDoubt   = 7.0 / 8
+	forgetDoubt = 4 * time.Second
+
+	// retryDraws is among how many endpoints a retry on a fixed timetable chooses.
+	// With a third of them swallowing requests, one retry in 81 goes to such a one.
+	// More draws would heap the retries after a stall on a few endpoints.
+	retryDraws = 4
+)
+
+// A duty is a kind of request. An endpoint may be good at one and bad at the other.
+type duty int
+
+const (
+	submitting duty = iota
+	answering
+	duties
+)
+
 // A roster knows which endpoints are worth asking, and how much their word
 // weighs. It is safe for concurrent use, and never reads the clock.
+//
+// It keeps two things about an endpoint. Probes say whether it answers and how
+// soon, which a faulty one can make look as good as it likes. Its doubt says how
+// it has lately served real requests, which it cannot.
 type roster struct {
-	members    []member
-	everyone   []int
 	totalPower int64
-	// epoch anchors the members' times to the monotonic clock.
-	epoch time.Time
-	// strandedAt is when a request last found every endpoint avoided.
-	strandedAt atomic.Int64
+	everyone   []int
+
+	mu       sync.Mutex // guards the rest, but for each member's validator and power
+	members  []member
+	rand     *rand.Rand
+	rankedAt time.Time
+	stale    bool // a member has fallen silent, or has been probed, since then
+	order    []int
+	near     [duties][]candidate
+	scratch  []candidate
+	// Probes follow demand: these are the time of the last choice, and the number of
+	// choices that went by the ranking.
+	chosenAt time.Time
+	ranked   int
 }
 
 type member struct {
 	// validator is the index in the genesis, or none for a node without power.
-	validator  int
-	power      int64
-	avoidUntil atomic.Int64
-	failedAt   atomic.Int64 // when an attempt last brought no answer
+	validator int
+	power     int64
+
+	doubt [duties]float64
+	// A silent member is not ranked, and only a probe ends that.
+	silent      bool
+	silentSince time.Time
+	avoidUntil  time.Time
+	probes      probeRecord
 }
 
-// soundSince leaves out the time for which the member was avoided, since it had no
-// chance to disappoint then.
-func (m *member) soundSince() int64 { return max(m.failedAt.Load(), m.avoidUntil.Load()) }
-
-func (r *roster) avoid(endpoint int, now time.Time) {
-	r.members[endpoint].avoidUntil.Store(int64(now.Sub(r.epoch) + avoidFor))
+// A candidate is an endpoint with its relative chance of being drawn.
+type candidate struct {
+	endpoint int
+	weight   float64
 }
 
-// disappoint notes an attempt without an answer. That proves no fault, since the
-// network may be slow or full, and so only affects where retries go.
-func (r *roster) disappoint(endpoint int, now time.Time) {
-	r.members[endpoint].failedAt.Store(int64(now.Sub(r.epoch)))
+func newRoster(endpoints int, totalPower int64, seed uint64) *roster {
+	r := &roster{totalPower: totalPower, members: make([]member, endpoints), rand: rand.New(rand.NewPCG(seed, 0)), stale: true}
+	for endpoint := range endpoints {
+		r.everyone = append(r.everyone, endpoint)
+	}
+	return r
 }
 
-func (r *roster) avoided(endpoint int, now time.Time) bool {
-	return int64(now.Sub(r.epoch)) < r.members[endpoint].avoidUntil.Load()
+// served notes a request that an endpoint saw through in good time.
+func (r *roster) served(endpoint int, d duty) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := &r.members[endpoint]
+	m.doubt[d] *= keptDoubt
 }
 
-// recallable reports whether an endpoint is still avoided for a failure that, with
-// the others', left a request nowhere to go. All failing at once says little about each.
-func (r *roster) recallable(endpoint int, now time.Time) bool {
-	return r.avoided(endpoint, now) && r.members[endpoint].avoidUntil.Load()-int64(avoidFor) <= r.strandedAt.Load()
+// missed notes a request that an endpoint refused or sat on. That proves no fault,
+// so the endpoint only gets less of the traffic.
+func (r *roster) missed(endpoint int, d duty) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := &r.members[endpoint]
+	m.doubt[d] = min(m.doubt[d]+missDoubt, maxDoubt)
 }
 
-func (r *roster) recall(endpoint int, now time.Time) {
-	r.members[endpoint].avoidUntil.Store(int64(now.Sub(r.epoch)))
+// unheard notes that an endpoint has not replied to a request in the usual time. That
+// is old news if it has answered a probe that left after the request.
+func (r *roster) unheard(endpoint int, sent, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := &r.members[endpoint]; !m.probes.answered.After(sent) {
+		r.silence(m, now)
+	}
 }
 
-// choose picks the endpoint for a request's next attempt, or none if all are
-// avoided. The first attempt, which has no previous one, prefers entry. Later
-// ones prefer an endpoint that has not testified, then any but the previous.
-func (r *roster) choose(entry []int, previous int, heard *testimony, now time.Time) int {
-	var endpoint int
-	if previous == none {
-		endpoint = r.draw(entry, now, nil)
-	} else if endpoint = r.drawBest(now, func(e int) bool { return e == previous || heard.includes(e) }); endpoint == none {
-		endpoint = r.draw(r.everyone, now, func(e int) bool { return e == previous })
+// failed notes a broken connection, a lie, or an endpoint that is unfit by its own word.
+func (r *roster) failed(endpoint int, lied bool, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := &r.members[endpoint]
+	r.silence(m, now)
+	m.avoidUntil = now.Add(avoidFor)
+	if lied {
+		m.doubt = [duties]float64{maxDoubt, maxDoubt}
+		m.probes.notBefore = m.avoidUntil
+	} else if now.After(m.probes.notBefore) {
+		m.probes.notBefore = now
+	}
+}
+
+func (r *roster) silence(m *member, now time.Time) {
+	if m.silent {
+		return
+	}
+	m.silent = true
+	m.silentSince = now
+	r.stale = true
+}
+
+// A choice is what the roster must know of a request to pick its next endpoint.
+type choice struct {
+	duty  duty
+	route Route
+	// previous took the request's last attempt, and is none before the first.
+	previous int
+	// spent, unless nil, reports the endpoints that have the request or have answered it.
+	spent func(endpoint int) bool
+}
+
+func (c choice) fresh(endpoint int) bool {
+	return endpoint != c.previous && (c.spent == nil || !c.spent(endpoint))
+}
+
+// choose picks the endpoint for a request's next attempt: a fresh one if possible, and
+// none if all are avoided.
+func (r *roster) choose(c choice, now time.Time) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	endpoint := r.drawFresh(c, now)
+	if endpoint == none {
+		endpoint = r.drawEvenly(r.everyone, now, func(e int) bool { return e != c.previous })
 	}
 	if endpoint == none {
-		endpoint = r.draw(r.everyone, now, nil)
-	}
-	if endpoint == none {
-		r.strandedAt.Store(int64(now.Sub(r.epoch)))
+		endpoint = r.drawEvenly(r.everyone, now, nil)
 	}
 	return endpoint
 }
 
-// drawBest returns the one of a few draws that has gone longest without disappointing.
-func (r *roster) drawBest(now time.Time, skip func(int) bool) int {
-	best := r.draw(r.everyone, now, skip)
+// another picks an endpoint to ask beside those that have been, or none.
+func (r *roster) another(c choice, now time.Time) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.drawFresh(c, now)
+}
+
+func (r *roster) drawFresh(c choice, now time.Time) int {
+	r.chosenAt = now
+	r.rank(now)
+	first := c.previous == none
+	switch {
+	case first && len(c.route.Entry) > 0:
+		return r.drawEvenly(c.route.Entry, now, nil)
+	case !first && c.route.Retry.fixed():
+		return r.drawLeastDoubted(c, now)
+	}
+	r.ranked++
+	near := r.near[c.duty]
+	switch {
+	case len(near) == 0:
+		// Nobody answers probes well, but one may still serve this request.
+		return r.drawEvenly(r.everyone, now, c.fresh)
+	case !first:
+		r.scratch = r.nearest(r.scratch[:0], c.duty, c.fresh)
+		return r.drawByWeight(r.scratch)
+	case c.duty == submitting && len(near) < len(r.order) && r.rand.IntN(scoutEvery) == 0:
+		// The near ones are the front of the order.
+		beyond := r.order[len(near):]
+		r.scratch = r.nearest(r.scratch[:0], c.duty, func(e int) bool { return slices.Contains(beyond, e) })
+		return r.drawByWeight(r.scratch)
+	}
+	return r.drawByWeight(near)
+}
+
+// rank puts the members that are not silent in order of latency, and finds the near ones.
+// A silent member's doubt stands still, since it has no chance to miss.
+func (r *roster) rank(now time.Time) {
+	elapsed := now.Sub(r.rankedAt)
+	if !r.stale && elapsed < rankFor {
+		return
+	}
+	if elapsed > 0 {
+		r.rankedAt = now
+	}
+	r.stale = false
+	r.order = r.order[:0]
+	for endpoint := range r.members {
+		if m := &r.members[endpoint]; !m.silent {
+			r.order = append(r.order, endpoint)
+			for d := range m.doubt {
+				m.doubt[d] = max(0, m.doubt[d]-max(0, elapsed.Seconds())/forgetDoubt.Seconds())
+			}
+		}
+	}
+	slices.SortFunc(r.order, func(a, b int) int { return cmp.Compare(r.latency(a), r.latency(b)) })
+	for d := range duties {
+		r.near[d] = r.nearest(r.near[d][:0], d, nil)
+	}
+}
+
+func (r *roster) latency(endpoint int) time.Duration { return r.members[endpoint].probes.latency() }
+
+// nearest appends the near ones among the ranked endpoints that are eligible. A
+// doubted one counts for little, so the circle widens as those in it disappoint.
+func (r *roster) nearest(into []candidate, d duty, eligible func(int) bool) []candidate {
+	var total float64
+	for _, endpoint := range r.order {
+		if eligible == nil || eligible(endpoint) {
+			weight := math.Exp2(-r.members[endpoint].doubt[d])
+			into = append(into, candidate{endpoint, weight})
+			total += weight
+		}
+	}
+	var (
+		covered float64
+		reach   time.Duration
+	)
+	for i, c := range into {
+		if covered < nearShare*total {
+			reach = r.latency(c.endpoint) + nearMargin
+		} else if r.latency(c.endpoint) > reach {
+			return into[:i]
+		}
+		covered += c.weight
+	}
+	return into
+}
+
+func (r *roster) drawByWeight(candidates []candidate) int {
+	var total float64
+	for _, c := range candidates {
+		total += c.weight
+	}
+	chosen := none
+	left := r.rand.Float64() * total
+	for i := 0; i < len(candidates) && left >= 0; i++ {
+		chosen = candidates[i].endpoint
+		left -= candidates[i].weight
+	}
+	return chosen
+}
+
+// drawLeastDoubted returns the best of a few even draws among the fresh endpoints.
+func (r *roster) drawLeastDoubted(c choice, now time.Time) int {
+	best := r.drawEvenly(r.everyone, now, c.fresh)
 	for i := 1; i < retryDraws && best != none; i++ {
-		if e := r.draw(r.everyone, now, skip); e != none && r.members[e].soundSince() < r.members[best].soundSince() {
+		if e := r.drawEvenly(r.everyone, now, c.fresh); r.members[e].doubt[c.duty] < r.members[best].doubt[c.duty] {
 			best = e
 		}
 	}
 	return best
 }
 
-// draw picks evenly among the candidates that are neither avoided nor skipped.
-func (r *roster) draw(candidates []int, now time.Time, skip func(int) bool) int {
-	if len(candidates) == 0 {
-		return none
-	}
+// drawEvenly picks among the endpoints that are eligible and not avoided.
+func (r *roster) drawEvenly(endpoints []int, now time.Time, eligible func(int) bool) int {
 	usable := func(endpoint int) bool {
-		return !r.avoided(endpoint, now) && (skip == nil || !skip(endpoint))
+		return !now.Before(r.members[endpoint].avoidUntil) && (eligible == nil || eligible(endpoint))
 	}
-	if endpoint := candidates[rand.IntN(len(candidates))]; usable(endpoint) {
+	if endpoint := endpoints[r.rand.IntN(len(endpoints))]; usable(endpoint) {
 		return endpoint
 	}
 	// Walking on from the failed draw would heap the load of a run of dead
 	// validators on the first live one after it, so sample the whole list.
 	chosen, seen := none, 0
-	for _, endpoint := range candidates {
+	for _, endpoint := range endpoints {
 		if usable(endpoint) {
-			if seen++; rand.IntN(seen) == 0 {
+			seen++
+			if r.rand.IntN(seen) == 0 {
 				chosen = endpoint
 			}
 		}
@@ -122,39 +319,9 @@ func (r *roster) draw(candidates []int, now time.Time, skip func(int) bool) int 
 	return chosen
 }
 
-// A testimony collects the endpoints that made the same unprovable claim, such
-// as "this transaction was never ordered". The zero value is empty.
-type testimony struct {
-	witnesses []int
-	power     int64
-}
-
-func (t *testimony) includes(endpoint int) bool {
-	return slices.Contains(t.witnesses, endpoint)
-}
-
-// add records an endpoint's word. A validator with two endpoints weighs once.
-func (t *testimony) add(r *roster, endpoint int) {
-	if t.includes(endpoint) {
-		return
-	}
-	witness := &r.members[endpoint]
-	counted := slices.ContainsFunc(t.witnesses, func(other int) bool {
-		return r.members[other].validator == witness.validator
-	})
-	if !counted {
-		t.power += witness.power
-	}
-	t.witnesses = append(t.witnesses, endpoint)
-}
-
-// convincing reports whether the witnesses hold more than a third of the
-// power, so that at least one of them is honest.
-func (t *testimony) convincing(r *roster) bool {
-	return t.power > r.totalPower/3
-}
-
-// unanimous reports whether there is nobody left to ask.
-func (t *testimony) unanimous(r *roster) bool {
-	return len(t.witnesses) == len(r.members)
+// unavoided returns the endpoints that may be sent to.
+func (r *roster) unavoided(now time.Time) []int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.everyone), func(e int) bool { return now.Before(r.members[e].avoidUntil) })
 }

@@ -104,7 +104,7 @@ func (c *Client) runSession(s *session) {
 		return
 	}
 
-	c.roster.avoid(s.link.index, time.Now())
+	c.roster.failed(s.link.index, errors.Is(err, ErrUnverifiable), time.Now())
 	s.link.mu.Lock()
 	s.link.session, s.queue, s.unanswered = nil, nil, nil
 	s.link.mu.Unlock()

@@ -93,7 +93,7 @@ func (c *Client) everyFlight(visit func(*turn, *flight)) {
 	}
 }
 
-// ringAlarms times out attempts until the client is closed.
+// ringAlarms reviews attempts until the client is closed.
 func (c *Client) ringAlarms() {
 	ticker := time.NewTicker(alarmGrain)
 	defer ticker.Stop()
@@ -109,7 +109,7 @@ func (c *Client) ringAlarms() {
 			due = t.shard.alarms.due(t.now, due[:0])
 			for _, a := range due {
 				if !a.flight.over && a.flight.serial == a.serial {
-					t.timeOut(a.flight)
+					t.review(a.flight)
 				}
 			}
 			t.end()

@@ -52,8 +52,10 @@ type Submission struct {
 
 	Route Route
 
-	// Setback, unless nil, hears of each attempt that fails, before Done. It runs
-	// under a lock: it must be quick, and must not start a submission.
+	// Attempt, unless nil, hears of each sending of the transaction, and Setback of
+	// each attempt that fails or is hedged, before Done. They run under a lock: they
+	// must be quick, and must not start a submission.
+	Attempt func(endpoint int)
 	Setback func(Setback)
 	// Done is called exactly once, with a verified receipt or an error. It runs
 	// on a goroutine that other submissions share, possibly before Start

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/cmd/trial/internal/report"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
 )
 
 // options are the flags of the commands that run something.
@@ -38,6 +39,10 @@ func (o *options) runFlags(cmd *cobra.Command) {
 	f.Func("power-zipf", "give validator i voting power in proportion to (i+1)^-`x`", optional(&v.PowerZipf, number))
 	f.Func("shorten", "cap every long phase at so many `seconds`, and drop its min_heights", optional(&v.Shorten, number))
 	f.StringSliceVar(&v.Only, "only", nil, "keep just these `phases`")
+	f.Func("client", "the `mode` of sending: even (the default) over all validators, or shipped, as the public client sees fit", func(name string) (err error) {
+		v.Client, err = workload.ParseClient(name)
+		return err
+	})
 	f.IntVar(&v.Cores, "cores", 0, "confine each validator with its applications to `C` cores of their own")
 	f.StringVar(&v.BlockInterval, "block-interval", "", "the genesis's block interval, a `duration` such as 200ms")
 	f.StringVar(&v.Retention, "retention", "", "how much history each validator keeps, a `size or age`")

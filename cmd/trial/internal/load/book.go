@@ -49,6 +49,14 @@ func (b *book) sent(r *request, now time.Duration) {
 	}
 }
 
+func (b *book) attempt(r *request) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.closed && r.cell != nil {
+		r.cell.Attempts++
+	}
+}
+
 func (b *book) setback(r *request, reason string, refusal bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -132,7 +140,7 @@ func (g *Generator) closeBooks() record.Client {
 			}
 		}
 	}
-	result := record.Client{Share: g.Share, Shares: g.Shares, Edges: g.Timeline.Edges(), Cells: total.cells.List()}
+	result := record.Client{Share: g.Share, Shares: g.Shares, Edges: g.Timeline.Edges(), Cells: total.cells.List(), Probes: g.probes}
 	result.NotRun = total.lapses
 	for phase, page := range total.phases {
 		result.Setbacks = append(result.Setbacks, page.setbacks)

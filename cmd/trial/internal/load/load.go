@@ -56,6 +56,7 @@ type Config struct {
 	// Clients take equal parts of the share. Endpoint i of each is validator i,
 	// and each knows the network's height.
 	Clients  []*client.Client
+	Mode     workload.Client
 	Timeline *schedule.Timeline
 	Witness  record.Witness
 }
@@ -67,6 +68,7 @@ type Generator struct {
 	streams     []string
 	books       [maxWorkers]book
 	earlier     earlier
+	probes      []uint64     // by phase
 	pending     atomic.Int64 // counted requests that may yet be answered
 	reads       atomic.Int64 // in flight
 	// following counts what may still call the witness.
@@ -76,6 +78,7 @@ type Generator struct {
 // New returns a generator.
 func New(config Config) *Generator {
 	g := &Generator{Config: config, genesisHash: config.Genesis.Hash(), streams: config.Workload.StreamNames()}
+	g.probes = make([]uint64, len(config.Workload.Phases))
 	for i := range g.books {
 		g.books[i].open(len(config.Workload.Phases))
 	}
@@ -108,6 +111,7 @@ func (g *Generator) Run(ctx context.Context) (record.Client, error) {
 			}
 		}
 	}
+	group.Go(func() error { return g.countProbes(sending) })
 	err := group.Wait()
 	if err == nil {
 		err = g.drain(ctx)
@@ -119,6 +123,25 @@ func (g *Generator) Run(ctx context.Context) (record.Client, error) {
 	}
 	g.following.Wait()
 	return result, err
+}
+
+// countProbes notes how many probes the clients send in each phase.
+func (g *Generator) countProbes(ctx context.Context) error {
+	var before uint64
+	for edge := range len(g.probes) + 1 {
+		if err := g.Timeline.Reach(ctx, edge, 0); err != nil {
+			return err
+		}
+		var sent uint64
+		for _, c := range g.Clients {
+			sent += c.Probes()
+		}
+		if edge > 0 {
+			g.probes[edge-1] = sent - before
+		}
+		before = sent
+	}
+	return nil
 }
 
 func (g *Generator) drain(ctx context.Context) error {

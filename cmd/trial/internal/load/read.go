@@ -44,7 +44,7 @@ func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read
 	} else {
 		read.MinHeight = seen
 	}
-	options := client.ReadOptions{Height: read.AtHeight, MinHeight: read.MinHeight, Route: r.route(), Setback: r.setback}
+	options := client.ReadOptions{Height: read.AtHeight, MinHeight: read.MinHeight, Route: r.route(), Attempt: r.attempt, Setback: r.setback}
 	switch r.read {
 	case workload.ReadRoots:
 		certificate, err := w.client.Roots(ctx, options)

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/traffic"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 )
 
@@ -63,10 +64,25 @@ func (r *request) draft() format.Draft {
 	}
 }
 
-func (r *request) route() client.Route {
-	retry := r.worker.draw.Retry
-	return client.Route{Entry: r.entry, Retry: client.Retry{After: retry.After.Duration(), Tries: retry.Tries}}
+// Retry returns the policy for a stream's requests. The zero policy is the client's own.
+func Retry(mode workload.Client, s workload.Stream) client.Retry {
+	if mode == workload.Shipped && s.Retry == nil {
+		return client.Retry{}
+	}
+	return client.Retry{After: s.Timetable().After.Duration(), Tries: s.Timetable().Tries}
 }
+
+func (r *request) route() client.Route {
+	w := r.worker
+	route := client.Route{Retry: Retry(w.Mode, w.draw.Stream)}
+	// The runners of a race enter through different validators in either mode.
+	if w.Mode != workload.Shipped || w.draw.Entry != nil || r.race != 0 {
+		route.Entry = r.entry
+	}
+	return route
+}
+
+func (r *request) attempt(int) { r.worker.book.attempt(r) }
 
 func (r *request) start(ctx context.Context) {
 	w := r.worker
@@ -79,7 +95,7 @@ func (r *request) start(ctx context.Context) {
 		return
 	}
 	r.announce(r.id, r.bytes)
-	submission := client.Submission{Bytes: r.bytes, Route: r.route(), Setback: r.setback, Done: r.done}
+	submission := client.Submission{Bytes: r.bytes, Route: r.route(), Attempt: r.attempt, Setback: r.setback, Done: r.done}
 	if !r.exempt {
 		submission.Sign = r.signAnew
 	}

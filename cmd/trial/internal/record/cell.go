@@ -37,6 +37,7 @@ type Cell struct {
 // A Tally counts what became of some requests.
 type Tally struct {
 	Sent     uint64
+	Attempts uint64 // every sending of them: first attempts, hedges and retries
 	Answered uint64
 	Refused  uint64 // got a refusal, and never an answer
 	Sound    uint64 // answered transactions that were not built to fail
@@ -47,6 +48,7 @@ type Tally struct {
 // Merge adds the counts of other.
 func (t *Tally) Merge(other Tally) {
 	t.Sent += other.Sent
+	t.Attempts += other.Attempts
 	t.Answered += other.Answered
 	t.Refused += other.Refused
 	t.Sound += other.Sound

@@ -88,6 +88,7 @@ type Client struct {
 	// Setbacks counts, for each phase and by reason, the attempts that brought no
 	// answer and the rejections that nobody intended. It explains, and judges nothing.
 	Setbacks []map[string]uint64
+	Probes   []uint64 // that the clients sent of their own accord, by phase
 	Findings
 }
 

@@ -40,6 +40,10 @@ func (r *run) phase(p int) Phase {
 		perTx := func(millis Number) Number { return ratio(1000*float64(millis), count(receipts, window)) }
 		f.CPU, f.NodeCPU, f.MaxCPU = perTx(median(whole)), perTx(median(node)), perTx(Number(slices.Max(whole)))
 	}
+	f.Attempts = ratio(float64(all.Attempts+reads.Attempts), float64(all.Sent+reads.Sent))
+	f.TxAttempts = ratio(float64(all.Attempts), float64(all.Sent))
+	f.ReadAttempts = ratio(float64(reads.Attempts), float64(reads.Sent))
+	f.ProbesPerSecond = r.probeRate(p)
 	f.BytesSent, f.BytesReceived, f.PacketsSent = r.traffic(p)
 	timing := func(name string, t record.Tally) {
 		if t.Sent > 0 {
@@ -64,6 +68,16 @@ func (r *run) phase(p int) Phase {
 		r.lapse(r.planned[p], "phase %s: the chain stopped after %d of its %d heights", f.Name, heights, r.Phases[p].MinHeights)
 	}
 	return f
+}
+
+func (r *run) probeRate(p int) Number {
+	var probes uint64
+	for _, c := range r.rec.Clients {
+		if p < len(c.Probes) {
+			probes += c.Probes[p]
+		}
+	}
+	return ratio(float64(probes), (r.planned[p+1] - r.planned[p]).Seconds())
 }
 
 // cpu returns each validator's milliseconds of CPU in a window, with its

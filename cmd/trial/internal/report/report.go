@@ -57,20 +57,21 @@ func (n Number) String() string {
 
 // A Report is the judgement of one run. Its JSON form is documented in docs/trial.md.
 type Report struct {
-	Workload     string    `json:"workload"`
-	Verdict      Verdict   `json:"verdict"`
-	Reduced      bool      `json:"reduced"`
-	Overrides    Overrides `json:"overrides"`
-	Validators   int       `json:"validators"`
-	Rate         float64   `json:"rate"`
-	VerifyMicros Number    `json:"stdlib_verify_us"`
-	Violations   []Finding `json:"violations"`
-	NotRun       []Finding `json:"not_run"`
-	Checks       []Check   `json:"checks"`
-	Phases       []Phase   `json:"phases"`
-	Faults       []Fault   `json:"faults"`
-	Spikes       []Spike   `json:"spikes"`
-	Series       []Point   `json:"series"`
+	Workload     string          `json:"workload"`
+	Verdict      Verdict         `json:"verdict"`
+	Reduced      bool            `json:"reduced"`
+	Overrides    Overrides       `json:"overrides"`
+	Client       workload.Client `json:"client"`
+	Validators   int             `json:"validators"`
+	Rate         float64         `json:"rate"`
+	VerifyMicros Number          `json:"stdlib_verify_us"`
+	Violations   []Finding       `json:"violations"`
+	NotRun       []Finding       `json:"not_run"`
+	Checks       []Check         `json:"checks"`
+	Phases       []Phase         `json:"phases"`
+	Faults       []Fault         `json:"faults"`
+	Spikes       []Spike         `json:"spikes"`
+	Series       []Point         `json:"series"`
 
 	stalls []record.Spike
 }
@@ -78,11 +79,12 @@ type Report struct {
 // Overrides are all the flags that changed what was run.
 type Overrides struct {
 	workload.Overrides
-	Cores         int    `json:"cores,omitempty"`
-	BlockInterval string `json:"block_interval,omitempty"`
-	Retention     string `json:"retention,omitempty"`
-	NoSnapshots   bool   `json:"no_snapshots,omitempty"`
-	RealDelay     bool   `json:"real_delay,omitempty"`
+	Client        workload.Client `json:"client,omitempty"`
+	Cores         int             `json:"cores,omitempty"`
+	BlockInterval string          `json:"block_interval,omitempty"`
+	Retention     string          `json:"retention,omitempty"`
+	NoSnapshots   bool            `json:"no_snapshots,omitempty"`
+	RealDelay     bool            `json:"real_delay,omitempty"`
 	// RemoteApplications says that applications ran apart from their validators.
 	RemoteApplications bool `json:"remote_applications,omitempty"`
 }
@@ -127,6 +129,13 @@ type Phase struct {
 	NodeCPU        Number `json:"node_cpu_us_per_tx"` // without the applications
 	MaxCPU         Number `json:"max_cpu_us_per_tx"`
 	Memory         Number `json:"peak_memory_mib"`
+
+	// The attempts sent for each request, hedges and retries included: of all, of
+	// transactions and of reads. Probes carry no request, and are counted apart.
+	Attempts        Number `json:"attempts_per_request"`
+	TxAttempts      Number `json:"attempts_per_tx"`
+	ReadAttempts    Number `json:"attempts_per_read"`
+	ProbesPerSecond Number `json:"probes_per_s"`
 
 	// What a node's TCP connections carried a second, to and from peers, clients and
 	// remote applications: with TLS, and without the headers of TCP and IP.
@@ -206,6 +215,7 @@ func Judge(rec *record.Record) (*Report, error) {
 		return nil, err
 	}
 	r.Workload, r.Validators, r.Rate, r.VerifyMicros = w.Name, w.Validators, w.Rate, median(rec.VerifyMicros)
+	r.Client = cmp.Or(r.Overrides.Client, workload.Even)
 
 	run := newRun(w, rec, r.Overrides.RemoteApplications)
 	if run.whole() {

@@ -20,7 +20,7 @@ func (r *Report) WriteJSON(w io.Writer) error {
 
 // Setting describes what was run, in one line.
 func (r *Report) Setting() string {
-	setting := fmt.Sprintf("%d validators, %v requests/s", r.Validators, r.Rate)
+	setting := fmt.Sprintf("%d validators, %v requests/s, %s client", r.Validators, r.Rate, r.Client)
 	if overrides, _ := json.Marshal(r.Overrides); len(overrides) > len("{}") {
 		setting += ", overrides " + string(overrides)
 	}
@@ -72,6 +72,10 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, p := range r.Phases {
 		row(p.Name, p.FinalPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory,
 			p.BytesSent.Megabytes(), p.BytesReceived.Megabytes(), p.Sent-p.Answered)
+	}
+	table(len(r.Phases), "phase", "attempts a request", "a transaction", "a read", "probes/s")
+	for _, p := range r.Phases {
+		row(p.Name, p.Attempts, p.TxAttempts, p.ReadAttempts, p.ProbesPerSecond)
 	}
 	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {

@@ -82,7 +82,7 @@ func conformStruct(path string, object map[string]any, t reflect.Type) error {
 // DefaultStream returns a stream that has only its defaults.
 func DefaultStream() Stream {
 	uniform := Keys{Range: [2]float64{0, 1}}
-	return Stream{Senders: uniform, Targets: uniform, Retry: Retry{After: 3000, Tries: 20}, Depth: 10}
+	return Stream{Senders: uniform, Targets: uniform, Depth: 10}
 }
 
 // UnmarshalJSON fills in a stream's defaults.
@@ -90,6 +90,15 @@ func (s *Stream) UnmarshalJSON(data []byte) error {
 	type plain Stream
 	*s = DefaultStream()
 	return json.Unmarshal(data, (*plain)(s))
+}
+
+var defaultRetry = Retry{After: 3000, Tries: 20}
+
+// UnmarshalJSON fills in a retry's defaults.
+func (r *Retry) UnmarshalJSON(data []byte) error {
+	type plain Retry
+	*r = defaultRetry
+	return json.Unmarshal(data, (*plain)(r))
 }
 
 // UnmarshalJSON accepts a number, or the two ends of a ramp.

@@ -66,7 +66,7 @@ func (p *problems) stream(where string, s Stream) {
 	p.set(where+": entry", s.Entry)
 	p.share(where, "fail_share", s.FailShare)
 	p.share(where, "invalid_share", s.InvalidShare)
-	p.unless(s.Retry.After > 0 && s.Retry.Tries > 0, where, "retry needs a positive after_ms and tries")
+	p.unless(s.Timetable().After > 0 && s.Timetable().Tries > 0, where, "retry needs a positive after_ms and tries")
 	p.unless(s.Depth >= 0, where, "depth must not be negative")
 	if b := s.Burst; b != nil {
 		p.unless(b.Width > 0 && b.Width <= b.Every, where, "burst needs 0 < width_ms <= every_ms")

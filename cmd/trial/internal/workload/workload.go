@@ -61,7 +61,7 @@ type Stream struct {
 	Targets      Keys                 `json:"targets"`
 	Burst        *Burst               `json:"burst"`
 	Entry        *Set                 `json:"entry"`
-	Retry        Retry                `json:"retry"`
+	Retry        *Retry               `json:"retry"` // see [Stream.Timetable]
 	Bundles      *Bundles             `json:"bundles"`
 	FailShare    float64              `json:"fail_share"`
 	InvalidShare float64              `json:"invalid_share"`
@@ -76,6 +76,14 @@ type Stream struct {
 type Burst struct {
 	Every Millis `json:"every_ms" must:"exist"`
 	Width Millis `json:"width_ms" must:"exist"`
+}
+
+// Timetable returns the stream's retry, or the default if it spells out none.
+func (s Stream) Timetable() Retry {
+	if s.Retry == nil {
+		return defaultRetry
+	}
+	return *s.Retry
 }
 
 // Retry says when an unanswered request is sent again, and how often in all.

@@ -47,7 +47,7 @@ func TestEveryShippedWorkloadParses(t *testing.T) {
 func TestDefaults(t *testing.T) {
 	w := mustParse(t)
 	s := w.Streams["s"]
-	if w.Drain != 30 || s.Depth != 10 || s.Retry != (Retry{3000, 2}) || s.Senders.Range != [2]float64{0, 1} {
+	if w.Drain != 30 || s.Depth != 10 || s.Timetable() != (Retry{3000, 2}) || s.Senders.Range != [2]float64{0, 1} {
 		t.Errorf("drain %v, stream %+v", w.Drain, s)
 	}
 	if got := w.Phases[0].Load["s"]; got != (Load{0, 2}) {

@@ -1,0 +1,40 @@
+package client
+
+import "slices"
+
+// A testimony collects the endpoints that made the same unprovable claim, such
+// as "this transaction was never ordered". The zero value is empty.
+type testimony struct {
+	witnesses []int
+	power     int64
+}
+
+func (t *testimony) includes(endpoint int) bool {
+	return slices.Contains(t.witnesses, endpoint)
+}
+
+// add records an endpoint's word. A validator with two endpoints weighs once.
+func (t *testimony) add(r *roster, endpoint int) {
+	if t.includes(endpoint) {
+		return
+	}
+	witness := &r.members[endpoint]
+	counted := slices.ContainsFunc(t.witnesses, func(other int) bool {
+		return r.members[other].validator == witness.validator
+	})
+	if !counted {
+		t.power += witness.power
+	}
+	t.witnesses = append(t.witnesses, endpoint)
+}
+
+// convincing reports whether the witnesses hold more than a third of the
+// power, so that at least one of them is honest.
+func (t *testimony) convincing(r *roster) bool {
+	return t.power > r.totalPower/3
+}
+
+// unanimous reports whether there is nobody left to ask.
+func (t *testimony) unanimous(r *roster) bool {
+	return len(t.witnesses) == len(r.members)
+}
