@@ -52,6 +52,9 @@ func (f Finding) String() string {
 	return text
 }
 
+// fine keeps the digits of a ratio that is close to 1.
+func (n Number) fine() string { return fmt.Sprintf("%.3f", float64(n)) }
+
 // WriteText writes a summary for people, with the verdict last.
 func (r *Report) WriteText(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -75,7 +78,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	table(len(r.Phases), "phase", "attempts a request", "a transaction", "a read", "probes/s")
 	for _, p := range r.Phases {
-		row(p.Name, p.Attempts, p.TxAttempts, p.ReadAttempts, p.ProbesPerSecond)
+		row(p.Name, p.Attempts.fine(), p.TxAttempts.fine(), p.ReadAttempts.fine(), p.ProbesPerSecond)
 	}
 	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {
