@@ -23,9 +23,13 @@ import (
 )
 
 // startKeepingAll returns a network whose validator 0 has no bound on its retention,
-// nor has any node that is restarted.
+// nor has any node that is restarted. It has no lanes, since a backfill uses none.
 func startKeepingAll(t *testing.T) *network {
-	n := start(t, Config{})
+	n := newNetwork(t, historytest.Genesis(validators, 3, window))
+	n.noLanes = true
+	for i := 1; i < len(n.nodes); i++ {
+		n.open(i, vfs.NewMem(), Config{})
+	}
 	n.retention = history.Retention{}
 	n.restart(0, vfs.NewMem(), Config{})
 	return n

@@ -45,7 +45,9 @@ type network struct {
 	cluster *meshtest.Cluster
 	nodes   []*node
 
-	retention history.Retention // of the nodes that are opened from now on
+	// These apply to the nodes that are opened from now on.
+	retention history.Retention
+	noLanes   bool // Lanes are most of a node's memory, which the race detector makes dear.
 }
 
 type node struct {
@@ -93,10 +95,12 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	o.history = must.Get(history.Open(history.Config{
 		Genesis: n.genesis, Dir: dir + "/history", FS: disk, Log: o.log, Retention: n.retention,
 	}))
-	last, _ := o.history.Last()
-	o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})
+	if !n.noLanes {
+		last, _ := o.history.Last()
+		o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})
+	}
 	config.Genesis, config.Network, config.History, config.Log, config.Engine = n.genesis, o.face, o.history, o.log, o.engine
-	if i != follower {
+	if i != follower && o.lanes != nil {
 		config.Lanes = o.lanes
 	}
 	o.Source = New(config)
@@ -105,7 +109,9 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	var running sync.WaitGroup
 	running.Go(func() { _ = o.Run(ctx) })
 	running.Go(func() { _ = o.log.Run(ctx) })
-	running.Go(func() { _ = o.lanes.Run(ctx) })
+	if o.lanes != nil {
+		running.Go(func() { _ = o.lanes.Run(ctx) })
+	}
 	o.stop = sync.OnceFunc(func() {
 		cancel()
 		running.Wait()
@@ -183,7 +189,9 @@ func (n *network) follow(o *node) (snapshots int) {
 		want := n.heights[last]
 		n.check(same(block, want.Megablock))
 		want.Write(n.t, o.history)
-		o.lanes.Ordered(last+1, block.Batches)
+		if o.lanes != nil {
+			o.lanes.Ordered(last+1, block.Batches)
+		}
 		for _, batch := range block.Batches {
 			if entry, err := o.log.Get(batch.Digest); err != nil || entry.Until <= last {
 				n.t.Fatalf("a batch of height %d is logged until %d: %v", last+1, entry.Until, err)
