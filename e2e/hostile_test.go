@@ -82,8 +82,11 @@ func (v *node) hasAbstained() bool {
 	check(v.t, err)
 	defer s.Close()
 	record := s.Record()
+	if record.Lost && record.Witnessed.Height == 0 {
+		v.t.Fatalf("%s has no signer's record", v.name)
+	}
 	// A twin that reaches too few of the others abstains without an end in sight.
-	return record.Abstain > 0 || record.Lost && record.Witnessed.Height > 0
+	return record.Abstain > 0 || record.Lost
 }
 
 // clone copies a node that has not started, keys and all, and gives the copy ports of its own.

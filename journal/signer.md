@@ -82,6 +82,8 @@ The first design had only step 1, and took its lock there. The [model](../spec) 
 an old round afterwards. It found two more. A key recovered twice prevoted twice in the round that it had jumped to, so the only thing signed there is now a nil precommit
 without a time. And a recovery that a certificate overtook ended with no lock, where a late prevote could still release the locks of others.
 
+An attack found a fourth: that nil precommit and a traitor's vote together could draw a whole validator to a round that no quorum had reached, where it signed twice after a wipe of its own. The others now walk there round by round.
+
 One limit stays. A key that is wiped and recovered twice at one height may later precommit a block in the round of its first nil precommit, if nobody shows it that. It looks like equivocation, and cannot split a decision.
 
 ## Tests

@@ -77,6 +77,9 @@ func NewVerifier(g *genesis.Genesis) *Verifier { return &Verifier{comet.NewNetwo
 // in it must be good, also those beyond the quorum. Each validator has one place
 // for its signature, so none counts twice.
 func (v *Verifier) Verify(b []byte) (*Certificate, error) {
+	if !v.network.Fits(b) {
+		return nil, fmt.Errorf("%w: it is malformed, or too large for this network", ErrInvalid)
+	}
 	c, d, err := parse(b)
 	if err != nil {
 		return nil, err

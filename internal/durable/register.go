@@ -24,6 +24,9 @@ type Register struct {
 	copied     bool
 }
 
+// minFileBytes is what each write is padded to, so that a file which is cut short shows.
+const minFileBytes = 4096
+
 // A header opens each file of a register. The value follows it, and then perhaps the
 // end of an earlier, longer one.
 type header struct {
@@ -62,10 +65,10 @@ func OpenRegister(fs vfs.FS, path string) (r *Register, value []byte, err error)
 			r.copied = h.Written != r.identities[i]
 		}
 	}
-	// No file is empty once a save has returned. Somebody has deleted this one, and it may
-	// have been the newer. The survivor is erased, or a later tear could revive it.
-	if r.serial > 0 && len(contents[(r.serial+1)%2]) == 0 {
-		if err := r.write(r.serial%2, make([]byte, binary.Size(header{}))); err != nil {
+	// Once a save has returned, no crash leaves a file short. Somebody has cut or deleted this
+	// one, and it may have been the newer. Both are erased, or a later tear could revive the older.
+	if r.serial > 0 && min(len(contents[0]), len(contents[1])) < minFileBytes {
+		if err := r.erase(contents); err != nil {
 			return nil, nil, errors.Join(err, r.Close())
 		}
 		return r, nil, nil
@@ -92,6 +95,18 @@ func decode(content []byte) (h header, value []byte, ok bool) {
 	}
 	end := start + int(h.Size)
 	return h, content[start:end:end], h.Checksum == crc32.ChecksumIEEE(content[crc32.Size:end])
+}
+
+// erase overwrites both files, the short one last, since it is what shows the loss.
+func (r *Register) erase(contents [2][]byte) error {
+	var first uint64
+	if len(contents[0]) < minFileBytes {
+		first = 1
+	}
+	if err := r.write(first, nil); err != nil {
+		return err
+	}
+	return r.write(1-first, nil)
 }
 
 // Copied reports whether the value that [OpenRegister] returned was saved to another
@@ -127,6 +142,7 @@ func (r *Register) save(value []byte) error {
 }
 
 func (r *Register) write(i uint64, content []byte) error {
+	content = append(content, make([]byte, max(minFileBytes-len(content), 0))...)
 	if _, err := r.files[i].WriteAt(content, 0); err != nil {
 		return err
 	}

@@ -167,12 +167,19 @@ func (a application) ProcessProposal(_ context.Context, request *abci.RequestPro
 func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
 	round, digest := s.round(), format.Sum(manifest)
 	round.HeaderTime = headerTime.UnixMilli()
-	round.Polka = s.inbox.valid(round.Height).is(nameOf(s.machine.ProposalBlock, s.machine.ProposalBlockParts))
+	round.Polka = s.hasPolka(nameOf(s.machine.ProposalBlock, s.machine.ProposalBlockParts))
 	if !s.accepted[digest] && checkManifest(round, manifest) == nil && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
 		s.accepted[digest] = true
 		s.prepareEarly(round, digest, block)
 	}
 	return s.accepted[digest]
+}
+
+// hasPolka reports whether a block is the valid one, or was proposed with an earlier polka.
+func (s *session) hasPolka(block signer.Block) bool {
+	turn := s.view().Turn
+	proposal, _ := s.inbox.proposal(turn)
+	return s.inbox.valid(turn.Height).is(block) || proposal != nil && proposal.Polka != nil && proposal.Block == block
 }
 
 // FinalizeBlock comes after [blockStore.SaveBlock], which has done all that matters. The

@@ -31,11 +31,13 @@ type arena struct {
 	roster  *roster
 	delay   time.Duration // one way
 
-	mu     sync.Mutex
-	seats  []*seat
-	cut    func(from, to int) bool
-	signed map[signing]signer.Statement
-	twice  []signing
+	mu       sync.Mutex
+	seats    []*seat
+	cut      func(from, to int) bool
+	signed   map[signing]signer.Statement
+	twice    []signing
+	overhear func(topic mesh.Topic, from int, message []byte) // may be nil
+	lose     func() bool                                      // whether a push is lost; may be nil
 }
 
 type seat struct {
@@ -53,7 +55,7 @@ func inArena(t *testing.T, followers int, powers []int64, test func(t *testing.T
 		a.genesis.BlockInterval.Duration = 100 * time.Millisecond
 		a.roster = newRoster(a.genesis)
 		for i := range len(powers) + followers {
-			a.seats = append(a.seats, &seat{fs: vfs.NewMem(), chain: &fakeChain{self: i}})
+			a.seats = append(a.seats, &seat{fs: vfs.NewCrashableMem(), chain: &fakeChain{self: i}})
 			check(t, signer.Create(a.seats[i].fs, "signer"))
 		}
 		defer func() {
@@ -92,10 +94,10 @@ func (a *arena) start(indices ...int) {
 		e := must.Get(New(config))
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error)
-		go func() { ended <- e.Run(ctx, s.chain) }()
 		s.Engine = e
-		s.halt = func() { cancel(); check(a.t, <-ended) }
 		a.connect(p)
+		go func() { ended <- e.Run(ctx, s.chain) }()
+		s.halt = func() { cancel(); check(a.t, <-ended) }
 	}
 }
 
@@ -173,6 +175,13 @@ func (p *plug) Broadcast(topic mesh.Topic, message []byte) {
 		s := signer.ReadStatement(codec.NewReader(message))
 		key := signing{p.self, s.Position}
 		a.mu.Lock()
+		if a.seats[p.self].plug != p {
+			a.mu.Unlock()
+			return
+		}
+		if a.overhear != nil {
+			a.overhear(topic, p.self, message)
+		}
 		if before, ok := a.signed[key]; ok && before.Block != s.Block {
 			a.twice = append(a.twice, key)
 		}
@@ -180,7 +189,7 @@ func (p *plug) Broadcast(topic mesh.Topic, message []byte) {
 		a.mu.Unlock()
 	}
 	for to := range mesh.Peer(a.roster.size()) {
-		if to != p.Self() {
+		if to != p.Self() && (a.lose == nil || !a.lose()) {
 			p.Send(to, topic, message)
 		}
 	}

@@ -124,9 +124,9 @@ func (r *roster) checkBlock(height format.Height, hash format.Hash, content []by
 // empty transactions or signatures would take a hundred times that to decode and hash.
 func (r *roster) hasBlockShape(content []byte) bool {
 	// These are for the header, the transactions, the evidence and the commit, in that order.
-	for _, limit := range [...]int{14, 1, 0, 3 + r.size()} {
-		_, kind, tagSize := protowire.ConsumeTag(content)
-		if tagSize < 0 || kind != protowire.BytesType {
+	for i, limit := range [...]int{14, 1, 0, 3 + r.size()} {
+		number, kind, tagSize := protowire.ConsumeTag(content)
+		if tagSize < 0 || int(number) != i+1 || kind != protowire.BytesType {
 			return false
 		}
 		message, size := protowire.ConsumeBytes(content[tagSize:])

@@ -301,20 +301,19 @@ func (e *Engine) Newest() format.Height { return e.ahead.newest() }
 // once it knows: when validators with more than two thirds of the power have vouched for
 // their tips, itself included only if its signer's record has survived. It does not block.
 //
-// A follower may have links to fewer. It also knows once it holds a certificate whose
+// A follower may have links to fewer. It also knows once a peer gives it a certificate whose
 // header is younger than its own start, which trusts its clock.
 func (e *Engine) Current() (height format.Height, known bool) {
 	if height, known := e.greeting.result(); known {
 		return height, true
 	}
 	power := e.greeting.power()
-	if e.vouches() {
-		power += e.roster.power(e.voter.self)
-	}
-	tip := e.store.tip()
-	if power >= e.roster.quorum || e.voter == nil && tip != nil && tip.Time > e.started.UnixMilli() {
-		e.greeting.conclude(e.Newest())
-	}
+	e.greeting.conclude(e.Newest(), func() bool {
+		if e.vouches() {
+			power += e.roster.power(e.voter.self)
+		}
+		return power >= e.roster.quorum
+	})
 	return e.greeting.result()
 }
 

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine/wire"
@@ -162,6 +164,14 @@ func TestALostCertificateIsDecidedAgain(t *testing.T) {
 		c.stop(c.all()...)
 		for _, n := range c.nodes {
 			check(t, os.RemoveAll(filepath.Join(n.dir, "engine", "certificates")))
+			// The justification goes back to what it was at the precommit.
+			j := must.Get(openJustification(vfs.Default, filepath.Join(n.signerDir(), "justification")))
+			j.tip, j.valid = nil, nil
+			check(t, errors.Join(j.cover(nil, n.inbox.valid(1)), j.register.Close()))
+			e := must.Get(New(c.configOn(&port{self: n.network.Self()})))
+			if check(t, e.close()); e.Newest() != 0 {
+				t.Fatal("a certificate has survived")
+			}
 		}
 	}
 	if len(decided) != 1 {

@@ -70,11 +70,12 @@ func (g *greeting) result() (height format.Height, known bool) {
 	return g.height, g.known
 }
 
-// conclude fixes the result, unless that has been done.
-func (g *greeting) conclude(height format.Height) {
+// conclude fixes the result if enough has been heard, unless that has been done. It asks
+// under the lock, so that an answer from before a reopen cannot count after it.
+func (g *greeting) conclude(height format.Height, enough func() bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.known {
+	if !g.known && enough() {
 		g.known = true
 		g.height = height
 	}
@@ -105,7 +106,7 @@ func (r *roster) barredRounds(voters []Voter, gone []int) (rounds [2]int, liar i
 		if slices.Contains(gone, validator) {
 			continue
 		}
-		round := voter.furthest().Round
+		round := voter.round()
 		if round > limit {
 			return rounds, validator
 		}

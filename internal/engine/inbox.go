@@ -378,7 +378,7 @@ func (in *inbox) offerValid() {
 func (in *inbox) addPass(turn wire.Turn) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if shelf := in.shelfFor(turn); shelf != nil {
+	if shelf := in.shelfFor(turn); shelf != nil && !shelf.passed[turn.Round] {
 		shelf.passed[turn.Round] = true
 		in.news.Ring()
 	}

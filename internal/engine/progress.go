@@ -54,6 +54,16 @@ func (v *Voter) passed(round int, step signer.Step) bool {
 	return last.Height != 0 && (last.Round > round || last.Round == round && last.Step >= step)
 }
 
+// round returns the latest round that the validator has been led to. A recovered key's
+// opening does not count: if it could draw others there, the first to enter a round might
+// not have seen a quorum finish the one before, which every recovery relies on.
+func (v *Voter) round() int {
+	if v.Precommit.IsOpening() {
+		return v.Prevote.Round
+	}
+	return v.furthest().Round
+}
+
 // lockedAfter reports whether the validator must hold a later valid block than one, which may be nil.
 func (v *Voter) lockedAfter(valid *validBlock) bool {
 	return v.Lock.Height != 0 && v.Lock.Round > valid.round()
@@ -92,14 +102,14 @@ func (r *roster) progress(voters []Voter, round int) progress {
 		abandoned:    gaveUp >= r.blocking,
 	}
 	if passed(round+1, signer.Prevote) >= r.blocking {
-		seen.round = r.roundReached(voters)
+		seen.round = max(round, r.roundReached(voters))
 	}
 	return seen
 }
 
-// roundReached returns the latest round that a blocking share of the power has voted in or beyond.
+// roundReached returns the latest round that a blocking share of the power has been led to.
 func (r *roster) roundReached(voters []Voter) int {
-	round := func(validator int) int { return voters[validator].furthest().Round }
+	round := func(validator int) int { return voters[validator].round() }
 	order := make([]int, len(voters))
 	for validator := range order {
 		order[validator] = validator

@@ -234,15 +234,22 @@ func (r *repair) accept(answer wire.Answer) error {
 }
 
 func (r *repair) acceptCertificate(encoded []byte) error {
+	if !r.roster.Fits(encoded) {
+		return errors.New("it shows a certificate that is malformed, or too large")
+	}
 	c, err := certificate.Parse(encoded)
 	if err != nil || !r.ahead.wants(c.Height) {
 		return err
 	}
-	c, err = r.verifier.Verify(encoded)
-	if err == nil {
-		r.Learn(c)
+	if c, err = r.verifier.Verify(encoded); err != nil {
+		return err
 	}
-	return err
+	r.Learn(c)
+	// A quorum has signed since this follower started, if its clock is right.
+	if r.voter == nil && c.Time > r.started.UnixMilli() {
+		r.greeting.conclude(c.Height, func() bool { return true })
+	}
+	return nil
 }
 
 func (r *repair) acceptValid(v *wire.Valid) error {

@@ -169,6 +169,7 @@ func (v *voter) setObstacle(obstacle string) {
 func (v *voter) whyLost() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	const usually = "the key waits to hear from other validators with more than two thirds of the power whose records are whole"
+	const usually = "the key waits to hear from other validators with more than two thirds of the power whose records are whole; " +
+		"if there are none, see 'megablock recover-signer --help'"
 	return "the signer's record is missing, copied or out of date, and " + cmp.Or(v.obstacle, usually)
 }

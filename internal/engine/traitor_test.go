@@ -7,14 +7,18 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
@@ -284,4 +288,128 @@ func TestAJunkBlockCostsLittleMoreThanItsSize(t *testing.T) {
 			t.Errorf("%s: %d MB allocated in %v for a block of 1 MB, and then: %.60v", name, spent>>20, took, err)
 		}
 	}
+}
+
+// An opening and a traitor are a third, and lead a whole validator to a round that no quorum has
+// come near. When that validator is recovered in turn, nobody who answers shows the round.
+func TestAValidatorLedOnByAnOpeningDoesNotSignTwice(t *testing.T) {
+	inArena(t, 0, []int64{2, 1, 1, 1, 2}, func(t *testing.T, a *arena) {
+		const first, second, liar = 2, 3, 4
+		wipe := func(i int, gone ...int) {
+			a.stop(i)
+			a.seats[i].fs = vfs.NewMem()
+			check(t, signer.Recover(a.seats[i].fs, "signer", gone))
+		}
+		traitor := a.traitor(liar)
+		a.start(0, 1, first, second)
+		must.Get(a.seats[0].Await(t.Context(), 3))
+		wipe(first)
+		time.Sleep(time.Second)
+		open := a.seats[0].Newest() + 1
+
+		// From the moment of the opening, the others do not hear these two.
+		a.overhear = func(_ mesh.Topic, from int, _ []byte) {
+			if from == first {
+				a.cut = func(from, to int) bool { return from < first && to >= first }
+			}
+		}
+		claim := traitor.vote(wire.Turn{Height: open, Round: 3}, signer.Precommit, signer.Block{})
+		var lying atomic.Bool
+		lying.Store(true)
+		traitor.Serve(wire.AskTopic, func(_ context.Context, from mesh.Peer, _ []byte) ([]byte, error) {
+			answer := wire.Answer{Vouches: true}
+			if from == first && lying.Load() {
+				answer.Votes = []wire.Vote{claim}
+			}
+			return answer.Append(nil), nil
+		})
+		a.start(first)
+		time.Sleep(time.Second)
+		lying.Store(false)
+		traitor.vote(wire.Turn{Height: open, Round: 5}, signer.Precommit, signer.Block{}, second)
+		time.Sleep(time.Second)
+
+		a.stop(liar)
+		wipe(first, liar)
+		wipe(second, liar)
+		time.Sleep(time.Second)
+		a.overhear = nil
+		a.setCut(func(from, to int) bool { return from == first && to == 0 }) // so the second opens first
+		a.start(first, second)
+		time.Sleep(time.Second)
+		a.setCut(nil)
+		if !a.within(2*time.Minute, func() bool { return a.seats[0].Newest() >= open }) {
+			for i := range liar {
+				status, record := a.seats[i].Status(), a.seats[i].voter.signer.Record()
+				t.Errorf("validator %d is in round %d, barred %v, last %v: %s", i, status.Round, record.BarredRounds, record.Last(), status.Reason)
+			}
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if len(a.twice) > 0 {
+			t.Errorf("signed twice: %+v, by validator %d", a.twice, a.twice[0].validator)
+		}
+	})
+}
+
+// A traitor and one fast clock are enough to put the chain's time an hour ahead.
+func TestAFollowerIsNotCurrentByItsOwnDisk(t *testing.T) {
+	inArena(t, 1, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		m := &format.Manifest{Height: 5}
+		m.Root = m.CombinedRoot()
+		a.start(4)
+		a.seats[4].Learn(must.Get(a.seats[4].verifier.Verify(certificatetest.Sign(a.genesis, m, time.Now().Add(time.Hour).UnixMilli()))))
+		must.Get(a.seats[4].Await(t.Context(), 5))
+		a.stop(4)
+		time.Sleep(50 * time.Minute)
+		a.start(4)
+		if height, known := a.seats[4].Current(); known {
+			t.Errorf("after 50 minutes off, and without a peer, it is current at height %d", height)
+		}
+	})
+}
+
+// Evidence stands in the place of the commit, and has the signatures nested in it.
+func TestJunkInEvidenceCostsLittleMoreThanItsSize(t *testing.T) {
+	r := newRoster(testGenesis(1, 1, 1, 1))
+	field := func(number protowire.Number, message []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), message)
+	}
+	signatures := slices.Repeat(field(4, nil), wire.MaxBlockBytes/2-64)
+	// An attack on a light client, its conflicting block, that one's signed header, and its commit.
+	evidence := field(1, field(2, field(1, field(1, field(2, signatures)))))
+	content := slices.Concat(field(1, nil), field(2, nil), field(3, nil), field(3, evidence))
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	began := time.Now()
+	err := r.checkBlock(1, format.Hash{}, content)
+	took := time.Since(began)
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 8*wire.MaxBlockBytes {
+		t.Errorf("%d MB allocated in %v for a block of 1 MB, and then: %.60v", spent>>20, took, err)
+	}
+}
+
+// An answer may hold sixteen certificates that are not wanted. Each is decoded in full to
+// learn that, so none may be padded.
+func TestUnwantedCertificatesCostLittleMoreThanTheirSize(t *testing.T) {
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(0, 1, 2)
+		d := must.Get(comet.Decode(must.Get(a.seats[0].Await(t.Context(), 1)).Bytes))
+		a.stop(1, 2)
+		for len(d.Commit.Signatures) < (comet.MaxSignedHeaderBytes-2048)/17 {
+			d.Commit.Signatures = append(d.Commit.Signatures, types.NewCommitSigAbsent())
+		}
+		answer := wire.Answer{Certificates: slices.Repeat([][]byte{d.Encode()}, 15)}
+		size := uint64(len(answer.Append(nil)))
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := a.seats[0].repair.accept(answer)
+		runtime.ReadMemStats(&after)
+		if spent := after.TotalAlloc - before.TotalAlloc; err == nil && spent > 8*size {
+			t.Errorf("%d MB allocated for an answer of %d MB, which passes for honest", spent>>20, size>>20)
+		}
+	})
 }

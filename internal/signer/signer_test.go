@@ -308,3 +308,17 @@ func BenchmarkSign(b *testing.B) {
 		check(b, err)
 	}
 }
+
+// No crash makes a file shorter than it was, so this is damage, and not a torn write.
+func TestARecordCutShortIsLost(t *testing.T) {
+	for i := range 2 {
+		path := create(t)
+		for height := range format.Height(4) {
+			must.Get(open(t, path).Sign(statement(height+1, 0, Prevote, blocks[1]), false))
+		}
+		check(t, os.Truncate(file(path, i), 40))
+		if got, err := open(t, path).Sign(statement(4, 0, Prevote, blocks[2]), false); err == nil && got.Block != blocks[1] {
+			t.Errorf("with file %d cut short, it has signed twice", i)
+		}
+	}
+}

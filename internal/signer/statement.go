@@ -93,6 +93,9 @@ type Statement struct {
 // HasSignature reports whether s has been signed. It checks nothing.
 func (s Statement) HasSignature() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
 
+// IsOpening reports whether s has the form of a [Record.Opening].
+func (s Statement) IsOpening() bool { return s.Step == Precommit && s.Block.IsNil() && s.Time == 0 }
+
 // MaxStatementBytes bounds the encoding of a statement.
 const MaxStatementBytes = 176
 

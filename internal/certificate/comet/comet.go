@@ -18,8 +18,10 @@ import (
 
 const (
 	tagCertificate = 'C'
-	// MaxSignedHeaderBytes is room for a header, and 128 bytes for each precommit.
-	MaxSignedHeaderBytes = 1<<10 + 128*format.MaxValidators
+	// These are room for a header, and for each precommit.
+	headerBytes, precommitBytes = 1 << 10, 128
+	// MaxSignedHeaderBytes is room for both in the largest network.
+	MaxSignedHeaderBytes = headerBytes + precommitBytes*format.MaxValidators
 )
 
 // A Network is a genesis as CometBFT sees it. CometBFT sorts validators by power
@@ -51,6 +53,15 @@ func NewNetwork(g *genesis.Genesis) *Network {
 		n.Index[n.Seat[i]] = i
 	}
 	return n
+}
+
+// Fits reports whether a certificate's signed header is small enough for this network. One
+// that is padded with absent precommits takes fifty times its size to decode.
+func (n *Network) Fits(certificate []byte) bool {
+	r := codec.NewReader(certificate)
+	r.Tag(tagCertificate, "a certificate")
+	r.Bytes(headerBytes+precommitBytes*len(n.Index), "signed header")
+	return r.Err() == nil
 }
 
 // A Decision is the content of a certificate.
