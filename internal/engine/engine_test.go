@@ -161,8 +161,16 @@ func TestALostCertificateIsDecidedAgain(t *testing.T) {
 		for _, n := range c.nodes {
 			decided[must.Get(n.Await(t.Context(), 1)).Manifest.Root] = true
 		}
+		// As the links go down they would give up on the next proposer, and vote after all.
+		for _, n := range c.nodes {
+			n.chain.unready.Store(true)
+		}
 		c.stop(c.all()...)
 		for _, n := range c.nodes {
+			n.chain.unready.Store(false)
+			if signed := n.Status().LastSigned; signed != 1 {
+				t.Fatalf("a validator has signed at height %d", signed)
+			}
 			check(t, os.RemoveAll(filepath.Join(n.dir, "engine", "certificates")))
 			// The justification goes back to what it was at the precommit.
 			j := must.Get(openJustification(vfs.Default, filepath.Join(n.signerDir(), "justification")))
