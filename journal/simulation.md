@@ -26,9 +26,9 @@ between checkpoints, the least history), so that 20 heights reach replay, prunin
 
 ## What runs
 
-A node is the real lanes, batch log, history on Pebble, catch-up and executor, with real signatures and certificates,
-on disks in memory that lose or tear what is not synced. There are 3 to 8 validators, and sometimes a follower.
-Consensus is a script that decides whatever a quorum of the power accepts. Adversaries vote for all that is wrong.
+A whole node is the real engine, signer, lanes, batch log, history on Pebble, catch-up and executor, with real signatures
+and certificates, on disks in memory that lose or tear what is not synced. There are 3 to 8 validators, and sometimes a
+follower. Adversaries vote for all that is wrong.
 
 An adversary runs the real executor behind crooked seams: its application lies about a purse while keeping true state,
 or its lanes skip the signature check. So its proposal is right in all but the lie. Had it only edited manifests, the
@@ -38,7 +38,65 @@ The oracle runs each proposal serially, with no code of `order` or `bundle`. It 
 decision: one wrong vote is a failure even where the others outvote it, and at each vote it cuts the power on a copy of
 the voter's disk and looks for the data. That is why most planted bugs fall to the first seed.
 
-## Results
+## Consensus
+
+At first consensus was a script, safe by construction. So the simulation could not see that one validator could halt the
+chain for good, or that a wiped one could sign twice. An audit found those by reading.
+
+The real engine doubles the cost of a whole seed, and such a seed holds few failed rounds. So seven seeds in eight are
+*bare*: engines and signers, with a chain that only invents manifests. A bare seed has three short storms, each followed
+by a calm, because a dead end shows only in a calm and a long storm mends what it has broken.
+
+Adversaries hold under a third of the power and see every signature. For each recipient they draw what to propose (rival
+blocks, old ones with or without a polka, a pass), how to vote (nil, the vote that completes a quorum, anything, twice)
+and how to answer (not at all, emptily, with old certificates, with replayed votes). Until the calm they also lose or hold
+honest messages, by any mix of sender, receiver, round and kind, release them in bursts, and strike a validator just after
+it signs. The faults are crashes, power losses, clean restarts, failed syncs, a lost or old engine's directory, lost
+records, an old copy of a whole disk, and the operator's recovery.
+
+| Check | How |
+|---|---|
+| Agreement | At one height, no two blocks have honest precommits that the adversaries' could make a quorum. |
+| No double signature | Of every honest key, lost records included. Only a validator restored from an old disk is excused, and it counts toward the third. |
+| Progress | Once honest and whole validators with a quorum are voting, fewer than 12 of their turns to propose fail at a height. If the adversaries keep going, fewer than 24. |
+| Current | A node never takes for current, or signs at, a height more than one below what was decided before it started. |
+
+The bounds on turns are limits that we chose, not theorems. In seeds 1 to 16,000 the most that failed were 4 and 6.
+
+**Independent draws were not enough.** With every behaviour drawn anew for each phase, 4,375 bare seeds did not find the
+halt by an early polka, which takes six coincidences in a row. Counting how many seeds reached each one showed that faults
+mostly stacked up into a stall, and that few validators were ever locked alone. So a seed now has an *aim*, which biases
+its draws: none, to keep a height open while locks differ, or to run the chain on without some validators. No aim names a
+round, a block or an order of messages. The same halt then fell to 10 seeds of 5,250.
+
+| Planted bug | Caught as | Bare seeds for four catches |
+|---|---|---|
+| Votes counted before their round, so that a polka releases no lock | no progress | 810 |
+| A lock saved without its block | no progress | 143 |
+| A wiped validator that counts itself in its greeting | a double signature | 2,247 |
+| A signature saved without the certificate below it | no progress | 1,245 |
+| A wiped validator that vouches for others | a stale node that passes for current | 2,545 |
+| The furthest votes not passed on | no progress | 2,041 |
+| A later vote that does not stand in for an earlier one | no progress | 22 |
+| A signature that leaves before its record is synced | a double signature | 431 |
+| A lock that a restart forgets | two possible certificates | 6,331 |
+
+The search has limits. Four more bugs were planted and not found in 2,100 to 2,800 seeds each: a recovery that takes no lock,
+an abstention that is one height short, a decided block held back with its polka, and a polka whose votes the pacer
+does not see. [The model](../spec) found the last two in the engine.
+
+It found one flaw in the engine. A liar that showed a recovering validator a vote of round 1,000 sent its key there for
+good, and the others had to walk to it a round at a time. A recovery now believes a lead of 64 rounds at most. Within that
+the walk is still slow, so after 30 s the simulated operator recovers further validators, until a third of the power is in
+the far round and the rest skip to it.
+
+Seeds 1 to 16,000 cost 95 ms of CPU each, at a load of 25 to 45 on 32 cores, which makes 5.3 hours for 200,000.
+Checking signatures took 28% of a bare seed, so engines skip that for those that the simulation's own keys have made.
+
+## Results for whole nodes
+
+These are from when consensus was a script. With the engine every planted bug below is still caught: four times within
+40 whole seeds, but for an early build kept on another megablock, which took 271.
 
 Seeds 1 to 2,740 were run while building it, on a busy machine, and found no bug in the product. Seeds 1 to 1,500 held
 29,541 heights, 99,586 honest votes, 13,353 failed rounds and 1,021 restores from a snapshot. Their slowest recovery
@@ -84,10 +142,11 @@ manifests, and early work is in none.
 
 ## Left out
 
-CometBFT, the signer, the mesh, the API, the client and the kit's store are not simulated, so neither are conflicting
-votes and proposals, nor wrong clocks. Promise 5 is checked at the executor, not through the client. Goroutines switch
+The mesh, the API, the client, a remote signer and the kit's store are not simulated, nor are honest validators' wrong clocks.
+A disk in memory does not show that a file is a copy. Among whole nodes only one validator loses its record, and progress
+has a bound in time but none in rounds. Promise 5 is checked at the executor, not through the client. Goroutines switch
 only where they block, so data races are the race detector's to find. A seed has some 60 transactions, which reach no
-bound on a queue or a cut. Only the batch log's syncs fail. Evidence and the note of a dissent are real files, which no
+bound on a queue or a cut. History's syncs never fail. Evidence of a wrong result and the note of a dissent are real files, which no
 power loss touches.
 
 A seed names one history only for one commit and one Go. The go command refuses to overlay files in its module cache,

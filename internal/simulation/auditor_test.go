@@ -179,7 +179,7 @@ func (a *auditor) record(from *node, s signer.Statement) {
 		a.frontier = turnOf(s)
 		a.count("rounds")
 	}
-	a.scheduler.react(from, s)
+	a.scheduler.react(vote)
 	a.byzantine.react(s)
 }
 

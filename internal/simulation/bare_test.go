@@ -34,17 +34,30 @@ func (w *world) runBare() {
 		w.loseEngineDir, w.restoreEngineDir, w.loseRecord, w.restoreDisk, w.recoverEarly,
 		w.partition, w.isolate, w.degradeLinks, w.scheduler.detain, w.troubleChain,
 	}
-	faults, shuns := some(w.dice, all...), w.oneIn(3)
-	if w.oneIn(3) {
-		faults = append(faults, w.loseRecord)
+	faults, aim := some(w.dice, all...), pick(w.dice, anything, anything, divide, divide, outrun)
+	if aim == outrun && !w.oneIn(3) || w.unattended {
+		faults[0] = w.loseRecord
+	} else if aim == divide {
+		faults[0] = pick(w.dice, w.crash, w.restart, w.loseRecord)
 	}
 	for range storms {
 		w.calm = false
-		for range 1 + w.IntN(3) {
-			if shuns {
+		for i := range phases(w.dice, aim) {
+			w.tell("a phase begins")
+			if aim == outrun {
 				w.scheduler.shun()
 			}
-			w.phase(faults)
+			if i == 0 || w.oneIn(3) {
+				w.scheduler.redraw(aim, faults)
+				w.byzantine.redraw(aim)
+			}
+			// With an aim, the first phase is left to set the scene.
+			if aim == anything && !w.oneIn(3) || i > 0 && (aim == outrun || w.oneIn(3)) {
+				for range pick(w.dice, 1, 1, 2) {
+					pick(w.dice, faults...)(w.victim())
+				}
+			}
+			w.letRoundsPass(aim)
 		}
 		w.heal()
 		if w.unattended && w.power((*node).isHonestAndWhole) < w.quorum() {
@@ -54,33 +67,48 @@ func (w *world) runBare() {
 	}
 }
 
-// phase draws what the adversaries and the network do, and lets a few rounds pass.
-func (w *world) phase(faults []func(*node)) {
-	w.tell("a phase begins")
+// phases draws the length of a storm. It takes two to change who is cut off, and a
+// second mostly mends what the first has divided.
+func phases(d dice, aim aim) int {
+	switch aim {
+	case divide:
+		return pick(d, 1, 1, 1, 2)
+	case outrun:
+		return pick(d, 2, 2, 3)
+	}
+	return 1 + d.IntN(3)
+}
+
+// victim draws a node that is no adversary.
+func (w *world) victim() *node {
+	return pick(w.dice, slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.adversary != nil })...)
+}
+
+// letRoundsPass waits for a few rounds, and a few more after a reflex, unless they stall.
+func (w *world) letRoundsPass(aim aim) {
 	if w.oneIn(2) {
-		w.network.mend()
+		w.victim().backUp()
 	}
-	w.scheduler.redraw(faults)
-	w.byzantine.redraw()
-	victims := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.adversary != nil })
-	if w.oneIn(2) {
-		pick(w.dice, victims...).backUp()
+	leak, patience := pick(w.dice, 10, 50, 1000, 1000), pick(w.dice, w.upTo(3*time.Second), 4*time.Second, 4*time.Second)
+	left, struck := 1+w.IntN(5), w.scheduler.struck
+	if aim == divide {
+		leak, patience, left = pick(w.dice, 50, 1000, 1000), 5*time.Second, left+3
 	}
-	for range w.IntN(3) {
-		pick(w.dice, faults...)(pick(w.dice, victims...))
-	}
-	leak, patience := pick(w.dice, 10, 50, 1000), w.upTo(5*time.Second)
-	for range 1 + w.IntN(5) {
+	for extended := false; left > 0; left-- {
 		turn, deadline := w.auditor.frontier, time.Now().Add(patience)
 		for turn == w.auditor.frontier {
 			if !sleep(w.ctx, w.upTo(100*ms)) || time.Now().After(deadline) {
 				return
 			}
 			if w.oneIn(leak) {
-				w.scheduler.release(pick(w.dice, victims...))
+				w.scheduler.release(w.victim())
 			}
 		}
+		if !extended && w.scheduler.struck > struck {
+			left, extended = 2+w.IntN(4), true
+		}
 	}
+	sleep(w.ctx, w.upTo(200*ms))
 }
 
 // demandConsensus sees that the next height or two are decided within the bounds,
@@ -181,11 +209,11 @@ func (n *node) isWhole() bool {
 		return false
 	}
 	record := n.record()
-	whole := !record.Lost && !record.Recovering && record.Abstain <= n.newest()
-	if !whole && !n.forgetful && n.honest() {
+	lost := record.Lost || record.Recovering
+	if n.honest() && !n.forgetful && (lost || record.Abstain >= max(n.lastSigned, 1)) {
 		n.fail("recovery: %v has given up a record that was intact: %+v", n, record)
 	}
-	return whole
+	return !lost && record.Abstain <= n.newest()
 }
 
 func (n *node) isHonestAndWhole() bool { return n.honest() && n.isWhole() }

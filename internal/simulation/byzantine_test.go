@@ -68,7 +68,7 @@ func newByzantine(w *world) *byzantine {
 
 func (b *byzantine) fallSilent() { b.tactics = tactics{} }
 
-func (b *byzantine) redraw() {
+func (b *byzantine) redraw(aim aim) {
 	if len(b.members) == 0 {
 		return
 	}
@@ -81,12 +81,18 @@ func (b *byzantine) redraw() {
 	for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
 		b.ballots[step] = some(b.dice, b.voteNot, b.voteNil, b.voteNil, b.voteLeader, b.voteLeader, b.voteLeader, b.voteAny, b.voteTwice)
 	}
-	switch b.IntN(3) {
-	case 0: // they help the chain on, which leaves behind whoever is cut off
+	switch aim {
+	case outrun:
 		b.ballots[signer.Prevote], b.ballots[signer.Precommit] = []ballot{b.voteLeader}, []ballot{b.voteLeader}
 		b.hasty, b.tardy = false, false
-	case 1: // they help the rounds on but no decision, and show a polka to some
+	case divide:
 		b.ballots[signer.Prevote], b.ballots[signer.Precommit] = []ballot{b.voteLeader, b.voteNil}, []ballot{b.voteNil}
+		if b.oneIn(4) { // and only some see the decision
+			b.ballots[signer.Precommit] = b.ballots[signer.Prevote]
+		}
+		if b.oneIn(2) {
+			b.offers, b.replies = []offer{b.offerNew}, []reply{b.replyEmpty}
+		}
 		b.hasty, b.tardy = false, false
 	}
 }
@@ -99,7 +105,8 @@ func (b *byzantine) targets() []*node {
 func (b *byzantine) send(from, to *node, topic mesh.Topic, message []byte) {
 	transmit := func() { from.life.endpoint.transmit(to, topic, message) }
 	if b.tardy && b.oneIn(3) {
-		b.scheduler.hold(to, transmit)
+		m, _ := b.scheduler.envelope(from, to, topic, message)
+		b.scheduler.hold(m, transmit)
 	} else {
 		transmit()
 	}
@@ -380,7 +387,7 @@ func (b *byzantine) anyPosition(near wire.Turn) signer.Position {
 	case 0:
 		at.Height, at.Round = max(at.Height+pick[format.Height](b.dice, 0, 2, 9)-1, 1), b.IntN(2)
 	case 1:
-		at.Round = pick(b.dice, 9, 1000, 1<<31-2)
+		at.Round = pick(b.dice, b.IntN(20), b.IntN(100), 1000, 1<<31-2)
 	case 2, 3, 4, 5, 6:
 		at.Round = b.IntN(min(near.Round, 100) + 3)
 	}

@@ -176,7 +176,7 @@ func (e *endpoint) Call(ctx context.Context, peer mesh.Peer, topic mesh.Topic, r
 		server := to.life
 		server.tasks.Go(func() {
 			answer, failure := server.endpoint.answer(ctx, e.peer, topic, bytes.Clone(request))
-			e.network.carry(to, e.node, topic, answer, func(delivered bool) {
+			e.network.carry(to, e.node, topic, request, func(delivered bool) {
 				if delivered && server.ctx.Err() == nil {
 					reply, err = answer, failure
 				}

@@ -64,12 +64,26 @@ var plants = []plant{
 
 // consensusPlants are hunted in bare worlds. Entries of one name are one bug.
 var consensusPlants = []plant{
+	{"votes that are counted before their round", "progress",
+		swap("internal/engine/inbox.go", "case in.now.reached(turnOf(s)):", "case in.now.reached(turnOf(s)) || BUG && in.now.reached(wire.Turn{Height: s.Height}):")},
 	{"a lock that is saved without its block", "progress",
 		swap("internal/engine/justification.go", "next.valid = block.Valid", "if !BUG { ${0} }")},
+	{"a wiped validator that counts itself", "double signature",
+		swap("internal/engine/restore.go", "e.greeting.power() >= e.roster.quorum", "(${0} || BUG && e.greeting.power()+e.roster.power(v.self) >= e.roster.quorum)")},
+	{"a wiped validator that counts itself", "double signature",
+		swap("internal/engine/engine.go", "if e.vouches() {", "if e.vouches() || BUG && e.voter != nil {")},
 	{"a signature that is saved without the certificate below it", "progress",
 		swap("internal/engine/justification.go", "next.tip = tip", "if !BUG { ${0} }")},
+	{"a wiped validator that vouches", "current",
+		swap("internal/engine/answer.go", "ask.Greeting && r.vouches()", "${0} || BUG && ask.Greeting")},
+	{"a furthest vote that is not passed on", "progress",
+		swap("internal/engine/answer.go", "furthest.Round > ask.Round", "${0} && !BUG")},
+	{"a signature that leaves before its record is synced", "double signature",
+		swap("internal/durable/register.go", "return r.files[i].SyncData()", "if BUG { return nil }; ${0}")},
 	{"a later vote that does not stand in for an earlier one", "progress",
 		swap("internal/engine/progress.go", "last := v.furthest()", "${0}; if BUG { last = v.latest(step); return last.Height != 0 && last.Round == round }")},
+	{"a lock that a restart forgets", "agreement",
+		swap("internal/signer/record.go", "want.Block = r.Lock.Block", "if !BUG { ${0} }")},
 }
 
 // seedsOf returns the first so many seeds of bare worlds, or of whole ones.

@@ -35,7 +35,7 @@ func (w *world) heal() {
 	w.calm = true
 	w.tell("all heals")
 	w.network.mend()
-	if !w.oneIn(3) {
+	if !w.oneIn(4) {
 		w.tell("the adversaries fall silent")
 		w.byzantine.fallSilent()
 	}
@@ -58,7 +58,7 @@ func (w *world) strike(fault string, whom any) {
 // later undoes a fault after a while.
 func (w *world) later(undo func()) {
 	limit := 4 * time.Second
-	if w.bare && w.oneIn(2) { // its storms are short
+	if w.bare && !w.oneIn(4) { // its storms are short
 		limit = 200 * ms
 	}
 	time.AfterFunc(w.upTo(limit), undo)
@@ -175,6 +175,9 @@ func (w *world) loseRecord(n *node) {
 	}
 	n.forget()
 	w.later(n.start)
+	if w.oneIn(3) {
+		w.later(func() { w.recoverEarly(n) })
+	}
 }
 
 // restoreDisk puts back an old copy of the fragile node's whole disk. Nothing may
@@ -194,7 +197,7 @@ func (w *world) restoreDisk(*node) {
 func (w *world) recoverEarly(*node) {
 	gone := pick(w.dice, nil, w.faulty())
 	for _, n := range w.validators() {
-		if n.forgetful && !w.unattended && w.oneIn(2) && !n.isWhole() {
+		if n.forgetful && !w.unattended && !w.calm && !w.oneIn(4) && !n.isWhole() {
 			w.recover(n, gone)
 		}
 	}
@@ -203,8 +206,9 @@ func (w *world) recoverEarly(*node) {
 // meddle hands consensus among whole nodes to the adversaries for a while.
 func (w *world) meddle(*node) {
 	w.strike("meddling with consensus", "all")
-	w.scheduler.redraw([]func(*node){w.crash, w.restart})
-	w.byzantine.redraw()
+	aim := pick(w.dice, anything, divide)
+	w.scheduler.redraw(aim, []func(*node){w.crash, w.restart})
+	w.byzantine.redraw(aim)
 	w.later(w.scheduler.end)
 }
 
