@@ -17,6 +17,7 @@ A proposer has about 150 ms for its passes, and the first unsettled bundle holds
    runs out of time is charged too. Whoever owes too much goes to the back, and once only such bundles are left the passes end at a quarter of the block interval.
 3. **Finished work stands.** A call that is cut short ends the window where it got to, and one that fails gives up only its application's unsettled bundles.
    No window opens after 150 ms, no pass begins after 350, and a window that would not finish by then is halved.
+   Work earns more: 8 µs for each transaction of the cut and 400 µs for each bundle settled, up to two thirds of what is left of the round.
 4. **No bound refuses a bundle for what others sent.** A payer has 8 MiB of its own. Past 64 MiB in all, those that have waited longest are refused, so a new one always has its turn.
 
 | Option | Why it lost |
@@ -67,13 +68,24 @@ Honest traffic is unchanged. At 30,000 tx/s on 4 validators 80 ms apart, 12 to 1
 the window each time only settled less: 256 of 1,500 in a test. A window under way now has 200 ms more. Side by side with the old code at a load of 100, both then
 missed the limit, at 2.6 s (old) and 3.4. At 160, with 6,000 bundles a second, the p99 was 1.2 s (old) and 1.9. A deadline that binds does cost such a machine something.
 
+**A fixed time is a fixed number of bundles a height, and a backlog makes heights long.** On four slow machines at 30,000 tx/s, heights after a 15 s stall took 1.15 s and brought
+2,000 bundles each, more than the passes settled. The rest piled up to the bound, were refused, and came back signed anew: `crashes.json` and `disagreement.json` failed.
+The 18 passes that used to run whatever the time had hidden this. Hence the time that work earns, and three lesser mistakes that the same backlog showed:
+
+| Mistake | In a test | Now |
+|---|---|---|
+| A fixed time | 1,226 of 3,500 bundles settled | all |
+| A call that ran out of time only because the window had doubled was charged, so a busy payer was taken for a chain | 1,226 of 3,500, even with earned time | all |
+| One call that had waited for a core halved the window | 250 of 500 | all; it takes two slow passes |
+| A waiting bundle weighed 1 KiB more than its bytes | 51,424 of 100,000 could wait | all; 256 bytes more |
+
 **Deferring could starve.** A payer with slow legs was deferred twice before its first bundle settled, at every height. The passes now end early only after a deferred bundle has had its turn.
 
 ## What is still weak
 
 **A fresh key for every bundle** is first in line if its bundles are the cheapest. Other applications' users get past after 54 passes, but those who touch all that the chain needs
 wait behind it: 4 heights behind 400 bundles, in a test with calls of 0.5 ms. By that measure about 800 a second keep them waiting for as long as they last. Chains in several
-applications, or diluted with eight harmless bundles a pass, can take the whole 150 ms. Only a payer that costs something ends this.
+applications, or diluted with eight harmless bundles a pass, can take the whole 150 ms, and what the harmless ones earn. Only a payer that costs something ends this.
 
 A few dozen keys can push 64 MiB of memos past bundles that wait for a slow application, which are then refused and must be signed again. 55,000 waiting bundles cost
 each node about 10 ms a height, and the proposer 10 to 19 more. A bundle that alone needs over 350 ms, or 150 for one call, expires.

@@ -52,11 +52,15 @@ func (a *accounts) chargePass(j *job) {
 }
 
 // chargeTimeout charges a call that ran out of time to its application, and in equal
-// shares to the payers of the items that it had begun.
+// shares to the payers of the items that it had begun. If those were enough to pay it off,
+// they were not slow: the window was too large, which is nobody's fault.
 func (a *accounts) chargeTimeout(part format.Part, begun []*job) {
+	if len(begun) > payerLimit {
+		return
+	}
 	a.apps[part] += payerLimit
 	for _, j := range begun {
-		a.chargePayer(j.Payer(), max(payerLimit/len(begun), 1))
+		a.chargePayer(j.Payer(), payerLimit/len(begun))
 	}
 }
 

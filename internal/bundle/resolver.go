@@ -101,6 +101,9 @@ func NewResolver(holdings Holdings, bundles, retries []*Bundle) *Resolver {
 // Done reports whether every bundle is settled or given up.
 func (r *Resolver) Done() bool { return r.settled == len(r.queue) }
 
+// Settled returns how many bundles are settled.
+func (r *Resolver) Settled() int { return r.settled }
+
 // InLap reports whether the next pass goes on with a window, so that to stop now
 // would waste the passes before.
 func (r *Resolver) InLap() bool { return r.settled < r.end && r.passes < r.lap() }

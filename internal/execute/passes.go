@@ -13,23 +13,45 @@ import (
 	"tidewater.example/megablock/internal/protocol"
 )
 
-// An allowance is the time that passes may take. They end within usual + extra + call.
+// Work earns the passes more time, or the bundles that a height can settle would be a
+// fixed number, however long the height and however many arrive during it. The rates are
+// about twice what ordinary bundles cost a slow machine, and far below what a chain does.
+const (
+	earnedByOrdered = 8 * time.Microsecond   // each transaction of the cut
+	earnedBySettled = 400 * time.Microsecond // each bundle that the passes settle
+)
+
+// An allowance is the time that passes may take. They end within usual + extra + call,
+// and what they earn.
 type allowance struct {
 	usual time.Duration // no window is opened after this
 	spare time.Duration // nor after this, once only those who waste passes are left
 	extra time.Duration // for finishing a window, and for calls that stall or hang
 	call  time.Duration // the budget of each call
+
+	ordered    int           // the transactions of the cut
+	mostEarned time.Duration // what work can add to the usual time
+}
+
+// earned returns what is added to the usual time once so many bundles have settled.
+func (a allowance) earned(settled int) time.Duration {
+	return min(time.Duration(a.ordered)*earnedByOrdered+time.Duration(settled)*earnedBySettled, a.mostEarned)
 }
 
 // proposerAllowance leaves a height its pace whatever chains of bundles wait, and
 // lets it run over only for passes that settle many, or for slow applications.
-func proposerAllowance(interval time.Duration, round int) allowance {
-	return allowance{
+// Nothing is earned beyond two thirds of the time left, since the legs must run once more.
+func proposerAllowance(interval time.Duration, round, ordered int, left time.Duration) allowance {
+	a := allowance{
 		usual: min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond),
 		spare: interval / 4,
 		extra: patience(round, 0),
 		call:  grace,
+
+		ordered: ordered,
 	}
+	a.mostEarned = max(left*2/3-a.usual-a.extra, 0)
+	return a
 }
 
 // A branch is a line of versions outside the session's tree, which nobody commits.
@@ -59,18 +81,20 @@ func newPasses(height format.Height, time int64, resolver *bundle.Resolver, from
 // settled by then stands, whichever calls have failed or run out of time.
 func (p *passes) resolve(ctx context.Context, allowed allowance) {
 	r, start := p.resolver, time.Now()
-	deadline := start.Add(allowed.usual + allowed.extra)
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(allowed.call))
-	defer cancel()
-	var spent time.Duration // of the usual time
-	for !r.Done() && (spent < allowed.usual || r.InLap()) && time.Now().Before(deadline) && ctx.Err() == nil {
+	usual := func() time.Duration { return allowed.usual + allowed.earned(r.Settled()) }
+	left := func() time.Duration { return usual() + allowed.extra - time.Since(start) }
+	var (
+		spent  time.Duration // of the usual time
+		before time.Duration // what the pass before took
+	)
+	for !r.Done() && (spent < usual() || r.InLap()) && left() > 0 && ctx.Err() == nil {
 		retrying := r.Retrying()
 		budget := allowed.call
 		if retrying {
 			budget = allowed.usual
 		}
 		began := time.Now()
-		wasted, stalled := p.pass(ctx, budget, allowed.extra)
+		wasted, stalled := p.pass(ctx, budget, min(budget+allowed.extra, left()+allowed.call))
 		took := time.Since(began)
 		if wasted && time.Since(start) >= allowed.spare {
 			return
@@ -79,17 +103,19 @@ func (p *passes) resolve(ctx context.Context, allowed allowance) {
 		if !stalled || retrying {
 			spent += took
 		}
-		if took > 0 {
-			r.Fit(int(time.Until(deadline) / took))
+		// One slow pass says little: on a busy machine any call may wait for a core.
+		if pace := min(took, before); pace > 0 {
+			r.Fit(int(left() / pace))
 		}
+		before = took
 	}
 }
 
 // pass runs one pass. It returns what [bundle.Resolver.Observe] does, and whether
 // some call finished nothing.
-func (p *passes) pass(ctx context.Context, budget, extra time.Duration) (wasted, stalled bool) {
+func (p *passes) pass(ctx context.Context, budget, timeout time.Duration) (wasted, stalled bool) {
 	// The budget is the application's to keep. The timeout is for one that cannot.
-	ctx, cancel := context.WithTimeout(ctx, budget+extra)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	calls := p.resolver.Pass()
 	results, errs := make([][]protocol.Result, len(calls)), make([]error, len(calls))

@@ -31,6 +31,15 @@ func patience(round, items int) time.Duration {
 	return 200*time.Millisecond + time.Duration(items)*8*time.Microsecond + time.Duration(round)*100*time.Millisecond
 }
 
+// dueAfter is how long a proposal may take if its passes use time that they have earned.
+// It is a little less than the others wait for it.
+func dueAfter(round engine.Round) time.Duration {
+	if round.Brief {
+		return 0
+	}
+	return 1300*time.Millisecond + time.Duration(round.Number)*300*time.Millisecond
+}
+
 // Propose builds a megablock and returns its manifest. An application that is
 // slow is left out, together with the bundles that touch it.
 func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
@@ -57,6 +66,7 @@ type proposal struct {
 	x        *Executor
 	open     *openHeight
 	round    int
+	due      time.Time // see [dueAfter]
 	bases    []base
 	cut      format.Cut
 	batches  []*format.Batch
@@ -75,7 +85,7 @@ func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *pr
 	defer x.metrics.time(stageOrder)()
 	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
 	defer cancel()
-	p = &proposal{x: x, round: round.Number}
+	p = &proposal{x: x, round: round.Number, due: time.Now().Add(dueAfter(round))}
 	early := func(h *openHeight) bool { return h.standsOn(round.Below, round.Time) }
 	if p.open, err = x.awaitOpen(ctx, round.Height, early); err != nil {
 		return nil, err
@@ -173,8 +183,12 @@ func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
 	passes := newPasses(p.open.height, p.open.time, resolver, p.branches)
 	defer passes.release()
 
+	ordered := 0
+	for _, batch := range p.batches {
+		ordered += len(batch.Txs)
+	}
 	began := time.Now()
-	passes.resolve(ctx, proposerAllowance(p.x.genesis.BlockInterval.Duration, p.round))
+	passes.resolve(ctx, proposerAllowance(p.x.genesis.BlockInterval.Duration, p.round, ordered, p.due.Sub(began)))
 	p.resolving = time.Since(began)
 	p.x.metrics.passes.Observe(float64(passes.count))
 	p.overruns = append(p.overruns, resolver.Overruns()...)

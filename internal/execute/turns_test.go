@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/must"
 )
 
 // Time in these tests is the bubble's: they count calls and waits, not speed.
@@ -177,4 +178,39 @@ func TestApplicationThatStallsInThePassesHoldsUpOnlyItsOwnBundles(t *testing.T) 
 			})
 		})
 	}
+}
+
+// A backlog must drain faster than it grows, and a long height brings more bundles.
+func TestPassesTakeTheTimeThatHonestBundlesNeed(t *testing.T) {
+	// Ordinary bundles on a slow machine: three passes, and about 200 µs in all.
+	ordinary := []format.Leg{leg("mint", "lend", 0, 1), leg("a", "toil", 0, 70), leg("mint", "repay", 0, 0)}
+	for name, backlog := range map[string]struct{ payers, each, settled int }{
+		"of many payers":                    {100, 35, 3500},
+		"of one payer":                      {1, 3500, 3500},
+		"but not at the price of the round": {10, 1000, 3500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTimedCluster(t, shortInterval, time.Millisecond/2)
+				for payer := range backlog.payers {
+					c.submitAs(keyOf(payer), copies(backlog.each, ordinary...)...)
+				}
+				c.decideWithin(1400 * time.Millisecond)
+				transcript := must.Get(format.ParseTranscript(c.blocks[0].Transcript))
+				if len(transcript) < backlog.settled {
+					t.Errorf("the height settled %d bundles, want %d", len(transcript), backlog.settled)
+				}
+			})
+		})
+	}
+}
+
+func TestOneSlowPassDoesNotShrinkTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, 20*time.Millisecond)
+		ids := c.submit(copies(500, leg("mint", "lend", 0, 1), leg("a", "touch", 0, 0), leg("mint", "repay", 0, 0))...)
+		c.nodes[0].process("a").stall(150 * time.Millisecond)
+		c.decide(0)
+		c.expectApplied(ids)
+	})
 }

@@ -118,6 +118,10 @@ var vault = appkit.App{Name: "vault", Run: appkit.Methods{
 		time.Sleep(time.Duration(args.N) * time.Millisecond)
 		return nil
 	}),
+	"toil": vaultMethod(func(_ *appkit.Leg, _ *book, args vaultArgs) error {
+		time.Sleep(time.Duration(args.N) * time.Microsecond)
+		return nil
+	}),
 	"panic": vaultMethod(func(*appkit.Leg, *book, vaultArgs) error { panic("on purpose") }),
 	"burn": vaultMethod(func(leg *appkit.Leg, _ *book, _ vaultArgs) error {
 		leg.Charge(appkit.MeterLimit)

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -365,4 +366,24 @@ func FuzzRecord(f *testing.F) {
 		}
 		_, _ = order.Restore(network, c.last, &chain{records: [][]byte{b}, batches: c.batches})
 	})
+}
+
+// A stall of a minute leaves so many, and each that is refused comes back signed anew.
+func TestABacklogOfOrdinaryBundlesIsNotRefused(t *testing.T) {
+	const bundles, ofBusiest = 100_000, 7_000
+	var txs []*format.Tx
+	for i := range bundles {
+		legs := []format.Leg{{App: "a", Call: make([]byte, 48)}, {App: "b", Call: make([]byte, 48)}}
+		draft := format.Draft{Salt: uint64(i), Expiry: window, Legs: legs, Memo: make([]byte, 32)}
+		unsigned := draft.Unsigned(format.Address{byte(i / ofBusiest)})
+		txs = append(txs, must.Get(format.ParseTx(append(unsigned, make([]byte, ed25519.SignatureSize)...))))
+	}
+	c := &chain{State: order.New(network)}
+	c.commit(c.Order(0, batchesOf(txs...)), nil, make([]int, 3), nil)
+	if waiting := len(c.Order(0, nil).Waiting); waiting != bundles {
+		t.Errorf("%d of %d bundles still wait", waiting, bundles)
+	}
+	if outcome := c.Admit(txs[0]); outcome.Status != format.Applied {
+		t.Errorf("the busiest payer's next bundle is %s", outcome)
+	}
 }

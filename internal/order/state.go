@@ -33,7 +33,7 @@ const (
 // Bounds on the [weight] of waiting bundles.
 const (
 	// MaxPayerBytes is where ordering refuses a payer's new bundles. Admission
-	// does at half of it, which is about 3,000 small ones.
+	// does at half of it, which is about 7,000 small ones.
 	MaxPayerBytes = 8 << 20
 	// MaxWaitingBytes refuses no new bundle, or anyone could fill it against the
 	// others. Each has its turn at the height that orders it, and if too many are
@@ -41,8 +41,9 @@ const (
 	MaxWaitingBytes = 64 << 20
 )
 
-// weight is what a waiting bundle costs in memory, and in work at every height.
-func weight(b *bundle.Bundle) int { return len(b.Tx.Bytes) + 1<<10 }
+// weight is about what a waiting bundle costs in memory. Over 100,000 ordinary ones fit:
+// one that is refused comes back signed anew, so shedding them only adds to a backlog.
+func weight(b *bundle.Bundle) int { return len(b.Tx.Bytes) + 256 }
 
 // A Segment is one application's singles from one cut. It is never empty, and
 // never changes.
