@@ -150,8 +150,8 @@ func (v *node) damageBatches() {
 	}
 }
 
-// Each file of the node's and of the ledger's is damaged in turn, in the state
-// in which a crash left them all.
+// Each file of the signer's, the node's and the ledger's is damaged in turn, in the
+// state in which a crash left them all.
 func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 	n := startNetwork(t, 1, 1, 1, 1)
 	v, b, saved := n.nodes[3], &books{network: n}, filepath.Join(t.TempDir(), "data")
@@ -164,9 +164,25 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		start(v)
 		awaitReady(v)
 	}
-	v.awaitHeight(b.pay(n.client))
-	kill(v)
 	n.client = n.connect(n.nodes[:3]...)
+
+	// An earlier state of the signer's files would count as lost whatever its damage, so each
+	// gets a crash of its own. They have no clear stop either: nobody may remove them.
+	signerFiles, err := filepath.Glob(filepath.Join(v.signerDir(), "*.[01]"))
+	check(t, err)
+	if len(signerFiles) == 0 {
+		t.Fatal("the signer has no files")
+	}
+	for _, path := range signerFiles {
+		kill(v)
+		flipABit(t, path)
+		start(v)
+		c := n.connect(v)
+		await(t, "a recovery from damage to "+path, func() bool { return v.status().GetVoting() && b.servedBy(c) })
+		v.awaitHeight(b.pay(n.client))
+	}
+
+	kill(v)
 	check(t, os.CopyFS(saved, os.DirFS(v.dataDir())))
 	check(t, fs.WalkDir(os.DirFS(saved), ".", func(path string, entry fs.DirEntry, err error) error {
 		content, _ := os.ReadFile(filepath.Join(saved, path))
@@ -175,8 +191,7 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		}
 		check(t, os.RemoveAll(v.dataDir()))
 		check(t, os.CopyFS(v.dataDir(), os.DirFS(saved)))
-		content[len(strings.TrimRight(string(content), "\x00"))/2] ^= 0x10
-		check(t, os.WriteFile(filepath.Join(v.dataDir(), path), content, 0o600))
+		flipABit(t, filepath.Join(v.dataDir(), path))
 		start(v)
 		v.process.doomed.Store(true)
 		c, complaint := n.connect(v), ""
@@ -190,6 +205,13 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		check(t, os.RemoveAll(v.home.Path("logs")))
 		return os.Remove(v.home.Path("node.log"))
 	}))
+}
+
+// flipABit damages a file in place, in the middle of what is not padding.
+func flipABit(t *testing.T, path string) {
+	content := []byte(readFile(t, path))
+	content[len(strings.TrimRight(string(content), "\x00"))/2] ^= 0x10
+	check(t, os.WriteFile(path, content, 0o600))
 }
 
 var damageNamed = regexp.MustCompile(`(?ms)^megablock: .*(remove the directory|empty that directory)`)

@@ -76,7 +76,7 @@ func (v *node) sawItsKeyElsewhere() bool {
 	return keyElsewhere.Match(log)
 }
 
-// hasAbstained reads the signer's file of a node that has stopped.
+// hasAbstained reads the signer's record of a node that has stopped.
 func (v *node) hasAbstained() bool {
 	s, err := signer.Open(nil, v.signerDir(), nil, nil)
 	check(v.t, err)
