@@ -88,6 +88,14 @@ func (m *miser) sync(t *testing.T) {
 	apitest.Await(t, "the ping is answered", func() bool { return m.pongs.Load() > before })
 }
 
+// awaitAnswers waits until so many calls have been answered or reset. It gives up only
+// if the answers stop: under the race detector, a busy core takes a minute over them all.
+func (m *miser) awaitAnswers(t *testing.T, calls int64) {
+	for n := range calls {
+		apitest.Await(t, "another call is answered", func() bool { return m.headers.Load()+m.resets.Load() > n })
+	}
+}
+
 // liveMiB returns the size of the heap without its garbage.
 func liveMiB() int {
 	runtime.GC()
@@ -211,7 +219,7 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 		for range calls {
 			m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
 		}
-		apitest.Await(t, "every call is answered", func() bool { return m.headers.Load()+m.resets.Load() >= calls })
+		m.awaitAnswers(t, calls)
 	})
 	if peak > 4*256 { // the collector counts as live whatever is made while it runs
 		t.Errorf("the node took %d MiB, with room for 256 MiB of replies", peak)
@@ -239,7 +247,7 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 			}
 		}
 		for _, m := range misers {
-			apitest.Await(t, "every call is answered", func() bool { return m.headers.Load()+m.resets.Load() >= calls })
+			m.awaitAnswers(t, calls)
 		}
 	})
 	if peak > 3*256 {
