@@ -79,6 +79,12 @@ The 18 passes that used to run whatever the time had hidden this. Hence the time
 | One call that had waited for a core halved the window | 250 of 500 | all; it takes two slow passes |
 | A waiting bundle weighed 1 KiB more than its bytes | 51,424 of 100,000 could wait | all; 256 bytes more |
 
+**Only the first 20,000 in line reached the resolver.** So 21,000 chained bundles from fresh keys, under 4 MB, hid all others behind them, whatever their applications.
+The bound is now on what settles. With 150,000 in line the resolver takes 35 ms to start, and 10 ms for each deferral.
+
+**A retry was due at single heights,** 1, 2, 4 and so on after the overrun, and retries come after all other bundles. Under a backlog an unlucky bundle missed each and backed off untried.
+It now stays due until it overruns again. Retries also ran in reverse, which had meant newest first and had come to mean the largest backlog first.
+
 **Deferring could starve.** A payer with slow legs was deferred twice before its first bundle settled, at every height. The passes now end early only after a deferred bundle has had its turn.
 
 ## What is still weak

@@ -79,11 +79,16 @@ func (c *cluster) submitAs(key ed25519.PrivateKey, legs ...[]format.Leg) (ids []
 		tx := must.Get(format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.txs)), Expiry: c.Newest() + 20, Legs: legs}.Sign(key))
 		txs, ids, c.txs[tx.ID] = append(txs, tx), append(ids, tx.ID), tx
 	}
+	c.enqueue(txs)
+	return ids
+}
+
+// enqueue offers a batch to the next cut.
+func (c *cluster) enqueue(txs []*format.Tx) {
 	batch := format.NewBatch(0, 1, format.Hash{}, txs)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.batches[batch.Digest], c.unordered = batch, append(c.unordered, format.Run{Tip: batch.Digest, Count: 1})
-	return ids
 }
 
 func (c *cluster) round(proposer int) engine.Round {

@@ -21,6 +21,10 @@ const (
 	earnedBySettled = 400 * time.Microsecond // each bundle that the passes settle
 )
 
+// maxBundles ends the passes once they have settled so many. It does not bound those in
+// line, or that many of a chain would hide all behind them from the resolver.
+const maxBundles = 20_000
+
 // An allowance is the time that passes may take. They end within usual + extra + call,
 // and what they earn.
 type allowance struct {
@@ -87,7 +91,7 @@ func (p *passes) resolve(ctx context.Context, allowed allowance) {
 		spent  time.Duration // of the usual time
 		before time.Duration // what the pass before took
 	)
-	for !r.Done() && (spent < usual() || r.InLap()) && left() > 0 && ctx.Err() == nil {
+	for !r.Done() && r.Settled() < maxBundles && (spent < usual() || r.InLap()) && left() > 0 && ctx.Err() == nil {
 		retrying := r.Retrying()
 		budget := allowed.call
 		if retrying {
@@ -165,40 +169,54 @@ func (p *passes) release() {
 // and decides no result. The zero value is ready.
 type overruns struct {
 	mu    sync.Mutex
-	since map[format.Position]format.Height
+	known map[format.Position]overrun
+}
+
+// An overrun is the first and the last height at which a bundle overran.
+type overrun struct{ first, last format.Height }
+
+// period numbers the times that begin 1, 2, 4, 8 and so on heights after the first overrun.
+func (o overrun) period(height format.Height) int {
+	return bits.Len64(uint64(max(height, o.first) - o.first))
 }
 
 // note adds bundles that overran at height, and forgets those that must have expired.
 func (o *overruns) note(height, window format.Height, bundles ...format.Position) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.since == nil {
-		o.since = map[format.Position]format.Height{}
+	if o.known == nil {
+		o.known = map[format.Position]overrun{}
 	}
-	maps.DeleteFunc(o.since, func(_ format.Position, since format.Height) bool { return since+window < height })
+	maps.DeleteFunc(o.known, func(_ format.Position, old overrun) bool { return old.first+window < height })
 	for _, at := range bundles {
-		// A hint ahead of its bundle would start it off deep in the back-off.
-		if _, known := o.since[at]; !known && at.Ordered <= height {
-			o.since[at] = height
+		switch old, known := o.known[at]; {
+		case known:
+			o.known[at] = overrun{first: old.first, last: max(old.last, height)}
+		case at.Ordered <= height: // A hint ahead of its bundle would start it off deep in the back-off.
+			o.known[at] = overrun{first: height, last: height}
 		}
 	}
 }
 
 // sort takes the bundles that have overrun out of a list, and returns apart those
-// of them that are due for another try: 1, 2, 4, 8 and so on heights later. One
-// that was only unlucky runs at once, and a costly one wastes few proposers' time.
+// of them that are due for another try: each has one in each period. One that was
+// only unlucky runs as soon as there is time, and a costly one wastes few proposers' time.
 func (o *overruns) sort(height format.Height, bundles []*bundle.Bundle) (usual, retries []*bundle.Bundle) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	tried := func(b *bundle.Bundle) int {
+		old := o.known[b.Position]
+		return old.period(old.last)
+	}
 	for _, b := range bundles {
-		switch since, overran := o.since[b.Position]; {
+		switch old, overran := o.known[b.Position]; {
 		case !overran:
 			usual = append(usual, b)
-		case bits.OnesCount64(uint64(height-since)) == 1:
+		case old.period(height) > tried(b):
 			retries = append(retries, b)
 		}
 	}
-	// The newest is the likeliest to be innocent.
-	slices.Reverse(retries)
+	// One that has overrun only once is the likeliest to be innocent.
+	slices.SortStableFunc(retries, func(a, b *bundle.Bundle) int { return tried(a) - tried(b) })
 	return usual, retries
 }

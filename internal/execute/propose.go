@@ -19,9 +19,6 @@ const (
 	// A proposer that has little time cuts as in this round: an eighth of the usual,
 	// from what has had time to reach everyone.
 	briefCutRound = 4
-
-	// maxBundles bounds the bundles that a proposer takes on at one height.
-	maxBundles = 20_000
 )
 
 // patience is how long a proposer waits for one call of so many items before it
@@ -177,8 +174,7 @@ func (p *proposal) worthWaitingFor(a *application) []*task {
 // resolveBundles returns the transcript of as many waiting bundles as there is time for.
 func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
 	defer p.x.metrics.time(stageBundles)()
-	turns := p.ordering.Turns(p.forLegs)
-	usual, retries := p.x.overruns.sort(p.open.height, turns[:min(len(turns), maxBundles)])
+	usual, retries := p.x.overruns.sort(p.open.height, p.ordering.Turns(p.forLegs))
 	resolver := bundle.NewResolver(p.ordering.Holdings, usual, retries)
 	passes := newPasses(p.open.height, p.open.time, resolver, p.branches)
 	defer passes.release()

@@ -214,3 +214,21 @@ func TestOneSlowPassDoesNotShrinkTheWindow(t *testing.T) {
 		c.expectApplied(ids)
 	})
 }
+
+// However many cheap bundles are ahead in line, those of other applications get past.
+func TestNoChainIsLongEnoughToHideOtherBundles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, time.Millisecond/2)
+		var chain []*format.Tx
+		for i := range 21_000 {
+			unsigned := format.Draft{Genesis: c.genesis.Hash(), Expiry: 20, Legs: chained()}.Unsigned(format.Address{byte(i), byte(i >> 8)})
+			chain = append(chain, must.Get(format.ParseTx(append(unsigned, make([]byte, ed25519.SignatureSize)...))))
+		}
+		for batch := range slices.Chunk(chain, 3000) {
+			c.enqueue(batch)
+		}
+		ids := c.submit(touching("a", "b", "c"))
+		c.decide(0)
+		c.expectApplied(ids)
+	})
+}

@@ -286,13 +286,13 @@ func TestPayersTakeTurnsByCost(t *testing.T) {
 		signTx(keyOf(1), 0, 1, 0, "a", "a"), signTx(keyOf(1), 1, 1, 0, "a", "b"), signTx(keyOf(1), 2, 1, 0, "b", "b"),
 		signTx(keyOf(2), 0, 1, 0, "a", "b", "a", "b"),
 		signTx(keyOf(3), 0, 1, 0, "a", "b", "a"),
-		signTx(keyOf(4), 0, 1, 0, "a", "b"),
+		signTx(keyOf(4), 0, 1, 0, "a", "b"), signTx(keyOf(5), 0, 1, 0, "b", "a"), // In a tie the older goes first.
 	))
 	var got []int
 	for _, b := range o.Turns(bundle.Set(0).With(0).With(1)) {
 		got = append(got, b.Position.Index)
 	}
-	if want := []int{5, 0, 4, 1, 2, 3}; !slices.Equal(got, want) {
+	if want := []int{5, 6, 0, 4, 1, 2, 3}; !slices.Equal(got, want) {
 		t.Errorf("turns %v, want %v", got, want)
 	}
 }
@@ -385,5 +385,22 @@ func TestABacklogOfOrdinaryBundlesIsNotRefused(t *testing.T) {
 	}
 	if outcome := c.Admit(txs[0]); outcome.Status != format.Applied {
 		t.Errorf("the busiest payer's next bundle is %s", outcome)
+	}
+}
+
+func TestARestoredStateRefusesTheSameBundles(t *testing.T) {
+	c := &chain{State: order.New(network)}
+	var flood []*format.Tx
+	for payer := range byte(order.MaxWaitingBytes/order.MaxPayerBytes + 1) {
+		flood = append(flood, fatBundles(payer+1, order.MaxPayerBytes)...)
+	}
+	c.commit(c.Order(0, batchesOf(flood...)), batchesOf(flood...), make([]int, 3), nil)
+	restored := must.Get(order.Restore(network, must.Get(c.Record(1)).Manifest, c))
+
+	next := batchesOf(signTx(keyOf(1), 1000, window, 0, "a", "b"), newTx(0, window, 0, "a", "b"))
+	want := must.Get(c.Order(0, next).Settle(make([]int, 3), nil))
+	got := must.Get(restored.Order(0, next).Settle(make([]int, 3), nil))
+	if refused := len(ids(want)); refused < 2 || got.Node != want.Node {
+		t.Errorf("with %d refused, the node's sub-block is %v after a restore, and %v without", refused, got.Node, want.Node)
 	}
 }
