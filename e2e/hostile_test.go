@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -114,7 +115,7 @@ func TestEquivocationIsShownToTheOperator(t *testing.T) {
 		}
 		copy(vote.Signature[:], ed25519.Sign(key, wire.SignBytes(chainID, vote)))
 		thief.Send(0, wire.VoteTopic, vote.Append(nil))
-		return len(status.GetEquivocations()) > 0
+		return len(status.GetEquivocations()) > 0 && strings.Contains(run(t, "status", "--wait", "--home", string(witness.home)), "equivocation")
 	})
 
 	witness.process.stop()

@@ -19,6 +19,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [model](model.md) | How can every run of the real lock, round and recovery rules be searched, and what did that find? |
 | **Transactions on their way** | |
 | [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |
+| [blame](blame.md) | Who remembers misbehaviour, for how long, and what should a withheld batch cost? |
 | [signatures](signatures.md) | How cheap can the node's largest cost be made? |
 | [mesh](mesh.md) | How do votes stay ahead of batches, and who counts as up? |
 | [batch-log](batch-log.md) | How are millions of batches found by digest, without an index in memory? |

@@ -250,8 +250,18 @@ func (s nodeStatus) writeText(w io.Writer) {
 	for _, app := range s.Applications {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", app.Name, stateOf(app), app.Height, app.Backlog)
 	}
+	s.writeOffences(w)
 	s.writeStall(w)
 	s.writeAlarms(w)
+}
+
+func (s nodeStatus) writeOffences(w io.Writer) {
+	if len(s.Offences) > 0 {
+		fmt.Fprintln(w, "\ndistrusted\tbecause of\tfor another")
+	}
+	for _, o := range s.Offences {
+		fmt.Fprintf(w, "%s\t%s\t%.1f s\n", o.Validator, o.Kind, float64(o.LeftMs)/1000)
+	}
 }
 
 func stateOf(app *apiv1.ApplicationStatus) string {

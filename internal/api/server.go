@@ -27,6 +27,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
@@ -105,6 +106,7 @@ type Config struct {
 	Catchup  Catchup
 	Standing Standing
 	Network  Network
+	Blame    *blame.Record
 
 	Validator string             // this node's name in the genesis; empty for a follower
 	Key       ed25519.PrivateKey // the node key, which signs each [format.Lapse]

@@ -95,6 +95,11 @@ func (s *Server) statusFor(matters func(application string) bool) *apiv1.GetStat
 			Validator: s.genesis.Validators[e.Validator].Name, Height: uint64(e.Height), Round: uint32(e.Round), Kind: e.Step,
 		})
 	}
+	for _, e := range s.config.Blame.List() {
+		status.Offences = append(status.Offences, &apiv1.Offence{
+			Validator: s.genesis.Validators[e.Validator].Name, Kind: e.Offence.String(), LeftMs: uint64(e.Left.Milliseconds()),
+		})
+	}
 	status.Phase, status.Detail = health.judge()
 	status.Ready = status.Phase == apiv1.Phase_PHASE_LIVE
 	status.Detail = strings.ToValidUTF8(status.Detail, "?")

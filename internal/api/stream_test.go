@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/lane"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -184,6 +185,34 @@ func TestFloodIsRefusedWhileTheLaneIsStuck(t *testing.T) {
 	}
 	close(hang)
 	s.until(func() bool { return s.answered == batches*1024 })
+}
+
+// When the lane has room again, the stream that filled it must not take all of that room.
+func TestAFloodThatFillsTheLaneGivesWayToATrickle(t *testing.T) {
+	chain, node := start(t)
+	flood, trickle := openStream(t, chain, node), openStream(t, chain, node)
+	sent := 0
+	submit := func(s *stream, health apitest.Health, count int) (refused bool) {
+		node.Set(health)
+		before, goal := len(s.refused), s.answered+uint64(count)
+		s.send(unsigned(chain, sent, count)...)
+		sent += count
+		s.until(func() bool { return s.answered == goal })
+		return len(s.refused) > before
+	}
+	room, full := apitest.Health{Trust: true}, apitest.Health{Lane: &lane.OverloadedError{}}
+	submit(trickle, room, 1)
+	for range 8 {
+		submit(flood, room, 1024)
+	}
+	// The limit lasts a moment, which a slow machine may miss.
+	apitest.Await(t, "the flood is held back", func() bool {
+		submit(flood, full, 1)
+		return submit(flood, room, 1)
+	})
+	if submit(trickle, room, 1) {
+		t.Error("the trickle is held back too")
+	}
 }
 
 func TestSlowReaderHoldsUpNobody(t *testing.T) {

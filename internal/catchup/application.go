@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -178,6 +179,8 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 // chunk imports one chunk, and reports whether that completed the snapshot.
 func (i importer) chunk(ctx context.Context, index int) (done bool, err error) {
 	peers, q := i.source.peers, request{kind: kindChunk, height: i.height, part: i.part, cursor: index}
+	// Were a liar asked again, it could keep up an import that no honest peer can serve.
+	var tried []mesh.Peer
 	for {
 		limited, cancel := context.WithTimeout(ctx, chunkTimeout)
 		data, peer, err := ask(limited, peers, q, protocol.MaxChunkBytes, func(payloads [][]byte) ([]byte, error) {
@@ -185,7 +188,7 @@ func (i importer) chunk(ctx context.Context, index int) (done bool, err error) {
 				return nil, errors.New("it has several pages")
 			}
 			return payloads[0], nil
-		})
+		}, tried...)
 		cancel()
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			return false, errGone
@@ -204,5 +207,6 @@ func (i importer) chunk(ctx context.Context, index int) (done bool, err error) {
 			i.source.progress.step(i.part, len(progress.Missing))
 			return progress.Done, nil
 		}
+		tried = append(tried, peer)
 	}
 }

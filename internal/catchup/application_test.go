@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -164,6 +165,22 @@ func TestAnImportStartsAnewWhenPeersHaveMovedOn(t *testing.T) {
 	n.grow(128, 0) // twice the heights that an application keeps
 	if info := n.expectRestored(n.host("", false)); info.Height <= stale {
 		t.Errorf("restored at height %d", info.Height)
+	}
+}
+
+func TestALiarCannotKeepUpAnImportThatNoHonestPeerServes(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	n.nodes[1].face.behave(misbehaviours["flips the last bit"])
+	for _, o := range n.nodes[2:validators] {
+		o.face.behave(misbehaviours["claims to have pruned"])
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	defer cancel()
+	i := importer{n.nodes[0].Source, n.host("", false), 0, n.chain.Height(), n.chain.Roots[0]}
+	must.Get(i.app.Import(ctx, i.height, i.root, nil))
+	if _, err := i.chunk(ctx, 0); !errors.Is(err, errGone) {
+		t.Errorf("after %d requests to the liar: %v", n.nodes[1].face.asked[kindChunk].Load(), err)
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 
 // ask gets something from any peer, and returns who served it. parse decodes the
 // payloads of its pages and checks them: its error means that the peer lied.
+// It passes over the peers in tried, whose answers the caller has found false.
 //
 // A timeout could not tell a stalling peer from a slow link of our own. So a slow
 // attempt is left running, and another peer is asked as well. A peer has stalled
@@ -30,7 +31,7 @@ const (
 //
 // It fails only if ctx ends, or with [errGone] if nobody serves it and peers
 // that cannot all be faulty say that they no longer can.
-func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse func(payloads [][]byte) (T, error)) (T, mesh.Peer, error) {
+func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse func(payloads [][]byte) (T, error), tried ...mesh.Peer) (T, mesh.Peer, error) {
 	type outcome struct {
 		peer  mesh.Peer
 		value T
@@ -63,7 +64,7 @@ func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse fu
 		outcomes <- o
 	}
 
-	s := newSearch(p, q)
+	s := newSearch(p, q, tried)
 	for {
 		peer, start, wait := s.step(time.Now())
 		if start {
@@ -87,6 +88,7 @@ func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse fu
 type search struct {
 	peers *peers
 	q     request
+	tried []mesh.Peer // never asked
 
 	running map[mesh.Peer]time.Time // since when
 	asked   map[mesh.Peer]bool      // in this round, or still running
@@ -97,9 +99,9 @@ type search struct {
 	exhausted         bool // the last round ran out of peers
 }
 
-func newSearch(p *peers, q request) *search {
+func newSearch(p *peers, q request, tried []mesh.Peer) *search {
 	return &search{
-		peers: p, q: q, maxNotYet: neighbours / 2,
+		peers: p, q: q, tried: tried, maxNotYet: neighbours / 2,
 		running: map[mesh.Peer]time.Time{}, asked: map[mesh.Peer]bool{}, gone: map[mesh.Peer]bool{},
 	}
 }
@@ -107,6 +109,9 @@ func newSearch(p *peers, q request) *search {
 // step returns a peer to ask now, if any, and how long to wait for an attempt to
 // end before the next step.
 func (s *search) step(now time.Time) (peer mesh.Peer, start bool, wait time.Duration) {
+	for _, peer := range s.tried {
+		s.asked[peer] = true
+	}
 	if s.notYet < s.maxNotYet {
 		if peer, ok := s.peers.take(s.q.height, s.asked); ok {
 			wait = s.peers.patience(s.q.kind) << min(len(s.running), 8)

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	heights, snapshots, dropped *prometheus.CounterVec
-	fetchedBytes, servedBytes   prometheus.Counter
+	heights, snapshots        *prometheus.CounterVec
+	fetchedBytes, servedBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, status func() Status) *metrics {
@@ -24,7 +24,6 @@ func newMetrics(registerer prometheus.Registerer, status func() Status) *metrics
 	return &metrics{
 		heights:      counter("heights_total", "Megablocks handed to the executor, by where they came from.", "way"),
 		snapshots:    counter("snapshots_total", "Snapshots restored, of the node's state or of an application.", "of"),
-		dropped:      counter("dropped_peers_total", "Times that a peer was dropped for a while.", "offence"),
 		fetchedBytes: counter("fetched_bytes_total", "History and snapshots fetched from peers.").WithLabelValues(),
 		servedBytes:  counter("served_bytes_total", "History and snapshots served to peers.").WithLabelValues(),
 	}

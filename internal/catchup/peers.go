@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -18,10 +18,6 @@ const (
 	// neighbours is among how many validators a node spreads its requests, while
 	// those serve it well. Each has its own, and each costs a connection.
 	neighbours = 8
-	// A peer that lied is not asked for liarBench. One that stalled is asked last
-	// for stallerBench.
-	liarBench    = time.Minute
-	stallerBench = 30 * time.Second
 	// A request that has taken patienceFactor times as long as is usual for its
 	// kind, and at least minPatience, also goes to another peer.
 	minPatience    = 500 * time.Millisecond
@@ -44,7 +40,7 @@ func lied(text string, args ...any) error {
 type peers struct {
 	genesis *genesis.Genesis
 	network mesh.Network
-	logger  *slog.Logger
+	record  *blame.Record
 	metrics *metrics
 	pace    *pace // nil if requests are urgent
 
@@ -55,14 +51,13 @@ type peers struct {
 }
 
 type standing struct {
-	busy                    int           // requests in progress
-	turn                    uint64        // its last request
-	oldest                  format.Height // by its own word
-	liarUntil, stallerUntil time.Time
+	busy   int           // requests in progress
+	turn   uint64        // its last request
+	oldest format.Height // by its own word
 }
 
-func newPeers(g *genesis.Genesis, network mesh.Network, logger *slog.Logger, metrics *metrics) *peers {
-	return &peers{genesis: g, network: network, logger: logger, metrics: metrics, standings: make([]standing, len(g.Validators))}
+func newPeers(g *genesis.Genesis, network mesh.Network, record *blame.Record, metrics *metrics) *peers {
+	return &peers{genesis: g, network: network, record: record, metrics: metrics, standings: make([]standing, len(g.Validators))}
 }
 
 // take returns the best peer to ask about a height, apart from those excluded.
@@ -70,17 +65,18 @@ func newPeers(g *genesis.Genesis, network mesh.Network, logger *slog.Logger, met
 func (p *peers) take(height format.Height, excluded map[mesh.Peer]bool) (best mesh.Peer, ok bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, self, bestRank, sound := time.Now(), p.network.Self(), 0, 0
+	self := p.network.Self()
+	var bestRank, sound int
 	for step := range p.standings {
 		peer := mesh.Peer((int(self) + 1 + step) % len(p.standings))
 		s := &p.standings[peer]
-		if peer == self || excluded[peer] || now.Before(s.liarUntil) || !p.network.Up(peer) {
+		if peer == self || excluded[peer] || !p.network.Up(peer) {
 			continue
 		}
-		const pruned, staller = 1 << 20, 1 << 21
+		const pruned, distrusted = 1 << 20, 1 << 21
 		rank := s.busy
-		if now.Before(s.stallerUntil) {
-			rank += staller
+		if p.record.Cost(int(peer)).Has(blame.AskedLast) {
+			rank += distrusted
 		} else if s.oldest > height {
 			rank += pruned
 		} else if sound++; sound > neighbours {
@@ -106,22 +102,14 @@ func (p *peers) release(peer mesh.Peer, err error) {
 	p.blame(peer, err)
 }
 
-// blame drops a peer for a while, if err says that it lied or stalled.
+// blame charges a peer, if err says that it lied or stalled.
 func (p *peers) blame(peer mesh.Peer, err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	until, bench, offence, level := &p.standings[peer].liarUntil, liarBench, "lied", slog.LevelWarn
-	if errors.Is(err, errStalled) || errors.Is(err, context.DeadlineExceeded) {
-		until, bench, offence, level = &p.standings[peer].stallerUntil, stallerBench, "stalled", slog.LevelInfo
-	} else if !errors.Is(err, errLied) {
-		return
+	switch {
+	case errors.Is(err, errStalled), errors.Is(err, context.DeadlineExceeded):
+		p.record.Charge(int(peer), blame.Silence, "error", err)
+	case errors.Is(err, errLied):
+		p.record.Charge(int(peer), blame.Forgery, "error", err)
 	}
-	now := time.Now()
-	if !now.Before(*until) {
-		p.metrics.dropped.WithLabelValues(offence).Inc()
-		p.logger.Log(context.Background(), level, "dropped a peer for a while", "peer", p.genesis.Validators[peer].Name, "reason", err)
-	}
-	*until = now.Add(bench)
 }
 
 func (p *peers) patience(k kind) time.Duration {

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
@@ -61,6 +62,7 @@ type Engine interface {
 type Config struct {
 	Genesis *genesis.Genesis
 	Network mesh.Network
+	Blame   *blame.Record // nil gives the source one of its own
 	History *history.Store
 	Log     *batchlog.Log // the one that History and Lanes use
 	Engine  Engine        // may be nil if the source is only to mend
@@ -102,6 +104,7 @@ var _ execute.Source = (*Source)(nil)
 // New returns a source, and registers its services with a network that is not
 // running yet.
 func New(config Config) *Source {
+	config.Blame = cmp.Or(config.Blame, blame.New(config.Genesis, config.Logger, nil))
 	s := &Source{
 		config:     config,
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -112,7 +115,7 @@ func New(config Config) *Source {
 	s.metrics = newMetrics(config.Metrics, s.Status)
 	s.fetcher = fetcher{
 		genesis: config.Genesis, verifier: certificate.NewVerifier(config.Genesis), engine: config.Engine, history: config.History,
-		peers: newPeers(config.Genesis, config.Network, s.logger, s.metrics), log: config.Log,
+		peers: newPeers(config.Genesis, config.Network, config.Blame, s.metrics), log: config.Log,
 	}
 	s.backfill = newBackfill(s)
 	s.replay = newPipeline(s.megablock)

@@ -2,17 +2,19 @@ package catchup
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/wait"
@@ -76,24 +78,20 @@ func TestReplayPastABadPeer(t *testing.T) {
 		if n.follow(n.nodes[0]) != 0 {
 			t.Error("one peer brought about a snapshot")
 		}
-		if n.dropped(2, errLied) || n.dropped(3, errLied) {
+		if n.blamed(2, blame.Forgery) || n.blamed(3, blame.Forgery) {
 			t.Error("an honest peer was taken for a liar")
 		}
 	})
 }
 
-// dropped reports whether validator 0 has ever dropped a peer for an offence.
-func (n *network) dropped(peer int, offence error) bool {
-	p := n.nodes[0].peers
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if errors.Is(offence, errLied) {
-		return !p.standings[peer].liarUntil.IsZero()
-	}
-	return !p.standings[peer].stallerUntil.IsZero()
+// blamed reports whether validator 0 holds an offence against a peer.
+func (n *network) blamed(peer int, offence blame.Offence) bool {
+	return slices.ContainsFunc(n.nodes[0].config.Blame.List(), func(e blame.Entry) bool {
+		return e.Validator == peer && e.Offence == offence
+	})
 }
 
-func TestPeersThatLieOrStallAreDropped(t *testing.T) {
+func TestPeersThatLieOrStallAreBlamed(t *testing.T) {
 	t.Parallel()
 	n := start(t, Config{})
 	n.grow(200, 4)
@@ -105,8 +103,24 @@ func TestPeersThatLieOrStallAreDropped(t *testing.T) {
 		return page{payload: certificatetest.Sign(n.genesis, &m, m.Time, 1, 2)}
 	})
 	n.follow(n.nodes[0])
-	if !n.dropped(1, errStalled) || !n.dropped(2, errLied) {
-		t.Errorf("standings: %+v", n.nodes[0].peers.standings)
+	if !n.blamed(1, blame.Silence) || !n.blamed(2, blame.Forgery) {
+		t.Errorf("blamed: %+v", n.nodes[0].config.Blame.List())
+	}
+}
+
+func TestAPeerThatLiedElsewhereIsAskedLastButNotNever(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	o := n.nodes[0]
+	meshtest.Await(t, "every link", func() bool { return o.peers.unreachable() == nil })
+	o.config.Blame.Charge(1, blame.Forgery)
+	asked := map[mesh.Peer]bool{}
+	for range 3 {
+		peer, ok := o.peers.take(1, asked)
+		if !ok || (peer == 1) != (len(asked) == 2) {
+			t.Fatalf("after %v it asks %d, %t", asked, peer, ok)
+		}
+		asked[peer] = true
 	}
 }
 

@@ -38,6 +38,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
@@ -62,6 +63,7 @@ type Config struct {
 	SignerDir string
 	// Network must not be running yet.
 	Network mesh.Network
+	Blame   *blame.Record // nil gives the engine one of its own
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer // may be nil
 }
@@ -69,6 +71,7 @@ type Config struct {
 // An Engine is one node's part in consensus. It is safe for concurrent use.
 type Engine struct {
 	network  mesh.Network
+	blame    *blame.Record
 	log      *slog.Logger
 	metrics  *metrics
 	roster   *roster
@@ -91,6 +94,7 @@ func New(config Config) (*Engine, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	e := &Engine{
 		network:  config.Network,
+		blame:    cmp.Or(config.Blame, blame.New(config.Genesis, config.Logger, nil)),
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics:  newMetrics(config.Metrics),
 		roster:   newRoster(config.Genesis),
@@ -111,7 +115,7 @@ func (e *Engine) open(config Config) (err error) {
 	if e.store, err = openStore(fs, fs.PathJoin(config.Dir, "certificates")); err != nil {
 		return err
 	}
-	if e.evidence, err = openEvidence(fs, fs.PathJoin(config.Dir, "equivocations"), e.roster, e.log, e.metrics); err != nil {
+	if e.evidence, err = openEvidence(fs, fs.PathJoin(config.Dir, "equivocations"), e.roster, e.blame, e.log, e.metrics); err != nil {
 		return err
 	}
 	e.ahead = newAhead(e.store)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/durable"
 	"tidewater.example/megablock/internal/signer"
 )
@@ -38,6 +39,7 @@ type evidence struct {
 	fs      vfs.FS
 	dir     string
 	roster  *roster
+	blame   *blame.Record
 	log     *slog.Logger
 	metrics *metrics
 
@@ -45,8 +47,8 @@ type evidence struct {
 	caught []Equivocation
 }
 
-func openEvidence(fs vfs.FS, dir string, roster *roster, log *slog.Logger, metrics *metrics) (*evidence, error) {
-	e := &evidence{fs: fs, dir: dir, roster: roster, log: log, metrics: metrics}
+func openEvidence(fs vfs.FS, dir string, roster *roster, record *blame.Record, log *slog.Logger, metrics *metrics) (*evidence, error) {
+	e := &evidence{fs: fs, dir: dir, roster: roster, blame: record, log: log, metrics: metrics}
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -70,6 +72,7 @@ func (e *evidence) path(validator int) string {
 // report takes two statements for one position, both with good signatures.
 func (e *evidence) report(validator int, first, second signer.Statement) {
 	e.metrics.equivocations.Inc()
+	e.blame.Charge(validator, blame.Equivocation)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator }) {

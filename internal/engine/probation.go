@@ -21,10 +21,10 @@ const (
 // It is each node's own guess. They mostly agree, since they leave a round together.
 type probation struct {
 	roster *roster
-	blamed []blame // oldest first
+	blamed []sentence // oldest first
 }
 
-type blame struct {
+type sentence struct {
 	validator int
 	until     format.Height
 }
@@ -35,8 +35,8 @@ func (p *probation) failed(turn wire.Turn, took time.Duration) {
 		return
 	}
 	term := format.Height(probationTurns * p.roster.size())
-	p.blamed = append(p.blamed, blame{p.roster.proposer(turn), turn.Height + term})
-	p.blamed = slices.DeleteFunc(p.blamed, func(b blame) bool { return b.until <= turn.Height })
+	p.blamed = append(p.blamed, sentence{p.roster.proposer(turn), turn.Height + term})
+	p.blamed = slices.DeleteFunc(p.blamed, func(b sentence) bool { return b.until <= turn.Height })
 	// The faulty third can make as many honest rounds fail. Beyond that the cause is the
 	// load or the network, and haste would only fail more rounds.
 	var power int64
@@ -62,5 +62,5 @@ func (p *probation) decided(turn wire.Turn) {
 // covers reports whether a turn's proposer is on probation.
 func (p *probation) covers(turn wire.Turn) bool {
 	proposer := p.roster.proposer(turn)
-	return slices.ContainsFunc(p.blamed, func(b blame) bool { return b.validator == proposer && turn.Height < b.until })
+	return slices.ContainsFunc(p.blamed, func(b sentence) bool { return b.validator == proposer && turn.Height < b.until })
 }

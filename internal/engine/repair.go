@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
@@ -20,11 +21,6 @@ const (
 	stallAfter  = 250 * time.Millisecond
 	stallRepeat = 100 * time.Millisecond
 	askTimeout  = 3 * time.Second
-	// A peer that has answered with a forgery is not asked again for this long.
-	liarPause = 10 * time.Second
-	// Likewise one that has voted at a later height, or locked in a later round, and cannot
-	// show how it got there.
-	boastPause = 2 * time.Second
 	// followerAsks is how many validators a follower waits on at once, so that one
 	// that is slow does not delay it.
 	followerAsks = 2
@@ -46,7 +42,7 @@ type repair struct {
 
 	mu       sync.Mutex
 	busy     map[int]question // by validator
-	notUntil []time.Time      // by validator
+	notUntil []time.Time      // by validator; never more than [blame.Pause] ahead
 }
 
 // A question is an ask that is yet to be answered.
@@ -146,7 +142,7 @@ func (r *repair) askNext(ctx context.Context, suits func(validator int) bool) {
 	}
 }
 
-// ask starts to ask a validator, unless it is unreachable, distrusted or being asked.
+// ask starts to ask a validator, unless it is unreachable, being asked, or was asked too lately.
 func (r *repair) ask(ctx context.Context, validator int, greeting bool) bool {
 	if peer := mesh.Peer(validator); peer == r.network.Self() || !r.network.Up(peer) {
 		return false
@@ -158,7 +154,13 @@ func (r *repair) ask(ctx context.Context, validator int, greeting bool) bool {
 	}
 	r.busy[validator] = question{time.Now(), greeting}
 	r.asking.Go(func() {
-		pause := r.call(ctx, validator, greeting)
+		var pause time.Duration
+		if !r.call(ctx, validator, greeting) {
+			pause = stallRepeat
+		}
+		if r.blame.Cost(validator).Has(blame.AskedSeldom) {
+			pause = blame.Pause
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.busy, validator)
@@ -167,8 +169,8 @@ func (r *repair) ask(ctx context.Context, validator int, greeting bool) bool {
 	return true
 }
 
-// call returns how long the validator should be left alone afterwards.
-func (r *repair) call(ctx context.Context, validator int, greeting bool) time.Duration {
+// call asks a validator, and reports whether it answered, truly or not.
+func (r *repair) call(ctx context.Context, validator int, greeting bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	r.metrics.asks.Inc()
@@ -185,24 +187,21 @@ func (r *repair) call(ctx context.Context, validator int, greeting bool) time.Du
 
 	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.AskTopic, ask.Append(nil))
 	if err != nil {
-		return stallRepeat
+		return false
 	}
 	answer, err := wire.ParseAnswer(reply)
 	if err == nil {
 		err = r.accept(answer)
 	}
-	if err != nil {
-		r.log.Warn("a peer has answered with a forgery", "validator", r.roster.genesis.Validators[validator].Name, "error", err)
-		return liarPause
-	}
-	if greeting {
+	switch {
+	case err != nil:
+		r.blame.Charge(validator, blame.Forgery, "error", err)
+	case greeting:
 		r.greeting.hear(validator, shown, answer.Vouches)
-		return 0
+	case (ahead || seen.lockedAfter(r.inbox.valid(ask.Height))) && r.Newest() < ask.Height:
+		r.blame.Charge(validator, blame.UnprovenClaim, "height", ask.Height)
 	}
-	if (ahead || seen.lockedAfter(r.inbox.valid(ask.Height))) && r.Newest() < ask.Height {
-		return boastPause
-	}
-	return 0
+	return true
 }
 
 // accept passes on what an answer holds, and fails if any of that is forged.

@@ -32,6 +32,7 @@ type stage struct {
 
 	mu    sync.Mutex
 	asked []mesh.Peer // other than in greeting
+	liar  mesh.Peer   // unless 0, it answers those asks with junk
 }
 
 func newStage(validators int) *stage {
@@ -82,6 +83,9 @@ func (s *stage) Call(_ context.Context, to mesh.Peer, _ mesh.Topic, request []by
 	defer s.mu.Unlock()
 	if !must.Get(wire.ParseAsk(request)).Greeting {
 		s.asked = append(s.asked, to)
+		if to == s.liar {
+			return []byte("junk"), nil
+		}
 	}
 	return wire.Answer{Vouches: true}.Append(nil), nil
 }

@@ -241,8 +241,9 @@ type node struct {
 	records [][]byte
 	results map[resultsKey]format.Results
 
-	skipped sync.Map    // by application: the last height given to Skip
-	damaged atomic.Bool // the batches of every height
+	skipped sync.Map     // by application: the last height given to Skip
+	damaged atomic.Bool  // the batches of every height
+	reads   atomic.Int64 // of batches from history
 }
 
 type resultsKey struct {
@@ -316,6 +317,7 @@ func (n *node) Record(height format.Height) (*order.Record, error) {
 }
 
 func (n *node) Batches(h format.Height) ([]*format.Batch, error) {
+	n.reads.Add(1)
 	if n.damaged.Load() {
 		return nil, &execute.DamagedError{Height: h, Cause: errors.New("a wrong checksum")}
 	}

@@ -228,6 +228,33 @@ func TestApplicationThatLostItsDataIsReplayed(t *testing.T) {
 	})
 }
 
+// More heights arrive at once than the node holds in memory for its applications.
+func TestCatchingUpWaitsForASlowApplicationRatherThanReadHistoryAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heights = 200
+		c := newCluster(t, vaultGenesis(1))
+		for range heights {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		missed := c.blocks
+		c = newCluster(t, c.genesis)
+		n := c.nodes[0]
+		n.process("a").callTime.Store(int64(10 * time.Millisecond))
+		time.Sleep(time.Second)
+
+		c.mu.Lock()
+		c.blocks = missed
+		close(c.grown)
+		c.grown = make(chan struct{})
+		c.mu.Unlock()
+		time.Sleep(time.Minute)
+		if s := n.Status().Applications[partOf("a")]; s.Height != heights || n.reads.Load() > 0 {
+			t.Errorf("it is at height %d, after %d reads from history", s.Height, n.reads.Load())
+		}
+	})
+}
+
 func TestOnlyAnApplicationThatRestartsHasToCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

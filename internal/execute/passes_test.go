@@ -18,6 +18,21 @@ func TestAHintCannotComeBeforeItsBundle(t *testing.T) {
 	}
 }
 
+func TestABundleThatOverranIsTriedEverLessOften(t *testing.T) {
+	var o overruns
+	b := &bundle.Bundle{Position: format.Position{Ordered: 10}}
+	var tried []format.Height
+	for height := format.Height(10); height < 30; height++ {
+		if usual, retries := o.sort(height, []*bundle.Bundle{b}); len(usual)+len(retries) > 0 {
+			tried = append(tried, height)
+			o.note(height, 100, b.Position)
+		}
+	}
+	if !slices.Equal(tried, []format.Height{10, 11, 12, 14, 18, 26}) {
+		t.Errorf("it was tried at heights %v", tried)
+	}
+}
+
 func TestLatenessOnLegsOutlastsSegmentsForAWindow(t *testing.T) {
 	const window = 60
 	l := lateness{missed: 10, legs: true, lasts: true}

@@ -21,6 +21,7 @@ import (
 
 	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/engine"
@@ -207,9 +208,10 @@ func (n *node) connectMesh() error {
 // until the executor says that the rest of them are ready.
 func (n *node) assemble() error {
 	last, _ := n.history.Last()
+	record := blame.New(n.genesis, n.log, n.metrics)
 	lanes := lane.New(lane.Config{Genesis: n.genesis, Network: n.network, Log: n.batches, Height: last, Logger: n.log, Metrics: n.metrics})
 
-	engineConfig := engine.Config{Genesis: n.genesis, Dir: n.data.Engine(), Network: n.network, Logger: n.log, Metrics: n.metrics}
+	engineConfig := engine.Config{Genesis: n.genesis, Dir: n.data.Engine(), Network: n.network, Blame: record, Logger: n.log, Metrics: n.metrics}
 	if n.isValidator() {
 		key, err := n.openKey()
 		if err != nil {
@@ -231,7 +233,7 @@ func (n *node) assemble() error {
 		live = lanes
 	}
 	source := catchup.New(catchup.Config{
-		Genesis: n.genesis, Network: n.network, History: n.history, Log: n.batches, Engine: consensus, Lanes: live,
+		Genesis: n.genesis, Network: n.network, Blame: record, History: n.history, Log: n.batches, Engine: consensus, Lanes: live,
 		Applications: n.applications, Snapshots: n.config.History.Snapshots && !n.config.History.Archive,
 		Logger: n.log, Metrics: n.metrics,
 	})
@@ -254,7 +256,7 @@ func (n *node) assemble() error {
 	})
 	server := api.New(api.Config{
 		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,
-		Engine: consensus, Catchup: source, Standing: monitor, Network: n.network,
+		Engine: consensus, Catchup: source, Standing: monitor, Network: n.network, Blame: record,
 		Validator: n.validator.Name, Key: n.nodeKey, Release: n.options.Release, TLS: n.apiTLS, Logger: n.log, Metrics: n.metrics,
 	})
 	handler := decorate(server.Handler(), n.options.WrapHandler)

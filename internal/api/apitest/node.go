@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine"
@@ -72,6 +73,7 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 		Genesis: c.Genesis, History: c.History, TLS: config,
 		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
+		Blame: blame.New(c.Genesis, nil, nil),
 	})
 	n.Handler = server.Handler()
 	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, n.Handler) })

@@ -270,6 +270,8 @@ type GetStatusResponse struct {
 	Applications  []*ApplicationStatus `protobuf:"bytes,15,rep,name=applications,proto3" json:"applications,omitempty"`
 	Disagreements []*Disagreement      `protobuf:"bytes,16,rep,name=disagreements,proto3" json:"disagreements,omitempty"`
 	Equivocations []*Equivocation      `protobuf:"bytes,17,rep,name=equivocations,proto3" json:"equivocations,omitempty"`
+	// Why it distrusts some validators at present, in the order of the genesis.
+	Offences []*Offence `protobuf:"bytes,23,rep,name=offences,proto3" json:"offences,omitempty"`
 	// Whether it takes submissions. It does while the chain is stalled, and while
 	// an application is down, though it is not ready then.
 	Admitting bool `protobuf:"varint,20,opt,name=admitting,proto3" json:"admitting,omitempty"`
@@ -431,6 +433,13 @@ func (x *GetStatusResponse) GetDisagreements() []*Disagreement {
 func (x *GetStatusResponse) GetEquivocations() []*Equivocation {
 	if x != nil {
 		return x.Equivocations
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetOffences() []*Offence {
+	if x != nil {
+		return x.Offences
 	}
 	return nil
 }
@@ -894,12 +903,76 @@ func (x *Equivocation) GetKind() string {
 	return ""
 }
 
+// An Offence is misbehaviour that the node has lately seen, and takes precautions
+// against. Some kinds also befall an honest validator on a slow link.
+type Offence struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	// A row of the table in docs/blame.md, such as "forgery" or "silence".
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// When it is forgotten, unless it is repeated.
+	LeftMs        uint64 `protobuf:"varint,3,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offence) Reset() {
+	*x = Offence{}
+	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offence) ProtoMessage() {}
+
+func (x *Offence) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offence.ProtoReflect.Descriptor instead.
+func (*Offence) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Offence) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *Offence) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Offence) GetLeftMs() uint64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
 var File_megablock_api_v1_status_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xf8\x05\n" +
+	"\x10GetStatusRequest\"\xaf\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -920,7 +993,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x05peers\x18\x0e \x01(\rR\x05peers\x12G\n" +
 	"\fapplications\x18\x0f \x03(\v2#.megablock.api.v1.ApplicationStatusR\fapplications\x12D\n" +
 	"\rdisagreements\x18\x10 \x03(\v2\x1e.megablock.api.v1.DisagreementR\rdisagreements\x12D\n" +
-	"\requivocations\x18\x11 \x03(\v2\x1e.megablock.api.v1.EquivocationR\requivocations\x12\x1c\n" +
+	"\requivocations\x18\x11 \x03(\v2\x1e.megablock.api.v1.EquivocationR\requivocations\x125\n" +
+	"\boffences\x18\x17 \x03(\v2\x19.megablock.api.v1.OffenceR\boffences\x12\x1c\n" +
 	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
 	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
@@ -967,7 +1041,11 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x12\n" +
-	"\x04kind\x18\x04 \x01(\tR\x04kind*\xa9\x01\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\"T\n" +
+	"\aOffence\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x17\n" +
+	"\aleft_ms\x18\x03 \x01(\x04R\x06leftMs*\xa9\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x13\n" +
@@ -992,7 +1070,7 @@ func file_megablock_api_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_megablock_api_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_megablock_api_v1_status_proto_goTypes = []any{
 	(Phase)(0),                   // 0: megablock.api.v1.Phase
 	(ApplicationStatus_State)(0), // 1: megablock.api.v1.ApplicationStatus.State
@@ -1005,24 +1083,26 @@ var file_megablock_api_v1_status_proto_goTypes = []any{
 	(*ApplicationStatus)(nil),    // 8: megablock.api.v1.ApplicationStatus
 	(*Disagreement)(nil),         // 9: megablock.api.v1.Disagreement
 	(*Equivocation)(nil),         // 10: megablock.api.v1.Equivocation
+	(*Offence)(nil),              // 11: megablock.api.v1.Offence
 }
 var file_megablock_api_v1_status_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.GetStatusResponse.phase:type_name -> megablock.api.v1.Phase
 	8,  // 1: megablock.api.v1.GetStatusResponse.applications:type_name -> megablock.api.v1.ApplicationStatus
 	9,  // 2: megablock.api.v1.GetStatusResponse.disagreements:type_name -> megablock.api.v1.Disagreement
 	10, // 3: megablock.api.v1.GetStatusResponse.equivocations:type_name -> megablock.api.v1.Equivocation
-	5,  // 4: megablock.api.v1.GetStatusResponse.stall:type_name -> megablock.api.v1.Stall
-	6,  // 5: megablock.api.v1.Stall.voters:type_name -> megablock.api.v1.Voter
-	7,  // 6: megablock.api.v1.Voter.prevote:type_name -> megablock.api.v1.Vote
-	7,  // 7: megablock.api.v1.Voter.precommit:type_name -> megablock.api.v1.Vote
-	7,  // 8: megablock.api.v1.Voter.lock:type_name -> megablock.api.v1.Vote
-	1,  // 9: megablock.api.v1.ApplicationStatus.state:type_name -> megablock.api.v1.ApplicationStatus.State
-	2,  // 10: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 4: megablock.api.v1.GetStatusResponse.offences:type_name -> megablock.api.v1.Offence
+	5,  // 5: megablock.api.v1.GetStatusResponse.stall:type_name -> megablock.api.v1.Stall
+	6,  // 6: megablock.api.v1.Stall.voters:type_name -> megablock.api.v1.Voter
+	7,  // 7: megablock.api.v1.Voter.prevote:type_name -> megablock.api.v1.Vote
+	7,  // 8: megablock.api.v1.Voter.precommit:type_name -> megablock.api.v1.Vote
+	7,  // 9: megablock.api.v1.Voter.lock:type_name -> megablock.api.v1.Vote
+	1,  // 10: megablock.api.v1.ApplicationStatus.state:type_name -> megablock.api.v1.ApplicationStatus.State
+	2,  // 11: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_status_proto_init() }
@@ -1036,7 +1116,7 @@ func file_megablock_api_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_status_proto_rawDesc), len(file_megablock_api_v1_status_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

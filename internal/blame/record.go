@@ -1,0 +1,83 @@
+package blame
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater.example/megablock/genesis"
+)
+
+// A Record holds the offences of every validator, which it knows by its index in
+// the genesis. It is safe for concurrent use, and may be called under any lock.
+type Record struct {
+	genesis *genesis.Genesis
+	logger  *slog.Logger
+	counted *prometheus.CounterVec
+
+	mu     sync.Mutex
+	sheets []sheet // by validator
+}
+
+// New returns a record in which everyone is trusted. The logger and the registerer may be nil.
+func New(g *genesis.Genesis, logger *slog.Logger, registerer prometheus.Registerer) *Record {
+	return &Record{
+		genesis: g,
+		logger:  cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		counted: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "megablock_blame_offences_total", Help: "Offences that this node has seen other validators commit.",
+		}, []string{"offence"}),
+		sheets: make([]sheet, len(g.Validators)),
+	}
+}
+
+// Charge notes an offence. The first of a term is logged, with details as in [slog.Logger.Log].
+func (r *Record) Charge(validator int, o Offence, details ...any) {
+	r.counted.WithLabelValues(o.String()).Inc()
+	r.mu.Lock()
+	first := r.sheets[validator].charge(o, time.Now())
+	r.mu.Unlock()
+	if !first {
+		return
+	}
+	level := slog.LevelDebug
+	if table[o].faulty {
+		level = slog.LevelWarn
+	}
+	logger := r.logger.With("validator", r.genesis.Validators[validator].Name, "offence", o.String())
+	logger.Log(context.Background(), level, "distrusting a validator for a while", details...)
+}
+
+// Cost returns what a validator's offences cost it now. It is zero for one that is trusted.
+func (r *Record) Cost(validator int) Cost {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.sheets[validator].cost(time.Now())
+}
+
+// An Entry is an offence whose term is running.
+type Entry struct {
+	Validator int
+	Offence   Offence
+	Left      time.Duration
+}
+
+// List returns the running terms, in the order of the genesis.
+func (r *Record) List() (entries []Entry) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for validator := range r.sheets {
+		for o := range Offence(offences) {
+			if left := r.sheets[validator].left(o, now); left > 0 {
+				entries = append(entries, Entry{validator, o, left})
+			}
+		}
+	}
+	return entries
+}
