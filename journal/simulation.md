@@ -61,7 +61,7 @@ records, an old copy of a whole disk, and the operator's recovery.
 | Progress | Once honest and whole validators with a quorum are voting, fewer than 12 of their turns to propose fail at a height. If the adversaries keep going, fewer than 24. |
 | Current | A node never takes for current, or signs at, a height more than one below what was decided before it started. |
 
-The bounds on turns are limits that we chose, not theorems. In seeds 1 to 16,000 the most that failed were 4 and 6.
+The bounds on turns are limits that we chose, not theorems. In seeds 1 to 46,000 the most that failed were 4 and 6.
 
 **Independent draws were not enough.** With every behaviour drawn anew for each phase, 4,375 bare seeds did not find the
 halt by an early polka, which takes six coincidences in a row. Counting how many seeds reached each one showed that faults
@@ -83,7 +83,7 @@ round, a block or an order of messages. The same halt then fell to 10 seeds of 5
 
 The search has limits. Four more bugs were planted and not found in 2,100 to 2,800 seeds each: a recovery that takes no lock,
 an abstention that is one height short, a decided block held back with its polka, and a polka whose votes the pacer
-does not see. [The model](../spec) found the last two in the engine.
+does not see. The first outlasted 19,250 seeds, so passing seeds say little of that lock. [The model](../spec) found the last two in the engine.
 
 It found one flaw in the engine. A liar that showed a recovering validator a vote of round 1,000 sent its key there for
 good, and the others had to walk to it a round at a time. A recovery now believes a lead of 64 rounds at most. Within that
