@@ -79,6 +79,9 @@ The 18 passes that used to run whatever the time had hidden this. Hence the time
 | One call that had waited for a core halved the window | 250 of 500 | all; it takes two slow passes |
 | A waiting bundle weighed 1 KiB more than its bytes | 51,424 of 100,000 could wait | all; 256 bytes more |
 
+On a faster, shared machine the failure needed 30% bundles (16,000 tx/s, 4 validators of 2 cores, a 15 s stall). Two runs side by side: the fixed time never drained and refused 540,000
+after ordering them, and this drained in 40 s. Two more: `07741de` drained in 30 s and refused 17,000 at admission, and this in 20 s. It refused no bundle in either.
+
 **Only the first 20,000 in line reached the resolver.** So 21,000 chained bundles from fresh keys, under 4 MB, hid all others behind them, whatever their applications.
 The bound is now on what settles. With 150,000 in line the resolver takes 35 ms to start, and 10 ms for each deferral.
 
