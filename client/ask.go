@@ -108,7 +108,7 @@ func (e *errand) awaits(endpoint int) bool {
 // before asking again.
 func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 	retry := e.Route.Retry
-	c := choice{duty: answering, route: e.Route, previous: e.latest.endpoint}
+	c := choice{duty: answering, route: e.Route, previous: e.latest.endpoint, tries: e.tries}
 	c.spent = func(other int) bool {
 		return e.awaits(other) || e.accusers.includes(other) || slices.Contains(e.refusers, other)
 	}

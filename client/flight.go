@@ -142,7 +142,7 @@ func (t *turn) attempt(f *flight) {
 }
 
 func (f *flight) choice() choice {
-	c := choice{duty: submitting, route: f.Route, previous: f.endpoint}
+	c := choice{duty: submitting, route: f.Route, previous: f.endpoint, tries: f.tries}
 	if f.endpoint != none {
 		c.spent = f.spent
 	}
@@ -342,6 +342,9 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 		t.finish(f, nil, refusal)
 	case blameData, blameLoad:
 		t.setBack(f, refusal)
+		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
+			t.charge(f) // other refusals may be the same everywhere
+		}
 		if f.tries >= f.Route.Retry.Tries && len(f.watching) == 0 {
 			t.giveUp(f)
 		}

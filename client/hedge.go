@@ -17,7 +17,7 @@ const (
 	defaultAfter = 3 * time.Second
 	defaultTries = 20
 	// maxHedgedTries keeps most of a request's tries for a long outage.
-	maxHedgedTries = 5
+	maxHedgedTries = 8
 
 	// A node holds admissions back for 100 ms, so that they share a message. A
 	// submission is unheard after admitWithin and two round trips, and a read after

@@ -23,9 +23,12 @@ const (
 	// carry 15,000 transactions a second.
 	nearShare  = 1.0 / 8
 	nearMargin = 25 * time.Millisecond
-	// One first attempt in scoutEvery goes beyond the near endpoints. If those all
-	// swallow what they are sent, nothing else would show that the network works.
-	scoutEvery = 128
+	// One submission in scoutEvery goes beyond the near endpoints. If those all swallow
+	// what they are sent, nothing else would show that the network works. It is prime,
+	// so as not to fall in step with a pattern in the traffic.
+	scoutEvery = 127
+	// Of one request's attempts, one in farEvery does too.
+	farEvery = 3
 	// rankFor is how long a ranking is used while only doubts change.
 	rankFor = 20 * time.Millisecond
 
@@ -34,7 +37,7 @@ const (
 	// misses every other request, or more, gets a 256th of its share.
 	maxDoubt    = 8
 	missDoubt   = 2
-	keptDoubt   = 7.0 / 8
+	keptDoubt   = 0.75
 	forgetDoubt = 4 * time.Second
 
 	// retryDraws is among how many endpoints a retry on a fixed timetable chooses.
@@ -160,6 +163,7 @@ type choice struct {
 	route Route
 	// previous took the request's last attempt, and is none before the first.
 	previous int
+	tries    int
 	// spent, unless nil, reports the endpoints that have the request or have answered it.
 	spent func(endpoint int) bool
 }
@@ -174,8 +178,12 @@ func (r *roster) choose(c choice, now time.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	endpoint := r.drawFresh(c, now)
-	if endpoint == none {
-		endpoint = r.drawEvenly(r.everyone, now, func(e int) bool { return e != c.previous })
+	if endpoint == none && c.spent != nil {
+		c.spent = nil
+		endpoint = r.drawFresh(c, now)
+	}
+	if endpoint == none && !c.route.Retry.fixed() {
+		endpoint = r.drawByWeight(r.near[c.duty])
 	}
 	if endpoint == none {
 		endpoint = r.drawEvenly(r.everyone, now, nil)
@@ -206,16 +214,29 @@ func (r *roster) drawFresh(c choice, now time.Time) int {
 	case len(near) == 0:
 		// Nobody answers probes well, but one may still serve this request.
 		return r.drawEvenly(r.everyone, now, c.fresh)
-	case !first:
-		r.scratch = r.nearest(r.scratch[:0], c.duty, c.fresh)
-		return r.drawByWeight(r.scratch)
-	case c.duty == submitting && len(near) < len(r.order) && r.rand.IntN(scoutEvery) == 0:
-		// The near ones are the front of the order.
-		beyond := r.order[len(near):]
-		r.scratch = r.nearest(r.scratch[:0], c.duty, func(e int) bool { return slices.Contains(beyond, e) })
-		return r.drawByWeight(r.scratch)
+	case len(near) < len(r.order) && r.goesFar(c):
+		beyond := r.order[len(near):] // the near ones are the front of the order
+		endpoint := r.drawNearest(c.duty, func(e int) bool { return c.fresh(e) && slices.Contains(beyond, e) })
+		if endpoint != none {
+			return endpoint
+		}
+	}
+	if !first {
+		return r.drawNearest(c.duty, c.fresh)
 	}
 	return r.drawByWeight(near)
+}
+
+func (r *roster) goesFar(c choice) bool {
+	if c.previous != none {
+		return (c.tries+1)%farEvery == 0
+	}
+	return c.duty == submitting && r.ranked%scoutEvery == 0
+}
+
+func (r *roster) drawNearest(d duty, eligible func(int) bool) int {
+	r.scratch = r.nearest(r.scratch[:0], d, eligible)
+	return r.drawByWeight(r.scratch)
 }
 
 // rank puts the members that are not silent in order of latency, and finds the near ones.

@@ -128,6 +128,9 @@ func TestOnlyAProbeTakesASilentEndpointBack(t *testing.T) {
 	if share := b.run(3*avoidFor, 100, nil)[0]; share != 0 {
 		t.Errorf("while silent it took %v", share)
 	}
+	if again := b.tally(choice{previous: 1, spent: func(int) bool { return true }}, 1); again != 0 {
+		t.Errorf("while silent it took %v of the requests that all others had refused", again)
+	}
 	b.findings[0].admitting = true
 	b.run(mostRecall, 100, nil)
 	b.unheard(0, sent, b.now) // old news

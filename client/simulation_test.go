@@ -1,0 +1,295 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/wait"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// These tests run a whole client in fake time, against a model of a network that takes
+// the place of its streams. A height commits every modelInterval, and settles what
+// reached an honest node at least modelLatency before.
+const (
+	modelStep     = 10 * time.Millisecond
+	modelInterval = 140 * time.Millisecond
+	modelLatency  = 220 * time.Millisecond
+	modelRate     = 1000
+)
+
+// A conduct is how a modelled node behaves.
+type conduct int32
+
+const (
+	honest     conduct = iota
+	paused             // answers nothing
+	swallowing         // admits, and passes nothing on
+	hiding             // passes on, and brings no receipt
+	overloaded         // refuses all, and blames itself
+	backlogged         // refuses all, and blames the application
+)
+
+type modelNode struct {
+	apiv1connect.NodeServiceClient
+	client  *Client
+	session *session
+	trip    time.Duration
+	conduct atomic.Int32
+	held    []modelTx
+}
+
+type modelTx struct {
+	id      format.ID
+	arrived time.Time
+}
+
+func (n *modelNode) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	if conduct(n.conduct.Load()) == paused {
+		<-ctx.Done()
+	}
+	if !wait.Sleep(ctx, n.trip+time.Millisecond) {
+		return nil, ctx.Err()
+	}
+	return connect.NewResponse(&apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: uint64(n.client.Height())}), nil
+}
+
+func (n *modelNode) GetRoots(context.Context, *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
+	return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED}
+}
+
+type model struct {
+	*Client
+	t       *testing.T
+	nodes   []*modelNode
+	ordered map[format.ID]format.Height
+	serial  uint64
+	// halted means that there is no quorum, and stalled that the second application hangs.
+	halted, stalled bool
+}
+
+// newModel returns a warm client in the first of four regions.
+func newModel(t *testing.T, validators int) *model {
+	g := &genesis.Genesis{
+		BlockInterval: genesis.Duration{Duration: genesis.DefaultBlockInterval}, Window: genesis.MaxWindow,
+		Applications: []genesis.Application{{Name: "steady"}, {Name: "moody"}},
+	}
+	for i := range validators {
+		v := genesis.Validator{Power: 1, API: "http://model"}
+		v.ConsensusKey[0] = byte(i)
+		g.Validators = append(g.Validators, v)
+	}
+	c, err := New(Config{Genesis: g})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	c.roster.rand = rand.New(rand.NewPCG(1, 0))
+	m := &model{Client: c, t: t, ordered: map[format.ID]format.Height{}}
+	for i, l := range c.links {
+		n := &modelNode{client: c, session: &session{link: l, wake: wait.NewBell()}}
+		if !isNear(i) {
+			n.trip = 80 * time.Millisecond
+		}
+		l.service = n
+		l.session = n.session
+		m.nodes = append(m.nodes, n)
+	}
+	m.run(8 * time.Second)
+	return m
+}
+
+func (m *model) set(c conduct, which func(endpoint int) bool) {
+	for endpoint, n := range m.nodes {
+		if which(endpoint) {
+			n.conduct.Store(int32(c))
+		}
+	}
+}
+
+// A stretch is what became of the requests of some time. It fills as they end.
+type stretch struct {
+	sent      int
+	attempts  atomic.Int64
+	near      atomic.Int64
+	latencies []time.Duration
+}
+
+func (m *model) run(length time.Duration) *stretch {
+	s := new(stretch)
+	for step := range length / modelStep {
+		for range modelRate * modelStep / time.Second {
+			m.submit(s)
+		}
+		time.Sleep(modelStep)
+		synctest.Wait()
+		for _, n := range m.nodes {
+			m.admit(n)
+		}
+		if step%(modelInterval/modelStep) == 0 && !m.halted {
+			m.commit()
+		}
+	}
+	return s
+}
+
+func (m *model) submit(s *stretch) {
+	m.serial++
+	s.sent++
+	tx := &format.Tx{Bytes: []byte{0}, Legs: []format.Leg{{App: m.genesis.Applications[m.serial%2].Name}}}
+	binary.BigEndian.PutUint64(tx.ID[len(tx.ID)-8:], m.serial)
+	began, signed := time.Now(), false
+	m.Start(m.t.Context(), Submission{
+		Sign: func() (*format.Tx, error) {
+			if signed {
+				m.t.Error("a transaction was signed twice")
+			}
+			signed = true
+			return tx, nil
+		},
+		Attempt: func(endpoint int) {
+			s.attempts.Add(1)
+			if isNear(endpoint) {
+				s.near.Add(1)
+			}
+		},
+		Done: func(_ *Receipt, err error) {
+			if err == nil {
+				s.latencies = append(s.latencies, time.Since(began))
+			}
+		},
+	})
+}
+
+// admit has a node answer all that it has been sent.
+func (m *model) admit(n *modelNode) {
+	s, c := n.session, conduct(n.conduct.Load())
+	if c == paused || len(s.unanswered) == 0 {
+		return
+	}
+	s.nextBatch()
+	reply := &apiv1.SubmitStreamResponse{Answered: s.answered + uint64(len(s.unanswered))}
+	for i, sent := range s.unanswered {
+		switch c {
+		case overloaded, backlogged:
+			reason := &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
+			if c == backlogged {
+				reason.Code = apiv1.ErrorCode_ERROR_CODE_BACKLOG
+			}
+			reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: reason, Ordinals: []uint64{s.answered + uint64(i)}})
+		case honest, hiding:
+			n.held = append(n.held, modelTx{sent.flight.id, time.Now().Add(n.trip)})
+		case swallowing, paused:
+		}
+	}
+	if err := m.handle(s, reply); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *model) commit() {
+	height := format.Height(m.verifier.highest.Add(1))
+	for endpoint, n := range m.nodes {
+		c := conduct(n.conduct.Load())
+		n.held = slices.DeleteFunc(n.held, func(tx modelTx) bool {
+			moody := tx.id[len(tx.id)-1]%2 == 1
+			if c == paused || m.ordered[tx.id] == 0 && (time.Since(tx.arrived) < modelLatency || moody && m.stalled) {
+				return false
+			}
+			if m.ordered[tx.id] == 0 {
+				m.ordered[tx.id] = height
+			}
+			if c != hiding {
+				receipt := &Receipt{Receipt: format.Receipt{ID: tx.id, Ordered: m.ordered[tx.id]}}
+				_ = m.eachFlight([][]byte{tx.id[:]}, func(t *turn, f *flight) { t.settle(f, endpoint, receipt) })
+			}
+			return true
+		})
+	}
+}
+
+// expect holds a stretch whose requests have had time to end to some limits.
+func (m *model) expect(name string, s *stretch, p99 time.Duration, attempts float64) {
+	m.t.Helper()
+	if len(s.latencies) != s.sent {
+		m.t.Fatalf("%s: %d of %d requests were answered", name, len(s.latencies), s.sent)
+	}
+	slices.Sort(s.latencies)
+	gotP99, gotAttempts := s.latencies[s.sent*99/100], float64(s.attempts.Load())/float64(s.sent)
+	m.t.Logf("%s: p99 %v, longest %v, %.3f attempts a request", name, gotP99, s.latencies[s.sent-1], gotAttempts)
+	if gotP99 > p99 || gotAttempts > attempts {
+		m.t.Errorf("%s: want a p99 within %v, and at most %v attempts", name, p99, attempts)
+	}
+}
+
+func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
+	aThird := func(endpoint int) bool { return endpoint < 33 }
+	for name, c := range map[string]struct {
+		validators int
+		conduct    conduct
+		which      func(int) bool
+		p99        time.Duration
+	}{
+		"a third is paused":           {100, paused, aThird, 550 * time.Millisecond},
+		"a third swallows":            {100, swallowing, aThird, 900 * time.Millisecond},
+		"a third hides receipts":      {100, hiding, aThird, 700 * time.Millisecond},
+		"a third refuses":             {100, backlogged, aThird, 650 * time.Millisecond},
+		"the only near one is paused": {4, paused, isNear, 750 * time.Millisecond},
+		"the only near one swallows":  {4, swallowing, isNear, 1800 * time.Millisecond},
+		"every near one is full":      {100, overloaded, isNear, 900 * time.Millisecond},
+		"every near one refuses":      {100, backlogged, isNear, 1800 * time.Millisecond},
+		"every near one hides theirs": {100, hiding, isNear, 1800 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, c.validators)
+				m.set(c.conduct, c.which)
+				during := m.run(25 * time.Second)
+				m.set(honest, c.which)
+				m.run(10 * time.Second)
+				after := m.run(2 * time.Second)
+				m.run(time.Second)
+				m.expect("during", during, c.p99, 1.1)
+				m.expect("after", after, 450*time.Millisecond, 1)
+				if near := float64(after.near.Load()) / float64(after.sent); near < 0.95 {
+					t.Errorf("afterwards %v of the traffic is near", near)
+				}
+			})
+		})
+	}
+}
+
+func TestAStallIsNotHedgedIntoAStorm(t *testing.T) {
+	for name, c := range map[string]struct {
+		length time.Duration
+		stall  func(*model, bool)
+	}{
+		"no quorum":            {10 * time.Second, func(m *model, on bool) { m.halted = on }},
+		"a failed round":       {600 * time.Millisecond, func(m *model, on bool) { m.halted = on }},
+		"an application hangs": {2500 * time.Millisecond, func(m *model, on bool) { m.stalled = on }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 100)
+				c.stall(m, true)
+				during := m.run(c.length)
+				c.stall(m, false)
+				after := m.run(2 * time.Second)
+				m.run(time.Second)
+				m.expect("during", during, c.length+500*time.Millisecond, 1.1)
+				m.expect("after", after, 450*time.Millisecond, 1.01)
+			})
+		})
+	}
+}
