@@ -252,6 +252,7 @@ func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
 		"every near one hides theirs": {100, hiding, isNear, 1800 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				m := newModel(t, c.validators)
 				m.set(c.conduct, c.which)
@@ -280,6 +281,7 @@ func TestAStallIsNotHedgedIntoAStorm(t *testing.T) {
 		"an application hangs": {2500 * time.Millisecond, func(m *model, on bool) { m.stalled = on }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				m := newModel(t, 100)
 				c.stall(m, true)

@@ -27,6 +27,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [receipts](receipts.md) | How does a receipt get out soon, and a duplicate find it? |
 | [receipt-index](receipt-index.md) | How is a receipt found by its ID, cheaply and never wrongly? |
 | [client-trust](client-trust.md) | What may a client believe of a reply that has no proof? |
+| [client-routing](client-routing.md) | Where does a client send a request, and when does it send it again? |
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
 | [backfill](backfill.md) | How do receipts survive when every disk is replaced in turn? |

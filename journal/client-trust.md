@@ -75,4 +75,5 @@ node for 10 s, had come to avoid them all, and mostly came back just as they wer
 | Before | 20.1 s | 69 | 19 s | 38.6 s |
 | After | 3.2 s | 1,037 | 555 ms | 6.65 s |
 
-A request that is already waiting still sleeps until its next attempt is due, which is most of what remains.
+A request that was already waiting still slept until its next attempt was due, which was most of what remained. The client now
+[probes every node that it avoids](client-routing.md), stranded or not.

@@ -123,12 +123,39 @@ func TestTheLoadGoesOnWithoutAnswersAndRepeatsFromItsSeed(t *testing.T) {
 				}
 			}
 		}
-		if total.Sent != valid || valid < 200 || valid > 400 || total.Answered+total.Refused != 0 {
+		if total.Sent != valid || valid < 200 || valid > 400 || total.Answered+total.Refused != 0 || total.Attempts == 0 {
 			t.Errorf("%d valid requests, counted as %+v", valid, total)
 		}
 	}
 	if !slices.EqualFunc(runs[0].sent, runs[1].sent, func(a, b record.Sent) bool { return bytes.Equal(a.Bytes, b.Bytes) }) {
 		t.Error("one seed gave two loads")
+	}
+}
+
+func TestTheShippedClientIsToldOnlyWhatAStreamSpellsOut(t *testing.T) {
+	all, some := []int{0, 1, 2, 3}, []int{1, 2, 3}
+	spelt := func(s *workload.Stream) { s.Retry = &workload.Retry{After: 50, Tries: 2} }
+	for name, c := range map[string]struct {
+		mode   workload.Client
+		change func(*workload.Stream)
+		entry  []int
+		retry  client.Retry
+	}{
+		"no flag":           {"", func(*workload.Stream) {}, all, client.Retry{After: 3 * time.Second, Tries: 20}},
+		"even, a retry":     {workload.Even, spelt, all, client.Retry{After: 50 * time.Millisecond, Tries: 2}},
+		"shipped":           {workload.Shipped, func(*workload.Stream) {}, nil, client.Retry{}},
+		"shipped, a retry":  {workload.Shipped, spelt, nil, client.Retry{After: 50 * time.Millisecond, Tries: 2}},
+		"shipped, an entry": {workload.Shipped, func(s *workload.Stream) { s.Entry = parse(t).Streams["s"].Entry }, some, client.Retry{}},
+	} {
+		g, stream := newGenerator(t, nil), workload.DefaultStream()
+		g.Mode = c.mode
+		stream.Mix = g.Workload.Streams["s"].Mix
+		c.change(&stream)
+		w := g.newWorker(0, "s", stream, 0)
+		r := request{intent: w.draw.arrival(nil, 0)[0], worker: w}
+		if got := r.route(); !slices.Equal(got.Entry, c.entry) || got.Retry != c.retry {
+			t.Errorf("%s: got %+v", name, got)
+		}
 	}
 }
 

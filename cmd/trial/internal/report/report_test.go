@@ -233,6 +233,32 @@ func TestCostsOfRemoteApplicationsCountTowardTheirValidator(t *testing.T) {
 	}
 }
 
+func TestTheReportNamesTheClientAndCountsItsAttempts(t *testing.T) {
+	if r := (scenario{}).judge(t); r.Client != workload.Even || !strings.Contains(r.Setting(), "even client") {
+		t.Errorf("without the flag: %s", r.Setting())
+	}
+	r := scenario{change: func(rec *record.Record) {
+		rec.Run.Overrides = []byte(`{"client":"shipped"}`)
+		first := &rec.Clients[0]
+		for i := range first.Cells {
+			first.Cells[i].Attempts = 1
+		}
+		first.Shares = 2
+		first.Probes = []uint64{0, 60, 0}
+		reads := record.Cell{Class: record.Class{Slot: 15 * second, Read: true}, Tally: record.Tally{Sent: 100, Attempts: 300}}
+		second := record.Client{Share: 1, Shares: 2, Cells: []record.Cell{reads}, Setbacks: first.Setbacks, Probes: []uint64{0, 40, 0}}
+		rec.Clients = append(rec.Clients, second)
+	}}.judge(t)
+	a, b := r.Phases[0], r.Phases[1]
+	if r.Client != workload.Shipped || a.Attempts != 1 || b.Attempts != 1.4 || b.TxAttempts != 1 || b.ReadAttempts != 3 || b.ProbesPerSecond != 5 {
+		t.Errorf("got the %s client, and %+v", r.Client, b)
+	}
+	var text strings.Builder
+	if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), "1.400") || !strings.Contains(text.String(), "shipped client") {
+		t.Errorf("got %v and:\n%s", err, &text)
+	}
+}
+
 func TestBandwidthAndTheTimeToRejoin(t *testing.T) {
 	r := scenario{phase: `,"faults":[{"action":"kill","for_s":2}]`, change: func(rec *record.Record) {
 		struck(10*second, 12*second, 1)(rec)
