@@ -262,9 +262,6 @@ func (t *turn) review(f *flight) {
 	if why != onTime && t.hedge(f, why) {
 		return
 	}
-	if p.age >= defaultAfter {
-		t.suspectStale() // without receipts, nothing else says whether heights commit
-	}
 	t.remind(f, reviewAfter(p.age))
 }
 

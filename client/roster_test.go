@@ -203,6 +203,25 @@ func TestEndpointsThatSwallowLoseTheTrafficAndEarnItBack(t *testing.T) {
 	}
 }
 
+func TestALiarComesBackWithLittleTraffic(t *testing.T) {
+	b := newBench(8)
+	b.failed(0, true, b.now)
+	b.run(avoidFor, 1000, nil)
+	if share := b.run(200*time.Millisecond, 1000, nil)[0]; b.members[0].silent || share > 0.1 {
+		t.Errorf("it took %v", share)
+	}
+}
+
+func TestARetryStaysWithTheOnlyEndpointThatAnswers(t *testing.T) {
+	b := newBench(4)
+	for endpoint := range 3 {
+		b.unheard(endpoint, b.now, b.now)
+	}
+	if silent := b.tally(choice{previous: 3}, 3); silent != 0 {
+		t.Errorf("%v of the retries went to silent ones", silent)
+	}
+}
+
 func TestDoubtIsForgottenWithoutTraffic(t *testing.T) {
 	b := newBench(4)
 	for range 10 {

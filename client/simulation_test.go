@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -75,8 +76,11 @@ type model struct {
 	nodes   []*modelNode
 	ordered map[format.ID]format.Height
 	serial  uint64
+	latency time.Duration
 	// halted means that there is no quorum, and stalled that the second application hangs.
 	halted, stalled bool
+	// repeats, unless nil, names an earlier transaction that is sent again at each step.
+	repeats func() (serial uint64)
 }
 
 // newModel returns a warm client in the first of four regions.
@@ -96,7 +100,7 @@ func newModel(t *testing.T, validators int) *model {
 	}
 	t.Cleanup(c.Close)
 	c.roster.rand = rand.New(rand.NewPCG(1, 0))
-	m := &model{Client: c, t: t, ordered: map[format.ID]format.Height{}}
+	m := &model{Client: c, t: t, latency: modelLatency, ordered: map[format.ID]format.Height{}}
 	for i, l := range c.links {
 		n := &modelNode{client: c, session: &session{link: l, wake: wait.NewBell()}}
 		if !isNear(i) {
@@ -123,14 +127,29 @@ type stretch struct {
 	sent      int
 	attempts  atomic.Int64
 	near      atomic.Int64
+	toPaused  atomic.Int64
 	latencies []time.Duration
+}
+
+func (m *model) count(s *stretch, endpoint int) {
+	s.attempts.Add(1)
+	if isNear(endpoint) {
+		s.near.Add(1)
+	}
+	if conduct(m.nodes[endpoint].conduct.Load()) == paused {
+		s.toPaused.Add(1)
+	}
 }
 
 func (m *model) run(length time.Duration) *stretch {
 	s := new(stretch)
 	for step := range length / modelStep {
 		for range modelRate * modelStep / time.Second {
-			m.submit(s)
+			m.serial++
+			m.submit(s, m.serial)
+		}
+		if m.repeats != nil {
+			m.submit(new(stretch), m.repeats())
 		}
 		time.Sleep(modelStep)
 		synctest.Wait()
@@ -144,11 +163,10 @@ func (m *model) run(length time.Duration) *stretch {
 	return s
 }
 
-func (m *model) submit(s *stretch) {
-	m.serial++
+func (m *model) submit(s *stretch, serial uint64) {
 	s.sent++
-	tx := &format.Tx{Bytes: []byte{0}, Legs: []format.Leg{{App: m.genesis.Applications[m.serial%2].Name}}}
-	binary.BigEndian.PutUint64(tx.ID[len(tx.ID)-8:], m.serial)
+	tx := &format.Tx{Bytes: []byte{0}, Legs: []format.Leg{{App: m.genesis.Applications[serial%2].Name}}}
+	binary.BigEndian.PutUint64(tx.ID[len(tx.ID)-8:], serial)
 	began, signed := time.Now(), false
 	m.Start(m.t.Context(), Submission{
 		Sign: func() (*format.Tx, error) {
@@ -158,12 +176,7 @@ func (m *model) submit(s *stretch) {
 			signed = true
 			return tx, nil
 		},
-		Attempt: func(endpoint int) {
-			s.attempts.Add(1)
-			if isNear(endpoint) {
-				s.near.Add(1)
-			}
-		},
+		Attempt: func(endpoint int) { m.count(s, endpoint) },
 		Done: func(_ *Receipt, err error) {
 			if err == nil {
 				s.latencies = append(s.latencies, time.Since(began))
@@ -204,7 +217,7 @@ func (m *model) commit() {
 		c := conduct(n.conduct.Load())
 		n.held = slices.DeleteFunc(n.held, func(tx modelTx) bool {
 			moody := tx.id[len(tx.id)-1]%2 == 1
-			if c == paused || m.ordered[tx.id] == 0 && (time.Since(tx.arrived) < modelLatency || moody && m.stalled) {
+			if c == paused || m.ordered[tx.id] == 0 && (time.Since(tx.arrived) < m.latency || moody && m.stalled) {
 				return false
 			}
 			if m.ordered[tx.id] == 0 {
@@ -233,8 +246,9 @@ func (m *model) expect(name string, s *stretch, p99 time.Duration, attempts floa
 	}
 }
 
+func aThird(endpoint int) bool { return endpoint < 33 }
+
 func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
-	aThird := func(endpoint int) bool { return endpoint < 33 }
 	for name, c := range map[string]struct {
 		validators int
 		conduct    conduct
@@ -291,6 +305,93 @@ func TestAStallIsNotHedgedIntoAStorm(t *testing.T) {
 				m.run(time.Second)
 				m.expect("during", during, c.length+500*time.Millisecond, 1.1)
 				m.expect("after", after, 450*time.Millisecond, 1.01)
+			})
+		})
+	}
+}
+
+func TestNoRequestTestsAPausedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 16)
+		m.set(paused, func(endpoint int) bool { return endpoint == 0 })
+		m.run(400 * time.Millisecond)
+		if sent := m.run(2 * avoidFor).toPaused.Load(); sent > 0 {
+			t.Errorf("it was sent %d", sent)
+		}
+	})
+}
+
+// A copy settles sooner after it is sent than any new transaction could.
+func TestCopiesOvertakeNobody(t *testing.T) {
+	for name, age := range map[string]uint64{"settled": 2 * modelRate, "in flight": modelRate / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, 4)
+			m.latency = 600 * time.Millisecond
+			m.repeats = func() uint64 { return m.serial - age }
+			during := m.run(2 * time.Second)
+			m.run(time.Second)
+			m.expect(name, during, 850*time.Millisecond, 1)
+		})
+	}
+}
+
+// answer is a node's side of a read. One that hides has an application that is late.
+func (m *model) answer(ctx context.Context, l *link) (struct{}, error) {
+	n := m.nodes[l.index]
+	c := conduct(n.conduct.Load())
+	wait.Sleep(ctx, n.trip+time.Millisecond)
+	switch c {
+	case paused:
+		<-ctx.Done()
+		return struct{}{}, ctx.Err()
+	case hiding:
+		wait.Sleep(ctx, time.Second)
+		return struct{}{}, &Error{Code: apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED}
+	case overloaded:
+		return struct{}{}, &Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
+	default:
+		return struct{}{}, nil
+	}
+}
+
+// read makes a read every other millisecond, and waits for them all.
+func (m *model) read(length time.Duration) *stretch {
+	var (
+		s     = new(stretch)
+		mu    sync.Mutex
+		reads sync.WaitGroup
+	)
+	options := ReadOptions{Attempt: func(endpoint int) { m.count(s, endpoint) }}
+	for range length / (2 * time.Millisecond) {
+		s.sent++
+		reads.Go(func() {
+			began := time.Now()
+			if _, err := ask(m.t.Context(), m.Client, options, m.answer); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s.latencies = append(s.latencies, time.Since(began))
+			}
+		})
+		time.Sleep(2 * time.Millisecond)
+	}
+	reads.Wait()
+	return s
+}
+
+func TestReadsGoToANodeThatCanAnswer(t *testing.T) {
+	for name, c := range map[string]conduct{"paused": paused, "late": hiding, "refusing": overloaded} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 100)
+				m.read(2 * time.Second)
+				m.set(c, aThird)
+				m.expect("at first", m.read(time.Second), 600*time.Millisecond, 1.5)
+				later := m.read(5 * time.Second)
+				m.expect("later", later, 150*time.Millisecond, 1.06)
+				if sent := later.toPaused.Load(); sent > 0 {
+					t.Errorf("the paused were sent %d", sent)
+				}
 			})
 		})
 	}
