@@ -26,7 +26,10 @@ type application struct {
 
 func (s *session) round() Round {
 	turn := s.view().Turn
+	waits, deadline := s.pacer.current()
 	return Round{
+		Budget:   waits,
+		Deadline: deadline,
 		Height:   turn.Height,
 		Number:   turn.Round,
 		Proposer: mesh.Peer(s.roster.proposer(turn)),

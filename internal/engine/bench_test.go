@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
 )
@@ -135,14 +136,19 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	var gaps, decisions []time.Duration
 	e, rounds, messages, cpu, last := c.nodes[observer], 0, f.messages.Load(), cpuTime(), time.Now()
 	for height := e.store.height() + 1; b.Loop(); height++ {
-		rounds += must.Get(e.Await(ctx, height)).Round + 1
-		gaps, decisions, last = append(gaps, time.Since(last)), append(decisions, time.Since(e.inbox.proposedAt(height))), time.Now()
+		round := must.Get(e.Await(ctx, height)).Round
+		rounds += round + 1
+		gaps = append(gaps, time.Since(last))
+		last = time.Now()
+		if proposal, _ := e.inbox.proposal(wire.Turn{Height: height, Round: round}); proposal != nil {
+			decisions = append(decisions, time.Since(proposal.arrived))
+		}
 	}
 	each := float64(b.N * (validators - len(down)))
 	slices.Sort(decisions)
 	b.ReportMetric(float64(slices.Min(gaps).Milliseconds()), "min-gap-ms")
 	b.ReportMetric(float64(slices.Max(gaps).Milliseconds()), "max-gap-ms")
-	b.ReportMetric(float64(decisions[b.N/2].Milliseconds()), "p50-arrival-to-decision-ms")
+	b.ReportMetric(float64(decisions[len(decisions)/2].Milliseconds()), "p50-arrival-to-decision-ms")
 	b.ReportMetric(float64(rounds)/float64(b.N), "rounds/op")
 	b.ReportMetric(float64(f.messages.Load()-messages)/each, "messages/validator/op")
 	b.ReportMetric(float64((cpuTime()-cpu).Milliseconds())/each, "cpu-ms/validator/op")

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -17,7 +18,8 @@ import (
 // the polka of its valid round.
 type proposal struct {
 	*wire.Proposal
-	parts *types.PartSet
+	parts   *types.PartSet
+	arrived time.Time
 }
 
 // A validBlock is a block with a polka for it, both checked.
@@ -47,7 +49,7 @@ func (r *roster) checkProposal(p *wire.Proposal) (*proposal, error) {
 		}
 	}
 	parts, err := r.checkContent(p.Height, p.Block, p.Content)
-	return &proposal{p, parts}, err
+	return &proposal{Proposal: p, parts: parts}, err
 }
 
 func (r *roster) checkValid(v *wire.Valid) (*validBlock, error) {

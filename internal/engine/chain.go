@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -17,6 +19,8 @@ type Round struct {
 	// Time is the header time of the block before, in Unix milliseconds. At
 	// height 1 it is the time of the genesis.
 	Time int64
+	// Budget is how long each stage of the round may take.
+	Budget budget.Round
 
 	// HeaderTime, for [Chain.Verify], is that of the block proposed.
 	HeaderTime int64
@@ -27,14 +31,13 @@ type Round struct {
 	// Below, for [Chain.Propose], is the digest of the manifest to build on if the
 	// height below is not decided yet, and otherwise zero.
 	Below format.Hash
-	// Brief tells [Chain.Propose] that the others will not wait long, because a round
-	// of this validator has lately failed.
-	Brief bool
+	// Deadline is when [Chain.Propose] must return, with whatever it has by then.
+	Deadline time.Time
 }
 
 // A Chain builds and judges manifests.
 //
-// Consensus waits for Propose and Verify, so they must bound their own waits. They
+// Consensus waits for Propose and Verify, so they must keep to the round's budget. They
 // may be called for a height before anyone has asked for the certificate of the one
 // below, and beside a Propose that has been cancelled.
 type Chain interface {
@@ -49,6 +52,10 @@ type Chain interface {
 	// included. The manifest parses, and has the round's height and time. One that
 	// was accepted is not asked about again; one that was not may be.
 	Verify(ctx context.Context, round Round, manifest []byte) bool
+
+	// Work returns how long this node would expect to take to build a megablock at a height
+	// from what is waiting now. Every round's budget grows with it. It must not block.
+	Work(height format.Height) time.Duration
 
 	// Ready reports whether this validator may take part. While it may not, it
 	// signs nothing, and Propose and Verify are not called. Ready is called often,

@@ -274,6 +274,8 @@ type fakeChain struct {
 	doubts                    func(Round) bool // may be nil
 }
 
+func (*fakeChain) Work(format.Height) time.Duration { return 0 }
+
 func (f *fakeChain) Ready() bool { return !f.unready.Load() }
 
 func (f *fakeChain) Propose(_ context.Context, round Round) ([]byte, error) {

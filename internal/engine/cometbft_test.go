@@ -49,7 +49,7 @@ func TestCometBFTTakesOurLogAndWritesEachInputToIt(t *testing.T) {
 		x := s.propose(0)
 		s.vote(0, signer.Prevote, x.Block, 1)
 		s.vote(0, signer.Prevote, none, 2)
-		s.pass(prevoteWait + linkPoll)
+		s.pass(firstWaits.Prevotes + linkPoll)
 		s.expect(t, 0, signer.Precommit, none)
 	})
 	if files := must.Get(os.ReadDir(".")); len(files) > 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine/wire"
 )
 
@@ -62,14 +63,16 @@ func (s *session) prepareEarly(accepted Round, manifest format.Hash, block []byt
 	if s.roster.proposer(wire.Turn{Height: next.Height}) != s.voter.self {
 		return
 	}
-	next.Brief = s.pacer.brief(wire.Turn{Height: next.Height})
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.early.pending = &earlyBuild{
-		height: next.Height, below: block, slot: s.pacer.slotAfter(accepted.Height, time.Now()), cancel: cancel,
+		height: next.Height, below: block, slot: s.pacer.slotAfter(time.Now()), cancel: cancel,
 		result: sync.OnceValue(func() built {
 			if err := ctx.Err(); err != nil {
 				return built{err: err}
 			}
+			// It begins before its round opens, so this deadline is the stricter.
+			next.Budget = s.pacer.next(s.chain.Work(next.Height))
+			next.Deadline = time.Now().Add(next.Budget.Build)
 			return propose(ctx, s.chain, next)
 		}),
 	}
@@ -94,7 +97,7 @@ func (e *early) decided(now time.Time) {
 	if !e.precommit.IsZero() {
 		e.trip += (now.Sub(e.precommit) - e.trip) / 4
 	}
-	e.precommit, e.decision, e.period = time.Time{}, now, min(now.Sub(e.decision), maxWait)
+	e.precommit, e.decision, e.period = time.Time{}, now, min(now.Sub(e.decision), budget.MaxWait)
 }
 
 func (e *early) drop() {
@@ -114,7 +117,6 @@ func (s *session) build(round Round) ([]byte, error) {
 	}
 	s.early.drop()
 	if result.manifest == nil {
-		round.Brief = s.pacer.brief(wire.Turn{Height: round.Height, Round: round.Number})
 		result = propose(s.ctx, s.chain, round)
 	}
 	s.early.took = result.took

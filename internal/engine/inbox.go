@@ -70,13 +70,12 @@ func (v view) reached(turn wire.Turn) bool {
 
 // A shelf holds what has arrived for one height. Every signature on it has been checked.
 type shelf struct {
-	pushes     []int                // by validator
-	voters     []Voter              // by validator
-	early      [][]signer.Statement // by validator: votes for rounds that are not yet reached
-	proposals  map[int]*proposal    // by round: the first
-	passed     map[int]bool         // by round
-	proposedAt time.Time
-	valid      *validBlock // of the latest round; may be nil
+	pushes    []int                // by validator
+	voters    []Voter              // by validator
+	early     [][]signer.Statement // by validator: votes for rounds that are not yet reached
+	proposals map[int]*proposal    // by round: the first
+	passed    map[int]bool         // by round
+	valid     *validBlock          // of the latest round; may be nil
 }
 
 // The inbox stands between the mesh and the state machine. The state machine drops
@@ -99,7 +98,7 @@ type inbox struct {
 	now      view
 	shelves  map[format.Height]*shelf // the current height and its two neighbours
 	queue    []delivery
-	expected time.Time // when the current height's proposal was due
+	expected time.Time // by when the current height should be decided
 }
 
 func newInbox(roster *roster, network mesh.Network, evidence *evidence, height format.Height) *inbox {
@@ -329,7 +328,7 @@ func (in *inbox) shelveProposal(p *proposal) (first *proposal) {
 		return first
 	}
 	shelf.proposals[turn.Round] = p
-	shelf.proposedAt = time.Now()
+	p.arrived = time.Now()
 	if in.now.reached(turn) {
 		in.enqueueProposal(p)
 	}
@@ -445,29 +444,19 @@ func (in *inbox) proposal(turn wire.Turn) (p *proposal, passed bool) {
 	return nil, false
 }
 
-// proposedAt returns when a height's last proposal arrived, or the zero time.
-func (in *inbox) proposedAt(height format.Height) time.Time {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if shelf := in.shelves[height]; shelf != nil {
-		return shelf.proposedAt
-	}
-	return time.Time{}
-}
-
-// expect says when the proposal of a new height is due.
+// expect says by when a new height should be decided.
 func (in *inbox) expect(moment time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.expected = moment
 }
 
-// overdue returns how long ago that was. Nothing but a new height makes it shorter, so
+// overdue reports whether that time has passed. Nothing but a new height moves it, so
 // no peer can put off repair.
-func (in *inbox) overdue(now time.Time) time.Duration {
+func (in *inbox) overdue(now time.Time) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return now.Sub(in.expected)
+	return !now.Before(in.expected)
 }
 
 // present guesses whether a validator is worth waiting for. One that is paused,
@@ -475,11 +464,4 @@ func (in *inbox) overdue(now time.Time) time.Duration {
 func (in *inbox) present(validator int) bool {
 	peer := mesh.Peer(validator)
 	return peer == in.network.Self() || in.activeNear(validator, in.view().Height) && in.network.Up(peer)
-}
-
-// lags reports whether another validator has pushed neither a precommit for the height
-// before this one, nor anything later. It is then unlikely to propose soon.
-func (in *inbox) lags(validator int, height format.Height) bool {
-	finished := signer.Position{Height: height - 1, Step: signer.Precommit}
-	return mesh.Peer(validator) != in.network.Self() && finished.After(in.lastFrom(validator).Position)
 }

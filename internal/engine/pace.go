@@ -1,26 +1,9 @@
 package engine
 
-import "time"
+import (
+	"time"
 
-// Every wait grows with the round, so that consensus outlasts any delay up to maxWait.
-const (
-	// A Chain may take 0.7 s to propose, and the proposer may have begun 0.3 s late.
-	proposeWait, proposeGrowth = 1400 * time.Millisecond, 400 * time.Millisecond
-	// This is for the last prevotes of a split round, which may be waiting on a Chain.
-	prevoteWait, prevoteGrowth = 800 * time.Millisecond, 400 * time.Millisecond
-	// Precommits that miss this wait still count, so it can be short.
-	precommitWait, precommitGrowth = 200 * time.Millisecond, 100 * time.Millisecond
-	maxWait                        = 20 * time.Second
-
-	// A wait that looks pointless is skipped in the first briskRounds rounds, and only
-	// shortened after them. Wrong guesses about who is present then cannot stop a height
-	// for ever, a height that cannot commit does not spin through its rounds, and in the
-	// end a round's last wait is long enough for its lock to reach the next proposer.
-	briskRounds = 4
-	restGrowth  = 25 * time.Millisecond
-
-	// The waits in the first briskRounds rounds of a proposer who is on probation or lags.
-	briefProposeWait, briefVoteWait = 300 * time.Millisecond, 50 * time.Millisecond
+	"tidewater.example/megablock/internal/budget"
 )
 
 // An awaited is what the state machine is waiting for.
@@ -35,17 +18,17 @@ const (
 
 // A pause is all that decides when the state machine stops waiting.
 type pause struct {
-	what  awaited
-	round int
-	since time.Time
+	what   awaited
+	budget budget.Round
+	since  time.Time
 	// slot is the earliest time at which this height should be proposed.
 	slot time.Time
+	// proposed is when this node began on the round's proposal, or zero.
+	proposed time.Time
 	// pointless says that the proposal or the votes will not come, or cannot matter.
 	pointless bool
-	// brief says that the round's proposer is on [probation], or has yet to finish the height before.
-	brief bool
 	// collecting says that this node proposes next, and may yet learn of a lock in this round.
-	// The wait is then neither skipped nor brief: one who is locked would vote against it.
+	// The wait is then not skipped: one who is locked would vote against it.
 	collecting bool
 	// paced says that the round which this pause opens has a proposer who is present,
 	// and has not proposed yet.
@@ -57,25 +40,17 @@ type pause struct {
 // Only a round that can succeed waits for the slot. Those of absent proposers are
 // played out at once, in time that would have been idle.
 func (w pause) deadline() time.Time {
-	grown := func(base, growth time.Duration) time.Duration {
-		return min(base+time.Duration(w.round)*growth, maxWait)
-	}
-	end, brief := w.since, w.brief && w.round < briskRounds
+	end := w.since
 	switch {
-	case w.collecting:
-		end = end.Add(grown(precommitWait, precommitGrowth))
-	case w.pointless:
-		end = end.Add(min(time.Duration(max(w.round-briskRounds+1, 0))*restGrowth, maxWait))
-	case brief && w.what == awaitProposal:
-		end = later(end, w.slot).Add(briefProposeWait)
-	case brief && w.what != awaitSlot:
-		end = end.Add(briefVoteWait)
+	case w.pointless && !w.collecting:
+		end = end.Add(w.budget.Rest)
 	case w.what == awaitProposal:
-		end = later(end, w.slot).Add(grown(proposeWait, proposeGrowth))
+		end = later(end, w.slot).Add(w.budget.Proposal)
 	case w.what == awaitPrevotes:
-		end = end.Add(grown(prevoteWait, prevoteGrowth))
+		// Without a proposal, the most to hope for is a polka that is on its way.
+		end = later(end.Add(2*w.budget.Trip), w.proposed.Add(w.budget.Prevotes))
 	case w.what == awaitPrecommits:
-		end = end.Add(grown(precommitWait, precommitGrowth))
+		end = end.Add(w.budget.Precommits)
 	}
 	if w.paced {
 		return later(end, w.slot)

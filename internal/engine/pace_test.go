@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine/wire"
-	"tidewater.example/megablock/internal/signer"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
@@ -28,26 +28,25 @@ func TestNextSlot(t *testing.T) {
 }
 
 func TestDeadline(t *testing.T) {
-	since, slot := at(1000), at(1800)
+	since, slot, proposed := at(1000), at(1800), at(900)
+	waits := budget.Round{Trip: 1, Proposal: 10, Prevotes: time.Second, Precommits: 100, Rest: 1000}
 	for name, c := range map[string]struct {
 		pause
 		want time.Time
 	}{
 		"a height opens at its slot":               {pause{what: awaitSlot, paced: true}, slot},
 		"or at once, if its proposer is absent":    {pause{what: awaitSlot}, since},
-		"who is not waited for":                    {pause{what: awaitProposal, pointless: true}, since},
-		"nor is the next, if absent too":           {pause{what: awaitPrecommits, pointless: true}, since},
+		"who is not waited for":                    {pause{what: awaitProposal, pointless: true}, since.Add(waits.Rest)},
+		"nor is the next, if absent too":           {pause{what: awaitPrecommits, pointless: true}, since.Add(waits.Rest)},
 		"the first who is present gets the slot":   {pause{what: awaitPrecommits, pointless: true, paced: true}, slot},
-		"and its time counts from there":           {pause{what: awaitProposal, round: 1}, slot.Add(proposeWait + proposeGrowth)},
-		"one on probation gets little time":        {pause{what: awaitProposal, brief: true}, slot.Add(briefProposeWait)},
-		"and so do the votes of its round":         {pause{what: awaitPrevotes, brief: true}, since.Add(briefVoteWait)},
-		"unless the height keeps failing":          {pause{what: awaitPrevotes, round: briskRounds, brief: true}, since.Add(prevoteWait + briskRounds*prevoteGrowth)},
-		"rounds that keep failing slow down":       {pause{what: awaitPrevotes, round: briskRounds, pointless: true}, since.Add(restGrowth)},
-		"but never wait more than the named bound": {pause{what: awaitPrevotes, round: 1 << 30}, since.Add(maxWait)},
+		"and its time counts from there":           {pause{what: awaitProposal}, slot.Add(waits.Proposal)},
+		"prevotes have their time from a proposal": {pause{what: awaitPrevotes, proposed: proposed}, proposed.Add(waits.Prevotes)},
+		"and without one only two trips":           {pause{what: awaitPrevotes}, since.Add(2 * waits.Trip)},
+		"the next proposer waits for locks":        {pause{what: awaitPrecommits, pointless: true, collecting: true}, since.Add(waits.Precommits)},
 	} {
-		c.since, c.slot = since, slot
+		c.since, c.slot, c.budget = since, slot, waits
 		if got := c.deadline(); !got.Equal(c.want) {
-			t.Errorf("%s: got %d, want %d", name, got.UnixMilli(), c.want.UnixMilli())
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
 }
@@ -80,54 +79,6 @@ func TestNeighboursNeverHoldTwoTurns(t *testing.T) {
 					t.Fatalf("the proposer of %+v is %d places from the one before", next, apart)
 				}
 			}
-		}
-	}
-}
-
-func TestProbation(t *testing.T) {
-	p := probation{roster: newRoster(testGenesis(1, 1, 1, 1))}
-	turnOf := func(validator int, height format.Height) wire.Turn {
-		turn := wire.Turn{Height: height}
-		for p.roster.proposer(turn) != validator {
-			turn.Round++
-		}
-		return turn
-	}
-	expect := func(why string, height format.Height, want ...int) {
-		t.Helper()
-		for validator := range p.roster.size() {
-			if got := p.covers(turnOf(validator, height)); got != slices.Contains(want, validator) {
-				t.Errorf("%s: validator %d on probation: %v", why, validator, got)
-			}
-		}
-	}
-	p.failed(turnOf(0, 1), costlyRound-1)
-	expect("a quick failure costs nothing", 2)
-	p.failed(turnOf(1, 2), costlyRound)
-	p.failed(turnOf(2, 3), costlyRound)
-	expect("two slow ones", 4, 1, 2)
-	p.failed(turnOf(3, 4), costlyRound)
-	expect("never a quorum", 5, 2, 3)
-	p.failed(turnOf(2, 5), costlyRound)
-	expect("a brief round does not renew the term", 3+4*probationTurns, 3)
-	p.decided(turnOf(3, 4))
-	expect("a good round halves it", 4+4*probationTurns/2, 2)
-}
-
-func TestAProposerLagsUntilItHasPrecommittedTheHeightBefore(t *testing.T) {
-	c := newCluster(t, 0, 1, 1, 1, 1)
-	in := newInbox(newRoster(c.genesis), c.meshes.Mesh(0), nil, 8)
-	for _, step := range []struct {
-		pushed signer.Position
-		lags   bool
-	}{
-		{signer.Position{Height: 6, Round: 2, Step: signer.Precommit}, true},
-		{signer.Position{Height: 7, Step: signer.Prevote}, true},
-		{signer.Position{Height: 7, Step: signer.Precommit}, false},
-		{signer.Position{Height: 8, Step: signer.Prevote}, false},
-	} {
-		if in.admit(1, signer.Statement{Position: step.pushed}); in.lags(1, 8) != step.lags || in.lags(0, 8) {
-			t.Errorf("after %v, it lags: %v; and this node: %v", step.pushed, in.lags(1, 8), in.lags(0, 8))
 		}
 	}
 }

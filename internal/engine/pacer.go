@@ -9,7 +9,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/log"
 
-	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
 )
@@ -68,27 +68,61 @@ type pacer struct {
 	fired timeout                        // the last one
 	slot  time.Time                      // zero until this session has seen a height end
 
-	probation probation
-	opened    time.Time // when the current round began
+	opened time.Time // when the proposer was to begin on the current round
+	meter  budget.Meter
+	budget budget.Round // of the current round
 }
 
-// enter follows the state machine into a height or a round.
-func (p *pacer) enter(turn wire.Turn, step cstypes.RoundStepType) {
+// enter follows the state machine into a height or a round, whose megablock the Chain
+// expects to take some work.
+func (p *pacer) enter(turn wire.Turn, step cstypes.RoundStepType, work time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if turn.Height > p.turn.Height {
-		if p.turn.Height != 0 {
-			p.slot = p.nextSlot(p.turn.Height, now)
+	newHeight := turn.Height > p.turn.Height
+	if newHeight && p.turn.Height != 0 {
+		proposed := p.proposed()
+		if !proposed.IsZero() {
+			p.meter.Decided(proposed.Sub(p.opened), now.Sub(proposed))
 		}
-		p.inbox.expect(later(now, p.slot))
-	}
-	if turn != p.turn {
-		p.endRound(turn.Height > p.turn.Height, now)
+		p.slot = p.nextSlot(now)
 	}
 	p.turn = turn
 	p.step = step
+	p.opened = later(now, p.slot)
+	p.budget = p.budgetFor(turn.Round, work)
 	clear(p.began[:])
+	if newHeight {
+		p.inbox.expect(p.opened.Add(p.budget.Overdue))
+	}
+}
+
+// budgetFor allows a network with long blocks that much more for building them.
+func (p *pacer) budgetFor(round int, work time.Duration) budget.Round {
+	return budget.For(p.meter.Measures(max(work, p.roster.genesis.BlockInterval.Duration/4)), round)
+}
+
+// current returns the current round's budget, and its proposer's deadline.
+func (p *pacer) current() (budget.Round, time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.budget, p.opened.Add(p.budget.Build)
+}
+
+// next returns the budget of the next height's first round.
+func (p *pacer) next(work time.Duration) budget.Round {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.budgetFor(0, work)
+}
+
+// proposed returns when the current round had both opened and got its proposal, or zero.
+func (p *pacer) proposed() time.Time {
+	proposal, _ := p.inbox.proposal(p.turn)
+	if proposal == nil {
+		return time.Time{}
+	}
+	return later(proposal.arrived, p.opened)
 }
 
 // voted follows the state machine through the steps of a round.
@@ -103,36 +137,18 @@ func (p *pacer) voted(at signer.Position) {
 }
 
 // slotAfter returns the slot that would follow the current height, were that decided now.
-func (p *pacer) slotAfter(height format.Height, now time.Time) time.Time {
+func (p *pacer) slotAfter(now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.nextSlot(height, now)
+	return p.nextSlot(now)
 }
 
-func (p *pacer) nextSlot(height format.Height, now time.Time) time.Time {
-	arrival := p.inbox.proposedAt(height)
-	if arrival.IsZero() {
-		arrival = now
+func (p *pacer) nextSlot(now time.Time) time.Time {
+	arrival := now
+	if proposal, _ := p.inbox.proposal(p.turn); proposal != nil {
+		arrival = proposal.arrived
 	}
 	return nextSlot(p.slot, arrival, p.roster.genesis.BlockInterval.Duration)
-}
-
-// brief reports whether a turn's proposer is on probation.
-func (p *pacer) brief(turn wire.Turn) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.probation.covers(turn)
-}
-
-// endRound judges the current round's proposer. The rounds of a session's first height
-// are slow because validators are starting, and say nothing.
-func (p *pacer) endRound(decided bool, now time.Time) {
-	if decided {
-		p.probation.decided(p.turn)
-	} else if !p.slot.IsZero() {
-		p.probation.failed(p.turn, now.Sub(later(p.opened, p.slot)))
-	}
-	p.opened = now
 }
 
 func (p *pacer) run(ctx context.Context) {
@@ -208,15 +224,13 @@ func (p *pacer) fire(round int, what awaited) {
 
 func (p *pacer) assess(what awaited, voters []Voter) pause {
 	turn := p.turn
-	w := pause{what: what, round: turn.Round, since: p.began[what], slot: p.slot, brief: p.probation.covers(turn)}
+	w := pause{what: what, budget: p.budget, since: p.began[what], slot: p.slot, proposed: p.proposed()}
 	switch what {
 	case awaitSlot:
 		w.paced = p.coming(turn)
 	case awaitProposal:
 		proposal, _ := p.inbox.proposal(turn)
 		w.pointless = proposal == nil && !p.coming(turn)
-		// Only a session that saw the last height end knows who took part in that.
-		w.brief = w.brief || proposal == nil && !p.slot.IsZero() && p.inbox.lags(p.roster.proposer(turn), turn.Height)
 	case awaitPrevotes:
 		best, outstanding := p.support(voters, signer.Prevote)
 		w.pointless = best+outstanding < p.roster.quorum || p.holdsPolka()

@@ -17,8 +17,7 @@ import (
 
 const (
 	repairTick = 50 * time.Millisecond
-	// A node whose height is overdue by stallAfter asks a peer every stallRepeat.
-	stallAfter  = 250 * time.Millisecond
+	// A node whose height is overdue asks a peer every stallRepeat.
 	stallRepeat = 100 * time.Millisecond
 	askTimeout  = 3 * time.Second
 	// followerAsks is how many validators a follower waits on at once, so that one
@@ -86,7 +85,7 @@ func (r *repair) run(ctx context.Context) {
 		}
 		next := r.store.height() + 1
 		r.askNext(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
-		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) >= stallAfter || r.Newest() > next) {
+		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) || r.Newest() > next) {
 			stallAsked = now
 			r.askNext(ctx, anyone)
 			r.inbox.offerValid()

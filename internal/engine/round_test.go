@@ -3,13 +3,17 @@ package engine
 import (
 	"slices"
 	"testing"
-	"time"
 
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
 )
 
-var none signer.Block
+var (
+	none signer.Block
+	// firstWaits is the budget of an engine that has measured nothing yet.
+	firstWaits = budget.For(new(budget.Meter).Measures(0), 0)
+)
 
 // Validator 3 is silent, and 1 and 2 have restarted and kept only their last votes.
 func TestALaterVoteStandsInForAnEarlierOne(t *testing.T) {
@@ -18,10 +22,10 @@ func TestALaterVoteStandsInForAnEarlierOne(t *testing.T) {
 		s.expect(t, 0, signer.Prevote, x.Block)
 		s.vote(0, signer.Prevote, x.Block, 1)
 		s.vote(1, signer.Prevote, none, 2)
-		s.pass(prevoteWait + linkPoll)
+		s.pass(firstWaits.Prevotes + linkPoll)
 		s.expect(t, 0, signer.Precommit, none)
 		s.vote(0, signer.Precommit, none, 1)
-		s.pass(precommitWait)
+		s.pass(firstWaits.Precommits)
 		if round := s.Status().Round; round != 1 {
 			t.Errorf("it is in round %d", round)
 		}
@@ -66,11 +70,11 @@ func TestAnAbandonedRoundIsLeftBeforeALateLock(t *testing.T) {
 func TestATimeoutDoesNotOvertakeVotes(t *testing.T) {
 	for range 20 { // the state machine chooses among its queues at random
 		onStage(t, 4, func(t *testing.T, s *stage) {
-			s.chain.work = 3 * precommitWait
+			s.chain.work = 3 * firstWaits.Precommits
 			x := s.propose(0)
 			s.pass(0)
 			s.vote(0, signer.Precommit, x.Block, 1, 2, 3)
-			s.pass(3 * precommitWait)
+			s.pass(3 * firstWaits.Precommits)
 			if s.store.height() != 1 {
 				t.Fatal("it has not decided")
 			}
@@ -101,7 +105,7 @@ func TestALateDecisionFindsTheValidBlock(t *testing.T) {
 		s.showValid(t, 0, x)
 		s.pass(0)
 		s.vote(0, signer.Precommit, x.Block, 1, 2, 3)
-		s.pass(stallAfter + 2*stallRepeat)
+		s.pass(firstWaits.Overdue + 2*stallRepeat)
 		if s.store.height() != 1 {
 			t.Fatal("it has not decided")
 		}
@@ -113,7 +117,7 @@ func TestAPolkaFromAPeerCountsAsItsVotes(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x := s.proposal(wire.Turn{Height: 1}, nil)
 		s.showValid(t, 0, x)
-		s.pass(proposeWait + linkPoll)
+		s.pass(firstWaits.Proposal + linkPoll)
 		s.expect(t, 0, signer.Precommit, x.Block)
 	})
 }
@@ -166,14 +170,14 @@ func TestTheNextProposerCollectsLocks(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x := s.proposal(wire.Turn{Height: 1, Round: 1}, nil)
 		s.vote(1, signer.Precommit, none, 1, 2)
-		s.pass(precommitWait / 2)
+		s.pass(firstWaits.Precommits / 2)
 		s.takeAsked()
 		s.vote(1, signer.Precommit, x.Block, 3)
 		s.pass(votePoll)
 		if asked := s.takeAsked(); !slices.Contains(asked, 3) || s.Status().Round != 1 {
 			t.Fatalf("in round %d it has asked %v", s.Status().Round, asked)
 		}
-		s.pass(precommitWait / 2)
+		s.pass(firstWaits.Precommits / 4)
 		if asked := s.takeAsked(); slices.Contains(asked, 3) {
 			t.Fatal("a boaster is asked again")
 		}
@@ -187,7 +191,7 @@ func TestAnOverdueHeightAsksEveryoneWhateverArrives(t *testing.T) {
 	onStage(t, 7, func(t *testing.T, s *stage) {
 		for round := range roundReach {
 			s.propose(round + 1)
-			s.pass(stallAfter - 100*time.Millisecond)
+			s.pass(firstWaits.Overdue / 2)
 		}
 		if asked := s.takeAsked(); len(asked) < 6 || len(slices.Compact(slices.Sorted(slices.Values(asked[:6])))) != 6 {
 			t.Errorf("it asked %v", asked)

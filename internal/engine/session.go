@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
@@ -64,7 +65,7 @@ func (e *Engine) runSession(ctx context.Context, chain Chain) (target *certifica
 	s := &session{
 		Engine:   e,
 		chain:    chain,
-		pacer:    &pacer{Engine: e, probation: probation{roster: e.roster}},
+		pacer:    &pacer{Engine: e},
 		taken:    wait.NewBell(),
 		accepted: map[format.Hash]bool{},
 	}
@@ -158,7 +159,11 @@ func (s *session) schedule(next timeout) {
 		now, validators := s.view(), s.machine.Validators
 		validators.Proposer = validators.Validators[s.roster.Seat[s.roster.proposer(now.Turn)]]
 		s.inbox.advance(now)
-		s.pacer.enter(now.Turn, next.Step)
+		var work time.Duration
+		if next.Step == cstypes.RoundStepPropose {
+			work = s.chain.Work(now.Height)
+		}
+		s.pacer.enter(now.Turn, next.Step, work)
 	}
 	s.inbox.news.Ring()
 }

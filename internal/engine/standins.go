@@ -65,8 +65,8 @@ func (s *session) save(block *types.Block, commit *types.Commit) error {
 	if err := s.announce(c); err != nil {
 		return err
 	}
-	if arrival := s.inbox.proposedAt(c.Height); !arrival.IsZero() {
-		s.metrics.decide.Observe(time.Since(arrival).Seconds())
+	if proposal, _ := s.inbox.proposal(wire.Turn{Height: c.Height, Round: c.Round}); proposal != nil {
+		s.metrics.decide.Observe(time.Since(proposal.arrived).Seconds())
 	}
 	s.compareCommit(block.LastCommit)
 	return nil

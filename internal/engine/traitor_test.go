@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/engine/wire"
@@ -78,12 +79,8 @@ func (c *chaser) play(turn wire.Turn, prevotes map[int]signer.Statement) {
 			victim = pair[1]
 		}
 		c.showLast(next)
-		// With three prevotes in, the wait has begun. It may be brief in the first rounds.
-		wait := time.Millisecond
-		if turn.Round >= briskRounds {
-			wait = pause{what: awaitPrevotes, round: turn.Round}.deadline().Sub(time.Time{}) - 3*a.delay - briefVoteWait
-		}
-		time.Sleep(wait)
+		// With three prevotes in, the wait has begun. This is the least that it can last.
+		time.Sleep(budget.For(budget.Measures{Trip: a.delay}, turn.Round).Prevotes - 3*a.delay - votePoll)
 		own := c.vote(turn, signer.Prevote, block, victim)
 		c.vote(turn, signer.Prevote, signer.Block{}, without(c.honest, victim)...)
 		c.vote(turn, signer.Precommit, signer.Block{}, c.honest...)

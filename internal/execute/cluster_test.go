@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
@@ -91,9 +92,17 @@ func (c *cluster) enqueue(txs []*format.Tx) {
 	c.batches[batch.Digest], c.unordered = batch, append(c.unordered, format.Run{Tip: batch.Digest, Count: 1})
 }
 
-func (c *cluster) round(proposer int) engine.Round {
+func (c *cluster) round(proposer int) engine.Round { return c.laterRound(proposer, 0) }
+
+// laterRound returns a round that opens now. Its budget gives an application 200 ms,
+// and its deadline is far enough to cut nothing short.
+func (c *cluster) laterRound(proposer, number int) engine.Round {
 	height := c.Newest() + 1
-	return engine.Round{Height: height, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), HeaderTime: c.timeOf(height + 1)}
+	waits := budget.For(budget.Measures{Trip: 2 * linkDelay, Work: 75 * time.Millisecond}, number)
+	return engine.Round{
+		Height: height, Number: number, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), HeaderTime: c.timeOf(height + 1),
+		Budget: waits, Deadline: time.Now().Add(4 * waits.Build),
+	}
 }
 
 func (c *cluster) timeOf(height format.Height) int64 {
@@ -150,6 +159,8 @@ func (c *cluster) Cut(_ int, below []*format.Batch) format.Cut {
 	defer c.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(c.unordered), func(run format.Run) bool { return slices.Contains(below, c.batches[run.Tip]) })
 }
+
+func (*cluster) Waiting([]*format.Batch) int { return 0 }
 
 func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batches []*format.Batch, _ error) {
 	c.mu.Lock()

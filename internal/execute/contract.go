@@ -51,6 +51,9 @@ type Lanes interface {
 	// the first should keep to batches that others are known to hold.
 	Cut(round int, below []*format.Batch) format.Cut
 
+	// Waiting returns about how many transactions Cut would name in a first round.
+	Waiting(below []*format.Batch) int
+
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from
 	// the proposer first. It fails if a batch is invalid or the cut is over

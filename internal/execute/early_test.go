@@ -8,14 +8,15 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine"
-	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
 )
 
 // proposeOn builds the height above a manifest that is not decided.
 func (c *cluster) proposeOn(below *format.Manifest, proposer int) *format.Manifest {
-	height := below.Height + 1
-	round := engine.Round{Height: height, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), Below: format.Sum(below.Encode())}
+	round := c.round(proposer)
+	round.Height = below.Height + 1
+	round.Time = c.timeOf(round.Height)
+	round.Below = format.Sum(below.Encode())
 	m := must.Get(format.ParseManifest(must.Get(c.nodes[proposer].Propose(context.Background(), round))))
 	time.Sleep(linkDelay)
 	synctest.Wait()
@@ -43,7 +44,7 @@ func TestNextMegablockRunsDuringTheVote(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
-		if c.nodes[2].Verify(ctx, engine.Round{Height: 2, Proposer: 1, Time: second.Time}, second.Encode()) {
+		if c.nodes[2].Verify(ctx, engine.Round{Height: 2, Proposer: 1, Time: second.Time, Budget: c.round(1).Budget}, second.Encode()) {
 			t.Fatal("a megablock was accepted before the one below it was decided")
 		}
 		c.commit(first)

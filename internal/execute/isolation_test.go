@@ -138,8 +138,7 @@ func TestLaterRoundLeavesOutWhatStalledTheFirst(t *testing.T) {
 		// Only the call under way is stalled. The next cut runs at once on node 2.
 		c.nodes[2].process("a").stall(0)
 		c.submit(touching("a"))
-		round := c.round(2)
-		round.Number = 1
+		round := c.laterRound(2, 1)
 		m := must.Get(format.ParseManifest(must.Get(c.nodes[2].Propose(t.Context(), round))))
 		if !m.Apps[partOf("a")].IsEmpty() || m.Apps[partOf("b")].IsEmpty() || c.votes(2, m) != 4 {
 			t.Errorf("the second round proposes %+v", m.Apps)
@@ -158,8 +157,7 @@ func TestApplicationThatIsAlwaysSlowSettlesInLaterRounds(t *testing.T) {
 			if ids := c.submit(touching("a")); first == nil {
 				first = ids
 			}
-			round := c.round(height % 4)
-			round.Number = 1
+			round := c.laterRound(height%4, 1)
 			m := must.Get(format.ParseManifest(must.Get(c.nodes[height%4].Propose(t.Context(), round))))
 			if votes := c.votes(height%4, m); votes != 4 {
 				t.Fatalf("height %d got %d votes", m.Height, votes)

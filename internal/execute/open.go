@@ -113,6 +113,14 @@ func (x *Executor) awaitOpen(ctx context.Context, height format.Height, early fu
 	return h, nil
 }
 
+// batchesBelow returns what the megablock below has ordered, if that did not come from history.
+func (h *openHeight) batchesBelow() []*format.Batch {
+	if h.below == nil {
+		return nil
+	}
+	return h.below.batches
+}
+
 // standsOn reports whether h follows the block with that manifest and header time.
 func (h *openHeight) standsOn(manifest format.Hash, headerTime int64) bool {
 	return h.time == headerTime && format.Sum(h.before.Encode()) == manifest

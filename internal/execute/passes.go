@@ -44,18 +44,20 @@ func (a allowance) earned(settled int) time.Duration {
 
 // proposerAllowance leaves a height its pace whatever chains of bundles wait, and
 // lets it run over only for passes that settle many, or for slow applications.
-// Nothing is earned beyond two thirds of the time left, since the legs must run once more.
-func proposerAllowance(interval time.Duration, round, ordered int, left time.Duration) allowance {
-	a := allowance{
-		usual: min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond),
-		spare: interval / 4,
-		extra: patience(round, 0),
-		call:  grace,
-
-		ordered: ordered,
-	}
-	a.mostEarned = max(left*2/3-a.usual-a.extra, 0)
+//
+// The legs must run once more in the time that is left, which may take as long as finding
+// them did. So the passes get half of it, and earn no more than two thirds.
+func proposerAllowance(interval, patience time.Duration, ordered int, left time.Duration) allowance {
+	half := max(left/2, 0)
+	a := allowance{spare: interval / 4, call: min(grace, half/3), ordered: ordered}
+	a.usual = min(passTime(interval), (half-a.call)*2/3)
+	a.extra = min(patience, half-a.call-a.usual)
+	a.mostEarned = max(left*2/3-a.usual-a.extra-a.call, 0)
 	return a
+}
+
+func passTime(interval time.Duration) time.Duration {
+	return min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond)
 }
 
 // A branch is a line of versions outside the session's tree, which nobody commits.

@@ -16,29 +16,30 @@ const (
 	// grace is how long to wait for a copy that is expected at any moment.
 	grace = 50 * time.Millisecond
 
-	// A proposer that has little time cuts as in this round: an eighth of the usual,
-	// from what has had time to reach everyone.
-	briefCutRound = 4
+	// txWork is what a transaction adds to a build on four cores, with the usual share of
+	// bundles. The engine notices slower machines by their proposals.
+	txWork = 8 * time.Microsecond
 )
 
-// patience is how long a proposer waits for one call of so many items before it
-// takes the application to be slow. It is several times the usual cost, and at
-// least the time in which reports of the cut come back.
-func patience(round, items int) time.Duration {
-	return 200*time.Millisecond + time.Duration(items)*8*time.Microsecond + time.Duration(round)*100*time.Millisecond
-}
-
-// dueAfter is how long a proposal may take if its passes use time that they have earned.
-// It is a little less than the others wait for it.
-func dueAfter(round engine.Round) time.Duration {
-	if round.Brief {
-		return 0
+// Work returns how long the megablock of a height should take to build from what is waiting.
+func (x *Executor) Work(height format.Height) time.Duration {
+	x.mu.Lock()
+	h := x.open
+	if x.next != nil && x.next.height == height {
+		h = x.next
 	}
-	return 1300*time.Millisecond + time.Duration(round.Number)*300*time.Millisecond
+	x.mu.Unlock()
+	work := time.Duration(x.lanes.Waiting(h.batchesBelow())) * txWork
+	// Bundles that the last megablock had no time for may need all that the passes can have.
+	if h.below != nil && h.below.settlement.LeavesBundles() {
+		work += passTime(x.genesis.BlockInterval.Duration)
+	}
+	return work
 }
 
-// Propose builds a megablock and returns its manifest. An application that is
-// slow is left out, together with the bundles that touch it.
+// Propose builds a megablock by the round's deadline, and returns its manifest. An application
+// that is slow is left out, together with the bundles that touch it. With no time left, the
+// megablock only orders its cut and settles what has been run already.
 func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
 	defer x.metrics.time(stagePropose)()
 	p, err := x.beginProposal(ctx, round)
@@ -62,8 +63,7 @@ func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, err
 type proposal struct {
 	x        *Executor
 	open     *openHeight
-	round    int
-	due      time.Time // see [dueAfter]
+	round    engine.Round
 	bases    []base
 	cut      format.Cut
 	batches  []*format.Batch
@@ -80,9 +80,9 @@ type proposal struct {
 
 func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *proposal, err error) {
 	defer x.metrics.time(stageOrder)()
-	ctx, cancel := context.WithTimeout(ctx, verifyWait(round.Number))
+	ctx, cancel := context.WithDeadline(ctx, round.Deadline)
 	defer cancel()
-	p = &proposal{x: x, round: round.Number, due: time.Now().Add(dueAfter(round))}
+	p = &proposal{x: x, round: round}
 	early := func(h *openHeight) bool { return h.standsOn(round.Below, round.Time) }
 	if p.open, err = x.awaitOpen(ctx, round.Height, early); err != nil {
 		return nil, err
@@ -90,22 +90,29 @@ func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *pr
 	if p.bases, err = p.open.bases(); err != nil {
 		return nil, err
 	}
-	var taken []*format.Batch
-	if below := p.open.below; below != nil {
-		taken = below.batches
+	if p.open.below != nil {
 		x.overruns.note(p.open.before.Height, x.genesis.Window, p.open.before.Overruns...)
 	}
-	cutRound := round.Number
-	if round.Brief {
-		cutRound = max(cutRound, briefCutRound)
-	}
-	p.cut = x.lanes.Cut(cutRound, taken)
-	x.sendNotice(p.round, p.draft())
+	p.cut = x.lanes.Cut(round.Number, p.open.batchesBelow())
+	x.sendNotice(round.Number, p.draft())
 	if p.batches, err = x.lanes.Batches(ctx, p.cut, x.network.Self()); err != nil {
 		return nil, fmt.Errorf("own cut: %w", err)
 	}
 	p.ordering, err = p.open.order(p.cut, p.batches)
 	return p, err
+}
+
+// within returns a context that ends after a wait, or at the deadline if that is sooner.
+func (p *proposal) within(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, min(wait, time.Until(p.round.Deadline)))
+}
+
+// patience is how long an application's results are waited for.
+func (p *proposal) patience(a *application) time.Duration {
+	if p.reliance[a.part] == onOwnCopy {
+		return p.round.Budget.Patience
+	}
+	return p.round.Budget.Patience + 2*p.round.Budget.Trip
 }
 
 func (p *proposal) draft() format.Manifest {
@@ -119,13 +126,13 @@ func (p *proposal) runSegments(ctx context.Context) {
 	p.segments, p.branches = make([]int, len(p.x.apps)), make([]branch, len(p.x.apps))
 	p.reliance = make([]reliance, len(p.x.apps))
 	p.x.each(func(a *application) {
-		p.reliance[a.part] = a.reliance(p.open.height, p.round)
+		p.reliance[a.part] = a.reliance(p.open.height, p.round.Number)
 		tasks := p.worthWaitingFor(a)
 		p.segments[a.part] = p.awaitSegments(ctx, a, tasks)
 		if p.segments[a.part] < len(p.ordering.Queues[a.part]) || a.SinglesOnly || !p.reliance[a.part].takesNewWork() {
 			return
 		}
-		wait, cancel := context.WithTimeout(ctx, grace)
+		wait, cancel := p.within(ctx, grace)
 		defer cancel()
 		s, version := a.version(wait, p.bases[a.part], tasks)
 		p.branches[a.part] = branch{session: s, version: version}
@@ -142,7 +149,7 @@ func (p *proposal) runSegments(ctx context.Context) {
 
 // awaitSegments returns how many of the first tasks an application settles.
 func (p *proposal) awaitSegments(ctx context.Context, a *application, tasks []*task) int {
-	ctx, cancel := context.WithTimeout(ctx, patience(p.round, countItems(tasks)))
+	ctx, cancel := p.within(ctx, p.patience(a))
 	defer cancel()
 	switch p.reliance[a.part] {
 	case onOwnCopy:
@@ -165,7 +172,7 @@ func (p *proposal) worthWaitingFor(a *application) []*task {
 	if i := slices.IndexFunc(tasks, func(t *task) bool { return t.height == p.open.height }); i >= 0 {
 		backlog = tasks[:i]
 	}
-	if ripe := a.ripe(p.bases[a.part], backlog, patience(p.round, 0)); ripe < len(backlog) {
+	if ripe := a.ripe(p.bases[a.part], backlog, p.round.Budget.Patience); ripe < len(backlog) {
 		return tasks[:ripe]
 	}
 	return tasks
@@ -184,7 +191,7 @@ func (p *proposal) resolveBundles(ctx context.Context) format.Transcript {
 		ordered += len(batch.Txs)
 	}
 	began := time.Now()
-	passes.resolve(ctx, proposerAllowance(p.x.genesis.BlockInterval.Duration, p.round, ordered, p.due.Sub(began)))
+	passes.resolve(ctx, proposerAllowance(p.x.genesis.BlockInterval.Duration, p.round.Budget.Patience, ordered, p.round.Deadline.Sub(began)))
 	p.resolving = time.Since(began)
 	p.x.metrics.passes.Observe(float64(passes.count))
 	p.overruns = append(p.overruns, resolver.Overruns()...)
@@ -210,7 +217,7 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 		m.Apps = append(m.Apps, format.SubBlock{Segments: n})
 	}
 	if encoded != nil {
-		p.x.sendNotice(p.round, m)
+		p.x.sendNotice(p.round.Number, m)
 	}
 	plan, err := p.open.plan(&m, p.batches, encoded)
 	if err != nil {
@@ -220,7 +227,7 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 	confirmed := make([]bool, len(p.x.apps))
 	p.x.each(func(a *application) {
 		b, tasks := p.bases[a.part], plan.tasks[a.part]
-		wait, cancel := context.WithTimeout(ctx, p.resolving+patience(p.round, countItems(tasks[max(len(tasks)-2, 0):])))
+		wait, cancel := p.within(ctx, p.resolving+p.patience(a))
 		defer cancel()
 		await := a.await
 		if p.reliance[a.part] != onOwnCopy {

@@ -20,8 +20,7 @@ import (
 
 // playRound commits the round's proposal if the three accept it.
 func (c *cluster) playRound(number int) bool {
-	round := c.round(number % 2)
-	round.Number = number
+	round := c.laterRound(number%2, number)
 	manifest := must.Get(c.nodes[round.Proposer].Propose(context.Background(), round))
 	time.Sleep(linkDelay)
 	var (

@@ -14,16 +14,6 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// verifyWait bounds a verifier's wait for data and results. It grows with the
-// round, so that a network which is merely slow decides in the end.
-func verifyWait(round int) time.Duration {
-	return 600*time.Millisecond + time.Duration(round)*400*time.Millisecond
-}
-
-// verifyItem is what each item of a megablock adds to the wait for its results.
-// When a third is faulty every honest vote is needed, the slowest machine's too.
-const verifyItem = 5 * time.Microsecond
-
 // Verify reports whether this node may vote for a proposed manifest: its data
 // is valid and on disk, and each result is the one that this node computed or,
 // where its own copy is late, the one that a quorum has reported to it.
@@ -49,8 +39,7 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	if m.Height != round.Height || m.Time != round.Time {
 		return fmt.Errorf("it is for height %d at time %d", m.Height, m.Time)
 	}
-	deadline := time.Now().Add(verifyWait(round.Number))
-	forData, cancel := context.WithDeadline(ctx, deadline)
+	forData, cancel := context.WithTimeout(ctx, round.Budget.Data)
 	defer cancel()
 	h, err := x.awaitOpen(forData, m.Height, nil)
 	if err != nil {
@@ -68,7 +57,7 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 		return errors.New("the node's own sub-block comes out differently")
 	}
 
-	ctx, cancel = context.WithDeadline(ctx, deadline.Add(time.Duration(countItems(p.tasks...))*verifyItem))
+	ctx, cancel = context.WithTimeout(ctx, round.Budget.Results)
 	defer cancel()
 	// The first objection ends the wait for the others.
 	group, ctx := errgroup.WithContext(ctx)
@@ -135,8 +124,12 @@ func (x *Executor) fetchPlan(ctx context.Context, h *openHeight, m *format.Manif
 // promises nothing: it only starts steps that verification may find done.
 var noticeTopic = mesh.Topic{ID: 0x30, Class: mesh.Batches, MaxBytes: 4 + format.MaxManifestBytes}
 
-// maxNotices bounds the notices of one validator that are worked on at once.
-const maxNotices = 2
+const (
+	// maxNotices bounds the notices of one validator that are worked on at once,
+	// and noticeLife the wait for the data of each.
+	maxNotices = 2
+	noticeLife = time.Second
+)
 
 func (x *Executor) sendNotice(round int, m format.Manifest) {
 	m.Root = m.CombinedRoot()
@@ -165,7 +158,7 @@ func (x *Executor) handleNotice(from mesh.Peer, message []byte) {
 }
 
 func (x *Executor) runAhead(from mesh.Peer, round int, m *format.Manifest) error {
-	ctx, cancel := context.WithTimeout(context.Background(), verifyWait(1))
+	ctx, cancel := context.WithTimeout(context.Background(), noticeLife)
 	defer cancel()
 	h, err := x.awaitOpen(ctx, m.Height, func(h *openHeight) bool { return h.time == m.Time })
 	if err != nil {

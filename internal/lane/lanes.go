@@ -179,6 +179,22 @@ func (l *Lanes) Cut(round int, below []*format.Batch) format.Cut {
 	return l.pool.cut(round, below, l.reports, time.Now())
 }
 
+// Waiting returns how many ordinary transactions a first round's cut would weigh now.
+func (l *Lanes) Waiting(below []*format.Batch) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	weight := 0
+	for _, run := range l.pool.cut(0, below, l.reports, time.Now()) {
+		digest := run.Tip
+		for range run.Count {
+			batch := l.pool.all[digest]
+			weight += batch.weight
+			digest = batch.Prev
+		}
+	}
+	return weight / txWeight
+}
+
 // Ordered says that height ordered these batches, which returns their lanes'
 // credit. Heights never fall, and may skip.
 func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {

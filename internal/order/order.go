@@ -173,6 +173,9 @@ type Settlement struct {
 	head          []byte
 }
 
+// LeavesBundles reports whether any bundle is left waiting.
+func (s *Settlement) LeavesBundles() bool { return len(s.left.Waiting) > 0 }
+
 // Settle takes segments[i] segments from the front of application i's queue,
 // and the transcript's bundles from those that wait. It fails if the megablock
 // that this describes is invalid.

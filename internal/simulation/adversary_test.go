@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine"
@@ -172,6 +173,8 @@ type crookedChain struct {
 	*adversary
 	executor *execute.Executor
 }
+
+func (crookedChain) Work(format.Height) time.Duration { return 0 }
 
 func (crookedChain) Ready() bool { return true }
 

@@ -104,6 +104,8 @@ func (n *node) record() *signer.Record {
 // A judgedChain is an honest node's executor, whose every verdict the oracle checks.
 type judgedChain struct{ *life }
 
+func (c judgedChain) Work(height format.Height) time.Duration { return c.executor.Work(height) }
+
 func (c judgedChain) Ready() bool { return c.executor.Ready() }
 
 func (c judgedChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
@@ -128,6 +130,8 @@ func (c judgedChain) Verify(ctx context.Context, round engine.Round, manifest []
 
 // A bareChain is all that a node has beside its engine in a bare world.
 type bareChain struct{ *life }
+
+func (bareChain) Work(format.Height) time.Duration { return 0 }
 
 func (c bareChain) Ready() bool { return !c.unready }
 

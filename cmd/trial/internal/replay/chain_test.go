@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,7 @@ import (
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -64,7 +66,9 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 	go newSenders(w, g.Hash(), accounts).send(cuts, last)
 	for height, now := format.Height(1), g.Time.UnixMilli(); height <= last; height, now = height+1, now+1000 {
 		s.batches = <-cuts
-		manifest := must.Get(format.ParseManifest(must.Get(executor.Propose(m.ctx, engine.Round{Height: height, Time: now}))))
+		waits := budget.For(budget.Measures{Work: time.Second}, 0)
+		round := engine.Round{Height: height, Time: now, Budget: waits, Deadline: time.Now().Add(waits.Build)}
+		manifest := must.Get(format.ParseManifest(must.Get(executor.Propose(m.ctx, round))))
 		block := &execute.Megablock{
 			Certificate: certificatetest.Sign(g, manifest, now+1000), HeaderTime: now + 1000, Manifest: manifest, Batches: s.batches,
 		}
@@ -91,6 +95,8 @@ type stage struct {
 	decided    chan *execute.Megablock
 	newest     atomic.Uint64
 }
+
+func (*stage) Waiting([]*format.Batch) int { return 0 }
 
 func (s *stage) Cut(int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}

@@ -1,0 +1,125 @@
+// Package budget derives every wait and deadline of a round from two measured times. It is pure.
+//
+// A trip is how long a message takes to reach a quorum, and the work is how long the
+// megablock that is waiting takes to build. A round runs like this:
+//
+//	proposer  |------------- Build -------------|
+//	          | segments   | passes  | confirm  |          each wait for one application
+//	          |<-Patience->|                    \          ends after Patience
+//	                                             \ a trip
+//	voter     |------------- Proposal ------------>|
+//	                                               |-- Data --|-- Results --|
+//	                                               |                         \ prevote
+//	          after a split quorum of prevotes     |-------- Prevotes -------->|
+//	          after a quorum of precommits                                     |- Precommits -|
+//
+// A round that goes well waits for none of these, so they say only what a fault costs. The
+// proposer keeps its deadline by leaving out what is late. A voter that runs out of time
+// votes nil. No result depends on any of it.
+package budget
+
+import "time"
+
+const (
+	// slack is allowed for each stage on top of what was measured, for a busy scheduler.
+	slack = 50 * time.Millisecond
+
+	// The measures are kept within these bounds. The least cover jitter on a fast network.
+	leastTrip, mostTrip = 25 * time.Millisecond, time.Second
+	leastWork, mostWork = 25 * time.Millisecond, 2 * time.Second
+
+	// MaxWait bounds every wait, and so the delays that consensus can outlast.
+	MaxWait = 20 * time.Second
+
+	// BriskRounds is how many rounds skip a wait that looks pointless. Later ones only shorten
+	// it, so that wrong guesses about who is present cannot stop a height for ever, and a height
+	// that cannot commit does not spin through its rounds.
+	BriskRounds = 4
+)
+
+// Measures is what a node knows of the network's speed.
+type Measures struct {
+	Trip time.Duration
+	Work time.Duration
+}
+
+// A Round is the waits of one round.
+type Round struct {
+	// Trip is the measure, grown like the rest.
+	Trip time.Duration
+
+	// Build is the proposer's deadline, from the opening of the round.
+	Build time.Duration
+	// Patience is how long it waits for its own copy of one application.
+	Patience time.Duration
+	// Proposal is how long a voter waits for the proposal, from the opening of the round.
+	Proposal time.Duration
+
+	// Data is how long a voter waits for what the proposal names, with room to fetch it.
+	Data time.Duration
+	// Results is how long it then waits for its applications, or for a quorum's reports.
+	Results time.Duration
+
+	// Prevotes is how long after the proposal's arrival every honest prevote is in.
+	Prevotes time.Duration
+	// Precommits is the wait after a quorum of precommits that decide nothing. In that time
+	// a straggler's lock can come, and the next proposer can fetch its block.
+	Precommits time.Duration
+	// Rest replaces any of a voter's waits that looks pointless.
+	Rest time.Duration
+
+	// Overdue is how long after its proposal was due a height should have been decided.
+	Overdue time.Duration
+}
+
+// For returns the budget of a round, counted from 0.
+//
+// One failed round is mostly its proposer's fault. Two may mean that the measures are wrong,
+// so from the third each round gets half of the first one's time more.
+func For(m Measures, round int) Round {
+	m = m.bounded()
+	usual := usualRound(m)
+	if round > 0 {
+		// The proposer may have waited for locks while the voters went ahead.
+		usual.Proposal += usual.Precommits
+	}
+	// One factor for all keeps the waits in proportion when the longest reaches its bound.
+	factor := min(float64(max(round+1, 2))/2, float64(MaxWait)/float64(max(usual.Proposal, usual.Prevotes)))
+	grow := func(d time.Duration) time.Duration { return min(time.Duration(float64(d)*factor), MaxWait) }
+	return Round{
+		Trip:       grow(usual.Trip),
+		Build:      grow(usual.Build),
+		Patience:   grow(usual.Patience),
+		Proposal:   grow(usual.Proposal),
+		Data:       grow(usual.Data),
+		Results:    grow(usual.Results),
+		Prevotes:   grow(usual.Prevotes),
+		Precommits: grow(usual.Precommits),
+		Rest:       min(time.Duration(max(round+1-BriskRounds, 0))*leastTrip, MaxWait),
+		Overdue:    usual.Overdue,
+	}
+}
+
+func (m Measures) bounded() Measures {
+	return Measures{Trip: min(max(m.Trip, leastTrip), mostTrip), Work: min(max(m.Work, leastWork), mostWork)}
+}
+
+func usualRound(m Measures) Round {
+	r := Round{
+		Trip:       m.Trip,
+		Build:      buildTime(m),
+		Patience:   slack + 2*m.Work,
+		Data:       slack + 3*m.Trip + m.Work,
+		Precommits: 4 * m.Trip,
+		Overdue:    4*m.Trip + 2*m.Work,
+	}
+	// The proposer has measures of its own, which may be a quarter higher. It may open the
+	// round a trip after this node, and its proposal takes another.
+	r.Proposal = buildTime(Measures{Trip: m.Trip * 5 / 4, Work: m.Work * 5 / 4}) + 2*m.Trip
+	r.Results = r.Patience + 2*m.Trip
+	r.Prevotes = m.Trip + r.Data + r.Results + m.Trip
+	return r
+}
+
+// buildTime is room to wait out one application and its reports, and then to build without it.
+func buildTime(m Measures) time.Duration { return 2*slack + 2*m.Trip + 3*m.Work }

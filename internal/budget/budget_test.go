@@ -1,0 +1,97 @@
+package budget
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func duration(most time.Duration) *rapid.Generator[time.Duration] {
+	return rapid.Map(rapid.Int64Range(0, int64(most)), func(n int64) time.Duration { return time.Duration(n) })
+}
+
+func measures(t *rapid.T) Measures {
+	return Measures{Trip: duration(2*mostTrip).Draw(t, "trip"), Work: duration(2*mostWork).Draw(t, "work")}
+}
+
+// The proposer opens the round a trip late, with measures up to a quarter higher than the
+// voter's, and uses all of its time.
+func TestAProposalOnItsDeadlineArrivesInTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		voter := measures(t)
+		higher := func(d time.Duration) time.Duration { return duration(d*5/4).Draw(t, "the proposer's") }
+		proposer := Measures{Trip: higher(voter.Trip), Work: higher(voter.Work)}
+		round := rapid.IntRange(0, 200).Draw(t, "round")
+		trip := voter.bounded().Trip
+		deadline, wait := For(proposer, round).Build, For(voter, round).Proposal
+		if trip+deadline+trip > wait {
+			t.Fatalf("a deadline of %v and two trips of %v exceed a wait of %v", deadline, trip, wait)
+		}
+	})
+}
+
+func TestTheStagesOfARoundFit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := For(measures(t), rapid.IntRange(0, math.MaxInt32).Draw(t, "round"))
+		const rounding = 10 // nanoseconds
+		for what, fits := range map[string]bool{
+			"a proposer can wait out an application and its reports": r.Patience+2*r.Trip < r.Build,
+			"a voter waits for as long, and for the reports":         r.Patience+2*r.Trip <= r.Results+rounding,
+			"a fetch fits in the wait for data":                      2*r.Trip < r.Data,
+			"the slowest honest prevote is waited for":               r.Trip+r.Data+r.Results+r.Trip <= r.Prevotes+rounding,
+			"a straggler's lock can be fetched":                      3*r.Trip < r.Precommits,
+		} {
+			if !fits {
+				t.Errorf("not so in %+v: %s", r, what)
+			}
+		}
+	})
+}
+
+func TestWaitsGrowWithTheRoundUpToTheirBound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m, round := measures(t), rapid.IntRange(1, math.MaxInt32-1).Draw(t, "round")
+		this, next := reflect.ValueOf(For(m, round)), reflect.ValueOf(For(m, round+1))
+		for i := range this.NumField() {
+			if this.Field(i).Int() > next.Field(i).Int() || next.Field(i).Int() > int64(MaxWait) {
+				t.Fatalf("%s is %v and then %v", this.Type().Field(i).Name, this.Field(i), next.Field(i))
+			}
+		}
+		if last := For(m, math.MaxInt32); last.Rest != MaxWait || last.Trip < mostTrip/2 && last.Proposal < MaxWait/2 {
+			t.Fatalf("the waits stop at %+v", last)
+		}
+	})
+}
+
+func TestAThirdOfTheProposersCannotMoveTheMeasures(t *testing.T) {
+	const trip, build = 40 * time.Millisecond, 30 * time.Millisecond
+	for _, faulty := range []time.Duration{0, time.Hour} {
+		var m Meter
+		for height := range 3 * window {
+			if height%3 == 0 {
+				m.Decided(faulty, faulty)
+			} else {
+				m.Decided(build+trip, 2*trip)
+			}
+		}
+		if got := m.Measures(0); got != (Measures{Trip: trip, Work: build}) {
+			t.Errorf("with proposers that take %v: %+v", faulty, got)
+		}
+		if got := m.Measures(time.Second); got.Work != time.Second {
+			t.Errorf("a large megablock gets %v", got.Work)
+		}
+	}
+}
+
+func ExampleFor() {
+	r := For(Measures{Trip: 50 * time.Millisecond, Work: 32 * time.Millisecond}, 0)
+	fmt.Println("build", r.Build, "patience", r.Patience, "proposal", r.Proposal)
+	fmt.Println("data", r.Data, "results", r.Results, "prevotes", r.Prevotes, "precommits", r.Precommits)
+	// Output:
+	// build 296ms patience 114ms proposal 445ms
+	// data 232ms results 214ms prevotes 546ms precommits 200ms
+}

@@ -1,0 +1,43 @@
+package budget
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// window is how many heights the measures are taken from.
+	window = 15
+	// untried stands in for each of them that a node has yet to see.
+	untried = 100 * time.Millisecond
+)
+
+// A Meter measures the network by the rounds that decided the last few heights. It takes
+// medians, which the proposers of a faulty third cannot move. The zero value is ready.
+type Meter struct {
+	trips, builds [window]time.Duration
+	heights       int
+}
+
+// Decided takes a deciding round: how long after its opening the proposal arrived, and how
+// long after that the decision came, which is two trips.
+func (m *Meter) Decided(proposal, votes time.Duration) {
+	trip := votes / 2
+	m.trips[m.heights%window] = trip
+	m.builds[m.heights%window] = proposal - trip
+	m.heights++
+}
+
+// Measures returns the measures for a megablock that this node expects to take some work to
+// build. They are higher if proposals have lately taken longer, as they do on slow machines.
+func (m *Meter) Measures(expected time.Duration) Measures {
+	return Measures{Trip: m.median(m.trips), Work: max(expected, m.median(m.builds))}
+}
+
+func (m *Meter) median(samples [window]time.Duration) time.Duration {
+	for i := m.heights; i < window; i++ {
+		samples[i] = untried
+	}
+	slices.Sort(samples[:])
+	return samples[window/2]
+}

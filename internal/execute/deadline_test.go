@@ -1,0 +1,58 @@
+package execute_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/budget"
+	"tidewater.example/megablock/internal/must"
+)
+
+// proposeOnBudget proposes with the budget that an engine would give, and fails if that is not kept.
+func (c *cluster) proposeOnBudget(proposer int) *format.Manifest {
+	c.t.Helper()
+	round := c.round(proposer)
+	work := max(c.nodes[proposer].Work(round.Height), c.genesis.BlockInterval.Duration/4)
+	round.Budget = budget.For(budget.Measures{Trip: linkDelay, Work: work}, 0)
+	round.Deadline = time.Now().Add(round.Budget.Build)
+	manifest := must.Get(c.nodes[proposer].Propose(context.Background(), round))
+	if late := time.Since(round.Deadline); late > 0 {
+		c.t.Fatalf("height %d was proposed %v after its deadline", round.Height, late)
+	}
+	return must.Get(format.ParseManifest(manifest))
+}
+
+// The applications stall one after another, each in the next stage of the build.
+func TestTheProposerKeepsItsDeadlineHoweverManyApplicationsStall(t *testing.T) {
+	for gap := time.Duration(0); gap < 150*time.Millisecond; gap += 7 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTimedCluster(t, shortInterval, 3*time.Millisecond)
+			for _, name := range vaults {
+				c.submit(touching(name), touching(name, "mint"))
+			}
+			for i, name := range vaults {
+				time.AfterFunc(time.Duration(i)*gap, func() { c.nodes[0].process(name).stall(3 * time.Second) })
+			}
+			m := c.proposeOnBudget(0)
+			if len(m.Cut) != len(vaults) || !c.nodes[1].Verify(t.Context(), c.round(0), m.Encode()) {
+				t.Errorf("with %v between the stalls, it proposed %+v", gap, m)
+			}
+		})
+	}
+}
+
+func TestBundlesThatMissedADeadlineGetMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, 0)
+		ids := c.submit([]format.Leg{leg("a", "work", 0, 140), leg("b", "touch", 0, 0)})
+		for height := range 3 {
+			m := c.proposeOnBudget(height % 2)
+			c.votes(height%2, m)
+			c.commit(m)
+		}
+		c.expectApplied(ids)
+	})
+}
