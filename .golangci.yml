@@ -44,7 +44,7 @@ linters:
             - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
             - {pkg: tidewater.example/megablock/client, desc: the client sits above the core}
         pure:
-          files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/format/**", "!$test"]
+          files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/internal/engine/rotation/**", "**/format/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/execute, desc: pure packages sit below the shell}
             - {pkg: tidewater.example/megablock/internal/mesh, desc: pure packages do no I/O}

@@ -59,6 +59,7 @@ type Manifest struct {
 	// Overruns names waiting bundles that stalled the proposer. It is a hint
 	// that the next should try them last.
 	Overruns []Position
+	Bench    Bench
 	Apps     []SubBlock // in genesis order
 	Node     SubBlock   // Segments and Legs are zero
 	Root     Hash       // the combined root, see [Manifest.CombinedRoot]
@@ -91,6 +92,7 @@ func (m *Manifest) Encode() []byte {
 	b := codec.AppendUint(codec.AppendUint([]byte{tagManifest}, m.Height), uint64(m.Time))
 	b = append(m.Cut.Append(b), m.Transcript[:]...)
 	b = codec.AppendList(b, m.Overruns, Position.append)
+	b = m.Bench.append(b)
 	b = codec.AppendList(b, m.Apps, SubBlock.append)
 	return append(append(append(b, m.Node.Root[:]...), m.Node.Results[:]...), m.Root[:]...)
 }
@@ -106,6 +108,7 @@ func ParseManifest(b []byte) (*Manifest, error) {
 			Cut:        readCut(r),
 			Transcript: readHash(r),
 			Overruns:   codec.List(r, MaxOverruns, 2, "overruns", readPosition),
+			Bench:      readBench(r),
 			Apps:       codec.List(r, MaxApps, 2+2*len(Hash{}), "applications", readSubBlock),
 			Node:       SubBlock{Root: readHash(r), Results: readHash(r)},
 			Root:       readHash(r),

@@ -32,7 +32,7 @@ func (s *session) round() Round {
 		Deadline: deadline,
 		Height:   turn.Height,
 		Number:   turn.Round,
-		Proposer: mesh.Peer(s.roster.proposer(turn)),
+		Proposer: mesh.Peer(s.proposers.of(turn)),
 		Time:     s.state.LastBlockTime.UnixMilli(),
 	}
 }
@@ -42,16 +42,35 @@ func (s *session) undecided(height format.Height) bool {
 	return s.Newest() < height && s.voter.objection(height) == ""
 }
 
-// checkManifest holds a manifest to what a certificate for it must satisfy.
-func checkManifest(round Round, encoded []byte) error {
+// parseManifest holds a manifest to what a certificate for it must satisfy.
+func parseManifest(round Round, encoded []byte) (*format.Manifest, error) {
 	if len(encoded) > format.MaxManifestBytes {
-		return fmt.Errorf("a manifest of %d bytes", len(encoded))
+		return nil, fmt.Errorf("a manifest of %d bytes", len(encoded))
 	}
 	manifest, err := format.ParseManifest(encoded)
 	if err == nil && (manifest.Height != round.Height || manifest.Time != round.Time) {
-		return fmt.Errorf("a manifest for height %d and time %d", manifest.Height, manifest.Time)
+		return nil, fmt.Errorf("a manifest for height %d and time %d", manifest.Height, manifest.Time)
 	}
-	return err
+	return manifest, err
+}
+
+// withBench fills in the one field of a new manifest that is the engine's.
+func (s *session) withBench(round Round, built []byte) ([]byte, error) {
+	manifest, err := parseManifest(round, built)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Bench = s.proposers.bench(round.Number)
+	return manifest.Encode(), nil
+}
+
+// checkManifest is all that the engine asks of a proposed manifest.
+func (s *session) checkManifest(round Round, encoded []byte) error {
+	manifest, err := parseManifest(round, encoded)
+	if err != nil {
+		return err
+	}
+	return s.proposers.checkBench(round, manifest.Bench)
 }
 
 // PrepareProposal hands the voter a block of the engine's own making, and the state machine
@@ -87,7 +106,8 @@ func (s *session) proposeNew(round Round) error {
 	if err != nil {
 		return err
 	}
-	if err := checkManifest(round, manifest); err != nil {
+	manifest, err = s.withBench(round, manifest)
+	if err != nil {
 		return err
 	}
 	lastCommit := new(types.ExtendedCommit)
@@ -171,7 +191,11 @@ func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
 	round, digest := s.round(), format.Sum(manifest)
 	round.HeaderTime = headerTime.UnixMilli()
 	round.Polka = s.hasPolka(nameOf(s.machine.ProposalBlock, s.machine.ProposalBlockParts))
-	if !s.accepted[digest] && checkManifest(round, manifest) == nil && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
+	// A manifest that was right for one round is wrong as a new one of the next.
+	if s.checkManifest(round, manifest) != nil {
+		return false
+	}
+	if !s.accepted[digest] && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
 		s.accepted[digest] = true
 		s.prepareEarly(round, digest, block)
 	}

@@ -236,6 +236,7 @@ func (p *plug) proposal(e *Engine, turn wire.Turn) *wire.Proposal {
 	}
 	m := &format.Manifest{Height: turn.Height, Time: state.LastBlockTime.UnixMilli()}
 	m.Apps = []format.SubBlock{{Root: format.Sum(turn.Append(nil))}}
+	m.Bench = r.order.Next(manifestOf(tip), turn.Round)
 	m.Root = m.CombinedRoot()
 	block := must.Get(state.MakeBlock(int64(turn.Height), types.Txs{m.Encode()}, commit, nil, r.Validators.Validators[r.Seat[p.self]].Address))
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))

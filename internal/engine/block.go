@@ -39,8 +39,8 @@ func (v *validBlock) round() int {
 // is reports whether there is a valid block, and it is the given one.
 func (v *validBlock) is(block signer.Block) bool { return v != nil && v.Block() == block }
 
-func (r *roster) checkProposal(p *wire.Proposal) (*proposal, error) {
-	if !r.signed(r.proposer(turnOf(p.Statement)), p.Statement) {
+func (r *roster) checkProposal(proposer int, p *wire.Proposal) (*proposal, error) {
+	if !r.signed(proposer, p.Statement) {
 		return nil, errors.New("a proposal without its proposer's signature")
 	}
 	if p.Polka != nil {

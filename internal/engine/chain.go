@@ -42,7 +42,7 @@ type Round struct {
 // below, and beside a Propose that has been cancelled.
 type Chain interface {
 	// Propose returns an encoded manifest for the round. After an error the turn
-	// passes to the next proposer.
+	// passes to the next proposer. The engine fills in the manifest's bench.
 	//
 	// It may be called early, while the manifest that Verify accepted last is being
 	// voted on. What it returns is then proposed only if that block is decided.

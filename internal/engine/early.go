@@ -60,7 +60,7 @@ func propose(ctx context.Context, chain Chain, round Round) built {
 func (s *session) prepareEarly(accepted Round, manifest format.Hash, block []byte) {
 	s.early.drop()
 	next := Round{Height: accepted.Height + 1, Proposer: s.network.Self(), Time: accepted.HeaderTime, Below: manifest}
-	if s.roster.proposer(wire.Turn{Height: next.Height}) != s.voter.self {
+	if s.proposers.of(wire.Turn{Height: next.Height}) != s.voter.self {
 		return
 	}
 	ctx, cancel := context.WithCancel(s.ctx)

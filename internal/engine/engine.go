@@ -7,7 +7,7 @@
 //	repair         asks peers for whatever has not arrived
 //	pacer          owns every timeout, the moves between rounds, and the block interval
 //	early          has the next proposer build while the height below is voted on
-//	roster         says whose turn it is
+//	proposers      says whose turn it is, by the bench in the newest certificates
 //	greeting       learns after a start how far the chain has come
 //	voter          signs what the state machine wants to say, when that is safe
 //	justification  keeps the evidence for those signatures across a restart
@@ -80,6 +80,7 @@ type Engine struct {
 	opened   atomic.Pointer[time.Time] // when the tip last rose
 
 	store     *store
+	proposers proposers
 	ahead     *ahead
 	evidence  *evidence
 	inbox     *inbox
@@ -118,6 +119,7 @@ func (e *Engine) open(config Config) (err error) {
 	if e.evidence, err = openEvidence(fs, fs.PathJoin(config.Dir, "equivocations"), e.roster, e.blame, e.log, e.metrics); err != nil {
 		return err
 	}
+	e.proposers = proposers{e.roster.order, e.store}
 	e.ahead = newAhead(e.store)
 	if config.Key != nil {
 		if e.voter, err = openVoter(e, config); err != nil {
@@ -132,7 +134,7 @@ func (e *Engine) open(config Config) (err error) {
 			return err
 		}
 	}
-	e.inbox = newInbox(e.roster, e.network, e.evidence, e.store.height()+1)
+	e.inbox = newInbox(e.roster, e.proposers, e.network, e.evidence, e.store.height()+1)
 	if e.voter == nil {
 		return nil
 	}
@@ -334,7 +336,7 @@ func (e *Engine) Proposes(validator mesh.Peer, height format.Height, round int) 
 		now = wire.Turn{Height: height}
 	}
 	return height == now.Height && (round == now.Round || round == now.Round+1) &&
-		e.roster.proposer(wire.Turn{Height: height, Round: round}) == int(validator)
+		e.proposers.of(wire.Turn{Height: height, Round: round}) == int(validator)
 }
 
 // A Status is a glance at an engine.
@@ -353,6 +355,8 @@ type Status struct {
 	// Equivocations has the first offence of each validator that has been caught,
 	// also before the last restart.
 	Equivocations []Equivocation
+	// Bench is who loses its turns to propose at Height.
+	Bench []Benching
 }
 
 // Status returns the engine's status.
@@ -362,6 +366,7 @@ func (e *Engine) Status() Status {
 		Waiting:       time.Since(*e.opened.Load()),
 		Reason:        "a follower has no voting power",
 		Equivocations: e.evidence.list(),
+		Bench:         e.proposers.benchings(),
 	}
 	if now := e.inbox.view(); now.Height == status.Height {
 		status.Round = now.Round

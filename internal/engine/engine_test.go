@@ -43,10 +43,9 @@ func TestDecidesAndChainsTime(t *testing.T) {
 func TestEarlyBuildCountsOnlyOnTheDecidedBlock(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0, 1, 1, 1, 1)
-	roster := newRoster(c.genesis)
 	for i, n := range c.nodes {
 		n.chain.doubts = func(r Round) bool {
-			next := roster.proposer(wire.Turn{Height: r.Height + 1}) == i
+			next := n.proposers.of(wire.Turn{Height: r.Height + 1}) == i
 			return r.Height%3 == 0 && (r.Number == 0 || (r.Number == 1) != next)
 		}
 	}
@@ -388,10 +387,10 @@ func TestProposes(t *testing.T) {
 	c := newCluster(t, 0, 1, 1, 1, 1)
 	e := must.Get(New(c.config(0)))
 	defer e.close()
-	e.inbox.advance(view{Turn: wire.Turn{Height: 7, Round: 2}})
+	e.inbox.advance(view{Turn: wire.Turn{Height: 1, Round: 2}})
 	for turn, near := range map[wire.Turn]bool{
-		{Height: 7, Round: 2}: true, {Height: 7, Round: 3}: true, {Height: 8}: true,
-		{Height: 7, Round: 1}: false, {Height: 7, Round: 4}: false, {Height: 8, Round: 2}: false, {Height: 9}: false,
+		{Height: 1, Round: 2}: true, {Height: 1, Round: 3}: true, {Height: 2}: true,
+		{Height: 1, Round: 1}: false, {Height: 1, Round: 4}: false, {Height: 2, Round: 2}: false, {Height: 3}: false,
 	} {
 		proposer := mesh.Peer(e.roster.proposer(turn))
 		if e.Proposes(proposer, turn.Height, turn.Round) != near || e.Proposes((proposer+1)%4, turn.Height, turn.Round) {

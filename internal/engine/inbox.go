@@ -88,11 +88,12 @@ type shelf struct {
 // locked for ever. So the state machine never skips a round by itself: the [pacer] does it.
 type inbox struct {
 	*attendance
-	roster   *roster
-	network  mesh.Network
-	evidence *evidence
-	queued   wait.Bell // for whoever feeds the state machine
-	news     wait.Bell // for the pacer
+	roster    *roster
+	proposers proposers
+	network   mesh.Network
+	evidence  *evidence
+	queued    wait.Bell // for whoever feeds the state machine
+	news      wait.Bell // for the pacer
 
 	mu       sync.Mutex
 	now      view
@@ -101,10 +102,11 @@ type inbox struct {
 	expected time.Time // by when the current height should be decided
 }
 
-func newInbox(roster *roster, network mesh.Network, evidence *evidence, height format.Height) *inbox {
+func newInbox(roster *roster, proposers proposers, network mesh.Network, evidence *evidence, height format.Height) *inbox {
 	return &inbox{
 		attendance: newAttendance(roster.size()),
 		roster:     roster,
+		proposers:  proposers,
 		network:    network,
 		evidence:   evidence,
 		queued:     wait.NewBell(),
@@ -127,7 +129,7 @@ func (in *inbox) listen() {
 		}
 	})
 	in.network.Handle(wire.PassTopic, func(from mesh.Peer, message []byte) {
-		if turn, err := wire.ParseTurn(message); err == nil && in.roster.proposer(turn) == int(from) {
+		if turn, err := wire.ParseTurn(message); err == nil && in.proposers.of(turn) == int(from) {
 			in.addPass(turn)
 		}
 	})
@@ -301,7 +303,11 @@ func (in *inbox) shelveVote(validator int, s signer.Statement) {
 
 // addProposal takes a proposal from anyone, and fails if no honest node would have sent it.
 func (in *inbox) addProposal(message *wire.Proposal) error {
-	p, err := in.roster.checkProposal(message)
+	proposer := in.proposers.of(turnOf(message.Statement))
+	if proposer == nobody {
+		return nil // its height is out of reach
+	}
+	p, err := in.roster.checkProposal(proposer, message)
 	if err != nil {
 		return err
 	}
@@ -309,7 +315,7 @@ func (in *inbox) addProposal(message *wire.Proposal) error {
 		in.addValid(&validBlock{&wire.Valid{Polka: p.Polka, Content: p.Content}, p.parts})
 	}
 	if first := in.shelveProposal(p); first != nil && first.Block != p.Block {
-		in.evidence.report(in.roster.proposer(turnOf(p.Statement)), first.Statement, p.Statement)
+		in.evidence.report(proposer, first.Statement, p.Statement)
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *spy) answer(_ context.Context, _ mesh.Peer, request []byte) ([]byte, er
 
 func (s *spy) harass(to int, e *Engine) {
 	turn := e.inbox.view().Turn
-	if s.arena.roster.proposer(turn) == s.self && (turn.Height == 1 || e.store.get(turn.Height-1) != nil) {
+	if e.proposers.of(turn) == s.self && (turn.Height == 1 || e.store.get(turn.Height-1) != nil) {
 		p := s.proposal(e, turn)
 		if rand.IntN(2) == 0 {
 			p = must.Get(conflictingProposal(s.arena.roster, s.self, p))
@@ -123,7 +123,7 @@ func melee(t *testing.T, a *arena, wipes bool) {
 	var forgetful []int
 	power := a.roster.power(liar)
 	for _, i := range honest {
-		if wipes && 3*(power+a.roster.power(i)) < 2*a.roster.ends[liar] {
+		if wipes && 3*(power+a.roster.power(i)) < 2*a.genesis.TotalPower() {
 			forgetful = append(forgetful, i)
 			power += a.roster.power(i)
 		}

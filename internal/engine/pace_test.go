@@ -1,14 +1,10 @@
 package engine
 
 import (
-	"math"
-	"slices"
 	"testing"
 	"time"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/budget"
-	"tidewater.example/megablock/internal/engine/wire"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
@@ -47,38 +43,6 @@ func TestDeadline(t *testing.T) {
 		c.since, c.slot, c.budget = since, slot, waits
 		if got := c.deadline(); !got.Equal(c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
-		}
-	}
-}
-
-func TestTurnsFollowPower(t *testing.T) {
-	r := newRoster(testGenesis(1, 50, 7, 1, 20, 21))
-	for name, turn := range map[string]func(int) wire.Turn{
-		"heights": func(i int) wire.Turn { return wire.Turn{Height: 123_456 + format.Height(i)} },
-		"rounds":  func(i int) wire.Turn { return wire.Turn{Height: 9, Round: i} },
-	} {
-		turns := make([]float64, r.size())
-		for i := range 1000 {
-			turns[r.proposer(turn(i))]++
-		}
-		for validator, got := range turns {
-			if want := 10 * float64(r.power(validator)); math.Abs(got-want) > 3 {
-				t.Errorf("validator %d has %v turns in 1000 %s, want %v", validator, got, name, want)
-			}
-		}
-	}
-}
-
-func TestNeighboursNeverHoldTwoTurns(t *testing.T) {
-	r := newRoster(testGenesis(slices.Repeat([]int64{1}, 100)...))
-	for height := range format.Height(1000) {
-		for round := range 3 {
-			proposer := r.proposer(wire.Turn{Height: height, Round: round})
-			for _, next := range []wire.Turn{{Height: height + 1, Round: round}, {Height: height, Round: round + 1}} {
-				if apart := (r.proposer(next) - proposer + 100) % 100; apart < 33 || apart > 67 {
-					t.Fatalf("the proposer of %+v is %d places from the one before", next, apart)
-				}
-			}
 		}
 	}
 }

@@ -239,7 +239,7 @@ func (p *pacer) assess(what awaited, voters []Voter) pause {
 		w.pointless = best+outstanding < p.roster.quorum
 		next := wire.Turn{Height: turn.Height, Round: turn.Round + 1}
 		w.paced = p.coming(next)
-		w.collecting = best < p.roster.quorum && p.roster.proposer(next) == p.voter.self && p.mayLearnOfLock(voters)
+		w.collecting = best < p.roster.quorum && p.proposers.of(next) == p.voter.self && p.mayLearnOfLock(voters)
 	}
 	return w
 }
@@ -247,7 +247,7 @@ func (p *pacer) assess(what awaited, voters []Voter) pause {
 // coming reports whether a turn's proposal is still to be expected.
 func (p *pacer) coming(turn wire.Turn) bool {
 	proposal, passed := p.inbox.proposal(turn)
-	return proposal == nil && !passed && p.inbox.present(p.roster.proposer(turn))
+	return proposal == nil && !passed && p.inbox.present(p.proposers.of(turn))
 }
 
 // support returns the power that has voted for the leading block in a step of this turn,

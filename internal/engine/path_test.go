@@ -46,7 +46,7 @@ func BenchmarkCriticalPath(b *testing.B) {
 	var precommits []signer.Statement
 	for height := format.Height(1); b.Loop(); height++ {
 		var prevote signer.Statement
-		if proposer := s.roster.proposer(wire.Turn{Height: height}); proposer == 0 {
+		if proposer := s.proposers.of(wire.Turn{Height: height}); proposer == 0 {
 			for prevote.Step != signer.Prevote {
 				prevote = <-s.said
 			}
@@ -60,7 +60,7 @@ func BenchmarkCriticalPath(b *testing.B) {
 		<-time.After(settle)
 		began := time.Now()
 		measure("precommits-to-certificate", func() { s.pushVotes(precommits); must.Get(s.Await(ctx, height)) })
-		if s.roster.proposer(wire.Turn{Height: height + 1}) == 0 {
+		if s.proposers.of(wire.Turn{Height: height + 1}) == 0 {
 			<-s.said
 			took["precommits-to-proposal"] = append(took["precommits-to-proposal"], time.Since(began))
 		}

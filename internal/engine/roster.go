@@ -1,13 +1,11 @@
 package engine
 
 import (
-	"math/bits"
-	"slices"
-
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/certificate/comet"
+	"tidewater.example/megablock/internal/engine/rotation"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
 )
@@ -20,7 +18,7 @@ type roster struct {
 	// blocking is the least power without which there is no quorum. It is at least a
 	// third, so some of it is honest.
 	blocking int64
-	ends     []int64 // the power of each validator and all before it
+	order    rotation.Order
 	// checking is Validators with keys that remember: see [key].
 	checking *types.ValidatorSet
 }
@@ -28,40 +26,18 @@ type roster struct {
 func newRoster(g *genesis.Genesis) *roster {
 	r := &roster{Network: comet.NewNetwork(g), genesis: g, quorum: g.Quorum()}
 	r.checking = remembering(r.Validators)
-	var total int64
+	var powers []int64
 	for _, v := range g.Validators {
-		total += v.Power
-		r.ends = append(r.ends, total)
+		powers = append(powers, v.Power)
 	}
-	r.blocking = total - r.quorum + 1
+	r.order = rotation.New(powers)
+	r.blocking = g.TotalPower() - r.quorum + 1
 	return r
 }
 
-func (r *roster) size() int { return len(r.ends) }
+func (r *roster) size() int { return len(r.genesis.Validators) }
 
 func (r *roster) power(validator int) int64 { return r.genesis.Validators[validator].Power }
-
-// The strides of the proposer order, in 2⁻⁶⁴ths of a circle.
-const (
-	heightStride = 0x61c8864680b583eb // 2 − φ = 0.382
-	roundStride  = 0x6a09e667f3bcc909 // √2 − 1 = 0.414
-)
-
-// proposer returns whose turn it is.
-//
-// The validators lie around a circle, each on an arc as long as its power, and every
-// height and round steps around it. Irrational strides give each validator its share
-// of turns over any stretch of heights. Both are longer than a third of the circle,
-// so neighbours in the genesis that fail together never hold two turns in a row.
-//
-// CometBFT's own order depends on priorities that no certificate covers, and that a
-// node which jumps would have to take on trust. Its safety does not depend on the order.
-func (r *roster) proposer(turn wire.Turn) int {
-	angle := uint64(turn.Height)*heightStride + uint64(turn.Round)*roundStride
-	point, _ := bits.Mul64(angle, uint64(r.ends[len(r.ends)-1]))
-	validator, _ := slices.BinarySearch(r.ends, int64(point)+1)
-	return validator
-}
 
 func (r *roster) signBytes(s signer.Statement) []byte { return wire.SignBytes(r.ChainID, s) }
 

@@ -157,7 +157,7 @@ func (s *session) schedule(next timeout) {
 	}
 	if next.Step == cstypes.RoundStepNewHeight || next.Step == cstypes.RoundStepPropose {
 		now, validators := s.view(), s.machine.Validators
-		validators.Proposer = validators.Validators[s.roster.Seat[s.roster.proposer(now.Turn)]]
+		validators.Proposer = validators.Validators[s.roster.Seat[s.proposers.of(now.Turn)]]
 		s.inbox.advance(now)
 		var work time.Duration
 		if next.Step == cstypes.RoundStepPropose {

@@ -165,12 +165,16 @@ func (s *stage) showValid(t *testing.T, round int, p *wire.Proposal) {
 // propose pushes a new block for a round of height 1.
 func (s *stage) propose(round int) *wire.Proposal {
 	p := s.proposal(wire.Turn{Height: 1, Round: round}, nil)
-	s.deliver(s.roster.proposer(turnOf(p.Statement)), wire.ProposalTopic, p.Append(nil))
+	s.deliver(s.proposers.of(turnOf(p.Statement)), wire.ProposalTopic, p.Append(nil))
 	return p
 }
 
 // proposal returns a proposal that follows the tip, and carries the others' precommits for it.
 func (s *stage) proposal(turn wire.Turn, precommits []signer.Statement) *wire.Proposal {
+	return s.proposalWith(turn, precommits, s.proposers.bench(turn.Round))
+}
+
+func (s *stage) proposalWith(turn wire.Turn, precommits []signer.Statement, bench format.Bench) *wire.Proposal {
 	state, commit := must.Get(s.roster.stateAfter(s.store.tip())), new(types.Commit)
 	if precommits != nil {
 		commit = &types.Commit{Height: state.LastBlockHeight, BlockID: state.LastBlockID}
@@ -179,9 +183,10 @@ func (s *stage) proposal(turn wire.Turn, precommits []signer.Statement) *wire.Pr
 		}
 		commit.Signatures[s.roster.Seat[0]] = types.NewCommitSigAbsent()
 	}
-	proposer := s.roster.proposer(turn)
+	proposer := s.proposers.of(turn)
 	m := &format.Manifest{Height: turn.Height, Time: state.LastBlockTime.UnixMilli()}
 	m.Apps = []format.SubBlock{{Root: format.Sum(turn.Append(nil))}}
+	m.Bench = bench
 	m.Root = m.CombinedRoot()
 	address := s.roster.Validators.Validators[s.roster.Seat[proposer]].Address
 	block := must.Get(state.MakeBlock(int64(turn.Height), types.Txs{m.Encode()}, commit, nil, address))

@@ -64,6 +64,10 @@ func (c *chaser) hearVote(from mesh.Peer, message []byte) {
 	}
 }
 
+func (c *chaser) proposer(turn wire.Turn) int {
+	return c.arena.seats[c.honest[0]].proposers.of(turn)
+}
+
 func (c *chaser) play(turn wire.Turn, prevotes map[int]signer.Statement) {
 	a := c.arena
 	next := wire.Turn{Height: turn.Height, Round: turn.Round + 1}
@@ -75,7 +79,7 @@ func (c *chaser) play(turn wire.Turn, prevotes map[int]signer.Statement) {
 		}
 		// The one who is to lock must not propose next.
 		victim := pair[0]
-		if a.roster.proposer(next) == victim {
+		if c.proposer(next) == victim {
 			victim = pair[1]
 		}
 		c.showLast(next)
@@ -100,8 +104,8 @@ func (c *chaser) showLast(turn wire.Turn) {
 		return
 	}
 	r := c.arena.roster
-	if r.proposer(turn) != c.self {
-		for turn.Round = 1000; r.proposer(turn) != c.self; turn.Round++ {
+	if c.proposer(turn) != c.self {
+		for turn.Round = 1000; c.proposer(turn) != c.self; turn.Round++ {
 		}
 	}
 	s := signer.Statement{Position: signer.Position{Height: turn.Height, Round: turn.Round}, Block: c.last.Block(), ValidRound: c.last.Turn().Round}
@@ -117,7 +121,7 @@ func (c *chaser) run(ctx context.Context) {
 			return
 		}
 		turn := wire.Turn{Height: height}
-		if a.roster.proposer(turn) != c.self {
+		if c.proposer(turn) != c.self {
 			continue
 		}
 		p := c.proposal(e, turn)
@@ -278,7 +282,7 @@ func TestAJunkBlockCostsLittleMoreThanItsSize(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		began := time.Now()
-		_, err := r.checkProposal(p)
+		_, err := r.checkProposal(r.proposer(turn), p)
 		took := time.Since(began)
 		runtime.ReadMemStats(&after)
 		if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > 8*wire.MaxBlockBytes {

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -10,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/engine/rotation"
 	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
@@ -25,6 +25,7 @@ import (
 //   - no node holds a certificate for anything else.
 type auditor struct {
 	*world
+	order    rotation.Order
 	heights  map[format.Height]*signatures
 	decided  format.Height // the highest for which a quorum has signed
 	frontier wire.Turn     // the furthest in which an honest validator has signed
@@ -59,7 +60,11 @@ func nameOf(id signer.Block) string {
 }
 
 func newAuditor(w *world) *auditor {
-	return &auditor{world: w, heights: map[format.Height]*signatures{}, frontier: wire.Turn{Height: 1}}
+	var powers []int64
+	for _, v := range w.genesis.Validators {
+		powers = append(powers, v.Power)
+	}
+	return &auditor{world: w, order: rotation.New(powers), heights: map[format.Height]*signatures{}, frontier: wire.Turn{Height: 1}}
 }
 
 func (a *auditor) at(height format.Height) *signatures {
@@ -106,18 +111,39 @@ func (a *auditor) couldBeQuorum(votes []wire.Vote) bool {
 	return a.power(func(n *node) bool { return n.adversary != nil || hasVoted(votes, int(n.peer)) }) >= a.quorum()
 }
 
-// proposer returns whose turn it is. The adversaries must know that further ahead
-// than an engine will say, so this repeats the engine's order.
+// proposer returns whose turn it is, or nil if no certificate can yet say.
 func (a *auditor) proposer(turn wire.Turn) *node {
-	angle := uint64(turn.Height)*0x61c8864680b583eb + uint64(turn.Round)*0x6a09e667f3bcc909
-	point, _ := bits.Mul64(angle, uint64(a.genesis.TotalPower()))
-	for _, n := range a.validators() {
-		if point < uint64(n.power) {
-			return n
+	below := a.certified(turn.Height - 1)
+	if below == nil && turn.Height > 2 {
+		if below = a.certified(turn.Height - 2); below == nil {
+			return nil
 		}
-		point -= uint64(n.power)
 	}
-	panic("a point beyond the total power")
+	return a.nodes[a.order.Proposer(a.order.Benched(below, turn.Height), turn.Height, turn.Round)]
+}
+
+// certified returns the manifest for which a height can have a certificate, or nil.
+func (a *auditor) certified(height format.Height) *format.Manifest {
+	signed := a.at(height)
+	if signed.certifiable == nil || signed.block(signed.certifiable.Block) == nil {
+		return nil
+	}
+	return must.Get(format.ParseManifest(signed.block(signed.certifiable.Block).manifest()))
+}
+
+// checkBench sees that a decided block blames only proposers whose rounds had ended.
+func (a *auditor) checkBench(height format.Height, b *block) {
+	bench := must.Get(format.ParseManifest(b.manifest())).Bench
+	built := signer.Position{Height: height, Round: bench.Round, Step: signer.Prevote}
+	if !a.couldBeQuorum(a.votes(built, b.id)) {
+		a.fail("bench: height %d claims to be built in round %d, where it had no polka", height, bench.Round)
+	}
+	if !bench.Equal(a.order.Next(a.certified(height-1), bench.Round)) {
+		a.fail("bench: that of height %d does not follow from the one below: %+v", height, bench)
+	}
+	if len(bench.Benched) > 0 {
+		a.count("heights with a proposer on the bench")
+	}
 }
 
 func turnOf(s signer.Statement) wire.Turn { return wire.Turn{Height: s.Height, Round: s.Round} }
@@ -210,6 +236,7 @@ func (a *auditor) decide(s signer.Statement) {
 	if a.proposer(turnOf(s)).adversary != nil {
 		a.count("heights decided in an adversary's round")
 	}
+	a.checkBench(s.Height, b)
 	if a.bare && isFlawed(b.manifest()) {
 		a.fail("validity: height %d is decided for a manifest that every honest validator refuses", s.Height)
 	} else if !a.bare {

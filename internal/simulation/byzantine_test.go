@@ -73,7 +73,7 @@ func (b *byzantine) redraw(aim aim) {
 		return
 	}
 	b.tactics = tactics{
-		offers:  some(b.dice, b.offerNothing, b.offerNew, b.offerNew, b.offerFlawed, b.offerAgain, b.offerValid),
+		offers:  some(b.dice, b.offerNothing, b.offerNew, b.offerNew, b.offerFlawed, b.offerMisdated, b.offerAgain, b.offerValid),
 		replies: some(b.dice, b.replyNever, b.replyEmpty, b.replyNext, b.replyNewest, b.replyAnything),
 		hasty:   b.oneIn(4), fickle: b.oneIn(3), tardy: b.oneIn(3), noisy: b.oneIn(3),
 		skew: pick(b.dice, 0, 0, 0, -time.Hour, time.Hour),
@@ -201,7 +201,7 @@ func (b *byzantine) voteTwice(at signer.Position) []signer.Block {
 // propose takes a turn if it is a member's. Each validator gets one of two offers, both, or a pass.
 func (b *byzantine) propose(turn wire.Turn) {
 	member := b.auditor.proposer(turn)
-	if b.offers == nil || member.adversary == nil || b.proposed[turn] {
+	if b.offers == nil || member == nil || member.adversary == nil || b.proposed[turn] {
 		return
 	}
 	b.proposed[turn] = true
@@ -229,9 +229,15 @@ func (b *byzantine) propose(turn wire.Turn) {
 
 func (b *byzantine) offerNothing(wire.Turn) *wire.Proposal { return nil }
 
-func (b *byzantine) offerNew(turn wire.Turn) *wire.Proposal { return b.build(turn.Height, false) }
+func (b *byzantine) offerNew(turn wire.Turn) *wire.Proposal { return b.build(turn, false) }
 
-func (b *byzantine) offerFlawed(turn wire.Turn) *wire.Proposal { return b.build(turn.Height, true) }
+func (b *byzantine) offerFlawed(turn wire.Turn) *wire.Proposal { return b.build(turn, true) }
+
+// offerMisdated claims another round, to bench those who have not failed or to spare those who have.
+func (b *byzantine) offerMisdated(turn wire.Turn) *wire.Proposal {
+	turn.Round = b.IntN(turn.Round + 3)
+	return b.build(turn, false)
+}
 
 // offerAgain proposes an earlier block as if it were new.
 func (b *byzantine) offerAgain(turn wire.Turn) *wire.Proposal {
@@ -298,7 +304,8 @@ func (b *byzantine) certificates(height format.Height) [][]byte {
 
 // build returns an unsigned proposal of a new block, or nil. Among whole nodes the
 // members cannot invent a manifest, and put a known one into another block.
-func (b *byzantine) build(height format.Height, flawed bool) *wire.Proposal {
+func (b *byzantine) build(turn wire.Turn, flawed bool) *wire.Proposal {
+	height := turn.Height
 	params := *types.DefaultConsensusParams()
 	params.Block.MaxBytes = wire.MaxBlockBytes
 	validators, lastCommit := b.comet.Validators, new(types.Commit)
@@ -323,8 +330,10 @@ func (b *byzantine) build(height format.Height, flawed bool) *wire.Proposal {
 	} else {
 		return nil
 	}
+	m := must.Get(format.ParseManifest(manifest))
+	m.Bench = b.auditor.order.Next(b.auditor.certified(height-1), turn.Round)
 	author := pick(b.dice, validators.Validators...).Address
-	block := must.Get(state.MakeBlock(int64(height), types.Txs{manifest}, lastCommit, nil, author))
+	block := must.Get(state.MakeBlock(int64(height), types.Txs{m.Encode()}, lastCommit, nil, author))
 	content := must.Get(must.Get(block.ToProto()).Marshal())
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: types.NewPartSetFromData(content, types.BlockPartSizeBytes).Header()}
 	return &wire.Proposal{Statement: signer.Statement{Block: wire.FromBlockID(id), ValidRound: -1}, Content: content}

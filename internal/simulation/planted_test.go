@@ -82,6 +82,8 @@ var consensusPlants = []plant{
 		swap("internal/durable/register.go", "return r.files[i].SyncData()", "if BUG { return nil }; ${0}")},
 	{"a later vote that does not stand in for an earlier one", "progress",
 		swap("internal/engine/progress.go", "last := v.furthest()", "${0}; if BUG { last = v.latest(step); return last.Height != 0 && last.Round == round }")},
+	{"a manifest whose round is not checked", "bench",
+		swap("internal/engine/proposers.go", "bench.Round != round.Number", "${0} && !BUG")},
 	{"a lock that a restart forgets", "agreement",
 		swap("internal/signer/record.go", "want.Block = r.Lock.Block", "if !BUG { ${0} }")},
 }
