@@ -33,12 +33,12 @@ Only the last was built. [`rotation`](../internal/engine/rotation/rotation.go) i
 
 | Five are | Bench | Rounds a height | Mean height | p90 | p99 | Longest |
 |---|---|---|---|---|---|---|
-| dead | no | 1.43 | 155 ms | 200 | 360 | 360 |
-| dead | yes | 1.04 | 123 | 120 | 200 | 360 |
-| silent | no | 1.43 | 299 | 500 | 1,260 | 5,760 |
-| silent | yes | 1.04 | 165 | 120 | 1,600 | 5,760 |
+| dead | no | 1.43 | 154 ms | 200 | 360 | 360 |
+| dead | yes | 1.04 | 124 | 120 | 280 | 360 |
+| silent | no | 1.43 | 339 | 574 | 2,068 | 2,068 |
+| silent | yes | 1.04 | 144 | 120 | 1,188 | 2,068 |
 
-These had fixed waits, of 1.4 s for a proposal. The bench makes a silent turn rare, and no shorter.
+The bench makes a silent turn rare, and no shorter.
 
 Failed rounds a height by the rule alone, with a third dead at random. A turn is as many heights as there are validators.
 
@@ -71,6 +71,6 @@ A proposal for a round that has not begun waits in the inbox, and moves nobody t
 ## What is left
 
 - **A block that wins a polka and is decided a round later blames nobody.** A traitor that arranges this at each turn is never benched, and costs
-  one more round each time: 0.36 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.
+  one more round each time: up to 0.69 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.
 - A round that fails for another reason, such as a hung application, benches its proposer too.
 - Nothing ends a term early. After a long outage a validator waits up to 64 turns, which among 100 validators is 6,400 heights.
