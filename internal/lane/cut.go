@@ -8,12 +8,12 @@ import (
 	"tidewater.example/megablock/format"
 )
 
-// doubtedPart is the part of a cut that the lanes in doubt share for their backlog,
-// and that tainted lanes share for everything: an eighth.
-const doubtedPart = 8
+// suspectPart is the part of a cut that doubted and restricted lanes share: an eighth.
+const suspectPart = 8
 
-// pieces sorts a lane's valid, unordered batches that pass a test into chains,
-// each oldest first. It leaves out those that would make more than maxRuns.
+// pieces sorts a lane's valid, unordered batches that pass a test into chains, each
+// oldest first. Of more than maxRuns chains it returns the oldest, and the one that grew
+// last, so that neither stray batches nor new ones can keep the others waiting.
 func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
 	var batches []*held
 	for _, h := range p.lanes[lane].unordered {
@@ -21,17 +21,31 @@ func (p *pool) pieces(lane int, test func(*held) bool) [][]*held {
 			batches = append(batches, h)
 		}
 	}
+	if len(batches) == 0 {
+		return nil
+	}
+	latest := batches[len(batches)-1]
 	slices.SortStableFunc(batches, func(a, b *held) int { return cmp.Compare(a.Seq, b.Seq) })
 	var chains [][]*held
+	var growing int                    // the chain with the latest batch
+	byTip := make(map[format.Hash]int) // the chains
 	for _, h := range batches {
-		i := slices.IndexFunc(chains, func(chain []*held) bool { return chain[len(chain)-1].Digest == h.Prev })
-		if i >= 0 {
-			chains[i] = append(chains[i], h)
-		} else if len(chains) < maxRuns {
-			chains = append(chains, []*held{h})
+		i, continues := byTip[h.Prev]
+		if !continues {
+			i = len(chains)
+			chains = append(chains, nil)
+		}
+		chains[i] = append(chains[i], h)
+		delete(byTip, h.Prev)
+		byTip[h.Digest] = i
+		if h == latest {
+			growing = i
 		}
 	}
-	return chains
+	if growing >= maxRuns {
+		chains[maxRuns-1] = chains[growing]
+	}
+	return chains[:min(len(chains), maxRuns)]
 }
 
 // cut returns what to propose in a round.
@@ -44,56 +58,51 @@ func (p *pool) cut(round int, below []*format.Batch, reports *reports, now time.
 	for _, b := range below {
 		taken[b.Digest] = true
 	}
-	doubted, common := reports.assess(p, now)
+	doubted, scarce := reports.assess(p, now)
 	var offers [][][]*held
 	for lane := range p.lanes {
 		offers = append(offers, p.pieces(lane, func(h *held) bool {
-			return !taken[h.Digest] && (!doubted[lane] || common[h]) && (round < 2 || now.Sub(h.arrived) >= spread)
+			return !taken[h.Digest] && !scarce(h) && (round < 2 || now.Sub(h.arrived) >= spread)
 		}))
 	}
 	weight := p.limits.cut >> min(max(round-1, 0), 4)
-	// A lane that has withheld may release seconds of batches at once, which some voters
-	// must fetch and its clients have long since sent elsewhere. If most lanes are in
-	// doubt, the cause is overload or a lying proposer. An honest lane can be framed, and
-	// where there is room must get more than a usual one, or its backlog would only grow.
-	if lanes, minority := reports.count(doubted); minority && lanes > 0 {
-		usual, all := weighUndoubted(offers, doubted)
-		allowed := p.limits.cut/doubtedPart/lanes + min(usual, max(weight-all, 0)/lanes)
-		for lane := range offers {
-			if doubted[lane] {
-				offers[lane] = trim(offers[lane], allowed)
-			}
+	// If most lanes are doubted, the cause is overload or a lying proposer.
+	heeded := reports.isMinority(doubted)
+	var suspects []int
+	for lane := range p.lanes {
+		if p.lanes[lane].restricted || heeded && doubted[lane] {
+			suspects = append(suspects, lane)
 		}
 	}
-	p.trimTainted(offers, weight/doubtedPart)
+	ration(offers, suspects, weight)
 	return fairCut(offers, weight)
 }
 
-// trimTainted makes the lanes whose owners are known to be faulty share a weight.
-func (p *pool) trimTainted(offers [][][]*held, weight int) {
-	var tainted []int
-	for lane := range p.lanes {
-		if p.lanes[lane].tainted {
-			tainted = append(tainted, lane)
-		}
+// ration trims what suspect lanes offer to a cut of the given weight. One that has withheld
+// may release seconds of batches at once, which some voters must fetch and its clients have
+// long since sent elsewhere. But an honest lane can be doubted too, and its backlog must
+// shrink. So if the cut has room, each gets what the median lane offers, beside its part.
+func ration(offers [][][]*held, suspects []int, weight int) {
+	if len(suspects) == 0 {
+		return
 	}
-	for _, lane := range tainted {
-		offers[lane] = trim(offers[lane], weight/len(tainted))
-	}
-}
-
-// weighUndoubted returns the median and the sum of what the lanes not in doubt offer.
-// There must be one.
-func weighUndoubted(offers [][][]*held, doubted []bool) (median, sum int) {
-	var weights []int
+	var others []int
+	room := weight
 	for lane, chains := range offers {
-		if !doubted[lane] {
-			weight := weighHeld(slices.Concat(chains...))
-			weights, sum = append(weights, weight), sum+weight
+		if !slices.Contains(suspects, lane) {
+			offered := weighHeld(slices.Concat(chains...))
+			others = append(others, offered)
+			room -= offered
 		}
 	}
-	slices.Sort(weights)
-	return weights[len(weights)/2], sum
+	allowed := weight / suspectPart / len(suspects)
+	if len(others) > 0 && room > 0 {
+		slices.Sort(others)
+		allowed += min(others[len(others)/2], room/len(suspects))
+	}
+	for _, lane := range suspects {
+		offers[lane] = trim(offers[lane], allowed)
+	}
 }
 
 // trim returns the front of the chains that has the given weight, or one batch more.

@@ -18,14 +18,15 @@ var ErrInvalid = errors.New("invalid data")
 // Batches returns the batches of a cut in order, once every signature in them is
 // verified, they are synced to disk, and the log will keep them for the next
 // height. It fetches what is missing, from the proposer first, for as long as
-// ctx allows.
+// ctx allows, and the nearer the deadline the sooner it asks others too.
 func (l *Lanes) Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
 	w, err := l.newWalk(cut)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.fetch(ctx, w, proposer); err != nil {
-		l.complain(w)
+	err = l.fetch(ctx, w, proposer)
+	l.complain(w)
+	if err != nil {
 		return nil, err
 	}
 	batches := l.adopt(w)

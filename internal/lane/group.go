@@ -40,7 +40,7 @@ func (p *pool) unwant(batches []*held) {
 // are due it returns when some will be, or the zero time.
 //
 // Lanes take turns, so that one with a large backlog delays only itself. A
-// tainted lane's batches go alone, so that it cannot spoil the others' group.
+// restricted lane's batches go alone, so that it cannot spoil the others' group.
 func (p *pool) nextGroup(now time.Time) (group []*held, due time.Time) {
 	txs := 0
 	claim := func(h *held) {
@@ -64,31 +64,30 @@ func (p *pool) nextGroup(now time.Time) (group []*held, due time.Time) {
 	for idle := 0; idle < len(p.lanes) && txs < limit; {
 		lane := &p.lanes[p.turn]
 		p.turn = (p.turn + 1) % len(p.lanes)
-		if idle++; len(lane.backlog) == 0 || lane.tainted && len(group) > 0 {
+		if idle++; len(lane.backlog) == 0 || lane.restricted && len(group) > 0 {
 			continue
 		}
 		h := shift(&lane.backlog)
 		idle, p.backlogTxs = 0, p.backlogTxs-len(h.Txs)
-		if claim(h); lane.tainted && len(group) > 0 {
+		if claim(h); lane.restricted && len(group) > 0 {
 			break
 		}
 	}
 	return group, time.Time{}
 }
 
-// judge records a batch's status. An invalid batch stays in its lane until it
-// is stale, and uses up the credit with which its owner could send more.
-func (p *pool) judge(h *held, ok bool) {
+// judge records a batch's status, and reports whether its lane's owner has sent an
+// invalid one. That stays in its lane until it is stale, and uses up the credit with
+// which its owner could send more.
+func (p *pool) judge(h *held, ok bool) (offence bool) {
 	switch {
 	case h.status == valid: // it was ordered meanwhile
 	case ok:
 		h.status = valid
 	default:
 		h.status = invalid
-		// Anyone can forge a batch and name it in a cut. Only one that came down
-		// the lane says anything of the owner.
-		if h.unordered {
-			p.lanes[h.Lane].tainted = true
-		}
 	}
+	// Anyone can forge a batch and name it in a cut. Only one that came down
+	// the lane says anything of the owner.
+	return h.status == invalid && h.unordered
 }

@@ -30,11 +30,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -61,8 +61,6 @@ const (
 	// maxWorkers bounds the goroutines that verify batches. Each manages 100,000
 	// signatures a second.
 	maxWorkers = 6
-	// shunLife is how long a peer that let us down is passed over.
-	shunLife = 30 * time.Second
 )
 
 // Config is what [Lanes] works with.
@@ -70,6 +68,7 @@ type Config struct {
 	Genesis *genesis.Genesis
 	Network mesh.Network
 	Log     *batchlog.Log
+	Blame   *blame.Record // nil gives the lanes one of their own
 	// Height is the last height that this node has ordered.
 	Height format.Height
 
@@ -88,11 +87,10 @@ type Lanes struct {
 	genesisHash format.Hash
 	network     mesh.Network
 	log         *batchlog.Log
+	blame       *blame.Record
 	self        int
 	limits      limits
 	workers     int
-	logger      *slog.Logger
-	warnings    rate.Sometimes
 	metrics     *metrics
 
 	proven    *proven
@@ -107,7 +105,7 @@ type Lanes struct {
 	intake      *intake
 	transcripts []batchlog.Entry          // by validator, the last that it published
 	logged      batchlog.Entry            // the last transcript that was put in the log
-	shunned     []time.Time               // by validator, until when
+	usualReply  time.Duration             // how long a fetch that brings data takes, on a moving average
 	claimed     map[format.Hash]time.Time // what some fetch has asked for, and when
 	changed     wait.Change               // fired when data arrives or is judged
 }
@@ -123,11 +121,10 @@ func New(config Config) *Lanes {
 		genesisHash: g.Hash(),
 		network:     config.Network,
 		log:         config.Log,
+		blame:       cmp.Or(config.Blame, blame.New(g, config.Logger, nil)),
 		self:        int(config.Network.Self()),
 		limits:      limits,
 		workers:     workers,
-		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		warnings:    rate.Sometimes{Interval: 10 * time.Second},
 		metrics:     newMetrics(config.Metrics),
 		proven:      new(proven),
 		admitters:   make(chan *checker, (workers+1)/2),
@@ -137,7 +134,7 @@ func New(config Config) *Lanes {
 		reports:     newReports(g),
 		intake:      newIntake(limits),
 		transcripts: make([]batchlog.Entry, n),
-		shunned:     make([]time.Time, n),
+		usualReply:  maxHedge / 4,
 		claimed:     make(map[format.Hash]time.Time),
 	}
 	for range cap(l.admitters) {
@@ -209,7 +206,11 @@ func (l *Lanes) Ordered(height format.Height, batches []*format.Batch) {
 		}
 		l.intake.weighed(weighHeld(ordered))
 		for _, peer := range l.intake.order(height, batches, l.own(ordered), l.own(stale)) {
-			l.shunned[peer] = now.Add(shunLife)
+			l.blame.Charge(peer, blame.LostHandOff)
+		}
+		// The term for a missing batch starts afresh once the lane delivers again.
+		for _, lane := range l.reports.delivered(ordered) {
+			l.blame.Charge(lane, blame.MissingBatch)
 		}
 		for _, h := range l.pool.lanes[l.self].unordered {
 			if height >= h.sent+l.limits.patience {
@@ -269,6 +270,17 @@ func (l *Lanes) receiveReport(from mesh.Peer, message []byte) {
 	}
 }
 
+// review brings the pool in line with the record of blame, and returns by lane
+// whether that calls for a report. The caller holds l.mu.
+func (l *Lanes) review() (reported []bool) {
+	for lane := range l.pool.lanes {
+		cost := l.blame.Cost(lane)
+		l.pool.lanes[lane].restricted = cost.Has(blame.Restricted)
+		reported = append(reported, cost.Has(blame.Reported))
+	}
+	return reported
+}
+
 // chores syncs the log, so that a vote finds little left to sync, sends our
 // report, and brings peers that were away up to date with our lane.
 func (l *Lanes) chores(ctx context.Context) error {
@@ -288,7 +300,7 @@ func (l *Lanes) chores(ctx context.Context) error {
 
 		now := time.Now()
 		l.mu.Lock()
-		r := l.reports.compose(l.pool, now)
+		r := l.reports.compose(l.pool, l.review())
 		l.reports.note(l.self, r, now)
 		l.mu.Unlock()
 		if err := l.log.Sync(); err != nil {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
@@ -170,6 +171,10 @@ func (n *network) await(what string, i int, condition func(*Lanes) bool) {
 	})
 }
 
+func (l *Lanes) blames(validator int, offence blame.Offence) bool {
+	return slices.ContainsFunc(l.blame.List(), func(e blame.Entry) bool { return e.Validator == validator && e.Offence == offence })
+}
+
 func value(c prometheus.Counter) int {
 	var metric dto.Metric
 	_ = c.Write(&metric)
@@ -297,7 +302,7 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 			b := newChain(3, 1, append(n.newTxs(20), bad(n)))[0]
 			good := n.submit(1, n.newTxs(20))
 			n.nodes[0].receiveBatch(3, b.Bytes)
-			n.await("the lane to be tainted", 0, func(l *Lanes) bool { return l.pool.lanes[3].tainted })
+			n.await("the lane to be restricted", 0, func(l *Lanes) bool { return l.pool.lanes[3].restricted })
 
 			// Validator 2 has to fetch it, and so cannot blame the lane's owner.
 			for _, i := range []int{2, 0} {
@@ -305,7 +310,9 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 					t.Errorf("validator %d: %v", i, err)
 				}
 			}
-			n.await("no blame", 2, func(l *Lanes) bool { return !l.pool.lanes[3].tainted })
+			if n.nodes[2].blames(3, blame.InvalidBatch) {
+				t.Error("the owner is blamed for a batch that it did not send")
+			}
 			// Nor does it get into the log as a transcript.
 			n.nodes[2].receiveTranscript(0, b.Bytes)
 			if _, err := n.nodes[2].Transcript(t.Context(), b.Digest, 0); !errors.Is(err, ErrInvalid) {
@@ -318,7 +325,7 @@ func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 	}
 }
 
-// An honest validator that took one of these would have its lane tainted everywhere.
+// An honest validator that took one of these would have its lane restricted everywhere.
 func TestPeersCannotPutInvalidTransactionsInALane(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 1, 0)
@@ -546,6 +553,6 @@ func TestGatewayHandsOffAndTakesBack(t *testing.T) {
 		l := n.nodes[0]
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return len(l.intake.inFlight)+len(l.intake.handed)+l.intake.handedWeight+l.intake.waiting == 0 && !l.shunned[2].IsZero()
+		return len(l.intake.inFlight)+len(l.intake.handed)+l.intake.handedWeight+l.intake.waiting == 0 && l.blames(2, blame.LostHandOff)
 	})
 }

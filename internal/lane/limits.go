@@ -32,8 +32,6 @@ const (
 	// stuckAfter is how many cuts may pass a batch by before it stops counting
 	// against the credit of other lanes. Two may have been made before it came.
 	stuckAfter = 4
-	// suspectAfter is how old a stuck batch must be to put its lane in doubt.
-	suspectAfter = time.Second
 	// spread is about how long a batch takes to reach and be verified by everyone.
 	spread = 200 * time.Millisecond
 

@@ -46,11 +46,11 @@ type laneState struct {
 	// unordered came from the lane's owner, and are in order of arrival. They need
 	// not form one chain: a cut takes whatever pieces there are, so that no gap,
 	// restart or fork can block what follows it.
-	unordered []*held
-	weight    int
-	stuck     int     // the weight of those that cut after cut has passed by
-	backlog   []*held // those that may still be unchecked
-	tainted   bool    // the owner has sent an invalid batch
+	unordered  []*held
+	weight     int
+	stuck      int     // the weight of those that cut after cut has passed by
+	backlog    []*held // those that may still be unchecked
+	restricted bool    // its owner pays [blame.Restricted]
 }
 
 // A pool is the batches in memory. It does no I/O, takes no lock and reads no clock.
@@ -103,10 +103,14 @@ func (p *pool) hasRoom(lane int) bool {
 
 // isNew reports whether a batch is neither in its lane nor lately ordered.
 func (p *pool) isNew(digest format.Hash) bool {
+	h := p.all[digest]
+	return !p.wasOrdered(digest) && (h == nil || !h.unordered)
+}
+
+func (p *pool) wasOrdered(digest format.Hash) bool {
 	_, newer := p.ordered[0][digest]
 	_, older := p.ordered[1][digest]
-	h := p.all[digest]
-	return !newer && !older && (h == nil || !h.unordered)
+	return newer || older
 }
 
 // extend puts a new batch in its lane.
@@ -181,13 +185,20 @@ func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, st
 	return ordered, stale
 }
 
-// newestBefore returns the digest of the lane's last batch that is numbered
-// below seq, or zero. A fetch of the batches after it can stop there.
-func (p *pool) newestBefore(lane int, seq uint64) format.Hash {
-	for _, h := range slices.Backward(p.lanes[lane].unordered) {
-		if h.Seq < seq {
-			return h.Digest
+// stopBefore returns the digest at which a fetch of a lane's batches, back from number
+// seq, can stop: that of the last one held. It is zero if there is a gap below that
+// one, since each gap would cost another round trip.
+func (p *pool) stopBefore(lane int, seq uint64) format.Hash {
+	for _, last := range slices.Backward(p.lanes[lane].unordered) {
+		if last.Seq >= seq {
+			continue
 		}
+		for h := last; h != nil; h = p.all[h.Prev] {
+			if h.Seq == 1 || p.wasOrdered(h.Prev) {
+				return last.Digest
+			}
+		}
+		break
 	}
 	return format.Hash{}
 }
@@ -200,19 +211,12 @@ func shift[T any](queue *[]*T) *T {
 }
 
 // others returns the weight that counts against a lane's credit. It leaves out what
-// is stuck or tainted, or faulty lanes would use up the honest ones' room.
+// is stuck or restricted, or faulty lanes would use up the honest ones' room.
 func (p *pool) others(lane int) (weight int) {
 	for i := range p.lanes {
-		if other := &p.lanes[i]; i != lane && !other.tainted {
+		if other := &p.lanes[i]; i != lane && !other.restricted {
 			weight += other.weight - other.stuck
 		}
 	}
 	return weight
-}
-
-// passedOver reports whether cuts have long left out a batch of the lane. Most
-// likely the other proposers lack it.
-func (p *pool) passedOver(lane int, now time.Time) bool {
-	l := &p.lanes[lane]
-	return l.stuck > 0 && now.Sub(l.unordered[0].arrived) >= suspectAfter
 }

@@ -165,18 +165,17 @@ func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
 	}
 }
 
-func TestDoubtedLaneIsCutWhereAQuorumHoldsIt(t *testing.T) {
+// complaintOf returns the report of a validator that complains of lane 3 of 4.
+func complaintOf(p *pool, rs *reports) report { return rs.compose(p, []bool{3: true}) }
+
+func TestBatchIsLeftOutWhileOverAThirdReportsLackingIt(t *testing.T) {
 	p, rs := testPool(4)
 	chain := newChain(3, 5, newTxs(1))
 	p.addValid(chain...)
-	tell := func(from int, complains bool, batches []*format.Batch) {
+	tell := func(from int, batches []*format.Batch) {
 		theirs, reports := testPool(4)
 		theirs.addValid(batches...)
-		reports.note(1, report{complaints: []int{3}}, epoch)
-		if complains {
-			reports.fetched[3] = epoch
-		}
-		r, err := parseReport(reports.compose(theirs, epoch).encode(), 4)
+		r, err := parseReport(complaintOf(theirs, reports).encode(), 4)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -188,39 +187,79 @@ func TestDoubtedLaneIsCutWhereAQuorumHoldsIt(t *testing.T) {
 			t.Errorf("%s: cut %d batches, want %d", when, got, want)
 		}
 	}
-	tell(0, false, chain)
-	tell(1, true, []*format.Batch{chain[0], chain[1], chain[3]})
+	tell(1, []*format.Batch{chain[0], chain[1], chain[3]})
 	expect("a quarter complains", epoch, 5)
-	tell(2, true, nil)
-	expect("half complain", epoch, 0)
+	if r := rs.compose(p, make([]bool, 4)); !r.isEmpty() {
+		t.Errorf("another's complaint makes it report %v", r)
+	}
+	tell(2, nil)
+	expect("half complain, and one of them holds some", epoch, 3)
+	tell(3, nil)
+	expect("half lack everything", epoch, 0)
 	rs.latest[1].spans = bytes.Repeat(rs.latest[1].spans, 2)
 	expect("one repeats its spans", epoch, 0)
-	tell(2, true, chain[:4])
-	expect("three hold some", epoch, 3)
+	rs.note(0, report{spans: rs.latest[1].spans}, epoch)
+	expect("one that does not complain sends spans", epoch, 0)
+	tell(2, chain[:4])
+	expect("two hold some", epoch, 3)
 	expect("the reports are old", epoch.Add(reportLife), 5)
 }
 
-// Once a lane is doubted nobody fetches it, and so nobody has that cause to complain.
-func TestLaneThatCutsPassOverStaysInDoubtAndIsCutSparingly(t *testing.T) {
+// Once a lane is left out nobody fetches it, and so nobody has a new cause to complain.
+func TestComplaintLastsUntilTheLaneDeliversAgain(t *testing.T) {
 	p, rs := testPool(4)
-	p.addValid(newChain(3, 50, newTxs(1))...)
-	p.addValid(newChain(2, 1, newTxs(1))...)
-	p.limits.cut = 5 * doubtedPart * p.lanes[3].unordered[0].weight
-	p.order(stuckAfter, []*format.Batch{p.lanes[2].unordered[0].Batch})
+	chain := newChain(3, 2, newTxs(1))
+	p.extend(chain[0], epoch)
+	rs.missed[3] = epoch.Add(time.Second)
+	p.extend(chain[1], epoch.Add(time.Hour))
+	for i, want := range [][]int{{3}, nil} {
+		ordered, _ := p.order(p.height+1, chain[i:i+1])
+		rs.delivered(ordered)
+		if got := rs.compose(p, make([]bool, 4)).complaints; !slices.Equal(got, want) {
+			t.Errorf("after batch %d it complains of %v", i, got)
+		}
+	}
+}
+
+func TestDoubtedLaneIsCutSparinglyUnlessMostAreDoubted(t *testing.T) {
+	p, rs := testPool(4)
+	p.addValid(newChain(3, 15, newTxs(1))...)
 	p.addValid(newChain(2, 20, newTxs(1))...)
-	if got := rs.compose(p, epoch); !got.isEmpty() {
-		t.Errorf("a node that has merely caught up reports %v", got)
+	p.limits.cut = 5 * suspectPart * p.lanes[3].unordered[0].weight
+	for _, c := range []struct {
+		reported []bool
+		want     int
+	}{{[]bool{3: true}, 20 + 5}, {[]bool{2: true, 3: true}, 20 + 15}} {
+		for from := range 3 {
+			rs.note(from, rs.compose(p, c.reported), epoch)
+		}
+		if got := len(p.named(p.cut(0, nil, rs, epoch))); got != c.want {
+			t.Errorf("with complaints of %v it cut %d batches", c.reported, got)
+		}
 	}
-	now := epoch.Add(suspectAfter)
-	r := rs.compose(p, now)
-	if got := len(p.named(p.cut(0, nil, rs, now))); got != 20 || !slices.Equal(r.complaints, []int{3}) {
-		t.Errorf("cut %d batches, and complained of %v", got, r.complaints)
+}
+
+// A validator that has stopped misbehaving leaves batches behind that only some peers hold.
+func TestStrayBatchesDoNotHoldUpALane(t *testing.T) {
+	p, rs := testPool(4)
+	theirs, _ := testPool(4)
+	for range 2 * maxRuns {
+		p.addValid(newChain(3, 1, newTxs(1))...)
+		theirs.addValid(newChain(3, 1, newTxs(1))...)
 	}
-	for from := range 3 {
-		rs.note(from, r, now)
+	live := newChain(3, 5, newTxs(1))
+	p.addValid(live...)
+	theirs.addValid(live...)
+	cutsLive := func() bool {
+		return slices.Contains(p.cut(0, nil, rs, epoch), format.Run{Lane: 3, Tip: live[4].Digest, Count: 5})
 	}
-	if got := len(p.named(p.cut(0, nil, rs, now))); got != 20+5 {
-		t.Errorf("cut %d batches once a quorum held them", got)
+	if !cutsLive() {
+		t.Error("they keep its chain out of a cut")
+	}
+	rs.note(1, complaintOf(theirs, rs), epoch)
+	rs.note(2, complaintOf(theirs, rs), epoch)
+	if !cutsLive() {
+		t.Error("they keep its chain out of reports")
 	}
 }
 
@@ -228,17 +267,16 @@ func TestLaneThatCutsPassOverStaysInDoubtAndIsCutSparingly(t *testing.T) {
 func TestFramedLaneCatchesUpHoweverSlowTheHeights(t *testing.T) {
 	const perHeight, heights = 20, 12
 	p, rs := testPool(4)
-	txs, now := newTxs(1), epoch.Add(suspectAfter)
+	txs, now := newTxs(1), epoch
 	framed := newChain(3, (heights+1)*perHeight, txs)
-	p.limits.cut = doubtedPart * weighBatch(framed[0]) * perHeight * 3 / 4
+	p.limits.cut = suspectPart * weighBatch(framed[0]) * perHeight * 3 / 4
 	p.addValid(framed[:perHeight]...)
-	rs.fetched[3] = now
 	for batches := range slices.Chunk(framed[perHeight:], perHeight) {
 		p.addValid(batches...)
 		for lane := range 3 {
 			p.addValid(newChain(lane, perHeight, txs)...)
 		}
-		r := rs.compose(p, now)
+		r := complaintOf(p, rs)
 		for from := range 3 {
 			rs.note(from, r, now)
 		}
@@ -249,13 +287,13 @@ func TestFramedLaneCatchesUpHoweverSlowTheHeights(t *testing.T) {
 	}
 }
 
-func TestTaintedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
+func TestRestrictedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
 	p, rs := testPool(4)
 	txs := newTxs(1)
 	p.addValid(newChain(2, 100, txs)...)
 	honest := p.weight
 	p.addValid(newChain(3, 100, txs)...)
-	p.judge(p.extend(newChain(3, 1, txs)[0], epoch), false)
+	p.lanes[3].restricted = true
 	p.limits.cut = honest * 80 / 100
 	if cut := p.cut(0, nil, rs, epoch); len(cut) != 2 || cut[0].Count != 70 || cut[1].Count != 10 {
 		t.Errorf("cut %v", cut)
@@ -288,14 +326,14 @@ func TestGroups(t *testing.T) {
 		}
 	}
 	late := epoch.Add(p.limits.linger)
-	first := add(0, 1)
+	add(0, 1)
 	expect("a small group lingers", epoch)
 	expect("but not for long", late, 0)
 
-	p.judge(first[0], false)
+	p.lanes[0].restricted = true
 	add(0, 2)
 	add(1, 2)
-	expect("the tainted lane spoils no group", late, 1, 1)
+	expect("the restricted lane spoils no group", late, 1, 1)
 	expect("and goes alone", late, 0)
 	expect("batch by batch", late, 0)
 

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// complaintLife is how long a validator complains of a lane that made it fetch.
-	complaintLife = 15 * time.Second
 	// reportLife is how long a report counts. One that says anything is repeated sooner.
 	reportLife = 2 * time.Second
 	// maxReportBytes is a complaint and maxRuns spans for every lane.
@@ -21,19 +19,20 @@ const (
 	spanBytes      = 10
 )
 
-// A report is what a validator tells the others about the lanes.
+// A report is what a validator tells the others about the lanes that have let it down.
 //
 // A proposer cuts at its own tips, which is a report's trip faster than waiting
 // to hear who holds what, and is wrong only if a lane's owner withholds. So a
-// report is empty, and not sent, until somebody has had to fetch. Then that
-// validator complains of the lane, everyone says what they hold of it, and if
-// over a third of the power complains it is cut only where a quorum holds it.
-// Nobody fetches from then on, so the complaint is kept up by those who hold
-// batches that cuts pass over.
+// report is empty, and not sent, until its sender has had to fetch a batch. Then it
+// complains of that lane, and says what it holds of it. Nobody else need say anything.
+//
+// A lane is doubted while over a third of the power complains of it, and a batch
+// is left out of cuts while over a third complains and does not hold it. So liars
+// alone hold up nothing, and a lane that delivers to everyone loses only a trip.
 type report struct {
 	complaints []int // lanes, ascending
-	// spans say what the sender has synced of lanes that anyone complains of. Each is
-	// 8 bytes of a tip's digest and a count in 2. They are read only by a proposer in doubt.
+	// spans say what the sender has synced of those lanes. Each is 8 bytes of a
+	// tip's digest and a count in 2.
 	spans []byte
 }
 
@@ -69,12 +68,14 @@ type reports struct {
 	genesis *genesis.Genesis
 	latest  []report
 	heard   []time.Time
-	fetched []time.Time // by lane: when it last made us fetch
+	// missed says by lane when we last lacked a batch of it, until it delivers again. A lane
+	// that is left out of cuts causes no more fetches, and that must not pass for mending.
+	missed []time.Time
 }
 
 func newReports(g *genesis.Genesis) *reports {
 	n := len(g.Validators)
-	return &reports{genesis: g, latest: make([]report, n), heard: make([]time.Time, n), fetched: make([]time.Time, n)}
+	return &reports{genesis: g, latest: make([]report, n), heard: make([]time.Time, n), missed: make([]time.Time, n)}
 }
 
 func (rs *reports) note(from int, r report, now time.Time) { rs.latest[from], rs.heard[from] = r, now }
@@ -101,14 +102,25 @@ func (rs *reports) complaining(now time.Time) []int64 {
 	return against
 }
 
-// compose returns this node's report.
-func (rs *reports) compose(p *pool, now time.Time) (r report) {
-	for lane, against := range rs.complaining(now) {
-		if now.Sub(rs.fetched[lane]) < complaintLife || p.passedOver(lane, now) {
-			r.complaints = append(r.complaints, lane)
-		} else if against == 0 {
+// delivered takes batches that came down their lanes and were ordered. It returns
+// the lanes for which one of them is the first since a batch was missed.
+func (rs *reports) delivered(ordered []*held) (lanes []int) {
+	for _, h := range ordered {
+		if missed := rs.missed[h.Lane]; !missed.IsZero() && h.arrived.After(missed) {
+			rs.missed[h.Lane] = time.Time{}
+			lanes = append(lanes, h.Lane)
+		}
+	}
+	return lanes
+}
+
+// compose returns this node's report, given by lane whether its owner pays [blame.Reported].
+func (rs *reports) compose(p *pool, reported []bool) (r report) {
+	for lane := range p.lanes {
+		if !reported[lane] && rs.missed[lane].IsZero() {
 			continue
 		}
+		r.complaints = append(r.complaints, lane)
 		for _, chain := range p.pieces(lane, func(h *held) bool { return h.until > 0 }) {
 			r.spans = append(r.spans, chain[len(chain)-1].Digest[:8]...)
 			r.spans = binary.BigEndian.AppendUint16(r.spans, uint16(len(chain)))
@@ -117,45 +129,46 @@ func (rs *reports) compose(p *pool, now time.Time) (r report) {
 	return r
 }
 
-// assess returns which lanes are in doubt, and which of their batches a quorum holds.
-func (rs *reports) assess(p *pool, now time.Time) (doubted []bool, common map[*held]bool) {
-	quorum := rs.genesis.Quorum()
-	faulty := rs.genesis.TotalPower() - quorum
+// assess returns which lanes are doubted, and a test for the batches that too many lack.
+func (rs *reports) assess(p *pool, now time.Time) (doubted []bool, scarce func(*held) bool) {
+	faulty := rs.genesis.TotalPower() - rs.genesis.Quorum()
+	against := rs.complaining(now)
 	tips := make(map[[8]byte]*held)
-	for lane, against := range rs.complaining(now) {
-		if doubted = append(doubted, against > faulty || p.passedOver(lane, now)); doubted[lane] {
+	doubted = make([]bool, len(against))
+	for lane := range doubted {
+		doubted[lane] = against[lane] > faulty
+		if doubted[lane] {
 			for _, h := range p.lanes[lane].unordered {
 				tips[[8]byte(h.Digest[:])] = h
 			}
 		}
 	}
-	if len(tips) == 0 {
-		return doubted, nil
-	}
-	holding, counted := make(map[*held]int64), make(map[*held]bool)
-	common = make(map[*held]bool)
+	holding := make(map[*held]int64) // of the power that complains
+	counted := make(map[*held]bool)
 	for r, power := range rs.current(now) {
 		clear(counted)
 		for span := range slices.Chunk(r.spans, spanBytes) {
 			h := tips[[8]byte(span)]
+			if h == nil || !slices.Contains(r.complaints, h.Lane) {
+				continue
+			}
 			for n := binary.BigEndian.Uint16(span[8:]); n > 0 && h != nil && h.unordered && !counted[h]; n-- {
 				counted[h] = true
 				holding[h] += power
-				common[h] = holding[h] >= quorum
 				h = p.all[h.Prev]
 			}
 		}
 	}
-	return doubted, common
+	return doubted, func(h *held) bool { return against[h.Lane]-holding[h] > faulty }
 }
 
-// count returns how many lanes are marked, and whether they have under half of the power.
-func (rs *reports) count(marked []bool) (lanes int, minority bool) {
+// isMinority reports whether the lanes that are marked have under half of the power.
+func (rs *reports) isMinority(marked []bool) bool {
 	var power int64
 	for lane, v := range rs.genesis.Validators {
 		if marked[lane] {
-			lanes, power = lanes+1, power+v.Power
+			power += v.Power
 		}
 	}
-	return lanes, 2*power < rs.genesis.TotalPower()
+	return 2*power < rs.genesis.TotalPower()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/codec"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/wait"
@@ -157,12 +158,10 @@ func (l *Lanes) seal(last *format.Batch) *held {
 // nextTaker returns the next validator after turn whose lane has room to spare
 // and has given no trouble, or -1. The caller holds l.mu.
 func (l *Lanes) nextTaker(turn *int) int {
-	now := time.Now()
 	for range l.pool.lanes {
 		*turn = (*turn + 1) % len(l.pool.lanes)
-		lane := &l.pool.lanes[*turn]
-		trouble := lane.tainted || lane.stuck > 0 || now.Before(l.shunned[*turn]) || now.Sub(l.reports.fetched[*turn]) < complaintLife
-		if *turn != l.self && !trouble && lane.weight < l.intake.share()/2 && l.network.Up(mesh.Peer(*turn)) {
+		roomy := l.pool.lanes[*turn].weight < l.intake.share()/2
+		if *turn != l.self && roomy && l.network.Up(mesh.Peer(*turn)) && !l.blame.Cost(*turn).Has(blame.NoHandOffs) {
 			return *turn
 		}
 	}
@@ -223,19 +222,20 @@ func (l *Lanes) passOn(ctx context.Context, txs []*format.Tx, verdicts []error) 
 
 // callValidator returns how many of txs a validator admitted, and the verdict on the rest.
 func (l *Lanes) callValidator(ctx context.Context, txs []*format.Tx) (int, error) {
-	peer, ok := l.anyPeer(false)
+	peer, ok := l.pickPeer(nil)
 	if !ok || len(txs) == 0 {
 		return 0, ErrUnreachable
 	}
-	call, cancel := context.WithTimeout(ctx, passOnTimeout)
-	defer cancel()
-	reply, err := l.network.Call(call, peer, TopicSubmit, encodeTxs(txs))
-	admitted, malformed := codec.Parse(reply, func(r *codec.Reader) int { return r.Int(len(txs), "admitted") })
+	reply, err := l.call(ctx, peer, TopicSubmit, encodeTxs(txs), passOnTimeout)
 	if ctx.Err() != nil {
 		return 0, ctx.Err()
 	}
-	if err != nil || malformed != nil {
-		l.shun(peer)
+	if err != nil {
+		return 0, ErrUnreachable
+	}
+	admitted, err := codec.Parse(reply, func(r *codec.Reader) int { return r.Int(len(txs), "admitted") })
+	if err != nil {
+		l.blame.Charge(int(peer), blame.Forgery, "request", "submit")
 		return 0, ErrUnreachable
 	}
 	return admitted, l.overloaded()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/signature"
 )
 
@@ -125,14 +126,13 @@ func (l *Lanes) verify(ctx context.Context) error {
 		}
 		l.mu.Lock()
 		for _, h := range group {
-			l.pool.judge(h, len(good) == len(group) || slices.Contains(good, h))
+			if l.pool.judge(h, len(good) == len(group) || slices.Contains(good, h)) {
+				l.blame.Charge(h.Lane, blame.InvalidBatch, "batch", h.Digest)
+			}
 		}
 		l.changed.Fire()
 		l.mu.Unlock()
-		if len(good) < len(group) {
-			l.metrics.invalid.Add(float64(len(group) - len(good)))
-			l.warnings.Do(func() { l.logger.Warn("a validator sent or proposed an invalid batch") })
-		}
+		l.metrics.invalid.Add(float64(len(group) - len(good)))
 	}
 }
 

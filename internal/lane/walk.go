@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 )
 
 // A quest is a search for data by digest, which peers can help with.
@@ -106,7 +107,7 @@ func (w *walk) want(t *trail) want {
 	}
 	w.lanes.mu.Lock()
 	defer w.lanes.mu.Unlock()
-	return want{digest: t.Tip, count: t.Count, stop: w.lanes.pool.newestBefore(t.Lane, seq)}
+	return want{digest: t.Tip, count: t.Count, stop: w.lanes.pool.stopBefore(t.Lane, seq)}
 }
 
 // steps yields a finished walk's steps in the cut's order.
@@ -148,7 +149,6 @@ func (l *Lanes) find(digest format.Hash, inLog bool) step {
 // adopt takes a finished walk's batches into the pool. Those from the log were
 // verified or decided before they got there.
 func (l *Lanes) adopt(w *walk) (batches []*held) {
-	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for s := range w.steps {
@@ -156,24 +156,33 @@ func (l *Lanes) adopt(w *walk) (batches []*held) {
 		if h.until = max(h.until, s.until); h.until > 0 {
 			h.status = valid
 		}
-		if s.fetched && !h.unordered {
-			l.reports.fetched[h.Lane] = now
-		}
 		batches = append(batches, h)
 	}
 	l.changed.Fire()
 	return batches
 }
 
-// complain holds an unfinished walk against the lanes that it had to fetch. One
-// that withholds more than a round can fetch would otherwise never be doubted.
+// complain blames the lanes whose batches a walk lacked and still lacks from their
+// owners, whether or not it could fetch them. If that is most lanes, the fault is the
+// proposer's or this node's own.
 func (l *Lanes) complain(w *walk) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	undelivered := func(s step) bool { return s.fetched && l.pool.isNew(s.batch.Digest) }
+	missing := make([]bool, len(l.pool.lanes))
 	for _, t := range w.runs {
-		if t.notInLog || slices.ContainsFunc(t.steps, func(s step) bool { return s.fetched }) {
-			l.reports.fetched[t.Lane] = now
+		if t.Lane != l.self && (t.notInLog || slices.ContainsFunc(t.steps, undelivered)) {
+			missing[t.Lane] = true
+		}
+	}
+	if !l.reports.isMinority(missing) {
+		return
+	}
+	for lane := range missing {
+		if missing[lane] {
+			l.reports.missed[lane] = now
+			l.blame.Charge(lane, blame.MissingBatch)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/signer"
@@ -39,7 +40,8 @@ func (k key) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, err
 }
 
 func (l *life) openEngine(fs disk, logger *slog.Logger) (*engine.Engine, error) {
-	config := engine.Config{Genesis: l.genesis, FS: fs, Dir: engineDir, Network: l.endpoint, Logger: logger}
+	l.blame = blame.New(l.genesis, logger, nil)
+	config := engine.Config{Genesis: l.genesis, FS: fs, Dir: engineDir, Network: l.endpoint, Blame: l.blame, Logger: logger}
 	if l.power > 0 {
 		config.Key, config.SignerDir = l.key, signerDir
 		// A vote may have been saved and never sent. It counts all the same.

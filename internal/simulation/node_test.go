@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/catchup"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine"
@@ -78,6 +79,7 @@ type life struct {
 	endpoint *endpoint
 	engine   *engine.Engine
 	store    *history.Store
+	blame    *blame.Record
 	lanes    *lane.Lanes
 	executor *execute.Executor
 }
@@ -262,9 +264,9 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 	if c, err := l.store.Certificate(last); err == nil {
 		l.engine.Learn(c)
 	}
-	l.lanes = lane.New(lane.Config{Genesis: l.genesis, Network: l.endpoint, Log: log, Height: last, Capacity: laneCapacity, Logger: logger})
+	l.lanes = lane.New(lane.Config{Genesis: l.genesis, Network: l.endpoint, Log: log, Blame: l.blame, Height: last, Capacity: laneCapacity, Logger: logger})
 	catching := catchup.Config{
-		Genesis: l.genesis, Network: l.endpoint, History: l.store, Log: log, Engine: l.engine,
+		Genesis: l.genesis, Network: l.endpoint, Blame: l.blame, History: l.store, Log: log, Engine: l.engine,
 		Applications: apps, Snapshots: l.pruning, Logger: logger,
 	}
 	executing := execute.Config{

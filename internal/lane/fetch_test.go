@@ -1,0 +1,277 @@
+package lane
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/blame"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/wait"
+)
+
+const (
+	roundTrip = 80 * time.Millisecond
+	budget    = 200 * time.Millisecond // a voter's, at that round trip
+	proposer  = 1
+)
+
+// A stage is validator 0's lanes in fake time. The test plays the other validators.
+type stage struct {
+	mesh.Network // nil
+	*Lanes
+	source *Lanes // holds what the honest peers serve
+
+	guard   sync.Mutex
+	manners map[mesh.Peer]manner // the rest are honest
+	asked   []mesh.Peer
+}
+
+type manner int
+
+const (
+	honest manner = iota
+	silent
+	lying
+	emptyHanded
+)
+
+func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stage{manners: map[mesh.Peer]manner{}}
+		open := func() *Lanes {
+			log := must.Get(batchlog.Open(t.TempDir(), batchlog.Options{}))
+			t.Cleanup(func() { _ = log.Close() })
+			return New(Config{Genesis: testGenesis(validators, time.Second), Network: s, Log: log})
+		}
+		s.Lanes = open()
+		s.source = open()
+		var running sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		// One worker, since fake time stands still while another waits for its mutex.
+		running.Go(func() { _ = s.verify(ctx) })
+		running.Go(func() { _ = s.chores(ctx) })
+		running.Go(func() { _ = s.log.Run(ctx) })
+		defer running.Wait()
+		defer cancel()
+		test(t, s)
+	})
+}
+
+func (*stage) Self() mesh.Peer                                                            { return 0 }
+func (*stage) Up(mesh.Peer) bool                                                          { return true }
+func (*stage) Send(mesh.Peer, mesh.Topic, []byte)                                         {}
+func (*stage) Broadcast(mesh.Topic, []byte)                                               {}
+func (*stage) BroadcastSoon(mesh.Topic, []byte)                                           {}
+func (*stage) Handle(mesh.Topic, func(mesh.Peer, []byte))                                 {}
+func (*stage) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
+func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
+	s.guard.Lock()
+	s.asked = append(s.asked, to)
+	manner := s.manners[to]
+	s.guard.Unlock()
+	if manner == silent {
+		<-ctx.Done()
+	}
+	switch {
+	case !wait.Sleep(ctx, roundTrip):
+		return nil, ctx.Err()
+	case manner == lying:
+		return encodeOffers([][]byte{{1}}, 1), nil
+	case manner == emptyHanded:
+		return encodeOffers(nil, 0), nil
+	}
+	return encodeOffers(s.source.collect(must.Get(parseWants(request)))), nil
+}
+
+// withheld returns a new chain that only the other validators hold, and a cut of it.
+func (s *stage) withheld(lane, length int) ([]*format.Batch, format.Cut) {
+	chain := newChain(lane, length, newTxsFor(s.genesisHash, 1))
+	for _, b := range chain {
+		s.source.share(b)
+	}
+	return chain, format.Cut{{Lane: lane, Tip: chain[length-1].Digest, Count: length}}
+}
+
+// vote gets a cut's batches within limit, and returns the time taken and who was asked.
+func (s *stage) vote(t *testing.T, cut format.Cut, limit time.Duration) (time.Duration, []mesh.Peer) {
+	t.Helper()
+	s.asked = nil
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	if _, err := s.Batches(ctx, cut, proposer); err != nil {
+		t.Fatalf("after asking %v: %v", s.asked, err)
+	}
+	return time.Since(began), s.asked
+}
+
+func TestWithheldBatchesCostOneRoundTripHoweverManyGapsTheyLeave(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		chain, cut := s.withheld(3, 9)
+		for i := 1; i < len(chain); i += 2 {
+			s.receiveBatch(3, chain[i].Bytes)
+		}
+		if took, asked := s.vote(t, cut, budget); took != maxGrace+roundTrip || !slices.Equal(asked, []mesh.Peer{proposer}) {
+			t.Errorf("it took %v, and asked %v", took, asked)
+		}
+	})
+}
+
+func TestLostTranscriptComesPastASilentProposerInTime(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		transcript := format.Transcript{{}}
+		s.source.Publish(transcript.Encode())
+		s.manners[proposer] = silent
+		ctx, cancel := context.WithTimeout(t.Context(), budget)
+		defer cancel()
+		if _, err := s.Transcript(ctx, transcript.Digest(), proposer); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestHedgeFollowsTheMeasuredRoundTrip(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		for range 20 {
+			_, cut := s.withheld(3, 1)
+			s.vote(t, cut, time.Minute)
+		}
+		s.manners[proposer] = silent
+		_, cut := s.withheld(3, 1)
+		if took, _ := s.vote(t, cut, time.Minute); (took - maxGrace - 3*roundTrip).Abs() > time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestNobodyWaitsTwiceForAHolderThatFailed(t *testing.T) {
+	for m, offence := range map[manner]blame.Offence{silent: blame.Silence, lying: blame.Forgery} {
+		onStage(t, 7, func(t *testing.T, s *stage) {
+			s.manners[proposer] = m
+			_, cut := s.withheld(3, 1)
+			s.vote(t, cut, budget)
+			_, cut = s.withheld(3, 1)
+			if took, _ := s.vote(t, cut, budget); took != maxGrace+roundTrip || !s.blames(proposer, offence) {
+				t.Errorf("after %v it took %v, and blames %v", offence, took, s.blame.List())
+			}
+		})
+	}
+}
+
+func TestDistrustedPeerIsAskedLastButNotNever(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		s.blame.Charge(6, blame.Forgery)
+		for peer := range mesh.Peer(6) {
+			s.manners[peer] = emptyHanded
+		}
+		_, cut := s.withheld(3, 1)
+		_, asked := s.vote(t, cut, 5*time.Second)
+		if before := asked[:slices.Index(asked, 6)]; len(slices.Compact(slices.Sorted(slices.Values(before)))) != 5 {
+			t.Errorf("it asked %v", asked)
+		}
+	})
+}
+
+func TestDistrustedProposerLosesNoTimeIfItAloneHasTheData(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.blame.Charge(proposer, blame.Silence)
+		s.manners = map[mesh.Peer]manner{2: silent, 3: silent}
+		_, cut := s.withheld(3, 1)
+		if took, _ := s.vote(t, cut, budget); took != maxGrace+roundTrip {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestFollowerTurnsAwayFromAValidatorThatFailsIt(t *testing.T) {
+	for _, m := range []manner{silent, lying} {
+		onStage(t, 2, func(t *testing.T, s *stage) {
+			s.manners[1] = m
+			if _, err := s.callValidator(t.Context(), newTxs(1)); err == nil || !s.blame.Cost(1).Has(blame.AskedLast) {
+				t.Errorf("got %v, and blames %v", err, s.blame.List())
+			}
+		})
+	}
+}
+
+// said returns the lanes of which validator 0 complains, once it has had time to say so.
+func (s *stage) said(after time.Duration) []int {
+	time.Sleep(after + 2*choresPeriod)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reports.latest[0].complaints
+}
+
+func TestProposerCannotPutMostLanesInDoubtAtOnce(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		_, one := s.withheld(2, 1)
+		_, other := s.withheld(3, 1)
+		s.vote(t, slices.Concat(one, other), budget)
+		if said := s.said(0); said != nil {
+			t.Errorf("it complains of %v", said)
+		}
+	})
+}
+
+func TestLaneThatBehavesAgainIsTrustedAfterOneTerm(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		restricted := func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.pool.lanes[3].restricted
+		}
+		_, cut := s.withheld(3, 1)
+		s.vote(t, cut, budget)
+		if said := s.said(time.Minute); !slices.Equal(said, []int{3}) {
+			t.Errorf("while the lane sends nothing, it complains of %v", said)
+		}
+		s.receiveBatch(3, newChain(3, 1, newTxs(1))[0].Bytes) // for another network
+		chain, _ := s.withheld(3, 1)
+		s.receiveBatch(3, chain[0].Bytes)
+		s.Ordered(1, chain)
+		if said := s.said(4 * time.Second); said == nil || !restricted() {
+			t.Errorf("within the term it complains of %v, and restricted is %t", said, restricted())
+		}
+		if said := s.said(time.Second); said != nil || restricted() {
+			t.Errorf("after the term it complains of %v, and restricted is %t", said, restricted())
+		}
+	})
+}
+
+func TestHandOffsAvoidDistrustedValidators(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.blame.Charge(2, blame.LostHandOff)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		turn := 0
+		if takers := []int{s.nextTaker(&turn), s.nextTaker(&turn), s.nextTaker(&turn)}; !slices.Equal(takers, []int{1, 3, 1}) {
+			t.Errorf("it hands off to %v", takers)
+		}
+	})
+}
+
+func TestCreditShrinksWhenOurBatchesWaitLongCutAfterCut(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		txs := newTxs(1)
+		s.mu.Lock()
+		s.intake.limits.cut = weigh(txs[0]) // so that no cut is light
+		full := s.intake.share()
+		s.mu.Unlock()
+		for i, b := range newChain(0, int(floodAfter/longWait)+1, txs) {
+			s.receiveBatch(0, b.Bytes)
+			time.Sleep(longWait)
+			s.Ordered(format.Height(i+1), []*format.Batch{b})
+		}
+		if share := s.intake.share(); share != full*floodPercent/100 {
+			t.Errorf("its share went from %d to %d", full, share)
+		}
+	})
+}
