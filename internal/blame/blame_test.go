@@ -25,7 +25,7 @@ func TestEveryTermRunsFromTheLatestOffenceAndEnds(t *testing.T) {
 			if r.Cost(1) != row.cost || r.Cost(0) != 0 || !slices.Equal(r.List(), []Entry{{1, o, 1}}) {
 				t.Errorf("at the end of its term, %v costs %b, and the record lists %v", o, r.Cost(1), r.List())
 			}
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			if r.Cost(1) != 0 || r.List() != nil {
 				t.Errorf("%v outlasts its term", o)
 			}

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/blame"
@@ -272,6 +274,59 @@ func TestCreditShrinksWhenOurBatchesWaitLongCutAfterCut(t *testing.T) {
 		}
 		if share := s.intake.share(); share != full*floodPercent/100 {
 			t.Errorf("its share went from %d to %d", full, share)
+		}
+	})
+}
+
+func TestBatchIsForgottenSoonUnlessItsOwnerSendsItAgain(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		stray, _ := s.withheld(3, 1)
+		sentAgain, want := s.withheld(3, 1)
+		s.receiveBatch(3, stray[0].Bytes)
+		for i := range format.Height(2) {
+			s.receiveBatch(3, sentAgain[0].Bytes)
+			time.Sleep(time.Second)
+			s.Ordered((i+1)*s.limits.patience, nil)
+		}
+		if cut := s.Cut(0, nil); !slices.Equal(cut, want) {
+			t.Errorf("it cuts %v", cut)
+		}
+	})
+}
+
+func TestTempoLeavesTimeForTwoRequests(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		usual := time.Duration(rapid.Int64Range(0, int64(time.Second)).Draw(t, "usual"))
+		left := time.Duration(rapid.Int64Range(int64(time.Millisecond), int64(time.Minute)).Draw(t, "left"))
+		if tempo := newTempo(usual, left); tempo.grace <= 0 || tempo.grace+2*tempo.hedge > left {
+			t.Fatalf("%+v", tempo)
+		}
+	})
+}
+
+// A proposal's notices and its verification all seek the same data.
+func TestSearchesForDataThatNobodyHasAreCheap(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		const limit = 5 * time.Second
+		s.manners[proposer] = silent
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		phantom := format.Cut{{Lane: 3, Tip: format.Hash{1}, Count: 1}}
+		_, _ = s.Batches(ctx, phantom, proposer)
+		if len(s.asked) > int(limit/(2*roundTrip)) || slices.Contains(s.asked[1:], proposer) {
+			t.Errorf("it asked %v", s.asked)
+		}
+
+		s.asked = nil
+		s.manners[proposer] = honest
+		_, cut := s.withheld(3, 1)
+		var searches sync.WaitGroup
+		for range 3 {
+			searches.Go(func() { _, _ = s.Batches(t.Context(), cut, proposer) })
+		}
+		searches.Wait()
+		if len(s.asked) != 1 {
+			t.Errorf("three searches at once asked %v", s.asked)
 		}
 	})
 }

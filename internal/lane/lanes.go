@@ -254,12 +254,14 @@ func (l *Lanes) receiveBatch(from mesh.Peer, message []byte) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pool.isNew(b.Digest) {
-		if l.pool.schedule(l.pool.extend(b, now), now) {
-			l.checkable.Ring()
-		}
-		l.changed.Fire()
+	if !l.pool.isNew(b.Digest) {
+		l.pool.renew(b)
+		return
 	}
+	if l.pool.schedule(l.pool.extend(b, now), now) {
+		l.checkable.Ring()
+	}
+	l.changed.Fire()
 }
 
 func (l *Lanes) receiveReport(from mesh.Peer, message []byte) {

@@ -67,6 +67,8 @@ type limits struct {
 
 	// patience is how many heights may pass over a batch before it is sent again.
 	// After stale heights all forget it, and its owner batches its transactions anew.
+	// One that is not sent again is stale after twice the patience, which clears away
+	// the forks and strays of an owner that misbehaved.
 	patience, stale format.Height
 }
 

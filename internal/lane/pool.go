@@ -36,7 +36,7 @@ type held struct {
 	cached    bool
 	wanted    int // how many callers wait for its status
 
-	// When it entered its lane, and the height at which we last sent it.
+	// When it entered its lane, and the height at which its owner last sent it.
 	arrived      time.Time
 	height, sent format.Height
 }
@@ -123,6 +123,13 @@ func (p *pool) extend(b *format.Batch, now time.Time) *held {
 	return h
 }
 
+// renew notes that the owner of a batch that is in its lane has sent it again.
+func (p *pool) renew(b *format.Batch) {
+	if h := p.all[b.Digest]; h != nil {
+		h.sent = p.height
+	}
+}
+
 // keep holds a batch for a while, whether or not it is in a lane.
 func (p *pool) keep(b *format.Batch) *held {
 	h := p.hold(b)
@@ -161,7 +168,7 @@ func (p *pool) order(height format.Height, batches []*format.Batch) (ordered, st
 			switch {
 			case leaving[h]:
 				ordered = append(ordered, h)
-			case height >= h.height+p.limits.stale:
+			case height >= min(h.height+p.limits.stale, h.sent+2*p.limits.patience):
 				stale = append(stale, h)
 			case height >= h.height+stuckAfter:
 				lane.stuck += h.weight

@@ -99,6 +99,7 @@ func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
 			made = append(made, newChain(lane, 12, txs)...)
 		}
 		p.limits.stale = format.Height(2 * len(made))
+		p.limits.patience = p.limits.stale // nobody sends again here
 		arrived := rapid.Permutation(made).Draw(t, "order")[:rapid.IntRange(0, len(made)).Draw(t, "arrived")]
 		p.addValid(arrived...)
 		seen := map[format.Hash]bool{}
