@@ -86,6 +86,7 @@ func For(m Measures, round int) Round {
 	// One factor for all keeps the waits in proportion when the longest reaches its bound.
 	factor := min(float64(max(round+1, 2))/2, float64(MaxWait)/float64(max(usual.Proposal, usual.Prevotes)))
 	grow := func(d time.Duration) time.Duration { return min(time.Duration(float64(d)*factor), MaxWait) }
+	rest := min(time.Duration(max(round+1-BriskRounds, 0))*leastTrip, MaxWait)
 	return Round{
 		Trip:       grow(usual.Trip),
 		Build:      grow(usual.Build),
@@ -94,8 +95,8 @@ func For(m Measures, round int) Round {
 		Data:       grow(usual.Data),
 		Results:    grow(usual.Results),
 		Prevotes:   grow(usual.Prevotes),
-		Precommits: grow(usual.Precommits),
-		Rest:       min(time.Duration(max(round+1-BriskRounds, 0))*leastTrip, MaxWait),
+		Precommits: max(grow(usual.Precommits), rest), // which goes on growing when the factor stops
+		Rest:       rest,
 		Overdue:    usual.Overdue,
 	}
 }

@@ -95,3 +95,33 @@ func ExampleFor() {
 	// build 296ms patience 114ms proposal 445ms
 	// data 232ms results 214ms prevotes 546ms precommits 200ms
 }
+
+// Each build takes as long as voters will wait for it, as when faulty validators have
+// many turns in a row.
+func TestLateProposalsCannotRaiseTheirOwnLimitForEver(t *testing.T) {
+	const trip, expected = 40 * time.Millisecond, 30 * time.Millisecond
+	var m Meter
+	for range 5 * window {
+		m.Decided(For(m.Measures(expected), 0).Proposal, 2*trip)
+	}
+	if wait := For(m.Measures(expected), 0).Proposal; wait > time.Second {
+		t.Errorf("a silent proposer now costs %v", wait)
+	}
+}
+
+// Were it to stop growing, a slow enough network would never bring a late lock to the next proposer.
+func TestTheWaitForLocksReachesTheBoundWhateverTheMeasures(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		if wait := For(measures(t), math.MaxInt32).Precommits; wait != MaxWait {
+			t.Fatalf("it stops at %v", wait)
+		}
+	})
+}
+
+func TestOnlyTheFirstRoundsSkipAPointlessWait(t *testing.T) {
+	for round := range 2 * BriskRounds {
+		if rest := For(Measures{}, round).Rest; (rest == 0) != (round < BriskRounds) {
+			t.Errorf("round %d rests for %v", round, rest)
+		}
+	}
+}

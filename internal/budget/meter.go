@@ -13,7 +13,8 @@ const (
 )
 
 // A Meter measures the network by the rounds that decided the last few heights. It takes
-// medians, which the proposers of a faulty third cannot move. The zero value is ready.
+// medians, which faulty proposers can move only while they have most of those heights.
+// The zero value is ready.
 type Meter struct {
 	trips, builds [window]time.Duration
 	heights       int
@@ -30,8 +31,12 @@ func (m *Meter) Decided(proposal, votes time.Duration) {
 
 // Measures returns the measures for a megablock that this node expects to take some work to
 // build. They are higher if proposals have lately taken longer, as they do on slow machines.
+//
+// That is believed only so far. A build includes its waits, and those grow with the measure,
+// so one application that used all of its time would be given ever more.
 func (m *Meter) Measures(expected time.Duration) Measures {
-	return Measures{Trip: m.median(m.trips), Work: max(expected, m.median(m.builds))}
+	measured := min(m.median(m.builds), 2*expected+untried)
+	return Measures{Trip: m.median(m.trips), Work: max(expected, measured)}
 }
 
 func (m *Meter) median(samples [window]time.Duration) time.Duration {

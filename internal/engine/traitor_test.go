@@ -158,7 +158,10 @@ func TestATraitorCannotChaseLocksFromRoundToRound(t *testing.T) {
 					longest = max(longest, time.Since(opened))
 				}
 				t.Logf("%v a height, %v at worst; deciding rounds %v", time.Since(began)/heights, longest, rounds)
-				if len(rounds) > 0 && slices.Max(rounds) > 3 {
+				if len(rounds) == 0 {
+					t.Fatal("the traitor has split no round")
+				}
+				if slices.Max(rounds) > 3 {
 					t.Errorf("one traitor has kept a height open until round %d", slices.Max(rounds))
 				}
 			})

@@ -32,6 +32,9 @@ type cluster struct {
 	nodes   []*node
 	txs     map[format.ID]*format.Tx
 
+	meter budget.Meter // of the proposals made by [cluster.propose]
+	roomy bool         // deadlines are far enough to cut nothing short
+
 	mu          sync.Mutex
 	grown       chan struct{}
 	blocks      []*execute.Megablock
@@ -46,6 +49,9 @@ func newCluster(t testingT, g *genesis.Genesis) *cluster {
 	c := &cluster{
 		t: t, genesis: g, txs: map[format.ID]*format.Tx{}, grown: make(chan struct{}),
 		batches: map[format.Hash]*format.Batch{}, transcripts: map[format.Hash][]byte{},
+	}
+	for range 100 { // The meter has long seen nothing but quick heights.
+		c.measure(0)
 	}
 	evidence := must.Get(os.MkdirTemp("", "evidence"))
 	t.Cleanup(func() { _ = os.RemoveAll(evidence) })
@@ -94,14 +100,18 @@ func (c *cluster) enqueue(txs []*format.Tx) {
 
 func (c *cluster) round(proposer int) engine.Round { return c.laterRound(proposer, 0) }
 
-// laterRound returns a round that opens now. Its budget gives an application 200 ms,
-// and its deadline is far enough to cut nothing short.
+// laterRound returns a round that opens now. Its budget is an engine's, but gives an
+// application 200 ms at least.
 func (c *cluster) laterRound(proposer, number int) engine.Round {
 	height := c.Newest() + 1
-	waits := budget.For(budget.Measures{Trip: 2 * linkDelay, Work: 75 * time.Millisecond}, number)
+	work := max(c.nodes[proposer].Work(height), 75*time.Millisecond)
+	waits := budget.For(c.meter.Measures(work), number)
+	if c.roomy {
+		waits.Build *= 4
+	}
 	return engine.Round{
 		Height: height, Number: number, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), HeaderTime: c.timeOf(height + 1),
-		Budget: waits, Deadline: time.Now().Add(4 * waits.Build),
+		Budget: waits, Deadline: time.Now().Add(waits.Build),
 	}
 }
 
@@ -109,8 +119,23 @@ func (c *cluster) timeOf(height format.Height) int64 {
 	return c.genesis.Time.UnixMilli() + 1000*int64(height-1)
 }
 
+// propose fails if the proposer does not keep its deadline.
 func (c *cluster) propose(proposer int) *format.Manifest {
-	return must.Get(format.ParseManifest(must.Get(c.nodes[proposer].Propose(context.Background(), c.round(proposer)))))
+	c.t.Helper()
+	began := time.Now()
+	round := c.round(proposer)
+	manifest := must.Get(c.nodes[proposer].Propose(context.Background(), round))
+	if late := time.Since(round.Deadline); late > 0 {
+		c.t.Fatalf("height %d was proposed %v after its deadline", round.Height, late)
+	}
+	c.measure(time.Since(began))
+	return must.Get(format.ParseManifest(manifest))
+}
+
+// measure tells the meter of a height whose build took so long.
+func (c *cluster) measure(build time.Duration) {
+	const trip = 2 * linkDelay
+	c.meter.Decided(build+trip, 2*trip)
 }
 
 // votes returns how many validators accept a proposal.
@@ -160,7 +185,12 @@ func (c *cluster) Cut(_ int, below []*format.Batch) format.Cut {
 	return slices.DeleteFunc(slices.Clone(c.unordered), func(run format.Run) bool { return slices.Contains(below, c.batches[run.Tip]) })
 }
 
-func (*cluster) Waiting([]*format.Batch) int { return 0 }
+func (c *cluster) Waiting(below []*format.Batch) (txs int) {
+	for _, batch := range must.Get(c.Batches(context.Background(), c.Cut(0, below), 0)) {
+		txs += len(batch.Txs)
+	}
+	return txs
+}
 
 func (c *cluster) Batches(_ context.Context, cut format.Cut, _ mesh.Peer) (batches []*format.Batch, _ error) {
 	c.mu.Lock()

@@ -56,3 +56,40 @@ func TestBundlesThatMissedADeadlineGetMoreTime(t *testing.T) {
 		c.expectApplied(ids)
 	})
 }
+
+// An application that is waited for makes builds long, and long builds make the wait longer.
+func TestOneApplicationCannotStretchTheWaitForItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, 0)
+		for height := range uint64(50) {
+			c.submit([]format.Leg{leg("a", "work", 0, min(20*height, 800))})
+			bystander := c.submit(touching("b"))
+			c.decideWithin(600 * time.Millisecond)
+			c.expectApplied(bystander)
+		}
+	})
+}
+
+// Work does not foresee what a burst of bundles costs, so its first height has too little
+// time. The next ones must have enough, although each begins afresh.
+func TestABurstOfBundlesSettlesWithinTheDeadlines(t *testing.T) {
+	ordinary := []format.Leg{leg("mint", "lend", 0, 1), leg("a", "toil", 0, 70), leg("mint", "repay", 0, 0)}
+	for name, burst := range map[string]struct {
+		callTime         time.Duration
+		bundles, heights int
+	}{
+		"on a slow machine": {time.Millisecond / 2, 3500, 3},
+		"with slow calls":   {40 * time.Millisecond, 1500, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTimedCluster(t, shortInterval, burst.callTime)
+				ids := c.submit(copies(burst.bundles, ordinary...)...)
+				for height := range burst.heights {
+					c.decide(height % 2)
+				}
+				c.expectApplied(ids)
+			})
+		})
+	}
+}

@@ -147,6 +147,7 @@ func TestBusyPayerIsNotTakenForAChain(t *testing.T) {
 func TestSlowCallsStillSettleWholeWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTimedCluster(t, shortInterval, 40*time.Millisecond)
+		c.roomy = true
 		ids := c.submit(copies(1500, leg("mint", "lend", 0, 1), leg("a", "touch", 0, 0), leg("mint", "repay", 0, 0))...)
 		c.decide(0)
 		c.expectApplied(ids)
@@ -192,6 +193,7 @@ func TestPassesTakeTheTimeThatHonestBundlesNeed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newTimedCluster(t, shortInterval, time.Millisecond/2)
+				c.roomy = true
 				for payer := range backlog.payers {
 					c.submitAs(keyOf(payer), copies(backlog.each, ordinary...)...)
 				}
@@ -208,6 +210,7 @@ func TestPassesTakeTheTimeThatHonestBundlesNeed(t *testing.T) {
 func TestOneSlowPassDoesNotShrinkTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTimedCluster(t, shortInterval, 20*time.Millisecond)
+		c.roomy = true
 		ids := c.submit(copies(500, leg("mint", "lend", 0, 1), leg("a", "touch", 0, 0), leg("mint", "repay", 0, 0))...)
 		c.nodes[0].process("a").stall(150 * time.Millisecond)
 		c.decide(0)
