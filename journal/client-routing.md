@@ -31,15 +31,21 @@ Hedges on evidence earn 0.3 for each request, and guesses 0.02. The budgets are 
 
 ## Figures
 
-Phases of `bad-day.json` on one crowded machine: 7 validators, 2,000 tx/s, one run each. The p99s are in ms.
+`bad-day.json` on one crowded machine: 7 validators, 2,000 tx/s, one run each. The even run had fewer phases, and a node that was a few commits older. The p99s are in ms.
 
 | Phase | Even: p99 | Its reads | Attempts | Shipped: p99 | Its reads | Attempts |
 |---|---|---|---|---|---|---|
-| `warmup` | 448 | 166 | 1.001 | 372 | 85 | 1.001 |
-| `no_quorum` | | 167 | 2.418 | | 85 | 1.022 |
-| `withhold` | 4,440 | 175 | 1.256 | 1,850 | 86 | 1.048 |
-| `inject` | 4,240 | 680 | 1.281 | 1,510 | 105 | 1.014 |
-| `lie` | 3,420 | 3,100 | 1.165 | 610 | 87 | 1.001 |
+| `warmup` | 448 | 166 | 1.001 | 360 | 84 | 1.001 |
+| `local` | 1,280 | 1,005 | 1.006 | 600 | 165 | 1.004 |
+| `paused` | 3,440 | 3,100 | 1.037 | 446 | 84 | 1.002 |
+| `no_quorum` | | 167 | 2.418 | | 86 | 1.022 |
+| `withhold` | 4,440 | 175 | 1.256 | **1,830** | 104 | 1.036 |
+| `inject` | 4,240 | 680 | 1.281 | 1,340 | 104 | 1.020 |
+| `lie` | 3,420 | 3,100 | 1.165 | 458 | 86 | 1.001 |
+| `after` | 452 | 166 | 1.001 | 434 | 91 | 1.001 |
+
+The shipped client met every limit but that of `withhold`, 1,500 ms, and no phase took over 1.07 attempts. In `withhold` no receipt at all came for 1.5 s, and later for 0.5 to 0.8 s four times.
+A lost transaction is found only once the chain moves, so its hedge comes on top of such a stall. `lie` flatters the client: the liars also halve the height in their status, which ranks them last.
 
 ## What failed
 
