@@ -43,6 +43,10 @@ linters:
             - {pkg: tidewater.example/megablock/internal/api, desc: the API sits above the core}
             - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
             - {pkg: tidewater.example/megablock/client, desc: the client sits above the core}
+        replica-knows-no-executor:
+          files: ["**/internal/execute/replica/**"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/execute$, desc: a replica sees the executor through its own interfaces}
         pure:
           files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/internal/engine/rotation/**", "**/format/**", "!$test"]
           deny:

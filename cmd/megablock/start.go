@@ -12,7 +12,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -90,7 +90,7 @@ func flagsFromHome(home config.Home, name string) ([]string, error) {
 	}, nil
 }
 
-type comparisonView struct{ execute.Comparison }
+type comparisonView struct{ replica.Comparison }
 
 func (v comparisonView) writeText(w io.Writer) { fmt.Fprint(w, v.Comparison) }
 
@@ -116,7 +116,7 @@ So it shows whether a result repeats, and whether a mended program reaches the c
 				return err
 			}
 			return node.WithApplication(cmd.Context(), options, evidence.Application, func(app protocol.Application) error {
-				comparison, err := execute.Replay(cmd.Context(), args[0], app)
+				comparison, err := replica.Replay(cmd.Context(), args[0], app)
 				if err != nil {
 					return err
 				}

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -291,7 +290,7 @@ func TestDamagedDataIsFetchedAgainIfAnyPeerHasIt(t *testing.T) {
 	}
 	n.prune(1, 2, 3)
 
-	if _, err := o.history.Megablock(40, true); !errors.As(err, new(*execute.DamagedError)) {
+	if _, err := o.history.Megablock(40, true); !errors.As(err, new(*order.DamagedError)) {
 		t.Fatalf("a height without its data: %v", err)
 	}
 	n.check(o.Mend(n.ctx, 40))

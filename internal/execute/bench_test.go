@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -33,7 +35,7 @@ func TestMain(m *testing.M) {
 type market struct {
 	genesis  *genesis.Genesis
 	keys     []ed25519.PrivateKey
-	branches []branch
+	branches []*replica.Branch
 }
 
 func newMarket(b *testing.B) *market {
@@ -54,7 +56,7 @@ func newMarket(b *testing.B) *market {
 	}
 	check(b, m.genesis.Save(filepath.Join(dir, "genesis.json")))
 
-	m.branches = make([]branch, len(m.genesis.Applications))
+	m.branches = make([]*replica.Branch, len(m.genesis.Applications))
 	for _, name := range []string{"exchange", "lending"} {
 		address := "unix:" + filepath.Join(dir, name+".sock")
 		cmd := exec.CommandContext(b.Context(), os.Args[0])
@@ -71,9 +73,31 @@ func newMarket(b *testing.B) *market {
 		}
 		check(b, err)
 		part, _ := m.genesis.Part(name)
-		m.branches[part] = branch{session: newSession(b.Context(), &application{process: client}, info), version: info.Version}
+		r, err := replica.New(replica.Config{
+			Genesis: m.genesis, Part: part, Process: client, Node: atGenesis{}, History: atGenesis{},
+			EvidenceDir: dir, Logger: slog.New(slog.DiscardHandler),
+		})
+		check(b, err)
+		go func() { _ = r.Run(b.Context()) }()
+		m.branches[part] = r.Branch(b.Context(), replica.Base{Height: 1, Root: info.Root, Speculation: new(openHeight)}, nil)
 	}
 	return m
+}
+
+// atGenesis is a node that never applies a height.
+type atGenesis struct {
+	replica.Node
+	replica.History
+}
+
+func (atGenesis) Height() format.Height                 { return 0 }
+func (atGenesis) Skip(format.Part, format.Height) error { return nil }
+
+func (atGenesis) Await(ctx context.Context, height format.Height) error {
+	if height > 0 {
+		<-ctx.Done()
+	}
+	return ctx.Err()
 }
 
 func check(b *testing.B, err error) {
@@ -115,11 +139,12 @@ func (m *market) byLegs(b *testing.B, bundles []*bundle.Bundle) (transcript form
 	p := m.passes()
 	defer p.release()
 	for _, one := range bundles {
-		entry, before := format.Entry{Bundle: one.Position}, map[format.Part]branch{}
+		entry, before := format.Entry{Bundle: one.Position}, map[format.Part]*replica.Branch{}
 		var purse format.Purse
 		for leg, part := range one.Parts {
 			if _, saved := before[part]; !saved {
-				before[part], p.branches[part].owned = p.branches[part], false
+				before[part] = p.branches[part]
+				p.branches[part] = before[part].Fork()
 			}
 			item := protocol.Item{Sender: one.Tx.Sender(), Legs: []protocol.Leg{{Call: one.Tx.Legs[leg].Call, Purse: purse}}}
 			results, err := p.call(b.Context(), bundle.Call{Part: part, Items: []protocol.Item{item}}, time.Hour)
@@ -135,9 +160,7 @@ func (m *market) byLegs(b *testing.B, bundles []*bundle.Bundle) (transcript form
 			if entry.Outcome.Status != format.Applied {
 				dead, p.branches[part] = p.branches[part], dead
 			}
-			if dead.owned {
-				dead.session.release = append(dead.session.release, dead.version)
-			}
+			dead.Release()
 		}
 		transcript = append(transcript, entry)
 	}

@@ -360,7 +360,7 @@ func (n *node) Record(height format.Height) (*order.Record, error) {
 func (n *node) Batches(h format.Height) ([]*format.Batch, error) {
 	n.reads.Add(1)
 	if n.damaged.Load() {
-		return nil, &execute.DamagedError{Height: h, Cause: errors.New("a wrong checksum")}
+		return nil, &order.DamagedError{Height: h, Cause: errors.New("a wrong checksum")}
 	}
 	return n.block(h).Batches, nil
 }

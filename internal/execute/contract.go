@@ -2,20 +2,20 @@
 // the engine to propose, verifies those of others, and applies the decided ones.
 //
 // The node's own state follows the chain without waiting for any application.
-// Each application has a driver that follows behind at its own pace, so one that
+// Each application has a [replica.Replica] that follows behind at its own pace, so one that
 // is slow, dead or wrong holds up nothing but its own work.
 package execute
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
@@ -86,22 +86,11 @@ type Megablock struct {
 // ErrRestored is how a [Source] says that it has moved history to a snapshot.
 var ErrRestored = errors.New("history was restored from a snapshot")
 
-// A DamagedError is how [History] says that the disk has lost a batch or the
-// transcript of a height that it keeps.
-type DamagedError struct {
-	Height format.Height
-	Cause  error
-}
-
-func (e *DamagedError) Error() string {
-	return fmt.Sprintf("the data of height %d is damaged: %v", e.Height, e.Cause)
-}
-
-func (e *DamagedError) Unwrap() error { return e.Cause }
-
 // A Source supplies what the network has decided, however it comes by it.
 // Whatever it returns is verified. It waits and retries for as long as ctx allows.
 type Source interface {
+	replica.Catchup
+
 	// Next returns the megablock at height, with its data synced to disk. The
 	// executor asks for each height in turn, once the one before is in history.
 	// After [ErrRestored] it goes on from [History.Last].
@@ -109,24 +98,12 @@ type Source interface {
 
 	// Newest returns the highest height known to be decided.
 	Newest() format.Height
-
-	// RestoreApplication is told of an application that is behind, and stands at
-	// height. It imports a snapshot into it, at a height that is in history or
-	// soon will be, if history cannot bring it up, if its program lacks the rules
-	// of the next height, or if that is the faster way. Otherwise it returns at once.
-	RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error)
-
-	// Results fetches a sub-block's results from a peer.
-	Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error)
-
-	// Mend fetches again the data of a height that history has reported with a
-	// [DamagedError]. It fails if no peer supplies that in good time.
-	Mend(ctx context.Context, height format.Height) error
 }
 
 // History is the executor's durable state. A failed write is fatal.
 type History interface {
 	order.Archive
+	replica.History
 
 	// Transcript returns the encoded transcript of a height, or nil if it has none.
 	Transcript(height format.Height) ([]byte, error)
@@ -138,18 +115,6 @@ type History interface {
 	// Append adds the next height, with the results of [format.NodePart]. It does
 	// not wait for the disk.
 	Append(block *Megablock, record *order.Record, results format.Results) error
-
-	// AddResults adds the results of an application's sub-block, which may be
-	// empty or there already. They match the manifest.
-	AddResults(height format.Height, part format.Part, results format.Results) error
-
-	// Skip says that an application will not run the heights up to height, so that
-	// whatever results of those are missing must come from peers.
-	Skip(part format.Part, height format.Height) error
-
-	// Sync returns once everything added so far would survive a power loss.
-	// Concurrent calls share the work.
-	Sync() error
 
 	// Retain says that every application is durable at height. Pruning must keep
 	// all from that height's [order.Record.Oldest] on.

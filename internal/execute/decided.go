@@ -1,12 +1,14 @@
 package execute
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -20,7 +22,34 @@ const (
 // A decidedBlock is a decided megablock, as the drivers need it.
 type decidedBlock struct {
 	manifest *format.Manifest
-	tasks    [][]*task // by application
+	tasks    [][]*replica.Task // by application
+}
+
+func (b *decidedBlock) items() (n int) {
+	for _, tasks := range b.tasks {
+		for _, t := range tasks {
+			n += t.Size()
+		}
+	}
+	return n
+}
+
+// nodeView implements [replica.Node]. It is all that a replica sees of the executor.
+type nodeView struct{ x *Executor }
+
+func (v nodeView) Height() format.Height { return v.x.Height() }
+func (v nodeView) Newest() format.Height { return v.x.source.Newest() }
+
+func (v nodeView) Await(ctx context.Context, height format.Height) error {
+	return v.x.Await(ctx, height)
+}
+
+func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Task, format.SubBlock, error) {
+	block, err := v.x.decided.get(height)
+	if err != nil {
+		return nil, format.SubBlock{}, err
+	}
+	return block.tasks[part], block.manifest.Apps[part], nil
 }
 
 // decidedBlocks hands decided megablocks to the drivers: from memory, and from
@@ -50,7 +79,8 @@ func (d *decidedBlocks) add(block *decidedBlock) {
 	d.held = append(d.held, block)
 	items := 0
 	for i, b := range slices.Backward(d.held) {
-		if items += countItems(b.tasks...); b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
+		items += b.items()
+		if b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
 			d.held = slices.Delete(d.held, 0, i+1)
 			break
 		}
@@ -99,7 +129,7 @@ func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &decidedBlock{record.Manifest, subBlockTasks(record.Manifest, work)}, nil
+	return &decidedBlock{record.Manifest, replica.SubBlockTasks(record.Manifest, work)}, nil
 }
 
 // parseTranscript decodes a transcript, which is nil if it is empty.

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -67,13 +68,12 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 	if err != nil {
 		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
 	}
-	branches := make([]branch, len(x.apps))
+	branches := make([]*replica.Branch, len(x.apps))
 	for _, part := range b.Parts {
-		s, version := x.apps[part].version(wait, bases[part], nil)
-		if s == nil {
+		branches[part] = x.apps[part].Branch(wait, bases[part], nil)
+		if branches[part] == nil {
 			return Trace{}, fmt.Errorf("%s: %w", x.apps[part].Name, ErrCatchingUp)
 		}
-		branches[part] = branch{session: s, version: version}
 	}
 
 	p := newPasses(height+1, h.time, bundle.NewResolver(holdings, []*bundle.Bundle{b}, nil), branches)
@@ -84,10 +84,10 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 	if len(transcript) == 0 {
 		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))
 	}
-	return traceOf(height, b, transcript[0], p.branches), nil
+	return traceOf(height, b, transcript[0], p.results), nil
 }
 
-func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, branches []branch) Trace {
+func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, results [][]protocol.Result) Trace {
 	trace := Trace{Height: height, Outcome: entry.Outcome}
 	ran := len(b.Parts)
 	if entry.Outcome.Status != format.Applied {
@@ -95,14 +95,14 @@ func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, branche
 	}
 	var (
 		purse format.Purse
-		next  = make([]int, len(branches)) // by application: its next leg
+		next  = make([]int, len(results)) // by application: its next leg
 	)
 	for i, part := range b.Parts[:ran] {
 		leg := LegTrace{App: b.Tx.Legs[i].App, In: purse}
 		if i < len(entry.Purses) {
 			leg.Out = entry.Purses[i]
 		}
-		if writes := branches[part].results[0].Writes; next[part] < len(writes) {
+		if writes := results[part][0].Writes; next[part] < len(writes) {
 			leg.Writes = writes[next[part]]
 		}
 		next[part]++

@@ -1,12 +1,12 @@
 package execute
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +15,10 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
 
@@ -25,7 +26,7 @@ import (
 // they all share its one reading of each megablock. It waits leadPatience a
 // height at most.
 const (
-	leadHeights  = 6
+	leadHeights  = replica.NearHeights
 	leadPatience = time.Second
 )
 
@@ -38,18 +39,15 @@ type Executor struct {
 	network     mesh.Network
 	lanes       Lanes
 	proposes    func(mesh.Peer, format.Height, int) bool
-	archive     bool
-	haltHeight  format.Height // the highest there is, if none is set
-	evidenceDir string
 	log         *slog.Logger
 	metrics     *metrics
 
-	apps       []*application
+	apps       []*replica.Replica
+	processes  []protocol.Application // by application; only queries go past its replica
 	decided    decidedBlocks
 	overruns   overruns
 	notices    []atomic.Int32 // by validator: its notices in progress
 	reportable wait.Bell
-	dissenters atomic.Int32 // applications whose copy dissents
 
 	stateMu sync.RWMutex
 	state   *order.State
@@ -68,25 +66,20 @@ func New(c Config) (*Executor, error) {
 	}
 	x := &Executor{
 		genesis: c.Genesis, history: c.History, source: c.Source, network: c.Network, lanes: c.Lanes, proposes: c.Proposes,
-		archive: c.Archive, evidenceDir: c.EvidenceDir, log: c.Logger,
-		haltHeight:  cmp.Or(c.HaltHeight, math.MaxUint64),
+		processes: c.Applications, log: c.Logger,
 		decided:     decidedBlocks{genesis: c.Genesis, history: c.History},
 		genesisHash: c.Genesis.Hash(),
 		notices:     make([]atomic.Int32, len(c.Genesis.Validators)),
 		reportable:  wait.NewBell(),
 	}
-	for part, spec := range c.Genesis.Applications {
-		x.apps = append(x.apps, &application{
-			Application: spec, part: format.Part(part), process: c.Applications[part],
-			x: x, log: c.Logger.With("application", spec.Name), tally: report.NewTally(c.Genesis),
-		})
-	}
-	for _, a := range x.apps {
-		if err := a.loadDissent(); err != nil {
+	x.metrics = newMetrics(c.Metrics, x)
+	for part := range c.Genesis.Applications {
+		a, err := x.newReplica(c, format.Part(part))
+		if err != nil {
 			return nil, err
 		}
+		x.apps = append(x.apps, a)
 	}
-	x.metrics = newMetrics(c.Metrics, x)
 	if err := x.load(); err != nil {
 		return nil, err
 	}
@@ -96,6 +89,21 @@ func New(c Config) (*Executor, error) {
 		x.network.Serve(fingerprintTopic, x.serveFingerprints)
 	}
 	return x, nil
+}
+
+func (x *Executor) newReplica(c Config, part format.Part) (*replica.Replica, error) {
+	config := replica.Config{
+		Genesis: c.Genesis, Part: part, Process: c.Applications[part], Node: nodeView{x}, History: c.History, Catchup: c.Source,
+		HaltHeight: c.HaltHeight, Archive: c.Archive, EvidenceDir: c.EvidenceDir, Logger: c.Logger,
+		OnStep: func(took time.Duration) {
+			x.metrics.step.WithLabelValues(c.Genesis.Applications[part].Name).Observe(took.Seconds())
+			x.reportable.Ring()
+		},
+	}
+	if c.Network != nil {
+		config.Peers = peers{c.Network}
+	}
+	return replica.New(config)
 }
 
 // load takes the node's state from history.
@@ -127,7 +135,7 @@ func (x *Executor) load() error {
 func (x *Executor) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, a := range x.apps {
-		group.Go(func() error { return a.drive(ctx) })
+		group.Go(func() error { return a.Run(ctx) })
 	}
 	if x.network != nil {
 		group.Go(func() error { return x.sendReports(ctx) })
@@ -154,7 +162,7 @@ func (x *Executor) follow(ctx context.Context, group *errgroup.Group) error {
 			err = x.load()
 		case err == nil:
 			if err = x.apply(block); err == nil {
-				x.tend(ctx, group, block.Manifest)
+				x.superviseReplicas(ctx, group, block.Manifest)
 			}
 		}
 		if err != nil {
@@ -191,25 +199,43 @@ func (x *Executor) apply(block *Megablock) error {
 	return nil
 }
 
-// tend looks after the drivers once a height is applied.
-func (x *Executor) tend(ctx context.Context, group *errgroup.Group, m *format.Manifest) {
+// superviseReplicas follows the applying of a height. It paces a node that catches up by its
+// replicas, has peers supply the results that they will be late with, and lets go of
+// what none of them needs any more.
+func (x *Executor) superviseReplicas(ctx context.Context, group *errgroup.Group, m *format.Manifest) {
 	live := x.source.Newest() <= m.Height+leadHeights
+	reached := func(p replica.Progress) format.Height { return max(p.Answered, p.Committed) }
+	needsNoWait := func(p replica.Progress) bool {
+		if live || !p.Running || p.Dissenting || reached(p)+leadHeights >= m.Height {
+			return true
+		}
+		// One whose next megablock has left memory must read history by itself anyway.
+		return x.decided.find(reached(p)+1) == nil
+	}
 	lead, cancel := context.WithTimeout(ctx, leadPatience)
 	defer cancel()
-	answered, durable := format.Height(math.MaxUint64), format.Height(math.MaxUint64)
+	leastReached := format.Height(math.MaxUint64)
+	leastDurable := m.Height
 	for part, a := range x.apps {
-		var skips bool // its store is ahead of history, so it will not run this height
-		a.changed.Await(lead, &a.mu, func() bool {
-			at := max(a.answered, a.committed)
-			skips, answered, durable = a.committed >= m.Height && a.answered < m.Height, min(answered, at), min(durable, a.durable)
-			return live || a.session == nil || a.dissent != 0 || at+leadHeights >= m.Height || x.decided.find(at+1) == nil
-		})
+		p := a.AwaitProgress(lead, needsNoWait)
+		leastReached = min(leastReached, reached(p))
+		leastDurable = min(leastDurable, p.Durable)
+		// A copy whose store is ahead of history will not run this height.
+		skips := p.Committed >= m.Height && p.Answered < m.Height
 		if m.Apps[part].Segments > 0 && (live || skips) {
-			group.Go(func() error { return a.relay(ctx, m) })
+			group.Go(func() error { return x.relay(ctx, a, m) })
 		}
 	}
-	x.decided.forget(answered)
-	x.history.Retain(min(durable, m.Height))
+	x.decided.forget(leastReached)
+	x.history.Retain(leastDurable)
+}
+
+func (x *Executor) relay(ctx context.Context, a *replica.Replica, m *format.Manifest) error {
+	relayed, err := a.Relay(ctx, m)
+	if relayed {
+		x.metrics.relayed.WithLabelValues(a.Name).Inc()
+	}
+	return err
 }
 
 // Height returns the newest height that the node's own state has reached. It is
@@ -226,8 +252,8 @@ func (x *Executor) Await(ctx context.Context, height format.Height) error {
 
 // AwaitCommitted waits until this node's copy of an application has committed height.
 func (x *Executor) AwaitCommitted(ctx context.Context, part format.Part, height format.Height) error {
-	a := x.apps[part]
-	if !a.changed.Await(ctx, &a.mu, func() bool { return a.committed >= height }) {
+	hasCommitted := func(p replica.Progress) bool { return p.Committed >= height }
+	if p := x.apps[part].AwaitProgress(ctx, hasCommitted); !hasCommitted(p) {
 		return ctx.Err()
 	}
 	return nil
@@ -242,7 +268,7 @@ func (x *Executor) unready() error {
 	// A node that is a moment behind is not catching up, however short the blocks.
 	moment := format.Height(max(3, 2*time.Second/x.genesis.BlockInterval.Duration))
 	switch {
-	case x.dissenters.Load() > 0:
+	case slices.ContainsFunc(x.apps, (*replica.Replica).Dissents):
 		return ErrDissenting
 	case x.source.Newest() >= h.height+moment:
 		return ErrCatchingUp
@@ -255,7 +281,7 @@ func (x *Executor) unready() error {
 }
 
 // each calls f for every application at once, and waits for all.
-func (x *Executor) each(f func(a *application)) {
+func (x *Executor) each(f func(a *replica.Replica)) {
 	var wg sync.WaitGroup
 	for _, a := range x.apps {
 		wg.Go(func() { f(a) })

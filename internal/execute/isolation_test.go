@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/protocol"
 )
@@ -337,7 +338,7 @@ func wrongVault(mood uint64) appkit.App {
 	return wrong
 }
 
-func (c *cluster) expectAlarm(n *node, height format.Height, culprit format.ID) *execute.Alarm {
+func (c *cluster) expectAlarm(n *node, height format.Height, culprit format.ID) *replica.Alarm {
 	c.t.Helper()
 	alarm := n.Status().Applications[partOf("a")].Alarm
 	if alarm == nil || alarm.Height != height || alarm.Transaction != culprit {
@@ -360,7 +361,7 @@ func TestMinorityThatDiffersStopsUntilMended(t *testing.T) {
 		if odd.Ready() || !errors.Is(err, execute.ErrDissenting) {
 			t.Errorf("the dissenter is ready (%t) or answers (%v)", odd.Ready(), err)
 		}
-		comparison := must.Get(execute.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", vault)))
+		comparison := must.Get(replica.Replay(t.Context(), c.expectAlarm(odd, 1, ids[1]).Evidence, openVault(t, c.genesis, "a", vault)))
 		if comparison.Replayed != m.Apps[1].Root || comparison.Differences[0].ID != ids[1] || !strings.Contains(comparison.String(), "take 0 0") {
 			t.Errorf("the replay shows %s", comparison)
 		}

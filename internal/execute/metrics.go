@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"tidewater.example/megablock/internal/execute/replica"
 )
 
 // A stage is a timed part of a megablock's way through the executor.
@@ -60,10 +61,10 @@ func (m *metrics) time(s stage) func() {
 	return func() { m.stages.WithLabelValues(string(s)).Observe(time.Since(began).Seconds()) }
 }
 
-func (m *metrics) count(apps []*application, p *plan) {
+func (m *metrics) count(apps []*replica.Replica, p *plan) {
 	for part, tasks := range p.tasks {
 		for _, t := range tasks {
-			m.settled.WithLabelValues(apps[part].Name).Add(float64(t.size()))
+			m.settled.WithLabelValues(apps[part].Name).Add(float64(t.Size()))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -52,7 +53,7 @@ func (x *Executor) newHeight(before *format.Manifest, below *plan, headerTime in
 // those before it. It keeps the tentative height, if that stands on the same block.
 func (x *Executor) openAfter(last *format.Manifest, below *plan, headerTime int64) {
 	for part, queue := range x.state.Backlog().Queues {
-		x.apps[part].setBacklog(x.state.Height(), segmentTasks(queue))
+		x.apps[part].SetBacklog(x.state.Height(), replica.SegmentTasks(queue))
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -113,6 +114,12 @@ func (x *Executor) awaitOpen(ctx context.Context, height format.Height, early fu
 	return h, nil
 }
 
+// Tentative implements [replica.Speculation].
+func (h *openHeight) Tentative() bool { return h.tentative.Load() }
+
+// Closed implements [replica.Speculation].
+func (h *openHeight) Closed() bool { return h.ctx.Err() != nil }
+
 // batchesBelow returns what the megablock below has ordered, if that did not come from history.
 func (h *openHeight) batchesBelow() []*format.Batch {
 	if h.below == nil {
@@ -139,20 +146,25 @@ func (h *openHeight) heed(round int) bool {
 type plan struct {
 	batches    []*format.Batch
 	settlement *order.Settlement
-	tasks      [][]*task // by application
+	tasks      [][]*replica.Task // by application
 }
 
 // bases returns the state that each application starts from.
-func (h *openHeight) bases() ([]base, error) {
-	bases := make([]base, len(h.x.apps))
+func (h *openHeight) bases() ([]replica.Base, error) {
+	bases := make([]replica.Base, len(h.x.apps))
 	for part, a := range h.x.apps {
+		b := replica.Base{Height: h.height, Speculation: h}
+		if h.below != nil {
+			b.Below, b.HasBelow = h.below.tasks[part], true
+		}
 		if h.before != nil {
-			bases[part] = base{h, h.before.Apps[part].Root}
-		} else if root, ok := a.genesisRoot(); ok {
-			bases[part] = base{h, root}
+			b.Root = h.before.Apps[part].Root
+		} else if root, ok := a.GenesisRoot(); ok {
+			b.Root = root
 		} else {
 			return nil, errors.New(a.Name + " has not reported its genesis root")
 		}
+		bases[part] = b
 	}
 	return bases, nil
 }
@@ -193,9 +205,12 @@ func (h *openHeight) plan(m *format.Manifest, batches []*format.Batch, encoded [
 		if err != nil {
 			return nil, err
 		}
-		return &plan{batches, settlement, subBlockTasks(m, settlement.Work)}, nil
+		return &plan{batches, settlement, replica.SubBlockTasks(m, settlement.Work)}, nil
 	})
 }
+
+// memoEntries bounds what failed rounds can leave in a memo.
+const memoEntries = 4
 
 // A memo remembers the last few values computed. The zero value is ready.
 type memo[T any] struct {
@@ -214,7 +229,7 @@ func (m *memo[T]) get(key format.Hash, compute func() (T, error)) (T, error) {
 	m.mu.Lock()
 	i := slices.IndexFunc(m.entries, func(e memoEntry[T]) bool { return e.key == key })
 	if i < 0 {
-		if len(m.entries) == maxRivals {
+		if len(m.entries) == memoEntries {
 			m.entries = slices.Delete(m.entries, 0, 1)
 		}
 		i, m.entries = len(m.entries), append(m.entries, memoEntry[T]{key, sync.OnceValues(compute)})

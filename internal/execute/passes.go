@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -60,27 +61,28 @@ func passTime(interval time.Duration) time.Duration {
 	return min(max(interval/2, 150*time.Millisecond), 400*time.Millisecond)
 }
 
-// A branch is a line of versions outside the session's tree, which nobody commits.
-type branch struct {
-	session *session
-	version protocol.Version
-	owned   bool // the version is the branch's own, and not the one it grew from
-
-	results []protocol.Result // of the last call
-}
-
 // passes is the shell around a [bundle.Resolver]: it makes the calls.
 type passes struct {
 	resolver *bundle.Resolver
 	height   format.Height
 	time     int64
 	trace    bool
-	branches []branch // by application
+	branches []*replica.Branch   // by application; nil for one that takes no part
+	results  [][]protocol.Result // by application: of its last call
 	count    int
 }
 
-func newPasses(height format.Height, time int64, resolver *bundle.Resolver, from []branch) *passes {
-	return &passes{resolver: resolver, height: height, time: time, branches: slices.Clone(from)}
+func newPasses(height format.Height, time int64, resolver *bundle.Resolver, from []*replica.Branch) *passes {
+	p := &passes{
+		resolver: resolver, height: height, time: time,
+		branches: make([]*replica.Branch, len(from)), results: make([][]protocol.Result, len(from)),
+	}
+	for part, b := range from {
+		if b != nil {
+			p.branches[part] = b.Fork()
+		}
+	}
+	return p
 }
 
 // resolve runs passes until the resolver is done or the allowance is spent. What has
@@ -141,28 +143,21 @@ func (p *passes) pass(ctx context.Context, budget, timeout time.Duration) (waste
 }
 
 func (p *passes) call(ctx context.Context, call bundle.Call, budget time.Duration) ([]protocol.Result, error) {
-	b := &p.branches[call.Part]
-	request := protocol.ExecuteRequest{
-		Parent: b.version, Rewind: call.Rewind, Height: p.height, Time: p.time, Items: call.Items, Budget: budget, Trace: p.trace,
-	}
-	if b.owned {
-		request.Release = []protocol.Version{b.version}
-	}
-	response, err := b.session.execute(ctx, request)
+	results, err := p.branches[call.Part].Execute(ctx, protocol.ExecuteRequest{
+		Rewind: call.Rewind, Height: p.height, Time: p.time, Items: call.Items, Budget: budget, Trace: p.trace,
+	})
 	if err != nil {
 		return nil, err
 	}
-	b.version, b.owned, b.results = response.Version, true, response.Results
-	return response.Results, nil
+	p.results[call.Part] = results
+	return results, nil
 }
 
 // release lets go of the branches' versions.
 func (p *passes) release() {
 	for _, b := range p.branches {
-		if b.owned {
-			b.session.app.mu.Lock()
-			b.session.release = append(b.session.release, b.version)
-			b.session.app.mu.Unlock()
+		if b != nil {
+			b.Release()
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/order"
 )
 
 func TestAHintCannotComeBeforeItsBundle(t *testing.T) {
@@ -30,23 +29,6 @@ func TestABundleThatOverranIsTriedEverLessOften(t *testing.T) {
 	}
 	if !slices.Equal(tried, []format.Height{10, 11, 12, 14, 18, 26}) {
 		t.Errorf("it was tried at heights %v", tried)
-	}
-}
-
-func TestLatenessOnLegsOutlastsSegmentsForAWindow(t *testing.T) {
-	const window = 60
-	l := lateness{missed: 10, legs: true, lasts: true}
-	for _, c := range []struct {
-		ran   *task
-		lasts bool
-	}{
-		{&task{height: 9}, true},
-		{&task{height: 10 + window, segment: new(order.Segment)}, true},
-		{&task{height: 11 + window, segment: new(order.Segment)}, false},
-	} {
-		if l.ran(c.ran, window); l.lasts != c.lasts {
-			t.Errorf("after a task of height %d, late is %t", c.ran.height, l.lasts)
-		}
 	}
 }
 

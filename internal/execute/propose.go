@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
 	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -64,15 +65,15 @@ type proposal struct {
 	x        *Executor
 	open     *openHeight
 	round    engine.Round
-	bases    []base
+	bases    []replica.Base
 	cut      format.Cut
 	batches  []*format.Batch
 	ordering *order.Ordering
 
-	reliance []reliance // by application
-	segments []int      // by application: how many the megablock settles
-	branches []branch   // by application: the version that its legs start from
-	forLegs  bundle.Set // the applications that can run legs
+	reliance []reliance        // by application
+	segments []int             // by application: how many the megablock settles
+	branches []*replica.Branch // by application: the version that its legs start from
+	forLegs  bundle.Set        // the applications that can run legs
 	overruns []format.Position
 	// resolving is how long the last passes took, and so the most that their legs need.
 	resolving time.Duration
@@ -108,8 +109,8 @@ func (p *proposal) within(ctx context.Context, wait time.Duration) (context.Cont
 }
 
 // patience is how long an application's results are waited for.
-func (p *proposal) patience(a *application) time.Duration {
-	if p.reliance[a.part] == onOwnCopy {
+func (p *proposal) patience(a *replica.Replica) time.Duration {
+	if p.reliance[a.Part] == onOwnCopy {
 		return p.round.Budget.Patience
 	}
 	return p.round.Budget.Patience + 2*p.round.Budget.Trip
@@ -123,22 +124,21 @@ func (p *proposal) draft() format.Manifest {
 // applications are then caught up on this node and can run legs.
 func (p *proposal) runSegments(ctx context.Context) {
 	defer p.x.metrics.time(stageSegments)()
-	p.segments, p.branches = make([]int, len(p.x.apps)), make([]branch, len(p.x.apps))
+	p.segments, p.branches = make([]int, len(p.x.apps)), make([]*replica.Branch, len(p.x.apps))
 	p.reliance = make([]reliance, len(p.x.apps))
-	p.x.each(func(a *application) {
-		p.reliance[a.part] = a.reliance(p.open.height, p.round.Number)
+	p.x.each(func(a *replica.Replica) {
+		p.reliance[a.Part] = relianceOn(a, p.open.height, p.round.Number)
 		tasks := p.worthWaitingFor(a)
-		p.segments[a.part] = p.awaitSegments(ctx, a, tasks)
-		if p.segments[a.part] < len(p.ordering.Queues[a.part]) || a.SinglesOnly || !p.reliance[a.part].takesNewWork() {
+		p.segments[a.Part] = p.awaitSegments(ctx, a, tasks)
+		if p.segments[a.Part] < len(p.ordering.Queues[a.Part]) || a.SinglesOnly || !p.reliance[a.Part].takesNewWork() {
 			return
 		}
 		wait, cancel := p.within(ctx, grace)
 		defer cancel()
-		s, version := a.version(wait, p.bases[a.part], tasks)
-		p.branches[a.part] = branch{session: s, version: version}
+		p.branches[a.Part] = a.Branch(wait, p.bases[a.Part], tasks)
 	})
 	for part, b := range p.branches {
-		if b.session != nil {
+		if b != nil {
 			p.forLegs = p.forLegs.With(format.Part(part))
 		}
 		if p.segments[part] < len(p.ordering.Runnable(format.Part(part))) {
@@ -148,32 +148,32 @@ func (p *proposal) runSegments(ctx context.Context) {
 }
 
 // awaitSegments returns how many of the first tasks an application settles.
-func (p *proposal) awaitSegments(ctx context.Context, a *application, tasks []*task) int {
+func (p *proposal) awaitSegments(ctx context.Context, a *replica.Replica, tasks []*replica.Task) int {
 	ctx, cancel := p.within(ctx, p.patience(a))
 	defer cancel()
-	switch p.reliance[a.part] {
+	switch p.reliance[a.Part] {
 	case onOwnCopy:
-		return a.awaitRun(ctx, p.bases[a.part], tasks)
+		return a.AwaitRun(ctx, p.bases[a.Part], tasks)
 	case onNewReports:
-		return len(a.awaitAgreed(ctx, p.bases[a.part], tasks))
+		return len(a.AwaitAgreed(ctx, p.bases[a.Part], tasks))
 	case onOldReports:
 		cancel()
-		return len(a.awaitAgreed(ctx, p.bases[a.part], tasks))
+		return len(a.AwaitAgreed(ctx, p.bases[a.Part], tasks))
 	default:
 		return 0
 	}
 }
 
 // worthWaitingFor returns the segments that an application may settle. One that
-// is known to be behind is not waited for: it settles only what is ripe.
-func (p *proposal) worthWaitingFor(a *application) []*task {
-	tasks := segmentTasks(p.ordering.Runnable(a.part))
+// is known to be behind is not waited for: it settles only what others can confirm soon.
+func (p *proposal) worthWaitingFor(a *replica.Replica) []*replica.Task {
+	tasks := replica.SegmentTasks(p.ordering.Runnable(a.Part))
 	backlog := tasks
-	if i := slices.IndexFunc(tasks, func(t *task) bool { return t.height == p.open.height }); i >= 0 {
+	if i := slices.IndexFunc(tasks, func(t *replica.Task) bool { return t.Height() == p.open.height }); i >= 0 {
 		backlog = tasks[:i]
 	}
-	if ripe := a.ripe(p.bases[a.part], backlog, p.round.Budget.Patience); ripe < len(backlog) {
-		return tasks[:ripe]
+	if n := a.Confirmable(p.bases[a.Part], backlog, p.round.Budget.Patience); n < len(backlog) {
+		return tasks[:n]
 	}
 	return tasks
 }
@@ -225,18 +225,18 @@ func (p *proposal) finish(ctx context.Context, transcript format.Transcript) (_ 
 	}
 
 	confirmed := make([]bool, len(p.x.apps))
-	p.x.each(func(a *application) {
-		b, tasks := p.bases[a.part], plan.tasks[a.part]
+	p.x.each(func(a *replica.Replica) {
+		b, tasks := p.bases[a.Part], plan.tasks[a.Part]
 		wait, cancel := p.within(ctx, p.resolving+p.patience(a))
 		defer cancel()
-		await := a.await
-		if p.reliance[a.part] != onOwnCopy {
-			await = a.awaitAgreed
+		await := a.Await
+		if p.reliance[a.Part] != onOwnCopy {
+			await = a.AwaitAgreed
 		}
-		products := await(wait, b, tasks)
-		p.segments[a.part] = min(p.segments[a.part], len(products))
-		if len(products) == len(tasks) {
-			m.Apps[a.part], confirmed[a.part] = summarize(b.root, tasks, products)
+		outputs := await(wait, b, tasks)
+		p.segments[a.Part] = min(p.segments[a.Part], len(outputs))
+		if len(outputs) == len(tasks) {
+			m.Apps[a.Part], confirmed[a.Part] = replica.Summarize(b.Root, tasks, outputs)
 		}
 	})
 	for part, ok := range confirmed {

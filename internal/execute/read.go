@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -56,23 +57,19 @@ func (x *Executor) Admit(txs []*format.Tx) []error {
 // QueryHeight returns the newest height at which this node's copy of an
 // application answers queries. It waits, as long as ctx allows, until that is at
 // least the given height.
-func (x *Executor) QueryHeight(ctx context.Context, part format.Part, least format.Height) (height format.Height, err error) {
+func (x *Executor) QueryHeight(ctx context.Context, part format.Part, least format.Height) (format.Height, error) {
 	a := x.apps[part]
-	a.changed.Await(ctx, &a.mu, func() bool {
-		switch height = a.committed; {
-		case a.dissent != 0:
-			err = fmt.Errorf("%s: %w", a.Name, ErrDissenting)
-		case a.session == nil:
-			err = fmt.Errorf("%s: %w", a.Name, ErrUnavailable)
-		case height < least:
-			err = fmt.Errorf("%s is at height %d: %w", a.Name, height, ErrCatchingUp)
-			return false
-		default:
-			err = nil
-		}
-		return true
-	})
-	return height, err
+	isBehind := func(p replica.Progress) bool { return p.Committed < least }
+	p := a.AwaitProgress(ctx, func(p replica.Progress) bool { return p.Dissenting || !p.Running || !isBehind(p) })
+	switch {
+	case p.Dissenting:
+		return p.Committed, fmt.Errorf("%s: %w", a.Name, ErrDissenting)
+	case !p.Running:
+		return p.Committed, fmt.Errorf("%s: %w", a.Name, ErrUnavailable)
+	case isBehind(p):
+		return p.Committed, fmt.Errorf("%s is at height %d: %w", a.Name, p.Committed, ErrCatchingUp)
+	}
+	return p.Committed, nil
 }
 
 // Query reads an application's state at a committed height, and waits like
@@ -81,9 +78,9 @@ func (x *Executor) Query(ctx context.Context, part format.Part, request protocol
 	if _, err := x.QueryHeight(ctx, part, request.Height); err != nil {
 		return protocol.QueryResponse{}, err
 	}
-	response, err := x.apps[part].process.Query(ctx, request)
+	response, err := x.processes[part].Query(ctx, request)
 	if errors.Is(err, protocol.ErrHeightNotKept) {
-		if info, err := x.apps[part].process.Info(ctx); err == nil {
+		if info, err := x.processes[part].Info(ctx); err == nil {
 			// A replay may have skipped a height above the oldest.
 			return response, &NotKeptError{Oldest: max(info.Oldest, request.Height+1)}
 		}

@@ -4,34 +4,15 @@ import (
 	"fmt"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/report"
 )
 
-// lateness is the last sub-block for which this node refused a proposal, having
-// neither its own result nor a quorum's.
-type lateness struct {
-	missed format.Height
-	legs   bool // the sub-block had legs
-	lasts  bool // the copy has not run the like since
-}
-
-// ran notes a task that the copy has finished. A segment does not show that legs
-// have stopped hanging, but after a window no bundle may be left to show it.
-func (l *lateness) ran(t *task, window format.Height) {
-	alike := t.segment == nil || !l.legs
-	if alike && t.height >= l.missed || t.height > l.missed+window {
-		l.lasts = false
-	}
-}
-
 // miss tells the other validators at once why this node refuses a proposal,
 // since the next round's proposer needs to know.
-func (a *application) miss(height format.Height, legs bool) {
-	a.mu.Lock()
-	a.lateness = lateness{missed: height, legs: legs, lasts: true}
-	a.mu.Unlock()
-	a.x.network.Broadcast(ReportTopic, report.Encode([]report.Standing{a.standing(false, a.x.Ready())}))
+func (x *Executor) miss(a *replica.Replica, height format.Height, tasks []*replica.Task) {
+	a.Miss(height, tasks)
+	x.network.Broadcast(ReportTopic, report.Encode([]report.Standing{a.Standing(false, x.Ready())}))
 }
 
 // A reliance is the evidence on which a proposer expects a quorum to confirm an
@@ -50,11 +31,9 @@ const (
 
 func (r reliance) takesNewWork() bool { return r == onOwnCopy || r == onNewReports }
 
-func (a *application) reliance(height format.Height, round int) reliance {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	onTime := a.tally.QuorumOnTime(func(validator int) bool { return a.x.network.Up(mesh.Peer(validator)) })
-	return chooseReliance(height, round, a.part, onTime, a.tally.Missed(height))
+func relianceOn(a *replica.Replica, height format.Height, round int) reliance {
+	onTime, missed := a.Timeliness(height)
+	return chooseReliance(height, round, a.Part, onTime, missed)
 }
 
 // chooseReliance is given what validators say of their copies: whether a quorum is

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/report"
 )
@@ -37,35 +38,18 @@ func (x *Executor) sendReports(ctx context.Context) error {
 		var standings []report.Standing
 		ready := x.Ready()
 		for _, a := range x.apps {
-			if standing := a.standing(repeat, ready); repeat || len(standing.Reports) > 0 {
+			standing := a.Standing(repeat, ready)
+			if repeat || len(standing.Reports) > 0 {
 				standings = append(standings, standing)
 			}
 			if repeat {
-				a.watchDispute()
+				a.WatchDispute()
 			}
 		}
 		if len(standings) > 0 {
 			x.network.BroadcastSoon(ReportTopic, report.Encode(standings))
 		}
 	}
-}
-
-// standing returns what this node has to say, and counts it in its own tally.
-// That is the new reports, or with repeat all that are about unsettled work.
-func (a *application) standing(repeat, nodeReady bool) report.Standing {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	standing := report.Standing{Part: a.part, Epoch: a.epoch, Dissenting: a.dissent != 0, Missed: a.lateness.missed}
-	standing.Late = !nodeReady || a.session == nil || a.lateness.lasts
-	if !repeat {
-		standing.Reports, a.unsent = a.unsent, nil
-	} else if a.session != nil {
-		standing.Reports = a.session.reports()
-	}
-	if a.tally.Add(int(a.x.network.Self()), standing) {
-		a.changed.Fire()
-	}
-	return standing
 }
 
 func (x *Executor) handleReports(from mesh.Peer, message []byte) {
@@ -77,11 +61,24 @@ func (x *Executor) handleReports(from mesh.Peer, message []byte) {
 		if int(standing.Part) >= len(x.apps) {
 			return
 		}
-		a := x.apps[standing.Part]
-		a.mu.Lock()
-		if a.tally.Add(int(from), standing) {
-			a.changed.Fire()
-		}
-		a.mu.Unlock()
+		x.apps[standing.Part].AddStanding(from, standing)
 	}
+}
+
+// A validator that differs from others asks one of them for the fingerprints of
+// a step, by part and input, to find the transaction on which they part.
+var fingerprintTopic = mesh.Topic{ID: 0x32, Class: mesh.Sync, MaxBytes: format.MaxCutBytes / 16}
+
+func (x *Executor) serveFingerprints(_ context.Context, _ mesh.Peer, request []byte) ([]byte, error) {
+	if len(request) != 1+len(format.Hash{}) || int(request[0]) >= len(x.apps) {
+		return nil, format.ErrMalformed
+	}
+	return x.apps[request[0]].Fingerprints(format.Hash(request[1:]))
+}
+
+// peers implements [replica.Peers].
+type peers struct{ mesh.Network }
+
+func (p peers) Fingerprints(ctx context.Context, peer mesh.Peer, part format.Part, input format.Hash) ([]byte, error) {
+	return p.Call(ctx, peer, fingerprintTopic, append([]byte{byte(part)}, input[:]...))
 }

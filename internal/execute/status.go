@@ -1,6 +1,9 @@
 package execute
 
-import "tidewater.example/megablock/format"
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/replica"
+)
 
 // Status is a view of the executor for operators.
 type Status struct {
@@ -28,16 +31,7 @@ type ApplicationStatus struct {
 	// Dissenting says that this node's result differs from a committed one, and
 	// Disputed that no result can reach a quorum.
 	Dissenting, Disputed bool
-	Alarm                *Alarm // the details, if this node has them
-}
-
-// An Alarm tells the operator where validators parted.
-type Alarm struct {
-	Height format.Height
-	// Transaction is the first on which this node differs from a peer, or zero if
-	// no peer could say.
-	Transaction format.ID
-	Evidence    string // the file that [Replay] takes
+	Alarm                *replica.Alarm // the details, if this node has them
 }
 
 // Status returns a view of the executor now.
@@ -48,13 +42,13 @@ func (x *Executor) Status() Status {
 
 	status := Status{Height: height, Newest: max(height, x.source.Newest()), Ready: x.Ready()}
 	for part, a := range x.apps {
-		s := a.status()
-		s.Segments, s.Holdings = len(backlog.Queues[part]), backlog.Holdings.Of(a.part)
+		s := statusOf(a)
+		s.Segments, s.Holdings = len(backlog.Queues[part]), backlog.Holdings.Of(a.Part)
 		for _, segment := range backlog.Queues[part] {
 			s.Singles += len(segment.Txs)
 		}
 		for _, b := range backlog.Waiting {
-			if b.Apps.Has(a.part) {
+			if b.Apps.Has(a.Part) {
 				s.Bundles++
 			}
 		}
@@ -63,14 +57,10 @@ func (x *Executor) Status() Status {
 	return status
 }
 
-// isNear reports whether a driver at height is as close to the node as one that keeps up.
-func (x *Executor) isNear(height format.Height) bool { return height+leadHeights >= x.Height() }
-
-func (a *application) status() ApplicationStatus {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func statusOf(a *replica.Replica) ApplicationStatus {
+	s := a.Status()
 	return ApplicationStatus{
-		Name: a.Name, Running: a.session != nil, CaughtUp: a.caughtUp, Height: a.committed, Durable: a.durable,
-		Dissenting: a.dissent != 0, Disputed: len(a.tally.Disputed()) > 0, Alarm: a.alarm,
+		Name: a.Name, Running: s.Running, CaughtUp: s.CaughtUp, Height: s.Committed, Durable: s.Durable,
+		Dissenting: s.Dissenting, Disputed: s.Disputed, Alarm: s.Alarm,
 	}
 }

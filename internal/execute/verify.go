@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -63,7 +64,7 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 	group, ctx := errgroup.WithContext(ctx)
 	for part, a := range x.apps {
 		group.Go(func() error {
-			err := a.verify(ctx, bases[part], p.tasks[part], m.Apps[part])
+			err := x.verifySubBlock(ctx, a, bases[part], p.tasks[part], m.Apps[part])
 			if err == nil || round.Polka && errors.Is(err, errLate) {
 				return nil
 			}
@@ -79,22 +80,22 @@ func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []by
 
 var errLate = errors.New("its result is late")
 
-// verify checks one sub-block.
-func (a *application) verify(ctx context.Context, b base, tasks []*task, want format.SubBlock) error {
-	products := a.await(ctx, b, tasks)
+// verifySubBlock checks one application's part of a proposal.
+func (x *Executor) verifySubBlock(ctx context.Context, a *replica.Replica, b replica.Base, tasks []*replica.Task, want format.SubBlock) error {
+	outputs := a.Await(ctx, b, tasks)
 	// A disputed application stops every megablock, even one that leaves it out.
-	if !a.x.genesis.Quarantine && a.disputed() {
+	if !x.genesis.Quarantine && a.Disputed() {
 		return errors.New("validators disagree on its results")
 	}
-	if len(products) < len(tasks) {
+	if len(outputs) < len(tasks) {
 		if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			return ctx.Err()
 		}
-		a.miss(b.open.height, tasks[len(tasks)-1].segment == nil)
+		x.miss(a, b.Height, tasks)
 		return errLate
 	}
-	got, truthful := summarize(b.root, tasks, products)
-	if !truthful {
+	got, asClaimed := replica.Summarize(b.Root, tasks, outputs)
+	if !asClaimed {
 		return errors.New("its legs do not return what the transcript claims")
 	}
 	if got != want {
@@ -179,11 +180,11 @@ func (x *Executor) runAhead(from mesh.Peer, round int, m *format.Manifest) error
 	// A copy that is not at the base within a moment is left to the verification.
 	ctx, cancel = context.WithTimeout(ctx, grace)
 	defer cancel()
-	x.each(func(a *application) { a.start(ctx, bases[a.part], tasks[a.part]) })
+	x.each(func(a *replica.Replica) { a.Start(ctx, bases[a.Part], tasks[a.Part]) })
 	return nil
 }
 
-func (x *Executor) noticedTasks(ctx context.Context, h *openHeight, m *format.Manifest, from mesh.Peer) ([][]*task, error) {
+func (x *Executor) noticedTasks(ctx context.Context, h *openHeight, m *format.Manifest, from mesh.Peer) ([][]*replica.Task, error) {
 	if len(m.Apps) > 0 {
 		p, err := x.fetchPlan(ctx, h, m, from)
 		if err != nil {
@@ -200,9 +201,9 @@ func (x *Executor) noticedTasks(ctx context.Context, h *openHeight, m *format.Ma
 	if err != nil {
 		return nil, err
 	}
-	tasks := make([][]*task, len(x.apps))
+	tasks := make([][]*replica.Task, len(x.apps))
 	for part := range tasks {
-		tasks[part] = segmentTasks(ordering.Runnable(format.Part(part)))
+		tasks[part] = replica.SegmentTasks(ordering.Runnable(format.Part(part)))
 	}
 	return tasks, nil
 }

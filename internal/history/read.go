@@ -10,7 +10,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/order"
 )
 
@@ -129,7 +128,7 @@ func (s *Store) Batches(height format.Height) ([]*format.Batch, error) {
 		if held := s.held(); height < held.floor {
 			return nil, held.pruned(height)
 		}
-		return nil, &execute.DamagedError{Height: height, Cause: err}
+		return nil, &order.DamagedError{Height: height, Cause: err}
 	})
 }
 
@@ -149,7 +148,7 @@ func (s *Store) Damaged() (damaged []format.Height, err error) {
 		return nil, err
 	}
 	for _, height := range waiting {
-		if _, err := s.Batches(height); errors.As(err, new(*execute.DamagedError)) {
+		if _, err := s.Batches(height); errors.As(err, new(*order.DamagedError)) {
 			damaged = append(damaged, height)
 		} else if err != nil {
 			return nil, err
@@ -186,7 +185,7 @@ func (s *Store) Transcript(height format.Height) ([]byte, error) {
 	}
 	entry, err := s.logs.Get(c.Manifest.Transcript)
 	if err != nil {
-		return nil, s.explain(height, &execute.DamagedError{Height: height, Cause: fmt.Errorf("transcript: %w", err)})
+		return nil, s.explain(height, &order.DamagedError{Height: height, Cause: fmt.Errorf("transcript: %w", err)})
 	}
 	return entry.Bytes, nil
 }

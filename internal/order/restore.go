@@ -285,3 +285,16 @@ func (c *pastCut) bundle(index int) (*bundle.Bundle, error) {
 	}
 	return nil, errors.New("a cut lacks a bundle that it is said to have ordered")
 }
+
+// A DamagedError is how an [Archive] says that the disk has lost a batch or the
+// transcript of a height that it keeps.
+type DamagedError struct {
+	Height format.Height
+	Cause  error
+}
+
+func (e *DamagedError) Error() string {
+	return fmt.Sprintf("the data of height %d is damaged: %v", e.Height, e.Cause)
+}
+
+func (e *DamagedError) Unwrap() error { return e.Cause }

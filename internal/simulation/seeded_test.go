@@ -87,10 +87,10 @@ var scaleEdits = []edit{
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
 	constant("internal/lane/pool.go", "cacheWeight", "4 << 10"),
 	constant("internal/signature/signature.go", "cachedKeys", "1 << 2"),
-	constant("internal/execute/drive.go", "checkpointHeights", "3"),
+	constant("internal/execute/replica/drive.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),
-	constant("internal/execute/session.go", "sealApartItems", "3"),
+	constant("internal/execute/replica/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/history/prune.go", "minHeights", "8"),
 }

@@ -1,4 +1,4 @@
-package execute
+package replica
 
 import (
 	"encoding/binary"
@@ -12,8 +12,8 @@ import (
 	"tidewater.example/megablock/internal/report"
 )
 
-// A task is one call's worth of a sub-block: a segment, or all the legs.
-type task struct {
+// A Task is one call's worth of a sub-block: a segment, or all the legs.
+type Task struct {
 	digest format.Hash // the same on every validator, and only for the same items
 	height format.Height
 	time   int64
@@ -23,25 +23,27 @@ type task struct {
 	claimed format.Hash // the digest of what the legs must return
 }
 
-func segmentTasks(segments []*order.Segment) []*task {
-	tasks := make([]*task, len(segments), len(segments)+1)
+// SegmentTasks returns a task for each segment.
+func SegmentTasks(segments []*order.Segment) []*Task {
+	tasks := make([]*Task, len(segments), len(segments)+1)
 	for i, s := range segments {
-		tasks[i] = &task{digest: s.Digest, height: s.Ordered, time: s.Time, segment: s}
+		tasks[i] = &Task{digest: s.Digest, height: s.Ordered, time: s.Time, segment: s}
 	}
 	return tasks
 }
 
-// subBlockTasks returns each application's tasks for the megablock that m
+// SubBlockTasks returns each application's tasks for the megablock that m
 // describes. Only its height, time and transcript need be set.
-func subBlockTasks(m *format.Manifest, work []order.Work) [][]*task {
+func SubBlockTasks(m *format.Manifest, work []order.Work) [][]*Task {
 	b := binary.BigEndian.AppendUint64([]byte("legs"), uint64(m.Height))
 	b = append(binary.BigEndian.AppendUint64(b, uint64(m.Time)), m.Transcript[:]...)
 
-	tasks := make([][]*task, len(work))
+	tasks := make([][]*Task, len(work))
 	for part, w := range work {
-		if tasks[part] = segmentTasks(w.Segments); w.Legs.Legs > 0 {
+		tasks[part] = SegmentTasks(w.Segments)
+		if w.Legs.Legs > 0 {
 			digest := format.Sum(append(b, w.Legs.Bundles[:]...))
-			legs := &task{digest: digest, height: m.Height, time: m.Time, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
+			legs := &Task{digest: digest, height: m.Height, time: m.Time, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
 			tasks[part] = append(tasks[part], legs)
 		}
 	}
@@ -49,35 +51,30 @@ func subBlockTasks(m *format.Manifest, work []order.Work) [][]*task {
 }
 
 // input names the task run on the state with that root.
-func (t *task) input(root format.Hash) format.Hash {
+func (t *Task) input(root format.Hash) format.Hash {
 	return format.Sum(append(root[:], t.digest[:]...))
 }
 
-func (t *task) size() int {
+// Height returns the height that ordered the task's segment, or that runs its legs.
+func (t *Task) Height() format.Height { return t.height }
+
+// Size returns how many items the task gives the application.
+func (t *Task) Size() int {
 	if t.segment == nil {
 		return len(t.legs.Items)
 	}
 	return len(t.segment.Txs)
 }
 
-func countItems(lists ...[]*task) (n int) {
-	for _, tasks := range lists {
-		for _, t := range tasks {
-			n += t.size()
-		}
-	}
-	return n
-}
-
 // id returns the transaction behind an item.
-func (t *task) id(item int) format.ID {
+func (t *Task) id(item int) format.ID {
 	if t.segment == nil {
 		return t.legs.IDs[item]
 	}
 	return t.segment.Txs[item].ID
 }
 
-func (t *task) request(parent protocol.Version) protocol.ExecuteRequest {
+func (t *Task) request(parent protocol.Version) protocol.ExecuteRequest {
 	request := protocol.ExecuteRequest{Parent: parent, Height: t.height, Time: t.time, Items: t.legs.Items}
 	if t.segment != nil {
 		request.Items = singles(t.segment.Txs)
@@ -102,46 +99,49 @@ func singleOutcome(result protocol.Result) format.Outcome {
 	return format.Reject(0, result.Code, result.Reason)
 }
 
-// A product is what came of a task.
-type product struct {
+// An Output is what came of a task.
+type Output struct {
 	report.Result
 	segment *format.SegmentResults // nil for legs, or if another validator ran the task
 }
 
-func (t *task) product(response protocol.ExecuteResponse) product {
+func (t *Task) output(response protocol.ExecuteResponse) Output {
 	if t.segment == nil {
-		return product{Result: report.Result{Root: response.Root, Outputs: bundle.Digest(response.Results)}}
+		return Output{Result: report.Result{Root: response.Root, Outputs: bundle.Digest(response.Results)}}
 	}
 	const ahead = 16
 	segment := &format.SegmentResults{Ordered: t.height, List: make([]format.Result, len(response.Results))}
 	for i, result := range response.Results {
-		prefetch.At(t.segment.Txs[min(i+ahead, t.size()-1)], len(format.ID{}))
+		prefetch.At(t.segment.Txs[min(i+ahead, t.Size()-1)], len(format.ID{}))
 		segment.List[i] = format.Result{ID: t.id(i), Outcome: singleOutcome(result)}
 	}
-	return product{Result: report.Result{Root: response.Root, Outputs: segment.Root()}, segment: segment}
+	return Output{Result: report.Result{Root: response.Root, Outputs: segment.Root()}, segment: segment}
 }
 
-// summarize returns the sub-block that the products of its tasks make of the
+// Summarize returns the sub-block that the outputs of its tasks make of the
 // state with that root, and whether the legs returned what the transcript claims.
-func summarize(root format.Hash, tasks []*task, products []product) (sub format.SubBlock, truthful bool) {
-	var outputs []format.Hash
-	sub.Root, truthful = root, true
+func Summarize(root format.Hash, tasks []*Task, outputs []Output) (sub format.SubBlock, asClaimed bool) {
+	var segmentRoots []format.Hash
+	sub.Root = root
+	asClaimed = true
 	for i, t := range tasks {
-		if sub.Root = products[i].Root; t.segment != nil {
-			outputs = append(outputs, products[i].Outputs)
+		sub.Root = outputs[i].Root
+		if t.segment != nil {
+			segmentRoots = append(segmentRoots, outputs[i].Outputs)
 		} else {
-			sub.Legs, truthful = t.legs.Legs, products[i].Outputs == t.claimed
+			sub.Legs = t.legs.Legs
+			asClaimed = outputs[i].Outputs == t.claimed
 		}
 	}
-	sub.Segments, sub.Results = len(outputs), format.Fold(outputs)
-	return sub, truthful
+	sub.Segments, sub.Results = len(segmentRoots), format.Fold(segmentRoots)
+	return sub, asClaimed
 }
 
-// resultsOf collects the segments' results from this node's own products.
-func resultsOf(products []product) (results format.Results) {
-	for _, p := range products {
-		if p.segment != nil {
-			results = append(results, p.segment)
+// resultsOf collects the segments' results from this node's own outputs.
+func resultsOf(outputs []Output) (results format.Results) {
+	for _, output := range outputs {
+		if output.segment != nil {
+			results = append(results, output.segment)
 		}
 	}
 	return results
@@ -150,8 +150,8 @@ func resultsOf(products []product) (results format.Results) {
 // fingerprintBytes is the size of one item's fingerprint.
 const fingerprintBytes = 4
 
-// fingerprints returns a checksum of each item's result and writes.
-func fingerprints(results []protocol.Result) []byte {
+// fingerprintsOf returns a checksum of each item's result and writes.
+func fingerprintsOf(results []protocol.Result) []byte {
 	var scratch []byte
 	prints := make([]byte, 0, fingerprintBytes*len(results))
 	for _, result := range results {

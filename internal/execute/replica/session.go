@@ -1,4 +1,4 @@
-package execute
+package replica
 
 import (
 	"context"
@@ -27,21 +27,21 @@ const sealApartItems = 256
 // somebody asked before. So a segment that is sent ahead, verified, left out for
 // being slow, and at last settled, is executed once.
 //
-// The application's lock guards sessions and steps.
+// The replica's lock guards sessions and steps.
 type session struct {
-	app       *application
+	replica   *Replica
 	ctx       context.Context
 	fail      context.CancelCauseFunc
 	rulesFrom format.Height // see [protocol.Info]
 
-	head    *step         // the state after height
-	height  format.Height // a decided one
-	release []protocol.Version
+	head    *step              // the state after height
+	height  format.Height      // a decided one
+	release []protocol.Version // for the next call to tell the process to forget
 }
 
 // A step is a task run on the version of its parent.
 type step struct {
-	task     *task
+	task     *Task
 	children []*step
 	ctx      context.Context // ends when the step is dropped
 	drop     context.CancelFunc
@@ -51,17 +51,17 @@ type step struct {
 	input   format.Hash
 	results []protocol.Result
 	took    time.Duration
-	product
+	Output
 }
 
-func newSession(ctx context.Context, app *application, info protocol.Info) *session {
-	s := &session{app: app, rulesFrom: info.RulesFrom, height: info.Height}
+func newSession(ctx context.Context, r *Replica, info protocol.Info) *session {
+	s := &session{replica: r, rulesFrom: info.RulesFrom, height: info.Height}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	s.head = s.given(info.Version, info.Root)
 	return s
 }
 
-func (s *session) newStep(t *task) *step {
+func (s *session) newStep(t *Task) *step {
 	st := &step{task: t, done: make(chan struct{})}
 	st.ctx, st.drop = context.WithCancel(s.ctx)
 	return st
@@ -86,7 +86,7 @@ func (st *step) finished() bool {
 
 // chain returns the steps that run tasks one after another on parent, and
 // starts those that are new.
-func (s *session) chain(parent *step, tasks []*task) []*step {
+func (s *session) chain(parent *step, tasks []*Task) []*step {
 	steps := make([]*step, len(tasks))
 	for i, t := range tasks {
 		steps[i] = s.child(parent, t)
@@ -103,7 +103,7 @@ func last(parent *step, chain []*step) *step {
 	return chain[len(chain)-1]
 }
 
-func (s *session) child(parent *step, t *task) *step {
+func (s *session) child(parent *step, t *Task) *step {
 	var rivals []*step
 	for _, child := range parent.children {
 		if child.task.digest == t.digest {
@@ -131,49 +131,57 @@ func (s *session) run(parent, st *step) {
 		return
 	}
 	began := time.Now()
-	results, product, err := s.perform(parent.version, st)
+	results, output, err := s.perform(parent.version, st)
 	if err != nil {
 		if st.ctx.Err() == nil {
 			s.fail(err)
 		}
 		return
 	}
-	prints := fingerprints(results)
+	fingerprints := fingerprintsOf(results)
 
-	a := s.app
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	r := s.replica
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if st.ctx.Err() == nil {
-		st.input, st.results, st.product, st.took = st.task.input(parent.Root), results, product, time.Since(began)
+		st.input = st.task.input(parent.Root)
+		st.results = results
+		st.Output = output
+		st.took = time.Since(began)
 		close(st.done)
-		a.ran(st, prints)
+		r.announce(st, fingerprints)
 	}
 }
 
 // perform makes a step's calls, and sets its version. It takes the lock itself.
-func (s *session) perform(parent protocol.Version, st *step) ([]protocol.Result, product, error) {
-	a, request := s.app, st.task.request(parent)
-	request.Seal = st.task.segment == nil || st.task.size() < sealApartItems || a.SinglesOnly
+func (s *session) perform(parent protocol.Version, st *step) ([]protocol.Result, Output, error) {
+	r := s.replica
+	request := st.task.request(parent)
+	request.Seal = st.task.segment == nil || st.task.Size() < sealApartItems || r.SinglesOnly
 	response, err := s.execute(st.ctx, request)
 	if err != nil {
-		return nil, product{}, err
+		return nil, Output{}, err
 	}
-	a.mu.Lock()
+	r.mu.Lock()
 	if st.ctx.Err() != nil {
 		s.release = append(s.release, response.Version)
-	} else if st.version = response.Version; !request.Seal {
-		a.changed.Fire()
+	} else {
+		st.version = response.Version
+		if !request.Seal {
+			r.changed.Fire() // Branches need not wait for the root.
+		}
 	}
-	a.mu.Unlock()
+	r.mu.Unlock()
 
 	var sealing sync.WaitGroup
 	root := response.Root
 	if !request.Seal {
-		sealing.Go(func() { root, err = a.process.Seal(st.ctx, response.Version) })
+		sealing.Go(func() { root, err = r.process.Seal(st.ctx, response.Version) })
 	}
-	made := st.task.product(response)
-	if sealing.Wait(); err != nil {
-		return nil, product{}, fmt.Errorf("seal: %w", err)
+	made := st.task.output(response)
+	sealing.Wait()
+	if err != nil {
+		return nil, Output{}, fmt.Errorf("seal: %w", err)
 	}
 	made.Root = root
 	return response.Results, made, nil
@@ -182,10 +190,11 @@ func (s *session) perform(parent protocol.Version, st *step) ([]protocol.Result,
 // execute calls the application, and on the way releases what has been dropped.
 // It takes the lock itself.
 func (s *session) execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
-	s.app.mu.Lock()
-	request.Release, s.release = append(request.Release, s.release...), nil
-	s.app.mu.Unlock()
-	response, err := s.app.process.Execute(ctx, request)
+	s.replica.mu.Lock()
+	request.Release = append(request.Release, s.release...)
+	s.release = nil
+	s.replica.mu.Unlock()
+	response, err := s.replica.process.Execute(ctx, request)
 	if err != nil {
 		return response, fmt.Errorf("execute: %w", err)
 	}
@@ -200,7 +209,8 @@ func (s *session) execute(ctx context.Context, request protocol.ExecuteRequest) 
 func (s *session) advance(head *step, height format.Height) {
 	unreleased := len(s.release)
 	s.prune(s.head, head)
-	s.head, s.height, s.release = head, height, s.release[:unreleased]
+	s.release = s.release[:unreleased] // The commit releases what was pruned just now.
+	s.head, s.height = head, height
 	head.task, head.results, head.segment = nil, nil, nil
 }
 
@@ -218,12 +228,13 @@ func (s *session) keep(backlog []*step) {
 	}
 }
 
-// prune drops a step and its descendants, but for spare and its own.
+// prune drops a step and its descendants, except spare and its descendants.
 func (s *session) prune(st, spare *step) {
 	if st == spare {
 		return
 	}
-	if st.drop(); st.version != 0 {
+	st.drop()
+	if st.version != 0 {
 		s.release = append(s.release, st.version)
 	}
 	for _, child := range st.children {
@@ -237,7 +248,8 @@ func (s *session) reports() (reports []report.Report) {
 		var next []*step
 		for _, st := range level {
 			if st.finished() && len(reports) < report.MaxReports {
-				reports, next = append(reports, report.Report{Input: st.input, Result: st.Result}), append(next, st.children...)
+				reports = append(reports, report.Report{Input: st.input, Result: st.Result})
+				next = append(next, st.children...)
 			}
 		}
 		level = next

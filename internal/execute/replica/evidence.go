@@ -1,4 +1,4 @@
-package execute
+package replica
 
 import (
 	"context"
@@ -45,7 +45,7 @@ type itemRecord struct {
 	Effects uint32         `json:"effects"`
 }
 
-func (e *evidence) addStep(t *task, results []protocol.Result, root format.Hash) {
+func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash) {
 	record := stepRecord{Height: t.height, Time: t.time, Root: root}
 	for i, item := range t.request(0).Items {
 		r := itemRecord{
@@ -53,7 +53,8 @@ func (e *evidence) addStep(t *task, results []protocol.Result, root format.Hash)
 			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,
 		}
 		for _, leg := range item.Legs {
-			r.Calls, r.Purses = append(r.Calls, leg.Call), append(r.Purses, leg.Purse.Append(nil))
+			r.Calls = append(r.Calls, leg.Call)
+			r.Purses = append(r.Purses, leg.Purse.Append(nil))
 		}
 		record.Items = append(record.Items, r)
 	}
@@ -156,7 +157,8 @@ func Replay(ctx context.Context, path string, app protocol.Application) (Compari
 		if err != nil {
 			return Comparison{}, err
 		}
-		version, c.Recorded, c.Replayed = response.Version, s.Root, response.Root
+		version = response.Version
+		c.Recorded, c.Replayed = s.Root, response.Root
 		for i, result := range response.Results {
 			if r := s.Items[i]; r.Effects != result.Effects || r.Outputs != bundle.Digest(response.Results[i:i+1]) {
 				c.Differences = append(c.Differences, difference(r, result))

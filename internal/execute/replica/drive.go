@@ -1,4 +1,4 @@
-package execute
+package replica
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -38,17 +39,17 @@ func (e fatalError) Unwrap() error { return e.error }
 
 var errRestarted = errors.New("the process has restarted")
 
-// drive keeps this node's copy of the application at the committed state,
+// Run is the driver. It keeps this node's copy of the application at the committed state,
 // through any number of its crashes. Only the node's own faults end it.
-func (a *application) drive(ctx context.Context) error {
+func (r *Replica) Run(ctx context.Context) error {
 	var last string
 	for began := time.Now(); ; {
-		err := a.runSession(ctx)
+		err := r.runSession(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
-		if damaged, ok := errors.AsType[*DamagedError](err); ok {
-			if failure := a.x.source.Mend(ctx, damaged.Height); failure != nil && ctx.Err() == nil {
+		if damaged, ok := errors.AsType[*order.DamagedError](err); ok {
+			if failure := r.catchup.Mend(ctx, damaged.Height); failure != nil && ctx.Err() == nil {
 				return fmt.Errorf("%w, and cannot be fetched again: %w", err, failure)
 			}
 		}
@@ -58,7 +59,7 @@ func (a *application) drive(ctx context.Context) error {
 		starting := errors.Is(err, protocol.ErrUnavailable) && time.Since(began) < quietStart
 		if err != nil && !starting && err.Error() != last {
 			last = err.Error()
-			a.log.Warn("application is away", "error", err)
+			r.log.Warn("application is away", "error", err)
 		}
 		wait.Sleep(ctx, reconnectEvery)
 	}
@@ -66,135 +67,138 @@ func (a *application) drive(ctx context.Context) error {
 
 // runSession follows the chain with the process as it is now. It returns nil if
 // a snapshot has replaced the process's state.
-func (a *application) runSession(ctx context.Context) error {
-	info, err := a.process.Info(ctx)
+func (r *Replica) runSession(ctx context.Context) error {
+	info, err := r.process.Info(ctx)
 	if err != nil {
 		return fmt.Errorf("info: %w", err)
 	}
-	if !info.Bundles && !a.SinglesOnly {
+	if !info.Bundles && !r.SinglesOnly {
 		return errors.New("it cannot undo work, and the genesis does not mark it singles_only")
 	}
-	a.mu.Lock()
-	a.committed = info.Height
-	a.changed.Fire()
-	a.mu.Unlock()
-	if err := a.x.Await(ctx, info.Height); err != nil {
+	r.mu.Lock()
+	r.committed = info.Height
+	r.changed.Fire()
+	r.mu.Unlock()
+	if err := r.node.Await(ctx, info.Height); err != nil {
 		return err
 	}
-	if info.Height < a.x.Height() {
-		if restored, err := a.restore(ctx, info.Height, info.RulesFrom); restored || err != nil {
+	if info.Height < r.node.Height() {
+		if restored, err := r.restore(ctx, info.Height, info.RulesFrom); restored || err != nil {
 			return err
 		}
 	}
 	if info.LacksRules() {
 		return fmt.Errorf("it is at height %d, and its program has the rules from height %d on", info.Height, info.RulesFrom)
 	}
-	if err := a.checkStart(ctx, info); err != nil {
+	if err := r.checkStart(ctx, info); err != nil {
 		return err
 	}
 	// History may be an older copy than the process's store, and lack its results.
-	if err := a.x.history.Skip(a.part, info.Height); err != nil {
+	if err := r.history.Skip(r.Part, info.Height); err != nil {
 		return fatalError{err}
 	}
 
-	s := newSession(ctx, a, info)
-	a.open(s, info)
-	a.log.Info("application is running", "release", info.Release, "height", info.Height)
-	s.fail(a.follow(s))
-	a.open(nil, protocol.Info{})
+	s := newSession(ctx, r, info)
+	r.open(s, info)
+	r.log.Info("application is running", "release", info.Release, "height", info.Height)
+	s.fail(r.follow(s))
+	r.open(nil, protocol.Info{})
 	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil
 }
 
-// restore lets the source replace the process's state at height by a snapshot.
+// restore lets catch-up replace the process's state at height by a snapshot.
 //
 // A snapshot would end a dissent without showing that the application is mended.
 // So a dissenting copy must run the height that it got wrong again, unless it
 // cannot get there, or its operator has deleted its data.
-func (a *application) restore(ctx context.Context, height, rulesFrom format.Height) (restored bool, err error) {
-	if height > 0 && height < a.dissenting() && height+1 >= rulesFrom {
+func (r *Replica) restore(ctx context.Context, height, rulesFrom format.Height) (restored bool, err error) {
+	if height > 0 && height < r.dissenting() && height+1 >= rulesFrom {
 		// What is only damaged will be fetched again.
-		if _, err := a.x.decided.get(height + 1); err == nil || errors.As(err, new(*DamagedError)) {
+		if _, _, err := r.node.Decided(height+1, r.Part); err == nil || errors.As(err, new(*order.DamagedError)) {
 			return false, err
 		}
 	}
-	return a.x.source.RestoreApplication(ctx, a.part, a.process, height)
+	return r.catchup.RestoreApplication(ctx, r.Part, r.process, height)
 }
 
 // checkStart fails unless the process starts from a committed state.
-func (a *application) checkStart(ctx context.Context, info protocol.Info) error {
+func (r *Replica) checkStart(ctx context.Context, info protocol.Info) error {
 	if info.Height == 0 {
 		return nil // the first manifest will tell
 	}
-	record, err := a.x.history.Record(info.Height)
+	record, err := r.history.Record(info.Height)
 	if err != nil {
 		return fmt.Errorf("check its state at height %d: %w", info.Height, err)
 	}
-	want := record.Manifest.Apps[a.part].Root
+	want := record.Manifest.Apps[r.Part].Root
 	if info.Root == want {
-		if a.dissenting() <= info.Height {
-			a.setDissent(0)
+		if r.dissenting() <= info.Height {
+			r.setDissent(0)
 		}
 		return nil
 	}
-	a.setDissent(info.Height)
-	a.log.Error("ALARM: the application's stored state is not the committed one; stop it and delete its data, and it will be restored",
+	r.setDissent(info.Height)
+	r.log.Error("ALARM: the application's stored state is not the committed one; stop it and delete its data, and it will be restored",
 		"height", info.Height, "root", info.Root, "committed", want)
-	return a.awaitRestart(ctx, info.Version)
+	return r.awaitRestart(ctx, info.Version)
 }
 
 // follow gives the process one decided height after another. Only this
 // goroutine moves the session's head, so it may read it without the lock.
-func (a *application) follow(s *session) error {
+func (r *Replica) follow(s *session) error {
 	// careful is how far to hash every height, after a replay has gone wrong.
-	careful := a.dissenting()
-	for s.height < a.x.haltHeight {
-		if err := a.awaitHeight(s, s.height+1); err != nil {
+	careful := r.dissenting()
+	for s.height < r.haltHeight {
+		if err := r.awaitHeight(s, s.height+1); err != nil {
 			return err
 		}
-		if a.x.Height() > s.height+restoreLag {
-			if restored, err := a.restore(s.ctx, s.height, s.rulesFrom); restored || err != nil {
+		if r.node.Height() > s.height+restoreLag {
+			if restored, err := r.restore(s.ctx, s.height, s.rulesFrom); restored || err != nil {
 				return err
 			}
 		}
-		var err error
-		newest, whole := a.x.source.Newest(), a.x.genesis.ReadHeights()
-		if newest > s.height+whole+1 && s.height >= careful && !a.SinglesOnly && !a.x.archive {
-			last := min(s.height+checkpointHeights, newest-whole-1, a.x.haltHeight)
-			if err = a.replay(s, last); errors.Is(err, errDiffers) {
-				careful, err = last, nil
+		newest := r.node.Newest()
+		readable := r.genesis.ReadHeights() // reads reach this far back, and need every root
+		farBehind := newest > s.height+readable+1
+		if !farBehind || s.height < careful || r.SinglesOnly || r.archive {
+			if err := r.apply(s); err != nil {
+				return err
 			}
-		} else {
-			err = a.apply(s)
+			continue
 		}
-		if err != nil {
+		checkpoint := min(s.height+checkpointHeights, newest-readable-1, r.haltHeight)
+		err := r.replay(s, checkpoint)
+		if errors.Is(err, errDiffers) {
+			careful = checkpoint
+		} else if err != nil {
 			return err
 		}
 	}
-	return a.awaitRestart(s.ctx, s.head.version)
+	return r.awaitRestart(s.ctx, s.head.version)
 }
 
 // awaitHeight waits until the node has applied a height. Meanwhile it watches
 // the process, whose restart may be all that a disputed height waits for.
-func (a *application) awaitHeight(s *session, height format.Height) error {
+func (r *Replica) awaitHeight(s *session, height format.Height) error {
 	for {
-		ctx, cancel := context.WithTimeout(s.ctx, max(checkEvery, 2*a.x.genesis.BlockInterval.Duration))
-		err := a.x.Await(ctx, height)
+		ctx, cancel := context.WithTimeout(s.ctx, max(checkEvery, 2*r.genesis.BlockInterval.Duration))
+		err := r.node.Await(ctx, height)
 		cancel()
 		if err == nil || s.ctx.Err() != nil {
 			return err
 		}
-		if err := a.checkSame(s.ctx, s.head.version); err != nil {
+		if err := r.checkSame(s.ctx, s.head.version); err != nil {
 			return err
 		}
 	}
 }
 
 // checkSame fails unless the process still has version as its committed state.
-func (a *application) checkSame(ctx context.Context, version protocol.Version) error {
-	info, err := a.process.Info(ctx)
+func (r *Replica) checkSame(ctx context.Context, version protocol.Version) error {
+	info, err := r.process.Info(ctx)
 	if err != nil {
 		return fmt.Errorf("info: %w", err)
 	}
@@ -204,9 +208,9 @@ func (a *application) checkSame(ctx context.Context, version protocol.Version) e
 	return nil
 }
 
-func (a *application) awaitRestart(ctx context.Context, version protocol.Version) error {
+func (r *Replica) awaitRestart(ctx context.Context, version protocol.Version) error {
 	for wait.Sleep(ctx, checkEvery) {
-		if err := a.checkSame(ctx, version); err != nil {
+		if err := r.checkSame(ctx, version); err != nil {
 			return err
 		}
 	}
@@ -215,53 +219,54 @@ func (a *application) awaitRestart(ctx context.Context, version protocol.Version
 
 // apply runs the next height's sub-block, which has usually been run already,
 // and commits it if it comes out as decided.
-func (a *application) apply(s *session) error {
-	block, err := a.x.decided.get(s.height + 1)
+func (r *Replica) apply(s *session) error {
+	height := s.height + 1
+	tasks, want, err := r.node.Decided(height, r.Part)
 	if err != nil {
 		return err
 	}
-	tasks, want := block.tasks[a.part], block.manifest.Apps[a.part]
-	a.mu.Lock()
+	r.mu.Lock()
 	steps := s.chain(s.head, tasks)
-	a.mu.Unlock()
+	r.mu.Unlock()
 
-	head, products := s.head, make([]product, len(steps))
+	head := s.head
+	outputs := make([]Output, len(steps))
 	for i, st := range steps {
 		select {
 		case <-st.done:
-			head, products[i] = st, st.product
+			head = st
+			outputs[i] = st.Output
 		case <-st.ctx.Done():
 			return errors.New("a decided step was dropped")
 		}
 	}
-	if got, truthful := summarize(s.head.Root, tasks, products); got != want || !truthful {
-		a.setDissent(block.manifest.Height)
-		a.raise(s, block.manifest.Height, steps, want.Root)
-		return a.awaitRestart(s.ctx, s.head.version)
+	if got, asClaimed := Summarize(s.head.Root, tasks, outputs); got != want || !asClaimed {
+		r.setDissent(height)
+		r.raise(s, height, steps, want.Root)
+		return r.awaitRestart(s.ctx, s.head.version)
 	}
-	if err := a.answer(block.manifest.Height, products); err != nil {
+	if err := r.answer(height, outputs); err != nil {
 		return err
 	}
-	return a.commit(s, head, block.manifest.Height)
+	return r.commit(s, head, height)
 }
 
 var errDiffers = errors.New("the replay differs from the committed result")
 
 // replay runs the heights up to a checkpoint no later than last, and hashes only that.
-func (a *application) replay(s *session, last format.Height) error {
+func (r *Replica) replay(s *session, last format.Height) error {
 	version, height := s.head.version, s.height
 	var want format.SubBlock
 	for items := 0; height < last && items < checkpointItems; {
 		height++
-		if err := a.x.Await(s.ctx, height); err != nil {
+		if err := r.node.Await(s.ctx, height); err != nil {
 			return err
 		}
-		block, err := a.x.decided.get(height)
+		tasks, decided, err := r.node.Decided(height, r.Part)
 		if err != nil {
 			return err
 		}
-		tasks := block.tasks[a.part]
-		products := make([]product, len(tasks))
+		outputs := make([]Output, len(tasks))
 		for i, t := range tasks {
 			request := t.request(version)
 			if version != s.head.version {
@@ -271,65 +276,66 @@ func (a *application) replay(s *session, last format.Height) error {
 			if err != nil {
 				return err
 			}
-			version, products[i] = response.Version, t.product(response)
-			items += t.size()
+			version = response.Version
+			outputs[i] = t.output(response)
+			items += t.Size()
 		}
-		want = block.manifest.Apps[a.part]
-		if got, truthful := summarize(format.Hash{}, tasks, products); got.Results != want.Results || !truthful {
+		want = decided
+		if got, asClaimed := Summarize(format.Hash{}, tasks, outputs); got.Results != want.Results || !asClaimed {
 			return errDiffers
 		}
-		if err := a.answer(height, products); err != nil {
+		if err := r.answer(height, outputs); err != nil {
 			return err
 		}
 	}
-	root, err := a.process.Seal(s.ctx, version)
+	root, err := r.process.Seal(s.ctx, version)
 	if err != nil {
 		return fmt.Errorf("seal: %w", err)
 	}
 	if root != want.Root {
 		return errDiffers
 	}
-	return a.commit(s, s.given(version, root), height)
+	return r.commit(s, s.given(version, root), height)
 }
 
 // answer puts a sub-block's results in history, which releases its receipts.
-func (a *application) answer(height format.Height, products []product) error {
-	if err := a.x.history.AddResults(height, a.part, resultsOf(products)); err != nil {
+func (r *Replica) answer(height format.Height, outputs []Output) error {
+	if err := r.history.AddResults(height, r.Part, resultsOf(outputs)); err != nil {
 		return fatalError{err}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.answered = height
-	a.changed.Fire()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.answered = height
+	r.changed.Fire()
 	return nil
 }
 
 // commit makes head the process's state at height.
-func (a *application) commit(s *session, head *step, height format.Height) error {
-	if dissent := a.dissenting(); dissent != 0 && dissent <= height {
-		a.setDissent(0)
+func (r *Replica) commit(s *session, head *step, height format.Height) error {
+	if dissent := r.dissenting(); dissent != 0 && dissent <= height {
+		r.setDissent(0)
 	}
-	a.mu.Lock()
+	r.mu.Lock()
 	s.advance(head, height)
-	a.runBacklog()
-	a.changed.Fire()
-	a.mu.Unlock()
+	r.runBacklog()
+	r.changed.Fire()
+	r.mu.Unlock()
 
 	// An application never runs a height again once that is durable in it. If
 	// every validator lost the results in a blackout, the receipts would be gone.
-	if err := a.x.history.Sync(); err != nil {
+	if err := r.history.Sync(); err != nil {
 		return fatalError{err}
 	}
-	durable, err := a.process.Commit(s.ctx, head.version, height)
+	durable, err := r.process.Commit(s.ctx, head.version, height)
 	if err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
-	near := a.x.isNear(height)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.committed, a.durable = height, min(durable, height)
-	a.caughtUp = a.caughtUp || near
-	a.changed.Fire()
+	near := r.isNear(height)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.committed, r.durable = height, min(durable, height)
+	r.caughtUp = r.caughtUp || near
+	r.changed.Fire()
 	return nil
 }
 
@@ -339,21 +345,20 @@ const (
 	relayTimeout = 5 * time.Second
 )
 
-// relay fetches a sub-block's results from a peer, unless this node's copy
-// produces them soon.
-func (a *application) relay(ctx context.Context, m *format.Manifest) error {
+// Relay fetches a sub-block's results from a peer, unless this node's copy
+// produces them soon. It reports whether it did. An error is history's.
+func (r *Replica) Relay(ctx context.Context, m *format.Manifest) (relayed bool, err error) {
 	soon, cancel := context.WithTimeout(ctx, relayAfter)
 	defer cancel()
-	if a.changed.Await(soon, &a.mu, func() bool { return a.answered >= m.Height }) {
-		return nil
+	if r.changed.Await(soon, &r.mu, func() bool { return r.answered >= m.Height }) {
+		return false, nil
 	}
 	ctx, cancel = context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	results, err := a.x.source.Results(ctx, m, a.part)
+	results, err := r.catchup.Results(ctx, m, r.Part)
 	if err != nil {
-		a.log.Debug("no peer supplied results", "height", m.Height, "error", err)
-		return nil
+		r.log.Debug("no peer supplied results", "height", m.Height, "error", err)
+		return false, nil
 	}
-	a.x.metrics.relayed.WithLabelValues(a.Name).Inc()
-	return a.x.history.AddResults(m.Height, a.part, results)
+	return true, r.history.AddResults(m.Height, r.Part, results)
 }

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// An Alarm tells the operator where validators parted.
+type Alarm struct {
+	Height format.Height
+	// Transaction is the first on which this node differs from a peer, or zero if
+	// no peer could say.
+	Transaction format.ID
+	Evidence    string // the file that [Replay] takes
+}
+
+// keptFingerprints bounds the steps whose fingerprints are kept for peers that differ.
+const keptFingerprints = 128
+
+// A validator that differs from others asks them for the fingerprints of a step, to find
+// the transaction on which they part. These bound that search. Its answer is a lead for the
+// operator, and nothing more.
+const (
+	maxWitnesses = 3
+	witnessWait  = time.Second
+)
+
+// WatchDispute raises the alarm, once, if this node ran a step on which no result
+// can reach a quorum.
+func (r *Replica) WatchDispute() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	inputs := r.tally.Disputed()
+	if len(inputs) == 0 && r.dissent == 0 {
+		r.alarm = nil
+	}
+	if r.alarm != nil || r.session == nil {
+		return
+	}
+	s := r.session
+	for _, input := range inputs {
+		if steps := s.head.path(input); steps != nil {
+			height := steps[len(steps)-1].task.height
+			r.alarm = &Alarm{Height: height}
+			go r.raise(s, height, steps, format.Hash{})
+			return
+		}
+	}
+}
+
+// raise saves the evidence of finished steps that grew from the session's head,
+// and tells the operator. The committed root is zero if there is none.
+func (r *Replica) raise(s *session, height format.Height, steps []*step, committed format.Hash) {
+	r.mu.Lock()
+	e := evidence{Application: r.Name, Height: height, BaseHeight: s.height, BaseRoot: s.head.Root, CommittedRoot: committed}
+	copies := make([]step, 0, len(steps))
+	for _, st := range steps {
+		if st.task != nil { // else it has been committed since
+			copies = append(copies, *st)
+		}
+	}
+	r.mu.Unlock()
+
+	for _, st := range copies {
+		e.addStep(st.task, st.results, st.Root)
+		if e.Transaction == (format.ID{}) {
+			e.Transaction = r.firstDifference(s.ctx, &st)
+		}
+	}
+	path, err := e.save(r.evidenceDir)
+	if err != nil {
+		r.log.Error("evidence not saved", "error", err)
+	}
+	message := "ALARM: validators disagree on this application's result, and no result can reach two thirds; mend it and restart it wherever it is wrong"
+	if committed != (format.Hash{}) {
+		message = "ALARM: this node's result differs from the committed one; it stops voting until the application is mended and restarted"
+	}
+	r.log.Error(message, "height", height, "transaction", e.Transaction, "evidence", path)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path}
+}
+
+// firstDifference returns the first transaction of a step for which a validator
+// that reported another result has another fingerprint, or zero.
+func (r *Replica) firstDifference(ctx context.Context, st *step) format.ID {
+	if r.peers == nil {
+		return format.ID{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	defer cancel()
+	var witnesses []int
+	r.changed.Await(ctx, &r.mu, func() bool {
+		witnesses = r.tally.Opponents(st.input, st.Result)
+		_, agreed := r.tally.Agreed(st.input)
+		return agreed || len(witnesses) > 0
+	})
+	own := fingerprintsOf(st.results)
+	for _, witness := range witnesses[:min(len(witnesses), maxWitnesses)] {
+		theirs, err := r.peers.Fingerprints(ctx, mesh.Peer(witness), r.Part, st.input)
+		if err != nil || len(theirs) != len(own) {
+			continue
+		}
+		for at := 0; at < len(own); at += fingerprintBytes {
+			if !bytes.Equal(own[at:at+fingerprintBytes], theirs[at:at+fingerprintBytes]) {
+				return st.task.id(at / fingerprintBytes)
+			}
+		}
+	}
+	return format.ID{}
+}
+
+type stepFingerprints struct {
+	input format.Hash
+	items []byte
+}
+
+// keepFingerprints needs the lock held.
+func (r *Replica) keepFingerprints(input format.Hash, items []byte) {
+	r.fingerprints = append(r.fingerprints, stepFingerprints{input, items})
+	if len(r.fingerprints) > keptFingerprints {
+		r.fingerprints = r.fingerprints[1:]
+	}
+}
+
+// Fingerprints returns a checksum for each item of the step with that input, if the
+// copy has run it lately.
+func (r *Replica) Fingerprints(input format.Hash) ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, kept := range slices.Backward(r.fingerprints) {
+		if kept.input == input {
+			return kept.items, nil
+		}
+	}
+	return nil, errors.New("no such step")
+}

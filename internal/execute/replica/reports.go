@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/report"
+)
+
+// announce makes a finished step known, here and to peers. The lock is held.
+func (r *Replica) announce(st *step, fingerprints []byte) {
+	r.keepFingerprints(st.input, fingerprints)
+	if len(r.unsent) < report.MaxReports {
+		r.unsent = append(r.unsent, report.Report{Input: st.input, Result: st.Result})
+	}
+	r.lateness.ran(st.task, r.genesis.Window)
+	r.onStep(st.took)
+	r.changed.Fire()
+}
+
+// Standing returns what this validator has to tell the others of its copy, and counts it
+// in its own tally. That is the new reports, or with repeat all that are about unsettled work.
+func (r *Replica) Standing(repeat, nodeReady bool) report.Standing {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	standing := report.Standing{Part: r.Part, Epoch: r.epoch, Dissenting: r.dissent != 0, Missed: r.lateness.missed}
+	standing.Late = !nodeReady || r.session == nil || r.lateness.lasts
+	if !repeat {
+		standing.Reports = r.unsent
+		r.unsent = nil
+	} else if r.session != nil {
+		standing.Reports = r.session.reports()
+	}
+	r.count(r.peers.Self(), standing)
+	return standing
+}
+
+// AddStanding counts what another validator says of its copy.
+func (r *Replica) AddStanding(from mesh.Peer, standing report.Standing) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.count(from, standing)
+}
+
+// count needs the lock held.
+func (r *Replica) count(from mesh.Peer, standing report.Standing) {
+	news := r.tally.Add(int(from), standing)
+	if news {
+		r.changed.Fire()
+	}
+}
+
+// Disputed reports whether there is a step on which no result can reach a quorum.
+func (r *Replica) Disputed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.tally.Disputed()) > 0
+}
+
+// Timeliness returns what validators say of their copies: whether a connected quorum is
+// on time, and whether anyone has refused a proposal of this height for want of a result.
+func (r *Replica) Timeliness(height format.Height) (onTime, missed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	onTime = r.tally.QuorumOnTime(func(validator int) bool { return r.peers.Up(mesh.Peer(validator)) })
+	return onTime, r.tally.Missed(height)
+}
+
+// Miss notes that this validator refuses a proposal because the result of its tasks, of
+// which there is at least one, is late. [Replica.Standing] says so from now on.
+func (r *Replica) Miss(height format.Height, tasks []*Task) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lateness = lateness{missed: height, legs: tasks[len(tasks)-1].segment == nil, lasts: true}
+}
+
+// lateness is the last sub-block for which this node refused a proposal, having
+// neither its own result nor a quorum's.
+type lateness struct {
+	missed format.Height
+	legs   bool // the sub-block had legs
+	lasts  bool // the copy has not finished work of that kind since
+}
+
+// ran notes a task that the copy has finished. A segment does not show that legs
+// have stopped hanging, but after a window no bundle may be left to show it.
+func (l *lateness) ran(t *Task, window format.Height) {
+	alike := t.segment == nil || !l.legs
+	if alike && t.height >= l.missed || t.height > l.missed+window {
+		l.lasts = false
+	}
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+// SetBacklog says what stays queued after height. The copy runs it in the background.
+func (r *Replica) SetBacklog(height format.Height, backlog []*Task) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.backlog, r.backlogAt = backlog, height
+	r.runBacklog()
+}
+
+// runBacklog sees that the queue runs in the background. The lock is held.
+func (r *Replica) runBacklog() {
+	if s := r.session; s != nil && s.height == r.backlogAt {
+		s.keep(s.chain(s.head, r.backlog))
+	}
+}
+
+// A Base is the state that a megablock which is not decided yet starts from.
+type Base struct {
+	Height format.Height // of that megablock
+	Root   format.Hash   // the application's, after the height below
+
+	// Below is the application's tasks at the height below, if HasBelow. With them a
+	// copy can start before it has committed that height.
+	Below    []*Task
+	HasBelow bool
+
+	Speculation Speculation
+}
+
+// A Speculation says how sure a [Base] is, which changes with time. Its methods must not block.
+type Speculation interface {
+	// Tentative reports whether the megablock below is accepted but not decided.
+	Tentative() bool
+	// Closed reports whether the height takes no more work. For a tentative one that
+	// means that another megablock has taken the place of the one below.
+	Closed() bool
+}
+
+// at returns the step that leads to the base, which may still be running. It
+// returns nil if this node's copy is not there, nor one height below. The lock is held.
+func (r *Replica) at(b Base) *step {
+	s := r.session
+	if s == nil || r.dissent != 0 {
+		return nil
+	}
+	// An application that cannot undo work must run nothing on a guess, and no
+	// application should on a guess that has turned out wrong.
+	if b.Speculation.Tentative() && (r.SinglesOnly || b.Speculation.Closed()) {
+		return nil
+	}
+	var st *step
+	switch below := b.Height - 1; {
+	case s.height == below:
+		st = s.head
+	case s.height+1 == below && b.HasBelow:
+		st = last(s.head, s.chain(s.head, b.Below))
+	default:
+		return nil
+	}
+	if st.finished() && st.Root != b.Root {
+		return nil
+	}
+	return st
+}
+
+// steps returns the steps that run tasks on the base, and starts those that are
+// new. It reports false if this node's copy is not at the base. The lock is held.
+func (r *Replica) steps(b Base, tasks []*Task) ([]*step, bool) {
+	if from := r.at(b); from != nil {
+		return r.session.chain(from, tasks), true
+	}
+	return nil, false
+}
+
+// Start has tasks run on the base as soon as this node's copy is there.
+func (r *Replica) Start(ctx context.Context, b Base, tasks []*Task) {
+	r.changed.Await(ctx, &r.mu, func() bool {
+		_, started := r.steps(b, tasks)
+		return started
+	})
+}
+
+// Await returns the outputs of tasks run on the base, or of as many as are
+// known when ctx ends. Each is this node's own, or while that is late, the one
+// that more than two thirds of the power report.
+func (r *Replica) Await(ctx context.Context, b Base, tasks []*Task) (outputs []Output) {
+	r.changed.Await(ctx, &r.mu, func() bool {
+		steps, _ := r.steps(b, tasks)
+		outputs = r.known(b, tasks, steps)
+		return len(outputs) == len(tasks)
+	})
+	return outputs
+}
+
+// AwaitRun is like [Replica.Await], but only counts the tasks, and does not wait for this
+// node's copy to seal the last.
+func (r *Replica) AwaitRun(ctx context.Context, b Base, tasks []*Task) (n int) {
+	r.changed.Await(ctx, &r.mu, func() bool {
+		steps, _ := r.steps(b, tasks)
+		n = len(steps)
+		if n == 0 || steps[n-1].version == 0 {
+			n = len(r.known(b, tasks, steps))
+		}
+		return n == len(tasks)
+	})
+	return n
+}
+
+// known returns the outputs of the finished steps, and then those that a quorum
+// reports. The lock is held.
+func (r *Replica) known(b Base, tasks []*Task, steps []*step) (outputs []Output) {
+	for _, st := range steps {
+		if !st.finished() {
+			break
+		}
+		outputs = append(outputs, st.Output)
+	}
+	return r.appendAgreed(outputs, b, tasks)
+}
+
+// appendAgreed extends the outputs of the first tasks with those that a quorum
+// reports for the next. The lock is held.
+func (r *Replica) appendAgreed(outputs []Output, b Base, tasks []*Task) []Output {
+	root := b.Root
+	if len(outputs) > 0 {
+		root = outputs[len(outputs)-1].Root
+	}
+	for _, t := range tasks[len(outputs):] {
+		result, ok := r.tally.Agreed(t.input(root))
+		if !ok {
+			break
+		}
+		outputs = append(outputs, Output{Result: result})
+		root = result.Root
+	}
+	return outputs
+}
+
+// AwaitAgreed is like [Replica.Await], but takes only what a quorum reports. With a ctx that
+// has ended it returns what is known now.
+func (r *Replica) AwaitAgreed(ctx context.Context, b Base, tasks []*Task) (outputs []Output) {
+	r.changed.Await(ctx, &r.mu, func() bool {
+		r.steps(b, tasks) // This node's report may be one that the quorum needs.
+		outputs = r.appendAgreed(nil, b, tasks)
+		return len(outputs) == len(tasks)
+	})
+	return outputs
+}
+
+// Confirmable returns how many tasks of a backlog other validators can be expected to
+// confirm within patience: those that a quorum has reported, and the quick ones
+// behind them.
+func (r *Replica) Confirmable(b Base, backlog []*Task, patience time.Duration) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := len(r.appendAgreed(nil, b, backlog))
+	if steps, ok := r.steps(b, backlog); ok && n > 0 {
+		for _, st := range steps[n:] {
+			patience -= st.took
+			if !st.finished() || patience < 0 {
+				break
+			}
+			n++
+		}
+	}
+	return n
+}
+
+// GenesisRoot returns the root of this node's copy, if that is at genesis.
+func (r *Replica) GenesisRoot() (format.Hash, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := r.session; s != nil && s.height == 0 {
+		return s.head.Root, true
+	}
+	return format.Hash{}, false
+}
