@@ -136,14 +136,15 @@ func (f *fetcher) wave(ctx context.Context, wants []want) time.Duration {
 }
 
 func (f *fetcher) sendToNext(ctx context.Context, wants []want) {
-	peer, ok := f.lanes.pickPeer(f.asked)
+	unlikely := f.lanes.likelyToLack(wants[0])
+	peer, ok := f.lanes.pickPeer(f.asked, unlikely)
 	if !ok {
 		// Everyone has been asked, so begin again with those who have answered.
 		f.asked = nil
 		for _, r := range f.open {
 			f.asked = append(f.asked, r.to)
 		}
-		peer, ok = f.lanes.pickPeer(f.asked)
+		peer, ok = f.lanes.pickPeer(f.asked, unlikely)
 	}
 	if ok {
 		f.send(ctx, peer, wants)
@@ -242,20 +243,37 @@ func (l *Lanes) call(ctx context.Context, peer mesh.Peer, topic mesh.Topic, requ
 	return reply, err
 }
 
-// pickPeer returns at random a validator that is up and not excepted, and a
-// distrusted one only if there is no other.
-func (l *Lanes) pickPeer(except []mesh.Peer) (mesh.Peer, bool) {
-	var trusted, distrusted []mesh.Peer
+// likelyToLack returns the validators that complain of the lane of a wanted batch.
+func (l *Lanes) likelyToLack(w want) (peers []mesh.Peer) {
+	if w.count == 0 {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, r := range l.reports.latest {
+		if slices.Contains(r.complaints, w.lane) {
+			peers = append(peers, mesh.Peer(i))
+		}
+	}
+	return peers
+}
+
+// pickPeer returns at random a validator that is up and not excepted. It takes an unlikely
+// one, and after those a distrusted one, only if there is no other.
+func (l *Lanes) pickPeer(except, unlikely []mesh.Peer) (mesh.Peer, bool) {
+	var first, second, last []mesh.Peer
 	for i := range l.genesis.Validators {
 		switch peer := mesh.Peer(i); {
 		case i == l.self || !l.network.Up(peer) || slices.Contains(except, peer):
 		case l.blame.Cost(i).Has(blame.AskedLast):
-			distrusted = append(distrusted, peer)
+			last = append(last, peer)
+		case slices.Contains(unlikely, peer):
+			second = append(second, peer)
 		default:
-			trusted = append(trusted, peer)
+			first = append(first, peer)
 		}
 	}
-	for _, peers := range [][]mesh.Peer{trusted, distrusted} {
+	for _, peers := range [][]mesh.Peer{first, second, last} {
 		if len(peers) > 0 {
 			return peers[rand.IntN(len(peers))], true
 		}

@@ -182,6 +182,19 @@ func TestDistrustedPeerIsAskedLastButNotNever(t *testing.T) {
 	})
 }
 
+func TestPeersThatComplainOfALaneAreAskedForItLater(t *testing.T) {
+	onStage(t, 31, func(t *testing.T, s *stage) {
+		s.manners[proposer] = silent
+		for peer := range mesh.Peer(28) {
+			s.receiveReport(peer+2, report{complaints: []int{3}}.encode())
+		}
+		_, cut := s.withheld(3, 1)
+		if _, asked := s.vote(t, cut, budget); !slices.Equal(asked, []mesh.Peer{proposer, 30}) {
+			t.Errorf("it asked %v", asked)
+		}
+	})
+}
+
 func TestDistrustedProposerLosesNoTimeIfItAloneHasTheData(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		s.blame.Charge(proposer, blame.Silence)

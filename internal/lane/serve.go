@@ -29,6 +29,7 @@ type want struct {
 	digest format.Hash
 	count  int
 	stop   format.Hash
+	lane   int // not sent
 }
 
 func encodeWants(wants []want) []byte {

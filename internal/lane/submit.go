@@ -222,7 +222,7 @@ func (l *Lanes) passOn(ctx context.Context, txs []*format.Tx, verdicts []error) 
 
 // callValidator returns how many of txs a validator admitted, and the verdict on the rest.
 func (l *Lanes) callValidator(ctx context.Context, txs []*format.Tx) (int, error) {
-	peer, ok := l.pickPeer(nil)
+	peer, ok := l.pickPeer(nil, nil)
 	if !ok || len(txs) == 0 {
 		return 0, ErrUnreachable
 	}

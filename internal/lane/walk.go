@@ -107,7 +107,7 @@ func (w *walk) want(t *trail) want {
 	}
 	w.lanes.mu.Lock()
 	defer w.lanes.mu.Unlock()
-	return want{digest: t.Tip, count: t.Count, stop: w.lanes.pool.stopBefore(t.Lane, seq)}
+	return want{lane: t.Lane, digest: t.Tip, count: t.Count, stop: w.lanes.pool.stopBefore(t.Lane, seq)}
 }
 
 // steps yields a finished walk's steps in the cut's order.
