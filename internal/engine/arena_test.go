@@ -154,6 +154,8 @@ type plug struct {
 
 func (p *plug) Self() mesh.Peer { return mesh.Peer(p.self) }
 
+func (*plug) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
+
 func (p *plug) Up(peer mesh.Peer) bool { return p.arena.reach(p.self, int(peer)) != nil }
 
 func (p *plug) Send(to mesh.Peer, topic mesh.Topic, message []byte) {

@@ -34,6 +34,8 @@ type port struct {
 
 func (p *port) Self() mesh.Peer { return p.self }
 
+func (*port) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
+
 func (p *port) Up(peer mesh.Peer) bool {
 	return !p.down.Load() && !p.ports[peer].down.Load() && p.ports[peer].answer.Load() != nil
 }

@@ -398,7 +398,9 @@ func (n *node) AddResults(height format.Height, part format.Part, results format
 	return nil
 }
 
-func (n *node) Self() mesh.Peer        { return n.self }
+func (n *node) Self() mesh.Peer                        { return n.self }
+func (*node) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
+
 func (n *node) Up(peer mesh.Peer) bool { return !n.cluster.nodes[peer].unreachable.Load() }
 
 func (n *node) Send(to mesh.Peer, topic mesh.Topic, message []byte) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,8 @@ type stage struct {
 	guard   sync.Mutex
 	manners map[mesh.Peer]manner // the rest are honest
 	asked   []mesh.Peer
+
+	connections, sent atomic.Uint64 // to validator 1
 }
 
 type manner int
@@ -68,11 +71,23 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 
 func (*stage) Self() mesh.Peer                                                            { return 0 }
 func (*stage) Up(mesh.Peer) bool                                                          { return true }
-func (*stage) Send(mesh.Peer, mesh.Topic, []byte)                                         {}
 func (*stage) Broadcast(mesh.Topic, []byte)                                               {}
 func (*stage) BroadcastSoon(mesh.Topic, []byte)                                           {}
 func (*stage) Handle(mesh.Topic, func(mesh.Peer, []byte))                                 {}
 func (*stage) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
+func (s *stage) Connections(to mesh.Peer, _ mesh.Class) uint64 {
+	if to != 1 {
+		return 0
+	}
+	return s.connections.Load()
+}
+
+func (s *stage) Send(to mesh.Peer, _ mesh.Topic, _ []byte) {
+	if to == 1 {
+		s.sent.Add(1)
+	}
+}
 
 func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
 	s.guard.Lock()
@@ -340,6 +355,19 @@ func TestSearchesForDataThatNobodyHasAreCheap(t *testing.T) {
 		searches.Wait()
 		if len(s.asked) != 1 {
 			t.Errorf("three searches at once asked %v", s.asked)
+		}
+	})
+}
+
+func TestLaneIsSentAgainAfterAReconnectionTooQuickToSee(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		time.Sleep(time.Second + choresPeriod/2)
+		own, _ := s.withheld(0, 1)
+		s.receiveBatch(0, own[0].Bytes)
+		s.connections.Add(1)
+		time.Sleep(time.Second)
+		if sent := s.sent.Load(); sent != 1 {
+			t.Errorf("it was sent %d times", sent)
 		}
 	})
 }

@@ -289,15 +289,15 @@ func (l *Lanes) chores(ctx context.Context) error {
 	var (
 		said   = report{}.encode()
 		saidAt time.Time
-		wasUp  = make([]bool, len(l.genesis.Validators))
+		links  = make([]linkState, len(l.genesis.Validators))
 	)
 	for wait.Sleep(ctx, choresPeriod) {
-		for peer := range wasUp {
-			up := l.network.Up(mesh.Peer(peer))
-			if up && !wasUp[peer] && peer != l.self {
-				l.resend(mesh.Peer(peer))
+		for i, was := range links {
+			peer := mesh.Peer(i)
+			links[i] = linkState{l.network.Up(peer), l.network.Connections(peer, TopicBatch.Class)}
+			if links[i].up && links[i] != was && i != l.self {
+				l.resend(peer)
 			}
-			wasUp[peer] = up
 		}
 
 		now := time.Now()
@@ -314,6 +314,12 @@ func (l *Lanes) chores(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// A linkState changes whenever batches may have been lost, even between two looks at it.
+type linkState struct {
+	up          bool
+	connections uint64
 }
 
 func (l *Lanes) resend(to mesh.Peer) {

@@ -30,6 +30,7 @@ type link struct {
 	wake      wait.Bell     // there is something to write
 	redial    wait.Bell     // a dial is worth trying now
 	wrote     atomic.Int64  // the tick of the last write
+	routes    atomic.Uint64 // how many it has had
 	calling   chan struct{} // a token for each of our calls in progress
 	answering chan struct{} // a token for each of the peer's calls in progress
 	handling  sync.Mutex    // keeps handlers serial when the peer has several connections
@@ -142,6 +143,7 @@ func (l *link) attach(c *conn) {
 		l.failCalls()
 	}
 	l.route = c
+	l.routes.Add(1)
 	if l.class == Votes {
 		p.since.Store(p.mesh.now.Load())
 		p.connected.Store(true)

@@ -180,6 +180,14 @@ func (m *Mesh) Up(id Peer) bool {
 	return id == m.self || p != nil && p.up()
 }
 
+// Connections implements [Network].
+func (m *Mesh) Connections(id Peer, class Class) uint64 {
+	if p := m.peer(id); p != nil {
+		return p.links[class].routes.Load()
+	}
+	return 0
+}
+
 // Send implements [Network]. A message to this node itself is dropped.
 func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
 	if p := m.peer(to); p != nil && p.mayUse(topic) && m.fits(topic, message) {

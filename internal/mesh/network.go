@@ -46,6 +46,10 @@ type Network interface {
 	// A node is always up to itself.
 	Up(peer Peer) bool
 
+	// Connections counts the connections that have carried a class to peer. Messages
+	// may have been lost whenever it grows, even if the peer never seemed down.
+	Connections(peer Peer, class Class) uint64
+
 	// Send queues a message and never blocks. It drops the message if the
 	// peer's queue is full or its link is down. Messages of one class to one
 	// peer arrive in order.

@@ -103,6 +103,8 @@ func newEndpoint(l *life) *endpoint {
 
 func (e *endpoint) Self() mesh.Peer { return e.peer }
 
+func (*endpoint) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
+
 func (e *endpoint) Up(peer mesh.Peer) bool {
 	other := e.nodes[peer]
 	return other == e.node || e.ctx.Err() == nil && e.network.reaches(e.node, other) && e.network.reaches(other, e.node)
