@@ -47,6 +47,15 @@ linters:
           files: ["**/internal/execute/replica/**"]
           deny:
             - {pkg: tidewater.example/megablock/internal/execute$, desc: a replica sees the executor through its own interfaces}
+        live-blocks-bypass-catch-up:
+          files: ["**/internal/execute/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/catchup, desc: the executor turns to catch-up through an interface}
+            - {pkg: tidewater.example/megablock/internal/engine$, desc: engine/contract is all that the executor needs}
+        history-and-catch-up-know-no-executor:
+          files: ["**/internal/history/**", "**/internal/catchup/**", "!$test"]
+          deny:
+            - {pkg: tidewater.example/megablock/internal/execute$, desc: what they share with the executor is in order}
         pure:
           files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/internal/engine/rotation/**", "**/format/**", "!$test"]
           deny:

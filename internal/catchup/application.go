@@ -27,7 +27,7 @@ const (
 	importPause = 30 * time.Second
 )
 
-// RestoreApplication implements [execute.Source].
+// RestoreApplication implements [replica.Catchup].
 func (s *Source) RestoreApplication(ctx context.Context, part format.Part, app protocol.Application, height format.Height) (restored bool, err error) {
 	name := s.config.Genesis.Applications[part].Name
 	for resume := true; ; resume = false {

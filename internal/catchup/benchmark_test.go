@@ -53,7 +53,7 @@ func BenchmarkCatchUp(b *testing.B) {
 // replay does what the executor does with the node's own state.
 func (n *network) replay(o *node) {
 	for state := order.New(n.genesis); state.Height() < n.chain.Height(); {
-		block := must.Get(o.Next(n.ctx, state.Height()+1))
+		block := must.Get(o.feed.Next(n.ctx, state.Height()+1))
 		m := block.Manifest
 		var transcript format.Transcript
 		if block.Transcript != nil {

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/order"
 )
@@ -60,7 +59,7 @@ func askWhole[T any](ctx context.Context, p *peers, q request, maxBytes int, par
 
 // megablock returns a decided height with its data synced to disk. It takes from
 // peers whatever this node lacks.
-func (f *fetcher) megablock(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+func (f *fetcher) megablock(ctx context.Context, height format.Height) (*order.Megablock, error) {
 	c, err := f.certificate(ctx, height)
 	if err != nil {
 		return nil, err
@@ -180,7 +179,7 @@ func (f *fetcher) transcript(ctx context.Context, m *format.Manifest) ([]byte, e
 	return entry.Bytes, f.log.Put(batchlog.Entry{Digest: m.Transcript, Bytes: entry.Bytes, Until: m.Height})
 }
 
-// Results implements [execute.Source].
+// Results implements [replica.Catchup].
 func (f *fetcher) Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
 	sub, ok := m.SubBlock(part)
 	if !ok {

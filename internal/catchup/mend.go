@@ -9,7 +9,7 @@ import (
 // mendTimeout bounds the search for a damaged height, for which applications wait.
 const mendTimeout = 2 * attemptTimeout
 
-// Mend implements [execute.Source].
+// Mend implements [replica.Catchup].
 func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
 	defer cancel()

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	heights, snapshots        *prometheus.CounterVec
+	snapshots                 *prometheus.CounterVec
 	fetchedBytes, servedBytes prometheus.Counter
 }
 
@@ -22,7 +22,6 @@ func newMetrics(registerer prometheus.Registerer, status func() Status) *metrics
 		Name: prefix + "backfill_heights", Help: "About how many heights this node has skipped, and has yet to fetch from peers.",
 	}, func() float64 { return float64(status().Backfill) })
 	return &metrics{
-		heights:      counter("heights_total", "Megablocks handed to the executor, by where they came from.", "way"),
 		snapshots:    counter("snapshots_total", "Snapshots restored, of the node's state or of an application.", "of"),
 		fetchedBytes: counter("fetched_bytes_total", "History and snapshots fetched from peers.").WithLabelValues(),
 		servedBytes:  counter("served_bytes_total", "History and snapshots served to peers.").WithLabelValues(),

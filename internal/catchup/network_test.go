@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane"
@@ -55,6 +56,7 @@ type node struct {
 	history *history.Store
 	log     *batchlog.Log
 	lanes   *lane.Lanes
+	feed    *feed.Feed
 	engine  *engine
 	face    *face
 	stop    func()
@@ -100,10 +102,12 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 		o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})
 	}
 	config.Genesis, config.Network, config.History, config.Log, config.Engine = n.genesis, o.face, o.history, o.log, o.engine
-	if i != follower && o.lanes != nil {
-		config.Lanes = o.lanes
-	}
 	o.Source = New(config)
+	feeding := feed.Config{Genesis: n.genesis, Network: o.face, Engine: o.engine, History: o.history, Catchup: o.Source}
+	if i != follower && o.lanes != nil {
+		feeding.Lanes = o.lanes
+	}
+	o.feed = feed.New(feeding)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -178,7 +182,7 @@ func (n *network) follow(o *node) (snapshots int) {
 		if last == n.chain.Height() {
 			return snapshots
 		}
-		block, err := o.Next(n.ctx, last+1)
+		block, err := o.feed.Next(n.ctx, last+1)
 		if errors.Is(err, execute.ErrRestored) {
 			last, _ = o.history.Last()
 			must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
@@ -201,7 +205,7 @@ func (n *network) follow(o *node) (snapshots int) {
 	}
 }
 
-func same(got, want *execute.Megablock) error {
+func same(got, want *order.Megablock) error {
 	if !bytes.Equal(got.Manifest.Encode(), want.Manifest.Encode()) || got.HeaderTime != want.HeaderTime ||
 		!bytes.Equal(got.Transcript, want.Transcript) || len(got.Batches) != len(want.Batches) {
 		return fmt.Errorf("another megablock than that of height %d", want.Manifest.Height)

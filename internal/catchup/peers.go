@@ -10,7 +10,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -147,17 +146,6 @@ func (p *peers) unreachable() (names []string) {
 		}
 	}
 	return names
-}
-
-// signer returns a peer that is likely to hold a certificate's data.
-func (p *peers) signer(c *certificate.Certificate) mesh.Peer {
-	self := p.network.Self()
-	for step := range c.Signers {
-		if peer := mesh.Peer(c.Signers[(int(self)+step)%len(c.Signers)]); peer != self && p.network.Up(peer) {
-			return peer
-		}
-	}
-	return (self + 1) % mesh.Peer(len(p.standings))
 }
 
 // call fetches one page from one peer.

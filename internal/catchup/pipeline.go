@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/order"
 )
 
 // A replay fetches as many heights ahead as should fit in aheadBytes, going by the
@@ -21,7 +21,7 @@ const (
 type task struct {
 	cancel   context.CancelFunc
 	finished chan struct{}
-	block    *execute.Megablock
+	block    *order.Megablock
 	err      error
 }
 
@@ -29,7 +29,7 @@ func newTask(cancel context.CancelFunc) *task {
 	return &task{cancel: cancel, finished: make(chan struct{})}
 }
 
-func (t *task) finish(block *execute.Megablock, err error) {
+func (t *task) finish(block *order.Megablock, err error) {
 	t.block, t.err = block, err
 	close(t.finished)
 }
@@ -45,7 +45,7 @@ func (t *task) done() <-chan struct{} {
 // A pipeline fetches the heights that the executor will ask for next. Its tasks
 // outlive the call that started them, so it has a context of its own.
 type pipeline struct {
-	fetch   func(context.Context, format.Height) (*execute.Megablock, error)
+	fetch   func(context.Context, format.Height) (*order.Megablock, error)
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -55,7 +55,7 @@ type pipeline struct {
 	large int // the bytes of a large height, of late
 }
 
-func newPipeline(fetch func(context.Context, format.Height) (*execute.Megablock, error)) *pipeline {
+func newPipeline(fetch func(context.Context, format.Height) (*order.Megablock, error)) *pipeline {
 	p := &pipeline{fetch: fetch, tasks: map[format.Height]*task{}, large: aheadBytes / 8}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
@@ -92,7 +92,7 @@ func (p *pipeline) start(height format.Height) *task {
 	return t
 }
 
-func (p *pipeline) measure(block *execute.Megablock) {
+func (p *pipeline) measure(block *order.Megablock) {
 	bytes := len(block.Transcript)
 	for _, batch := range block.Batches {
 		bytes += len(batch.Bytes)

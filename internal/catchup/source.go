@@ -1,8 +1,7 @@
-// Package catchup hands the executor each decided megablock, however far behind
-// the node is, and serves this node's history to others.
+// Package catchup gets from peers the decided heights that a node has missed, and serves
+// this node's history to others. Live megablocks do not pass through it: see [feed].
 //
-// At the tip, a megablock is the engine's certificate and data that the lanes
-// hold already. Behind the tip it is replayed: many heights are fetched at once,
+// Behind the tip, megablocks are replayed: many heights are fetched at once,
 // from many peers. Far behind, the node's own state and then each application are
 // restored from a snapshot, and a backfill later fetches the history that this skipped.
 // A follower is a node that is always a height behind.
@@ -28,32 +27,22 @@ import (
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 	"tidewater.example/megablock/internal/wait"
 )
 
-const (
-	// liveLag is how many decided heights a node may lack and still be at the tip.
-	liveLag = 3
-	// grace is how long the likelier way to a decided megablock runs alone.
-	grace = 500 * time.Millisecond
-	// glance is how often a wait looks whether the engine has heard of more.
-	glance = 100 * time.Millisecond
-	// stuckPause separates attempts at something that no peer had.
-	stuckPause = time.Second
-)
+// stuckPause separates attempts at something that no peer had.
+const stuckPause = time.Second
 
 // An Engine is consensus, as catching up sees it.
 type Engine interface {
-	// Await returns a height's certificate once it is decided, and fails if the
-	// engine is past that height without it. Certificate does not wait.
-	Await(ctx context.Context, height format.Height) (*certificate.Certificate, error)
+	// Certificate returns a height's certificate, if the engine holds it.
 	Certificate(height format.Height) (*certificate.Certificate, error)
-	// Release lets it forget the certificates below a height.
-	Release(height format.Height)
 	// Newest returns the highest height that it knows to be decided.
 	Newest() format.Height
 }
@@ -64,9 +53,8 @@ type Config struct {
 	Network mesh.Network
 	Blame   *blame.Record // nil gives the source one of its own
 	History *history.Store
-	Log     *batchlog.Log // the one that History and Lanes use
+	Log     *batchlog.Log // the one that History and the lanes use
 	Engine  Engine        // may be nil if the source is only to mend
-	Lanes   execute.Lanes // nil on a follower
 	// Applications, in genesis order, export their snapshots to peers.
 	Applications []protocol.Application
 	// Snapshots lets this node skip heights. It serves snapshots either way.
@@ -81,7 +69,8 @@ type Config struct {
 	Metrics prometheus.Registerer // may be nil
 }
 
-// A Source implements [execute.Source]. Only Next must not be called concurrently.
+// A Source implements [feed.Catchup], whose methods must not be called concurrently with
+// each other, and [replica.Catchup], whose methods may.
 type Source struct {
 	fetcher
 	config   Config
@@ -93,13 +82,18 @@ type Source struct {
 	chunks   chan struct{} // a token for each chunk on its way to an application
 	mending  chan struct{} // a token for the one damaged height that is being fetched
 
-	nextSurvey time.Time // when Next may again ask whether a snapshot is faster
+	// Only the methods of [feed.Catchup] use these.
+	nextSurvey time.Time     // when to ask again whether a snapshot is faster
+	pruned     format.Height // the last height that the peers were found to have pruned
 
 	mu         sync.Mutex
 	nextImport []time.Time // by application: when it may again try a snapshot by choice
 }
 
-var _ execute.Source = (*Source)(nil)
+var (
+	_ feed.Catchup    = (*Source)(nil)
+	_ replica.Catchup = (*Source)(nil)
+)
 
 // New returns a source, and registers its services with a network that is not
 // running yet.
@@ -135,125 +129,69 @@ func (s *Source) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// Newest implements [execute.Source].
+// Newest returns the highest height known to be decided.
 func (s *Source) Newest() format.Height {
 	last, _ := s.config.History.Last()
 	return max(last, s.config.Engine.Newest())
 }
 
-// Next implements [execute.Source].
-func (s *Source) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
-	s.config.Engine.Release(s.config.History.Durable())
-	defer s.progress.setObstacle(format.NodePart, "")
-	for pruned := false; ; {
-		if s.wantSnapshot(ctx, height, pruned) {
-			if err := s.restore(ctx); err == nil {
-				return nil, execute.ErrRestored
-			} else if !errors.Is(err, errGone) {
-				return nil, err
-			}
-		}
-		block, err := s.await(ctx, height)
-		switch {
-		case err == nil:
-			s.progress.advance(time.Now(), s.Newest()-min(height, s.Newest()))
-			return block, nil
-		case errors.Is(err, errFarBehind):
-			continue
-		case !errors.Is(err, errGone):
-			return nil, err
-		case pruned:
-			s.obstruct(format.NodePart, "the peers have pruned the next height: allow snapshots, or connect to an archive")
-			if !wait.Sleep(ctx, stuckPause) {
-				return nil, ctx.Err()
-			}
-		}
-		pruned = true
-	}
-}
-
-// errFarBehind ends a wait during which the node learned that it is far behind.
+// errFarBehind ends a replay when it is time to ask whether a snapshot is faster.
 var errFarBehind = errors.New("far behind")
 
-// await returns a megablock from the engine and the lanes, or from the replay,
-// whichever has it first. It starts with the likelier, and adds the other if that
-// is slow. Neither is enough alone: the lanes forget what is old, and after a
-// crash of all validators the last height may be in nobody's history.
-func (s *Source) await(ctx context.Context, height format.Height) (*execute.Megablock, error) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ticker := time.NewTicker(glance)
-	defer ticker.Stop()
-
-	var (
-		live, replayed *task
-		decided        time.Time // when the height was first known to be
-		noLive         bool      // it has been tried
-	)
+// Replay implements [feed.Catchup].
+func (s *Source) Replay(ctx context.Context, height format.Height) (*order.Megablock, error) {
+	poll := time.NewTicker(feed.PollEvery)
+	defer poll.Stop()
 	for {
-		newest := s.Newest()
-		if newest >= height && decided.IsZero() {
-			decided = time.Now()
+		if s.surveyDue(height) {
+			return nil, errFarBehind
 		}
-		behind := newest >= height+liveLag || s.replay.has(height)
-		late := newest >= height && time.Since(decided) >= grace
-		if live == nil && !noLive && (!behind || late) {
-			live = newTask(cancel)
-			running.Go(func() { live.finish(s.live(ctx, height)) })
-		}
-		if newest >= height && (behind || late || noLive) {
-			if s.surveyDue(height) {
-				return nil, errFarBehind
-			}
-			replayed = s.replay.reach(height, newest)
-		}
-
+		t := s.replay.reach(height, s.Newest())
 		select {
-		case <-live.done():
-			if live.err == nil {
-				s.replay.forget(height)
-				s.metrics.heights.WithLabelValues("live").Inc()
-				return live.block, nil
-			}
-			live, noLive = nil, true
-		case <-replayed.done():
+		case <-t.done():
 			s.replay.forget(height)
-			if replayed.err == nil {
-				s.metrics.heights.WithLabelValues("replay").Inc()
-			}
-			return replayed.block, replayed.err
-		case <-ticker.C:
+			return t.block, t.err
+		case <-poll.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// errNoLanes is how a follower's live way ends, the moment that a height is decided.
-var errNoLanes = errors.New("a follower holds no batches")
-
-// live returns a megablock that this node saw being decided.
-func (s *Source) live(ctx context.Context, height format.Height) (*execute.Megablock, error) {
-	c, err := s.config.Engine.Await(ctx, height)
-	if err != nil {
-		return nil, err
-	} else if s.config.Lanes == nil {
-		return nil, errNoLanes
+// Recover implements [feed.Catchup].
+func (s *Source) Recover(ctx context.Context, height format.Height, failure error) (restored bool, err error) {
+	switch {
+	case errors.Is(failure, errFarBehind):
+	case !errors.Is(failure, errGone):
+		return false, failure
+	case s.pruned != height:
+		s.pruned = height
+	default: // The peers have said so before, and no snapshot has helped.
+		s.obstruct(format.NodePart, "the peers have pruned the next height: allow snapshots, or connect to an archive")
+		if !wait.Sleep(ctx, stuckPause) {
+			return false, ctx.Err()
+		}
 	}
-	block, holder := newMegablock(c), s.peers.signer(c)
-	if block.Batches, err = s.config.Lanes.Batches(ctx, c.Manifest.Cut, holder); err != nil {
-		return nil, err
+	if !s.wantSnapshot(ctx, height, s.pruned == height) {
+		return false, nil
 	}
-	if digest := c.Manifest.Transcript; digest != (format.Hash{}) {
-		block.Transcript, err = s.config.Lanes.Transcript(ctx, digest, holder)
+	err = s.restore(ctx)
+	if errors.Is(err, errGone) {
+		return false, nil
 	}
-	return block, err
+	return err == nil, err
 }
 
-func newMegablock(c *certificate.Certificate) *execute.Megablock {
-	return &execute.Megablock{Certificate: c.Bytes, HeaderTime: c.Time, Manifest: c.Manifest}
+// Passed implements [feed.Catchup].
+func (s *Source) Passed(height format.Height) (fetchingNext bool) {
+	s.replay.forget(height)
+	s.progress.setObstacle(format.NodePart, "")
+	s.progress.advance(time.Now(), max(s.Newest(), height)-height)
+	return s.replay.has(height + 1)
+}
+
+func newMegablock(c *certificate.Certificate) *order.Megablock {
+	return &order.Megablock{Certificate: c.Bytes, HeaderTime: c.Time, Manifest: c.Manifest}
 }
 
 // obstruct reports, once, why a part cannot catch up.

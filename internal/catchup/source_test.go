@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
@@ -41,7 +42,7 @@ func TestAHeightThatNoHistoryHoldsComesFromTheLanes(t *testing.T) {
 	t.Parallel()
 	n := start(t, Config{Snapshots: true})
 	n.chain.Signed = true
-	for range liveLag + 1 {
+	for range feed.LiveLag + 1 {
 		h := n.chain.Next(n.chain.Traffic(20))
 		for _, o := range n.nodes[1:validators] {
 			h.Log(t, o.log)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/feed"
 )
 
 // A Phase is what a node is doing to reach the tip.
@@ -70,7 +71,7 @@ func (p *progress) advance(now time.Time, lag format.Height) {
 	defer p.mu.Unlock()
 	elapsed := now.Sub(p.sampled)
 	switch gain := (float64(p.sampledLag) - float64(lag)) / elapsed.Seconds(); {
-	case lag < liveLag || p.sampledLag < liveLag:
+	case lag < feed.LiveLag || p.sampledLag < feed.LiveLag:
 		p.gain = 0
 	case elapsed < sampleEvery:
 		return
@@ -138,7 +139,7 @@ func (p *progress) status(now time.Time, height, newest format.Height) Status {
 		}
 		slices.Sort(names)
 		s.Phase, details = Restoring, append(details, "restoring "+strings.Join(names, ", "))
-	case s.Lag() > liveLag:
+	case s.Lag() > feed.LiveLag:
 		if s.Phase = Replaying; p.gain > 0 {
 			s.TimeLeft = time.Duration(min(float64(s.Lag())/p.gain, 1e9) * float64(time.Second))
 		}

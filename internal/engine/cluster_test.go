@@ -276,7 +276,7 @@ type fakeChain struct {
 
 func (*fakeChain) Work(format.Height) time.Duration { return 0 }
 
-func (f *fakeChain) Ready() bool { return !f.unready.Load() }
+func (f *fakeChain) MayVote(format.Height) bool { return !f.unready.Load() }
 
 func (f *fakeChain) Propose(_ context.Context, round Round) ([]byte, error) {
 	if f.barren.Load() {

@@ -122,7 +122,7 @@ func (v *voter) objection(height format.Height) string {
 		return "the remote signer is not connected, or has just refused"
 	case height < v.engine.Newest():
 		return "consensus is catching up"
-	case chain == nil || !(*chain).Ready():
+	case chain == nil || !(*chain).MayVote(v.engine.Newest()):
 		return "execution is catching up, or disagrees with the chain"
 	}
 	return ""

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/budget"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/engine/contract"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
@@ -37,7 +37,7 @@ type cluster struct {
 
 	mu          sync.Mutex
 	grown       chan struct{}
-	blocks      []*execute.Megablock
+	blocks      []*order.Megablock
 	unordered   format.Cut
 	batches     map[format.Hash]*format.Batch
 	transcripts map[format.Hash][]byte
@@ -98,18 +98,18 @@ func (c *cluster) enqueue(txs []*format.Tx) {
 	c.batches[batch.Digest], c.unordered = batch, append(c.unordered, format.Run{Tip: batch.Digest, Count: 1})
 }
 
-func (c *cluster) round(proposer int) engine.Round { return c.laterRound(proposer, 0) }
+func (c *cluster) round(proposer int) contract.Round { return c.laterRound(proposer, 0) }
 
 // laterRound returns a round that opens now. Its budget is an engine's, but gives an
 // application 200 ms at least.
-func (c *cluster) laterRound(proposer, number int) engine.Round {
+func (c *cluster) laterRound(proposer, number int) contract.Round {
 	height := c.Newest() + 1
 	work := max(c.nodes[proposer].Work(height), 75*time.Millisecond)
 	waits := budget.For(c.meter.Measures(work), number)
 	if c.roomy {
 		waits.Build *= 4
 	}
-	return engine.Round{
+	return contract.Round{
 		Height: height, Number: number, Proposer: mesh.Peer(proposer), Time: c.timeOf(height), HeaderTime: c.timeOf(height + 1),
 		Budget: waits, Deadline: time.Now().Add(waits.Build),
 	}
@@ -168,7 +168,7 @@ func (c *cluster) decide(proposer int) *format.Manifest {
 }
 
 func (c *cluster) commit(m *format.Manifest) {
-	block := &execute.Megablock{Manifest: m, HeaderTime: c.timeOf(m.Height + 1), Batches: must.Get(c.Batches(context.Background(), m.Cut, 0))}
+	block := &order.Megablock{Manifest: m, HeaderTime: c.timeOf(m.Height + 1), Batches: must.Get(c.Batches(context.Background(), m.Cut, 0))}
 	c.mu.Lock()
 	block.Transcript = c.transcripts[m.Transcript]
 	c.blocks, c.unordered = append(c.blocks, block), c.unordered[len(m.Cut):]
@@ -218,7 +218,7 @@ func (c *cluster) Transcript(_ context.Context, digest format.Hash, _ mesh.Peer)
 
 func (c *cluster) Ordered(format.Height, []*format.Batch) {}
 
-func (c *cluster) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+func (c *cluster) Next(ctx context.Context, height format.Height) (*order.Megablock, error) {
 	for {
 		c.mu.Lock()
 		blocks, grown := c.blocks, c.grown
@@ -278,7 +278,7 @@ type node struct {
 	lie atomic.Pointer[func(to mesh.Peer, topic mesh.Topic, message []byte) []byte]
 
 	mu      sync.Mutex
-	blocks  []*execute.Megablock
+	blocks  []*order.Megablock
 	records [][]byte
 	results map[resultsKey]format.Results
 
@@ -295,7 +295,7 @@ type resultsKey struct {
 // start runs a new executor on the node's history and processes.
 func (n *node) start() {
 	config := execute.Config{
-		Genesis: n.cluster.genesis, History: n, Source: n.cluster, Network: n, Lanes: n.cluster,
+		Genesis: n.cluster.genesis, History: n, Source: n.cluster, Catchup: n.cluster, Network: n, Lanes: n.cluster,
 		Proposes:    func(mesh.Peer, format.Height, int) bool { return true },
 		EvidenceDir: n.evidence, Logger: slog.New(slog.DiscardHandler),
 	}
@@ -345,7 +345,7 @@ func (n *node) outcome(id format.ID) string {
 	return "pending"
 }
 
-func (n *node) block(height format.Height) *execute.Megablock {
+func (n *node) block(height format.Height) *order.Megablock {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.blocks[height-1]
@@ -381,7 +381,7 @@ func (n *node) Last() (format.Height, int64) {
 	return height, n.cluster.timeOf(height + 1)
 }
 
-func (n *node) Append(block *execute.Megablock, record *order.Record, results format.Results) error {
+func (n *node) Append(block *order.Megablock, record *order.Record, results format.Results) error {
 	n.mu.Lock()
 	n.blocks, n.records = append(n.blocks, block), append(n.records, record.Encode())
 	n.mu.Unlock()

@@ -27,6 +27,7 @@ type Config struct {
 	Applications []protocol.Application // in genesis order
 	History      History
 	Source       Source
+	Catchup      replica.Catchup
 
 	// Network, Lanes and Proposes are nil on a follower.
 	Network mesh.Network
@@ -72,29 +73,16 @@ type Lanes interface {
 	Ordered(height format.Height, batches []*format.Batch)
 }
 
-// A Megablock is a decided manifest with the data that it names.
-type Megablock struct {
-	Certificate []byte
-	// HeaderTime is the time in the certificate's header, in Unix milliseconds,
-	// and so the time of the next megablock.
-	HeaderTime int64
-	Manifest   *format.Manifest
-	Batches    []*format.Batch
-	Transcript []byte // encoded; nil if the manifest's digest is zero
-}
-
 // ErrRestored is how a [Source] says that it has moved history to a snapshot.
 var ErrRestored = errors.New("history was restored from a snapshot")
 
 // A Source supplies what the network has decided, however it comes by it.
 // Whatever it returns is verified. It waits and retries for as long as ctx allows.
 type Source interface {
-	replica.Catchup
-
 	// Next returns the megablock at height, with its data synced to disk. The
 	// executor asks for each height in turn, once the one before is in history.
 	// After [ErrRestored] it goes on from [History.Last].
-	Next(ctx context.Context, height format.Height) (*Megablock, error)
+	Next(ctx context.Context, height format.Height) (*order.Megablock, error)
 
 	// Newest returns the highest height known to be decided.
 	Newest() format.Height
@@ -108,13 +96,13 @@ type History interface {
 	// Transcript returns the encoded transcript of a height, or nil if it has none.
 	Transcript(height format.Height) ([]byte, error)
 
-	// Last returns the newest height held, and its [Megablock.HeaderTime]. At
+	// Last returns the newest height held, and its [order.Megablock.HeaderTime]. At
 	// genesis both are zero.
 	Last() (height format.Height, headerTime int64)
 
 	// Append adds the next height, with the results of [format.NodePart]. It does
 	// not wait for the disk.
-	Append(block *Megablock, record *order.Record, results format.Results) error
+	Append(block *order.Megablock, record *order.Record, results format.Results) error
 
 	// Retain says that every application is durable at height. Pruning must keep
 	// all from that height's [order.Record.Oldest] on.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/engine/contract"
 	"tidewater.example/megablock/internal/must"
 )
 
@@ -44,7 +44,7 @@ func TestNextMegablockRunsDuringTheVote(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
-		if c.nodes[2].Verify(ctx, engine.Round{Height: 2, Proposer: 1, Time: second.Time, Budget: c.round(1).Budget}, second.Encode()) {
+		if c.nodes[2].Verify(ctx, contract.Round{Height: 2, Proposer: 1, Time: second.Time, Budget: c.round(1).Budget}, second.Encode()) {
 			t.Fatal("a megablock was accepted before the one below it was decided")
 		}
 		c.commit(first)

@@ -93,7 +93,7 @@ func New(c Config) (*Executor, error) {
 
 func (x *Executor) newReplica(c Config, part format.Part) (*replica.Replica, error) {
 	config := replica.Config{
-		Genesis: c.Genesis, Part: part, Process: c.Applications[part], Node: nodeView{x}, History: c.History, Catchup: c.Source,
+		Genesis: c.Genesis, Part: part, Process: c.Applications[part], Node: nodeView{x}, History: c.History, Catchup: c.Catchup,
 		HaltHeight: c.HaltHeight, Archive: c.Archive, EvidenceDir: c.EvidenceDir, Logger: c.Logger,
 		OnStep: func(took time.Duration) {
 			x.metrics.step.WithLabelValues(c.Genesis.Applications[part].Name).Observe(took.Seconds())
@@ -173,7 +173,7 @@ func (x *Executor) follow(ctx context.Context, group *errgroup.Group) error {
 
 // apply moves the node's own state over a decided megablock. It waits for no
 // application.
-func (x *Executor) apply(block *Megablock) error {
+func (x *Executor) apply(block *order.Megablock) error {
 	defer x.metrics.time(stageApply)()
 	m, h := block.Manifest, x.current()
 	p, err := h.plan(m, block.Batches, block.Transcript)
@@ -261,16 +261,19 @@ func (x *Executor) AwaitCommitted(ctx context.Context, part format.Part, height 
 
 // Ready reports whether the node should vote: it is near the tip, and none of
 // its applications dissents.
-func (x *Executor) Ready() bool { return x.unready() == nil }
+func (x *Executor) Ready() bool { return x.MayVote(x.source.Newest()) }
 
-func (x *Executor) unready() error {
+// MayVote is [Executor.Ready] for the engine, which knows the newest decided height itself.
+func (x *Executor) MayVote(newest format.Height) bool { return x.unready(newest) == nil }
+
+func (x *Executor) unready(newest format.Height) error {
 	h := x.current()
 	// A node that is a moment behind is not catching up, however short the blocks.
 	moment := format.Height(max(3, 2*time.Second/x.genesis.BlockInterval.Duration))
 	switch {
 	case slices.ContainsFunc(x.apps, (*replica.Replica).Dissents):
 		return ErrDissenting
-	case x.source.Newest() >= h.height+moment:
+	case newest >= h.height+moment:
 		return ErrCatchingUp
 	case h.before == nil:
 		if _, err := h.bases(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -505,7 +506,7 @@ type restoringSource struct {
 	restore func()
 }
 
-func (s *restoringSource) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+func (s *restoringSource) Next(ctx context.Context, height format.Height) (*order.Megablock, error) {
 	if restore := s.restore; restore != nil {
 		s.restore = nil
 		restore()
@@ -531,7 +532,7 @@ func TestLanesFollowASnapshot(t *testing.T) {
 		c.decide(0)
 		n, lanes := &node{cluster: c}, &toldLanes{cluster: c}
 		config := execute.Config{
-			Genesis: c.genesis, History: n, Lanes: lanes, Logger: slog.New(slog.DiscardHandler),
+			Genesis: c.genesis, History: n, Catchup: c, Lanes: lanes, Logger: slog.New(slog.DiscardHandler),
 			Source: &restoringSource{c, func() {
 				n.mu.Lock()
 				defer n.mu.Unlock()

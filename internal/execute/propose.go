@@ -8,7 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/engine/contract"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/order"
 )
@@ -41,7 +41,7 @@ func (x *Executor) Work(height format.Height) time.Duration {
 // Propose builds a megablock by the round's deadline, and returns its manifest. An application
 // that is slow is left out, together with the bundles that touch it. With no time left, the
 // megablock only orders its cut and settles what has been run already.
-func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
+func (x *Executor) Propose(ctx context.Context, round contract.Round) ([]byte, error) {
 	defer x.metrics.time(stagePropose)()
 	p, err := x.beginProposal(ctx, round)
 	if err != nil {
@@ -64,7 +64,7 @@ func (x *Executor) Propose(ctx context.Context, round engine.Round) ([]byte, err
 type proposal struct {
 	x        *Executor
 	open     *openHeight
-	round    engine.Round
+	round    contract.Round
 	bases    []replica.Base
 	cut      format.Cut
 	batches  []*format.Batch
@@ -79,7 +79,7 @@ type proposal struct {
 	resolving time.Duration
 }
 
-func (x *Executor) beginProposal(ctx context.Context, round engine.Round) (p *proposal, err error) {
+func (x *Executor) beginProposal(ctx context.Context, round contract.Round) (p *proposal, err error) {
 	defer x.metrics.time(stageOrder)()
 	ctx, cancel := context.WithDeadline(ctx, round.Deadline)
 	defer cancel()

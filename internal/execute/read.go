@@ -30,7 +30,8 @@ func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
 // Admit says for each transaction why it should not go into the lane, or nil.
 // It checks no signature.
 func (x *Executor) Admit(txs []*format.Tx) []error {
-	errs, unready := make([]error, len(txs)), x.unready()
+	errs := make([]error, len(txs))
+	unready := x.unready(x.source.Newest())
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {

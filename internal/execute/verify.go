@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/engine/contract"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -22,7 +22,7 @@ import (
 // A polka counts as such a report, once this node's own copy has had its time.
 // Were it refused, one hung copy could stop every application: proposers offer
 // nothing but that manifest, so no round can leave the application out.
-func (x *Executor) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {
+func (x *Executor) Verify(ctx context.Context, round contract.Round, manifest []byte) bool {
 	defer x.metrics.time(stageVerify)()
 	err := x.verify(ctx, round, manifest)
 	if err != nil && !errors.Is(err, errDecided) {
@@ -32,7 +32,7 @@ func (x *Executor) Verify(ctx context.Context, round engine.Round, manifest []by
 	return err == nil
 }
 
-func (x *Executor) verify(ctx context.Context, round engine.Round, manifest []byte) error {
+func (x *Executor) verify(ctx context.Context, round contract.Round, manifest []byte) error {
 	m, err := format.ParseManifest(manifest)
 	if err != nil {
 		return err

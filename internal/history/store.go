@@ -242,7 +242,7 @@ func (s *Store) announce(settled Settled) {
 
 // Append implements [execute.History]. The megablock's data must be synced in
 // the batch log.
-func (s *Store) Append(block *execute.Megablock, record *order.Record, results format.Results) error {
+func (s *Store) Append(block *order.Megablock, record *order.Record, results format.Results) error {
 	c, err := certificate.Parse(block.Certificate)
 	if err != nil {
 		return fmt.Errorf("append to history: %w", err)

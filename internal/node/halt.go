@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/wait"
 )
 
@@ -86,7 +87,7 @@ type haltingSource struct {
 	last format.Height
 }
 
-func (s haltingSource) Next(ctx context.Context, height format.Height) (*execute.Megablock, error) {
+func (s haltingSource) Next(ctx context.Context, height format.Height) (*order.Megablock, error) {
 	if height > s.last {
 		<-ctx.Done()
 		return nil, ctx.Err()

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
@@ -228,18 +229,19 @@ func (n *node) assemble() error {
 		consensus.Learn(c)
 	}
 
-	var live execute.Lanes // a follower's lanes only pass submissions on
-	if n.isValidator() {
-		live = lanes
-	}
 	source := catchup.New(catchup.Config{
-		Genesis: n.genesis, Network: n.network, Blame: record, History: n.history, Log: n.batches, Engine: consensus, Lanes: live,
+		Genesis: n.genesis, Network: n.network, Blame: record, History: n.history, Log: n.batches, Engine: consensus,
 		Applications: n.applications, Snapshots: n.config.History.Snapshots && !n.config.History.Archive,
 		Logger: n.log, Metrics: n.metrics,
 	})
+	feedConfig := feed.Config{Genesis: n.genesis, Network: n.network, Engine: consensus, History: n.history, Catchup: source, Metrics: n.metrics}
+	if n.isValidator() { // A follower's lanes only pass submissions on.
+		feedConfig.Lanes = lanes
+	}
+	decided := feed.New(feedConfig)
 
 	executorConfig := execute.Config{
-		Genesis: n.genesis, Applications: n.applications, History: n.history, Source: n.haltSource(source),
+		Genesis: n.genesis, Applications: n.applications, History: n.history, Source: n.haltSource(decided), Catchup: source,
 		HaltHeight: n.config.HaltHeight, Archive: n.config.History.Archive, EvidenceDir: n.data.Evidence(), Logger: n.log, Metrics: n.metrics,
 	}
 	if n.isValidator() {
@@ -252,7 +254,7 @@ func (n *node) assemble() error {
 	chain := decorate(n.haltChain(executor), n.options.WrapChain)
 
 	monitor := standing.New(standing.Config{
-		Genesis: n.genesis, Network: n.network, Greeting: consensus.Current, Newest: source.Newest, Height: executor.Height,
+		Genesis: n.genesis, Network: n.network, Greeting: consensus.Current, Newest: decided.Newest, Height: executor.Height,
 	})
 	server := api.New(api.Config{
 		Genesis: n.genesis, History: n.history, Executor: executor, Lane: lanes,

@@ -298,3 +298,14 @@ func (e *DamagedError) Error() string {
 }
 
 func (e *DamagedError) Unwrap() error { return e.Cause }
+
+// A Megablock is a decided manifest with the data that it names.
+type Megablock struct {
+	Certificate []byte
+	// HeaderTime is the time in the certificate's header, in Unix milliseconds,
+	// and so the time of the next megablock.
+	HeaderTime int64
+	Manifest   *format.Manifest
+	Batches    []*format.Batch
+	Transcript []byte // encoded; nil if the manifest's digest is zero
+}

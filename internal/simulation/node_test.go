@@ -19,6 +19,7 @@ import (
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
@@ -269,19 +270,22 @@ func (l *life) assemble(log *batchlog.Log, logger *slog.Logger) (_ *catchup.Sour
 		Genesis: l.genesis, Network: l.endpoint, Blame: l.blame, History: l.store, Log: log, Engine: l.engine,
 		Applications: apps, Snapshots: l.pruning, Logger: logger,
 	}
+	feeding := feed.Config{Genesis: l.genesis, Network: l.endpoint, Engine: l.engine, History: l.store}
 	executing := execute.Config{
 		Genesis: l.genesis, Applications: apps, History: l.store, Logger: logger,
 		EvidenceDir: l.evidenceDir(),
 	}
 	if l.power > 0 {
-		catching.Lanes = l.lanes
+		feeding.Lanes = l.lanes
 		executing.Network, executing.Lanes, executing.Proposes = l.endpoint, l.lanes, l.engine.Proposes
 	}
 	if l.adversary != nil {
 		executing.Lanes = crookedLanes{l.lanes, l.adversary}
 	}
 	source := catchup.New(catching)
-	executing.Source = source
+	feeding.Catchup = source
+	executing.Source = feed.New(feeding)
+	executing.Catchup = source
 	l.executor, err = execute.New(executing)
 	return source, err
 }

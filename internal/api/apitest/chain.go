@@ -19,7 +19,6 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
@@ -211,7 +210,7 @@ func (c *Chain) Commit(plan Plan) format.Height {
 	manifest.Node, manifest.Transcript = settlement.Node, transcript.Digest()
 	manifest.Root = manifest.CombinedRoot()
 
-	block := &execute.Megablock{Manifest: manifest, Batches: batches, HeaderTime: manifest.Time + 1000}
+	block := &order.Megablock{Manifest: manifest, Batches: batches, HeaderTime: manifest.Time + 1000}
 	block.Certificate = certificatetest.Sign(c.Genesis, manifest, block.HeaderTime)
 	if len(transcript) > 0 {
 		block.Transcript = transcript.Encode()

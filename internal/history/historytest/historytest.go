@@ -97,7 +97,7 @@ func (c *Chain) Traffic(n int) []*format.Tx {
 
 // A Height is all that one megablock leaves behind.
 type Height struct {
-	*execute.Megablock
+	*order.Megablock
 	Record      *order.Record
 	NodeResults format.Results
 	Results     []format.Results // by application
@@ -107,7 +107,7 @@ type Height struct {
 func (c *Chain) Next(txs []*format.Tx, slow ...format.Part) *Height {
 	height := c.Height() + 1
 	m := &format.Manifest{Height: height, Time: c.Genesis.Time.UnixMilli() + 1000*int64(height-1)}
-	h := &Height{Megablock: &execute.Megablock{Manifest: m, HeaderTime: m.Time + 1000}}
+	h := &Height{Megablock: &order.Megablock{Manifest: m, HeaderTime: m.Time + 1000}}
 	m.Cut, h.Batches = c.cut(txs)
 	ordering := c.state.Order(m.Time, h.Batches)
 

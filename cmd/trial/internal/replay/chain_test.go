@@ -20,15 +20,16 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
 	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/budget"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -54,9 +55,9 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 	m := openMachine(b, g, dir, vfs.Default)
 	defer m.stop()
 	m.startApplications(genesisFile)
-	s := &stage{decided: make(chan *execute.Megablock)}
+	s := &stage{decided: make(chan *order.Megablock)}
 	executor := m.executor(execute.Config{
-		Source: s, Lanes: s, Network: meshtest.New(b, validators, 0).Mesh(0),
+		Source: s, Catchup: s, Lanes: s, Network: meshtest.New(b, validators, 0).Mesh(0),
 		Proposes: func(mesh.Peer, format.Height, int) bool { return true },
 	})
 	m.run(executor.Run)
@@ -69,7 +70,7 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 		waits := budget.For(budget.Measures{Work: time.Second}, 0)
 		round := engine.Round{Height: height, Time: now, Budget: waits, Deadline: time.Now().Add(waits.Build)}
 		manifest := must.Get(format.ParseManifest(must.Get(executor.Propose(m.ctx, round))))
-		block := &execute.Megablock{
+		block := &order.Megablock{
 			Certificate: certificatetest.Sign(g, manifest, now+1000), HeaderTime: now + 1000, Manifest: manifest, Batches: s.batches,
 		}
 		var entries []batchlog.Entry
@@ -92,7 +93,7 @@ func makeChain(b *testing.B, genesisFile string, last format.Height) {
 type stage struct {
 	batches    []*format.Batch // of the next cut
 	transcript []byte          // the last one published
-	decided    chan *execute.Megablock
+	decided    chan *order.Megablock
 	newest     atomic.Uint64
 }
 
@@ -114,7 +115,7 @@ func (s *stage) Publish(transcript []byte)              { s.transcript = transcr
 func (s *stage) Ordered(format.Height, []*format.Batch) {}
 func (s *stage) Newest() format.Height                  { return format.Height(s.newest.Load()) }
 
-func (s *stage) Next(ctx context.Context, _ format.Height) (*execute.Megablock, error) {
+func (s *stage) Next(ctx context.Context, _ format.Height) (*order.Megablock, error) {
 	select {
 	case block := <-s.decided:
 		return block, nil

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/config"
 	"tidewater.example/megablock/internal/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/must"
@@ -83,7 +84,8 @@ func BenchmarkReplay(b *testing.B) {
 		catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(validators - 1), History: m.history, Log: m.log})
 		m.startApplications(genesisFile)
 		source := catchup.New(catchup.Config{Genesis: g, Network: cluster.Mesh(validators), History: m.history, Log: m.log, Engine: jumped(last)})
-		executor := m.executor(execute.Config{Source: source})
+		decided := feed.New(feed.Config{Genesis: g, Network: cluster.Mesh(validators), Engine: jumped(last), History: m.history, Catchup: source})
+		executor := m.executor(execute.Config{Source: decided, Catchup: source})
 		cluster.Start()
 		b.StartTimer()
 

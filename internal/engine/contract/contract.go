@@ -1,4 +1,6 @@
-package engine
+// Package contract is what the engine asks of the chain whose manifests it decides.
+// It stands apart so that a chain need not import the engine, and with it CometBFT.
+package contract
 
 import (
 	"context"
@@ -57,8 +59,9 @@ type Chain interface {
 	// from what is waiting now. Every round's budget grows with it. It must not block.
 	Work(height format.Height) time.Duration
 
-	// Ready reports whether this validator may take part. While it may not, it
-	// signs nothing, and Propose and Verify are not called. Ready is called often,
-	// concurrently with them, and must not block.
-	Ready() bool
+	// MayVote reports whether this validator may take part, given the highest height known
+	// to be decided. While it may not, it signs nothing, and Propose and Verify are not
+	// called. MayVote is called often, concurrently with them. It must not block, nor call
+	// the engine.
+	MayVote(newest format.Height) bool
 }
