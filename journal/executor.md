@@ -23,6 +23,15 @@ patience. A test counts that a segment which is sent ahead, left out three times
 
 ## Decisions inside it
 
+**One application's copy is a package.** As a type inside the executor, its mutex was taken in ten files and it reached into
+its parent 30 times, so nobody could say what the lock guarded. `replica` sees the node through four small interfaces, and
+its type lists its states, invariants and lock order.
+
+**A live megablock does not pass through catch-up.** It once did, since one function chose between the lanes and a replay. So the
+engine's "may I vote?" went through the executor and catch-up back to the engine. `feed` now makes that choice, with the same
+rule and times, and the engine passes the newest height in. Falling back only after a timeout would be simpler, but a node that is behind would
+pay that timeout at every height. So the feed still starts with the likelier way, and adds the other if that is slow.
+
 **The node's own state needs no result.** Queues follow from extents, and holdings from the transcript. So the node
 applies a decided height at once and each application's driver follows at its own pace, from memory or from history.
 A slow copy, a restarted process and a node that catches up are then one case.

@@ -171,7 +171,7 @@ func loadBatches(logs Logs, digests []format.Hash) ([]*format.Batch, error) {
 	return batches, nil
 }
 
-// Transcript implements [execute.History]. A height that came with a snapshot is
+// Transcript implements the executor's History. A height that came with a snapshot is
 // pruned even if it has none, so that nobody runs it by an unchecked record.
 func (s *Store) Transcript(height format.Height) ([]byte, error) {
 	if summary, err := s.summary(height); err != nil {

@@ -31,7 +31,6 @@ import (
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/order"
 	"tidewater.example/megablock/internal/wait"
 )
@@ -99,8 +98,6 @@ type Store struct {
 	grown       wait.Change   // fired when a height or results are added
 	subscribers []*func(Settled)
 }
-
-var _ execute.History = (*Store)(nil)
 
 // Open opens the store in the configured directory, creating it if need be.
 func Open(config Config) (*Store, error) {
@@ -175,7 +172,7 @@ func (s *Store) held() extent {
 	return s.extent
 }
 
-// Last implements [execute.History].
+// Last implements the executor's History.
 func (s *Store) Last() (height format.Height, headerTime int64) {
 	held := s.held()
 	return held.last, held.tip.time
@@ -240,7 +237,7 @@ func (s *Store) announce(settled Settled) {
 	}
 }
 
-// Append implements [execute.History]. The megablock's data must be synced in
+// Append implements the executor's History. The megablock's data must be synced in
 // the batch log.
 func (s *Store) Append(block *order.Megablock, record *order.Record, results format.Results) error {
 	c, err := certificate.Parse(block.Certificate)
@@ -291,7 +288,7 @@ func (s *Store) Append(block *order.Megablock, record *order.Record, results for
 	return nil
 }
 
-// AddResults implements [execute.History]. It ignores a height that is pruned.
+// AddResults implements the executor's History. It ignores a height that is pruned.
 func (s *Store) AddResults(height format.Height, part format.Part, results format.Results) error {
 	if len(results) == 0 {
 		return nil
@@ -326,7 +323,7 @@ func encodeResults(results format.Results) []byte {
 	return results.Append(make([]byte, 0, 16+countResults(results)*typicalBytes))
 }
 
-// Sync implements [execute.History].
+// Sync implements the executor's History.
 func (s *Store) Sync() error {
 	covered, began := s.held().last, time.Now()
 	if err := s.db.sync(); err != nil {
@@ -339,7 +336,7 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-// Retain implements [execute.History]. Nothing is pruned before the first call.
+// Retain implements the executor's History. Nothing is pruned before the first call.
 // The height may fall, as when an application loses its data.
 func (s *Store) Retain(height format.Height) {
 	s.mu.Lock()

@@ -16,7 +16,6 @@ import (
 	"tidewater.example/megablock/internal/batchlog"
 	"tidewater.example/megablock/internal/bundle"
 	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/order"
 )
@@ -181,7 +180,7 @@ func (h *Height) Log(t testing.TB, log *batchlog.Log) {
 
 // Write adds the height to a history as the executor would, but for the results
 // of the late applications.
-func (h *Height) Write(t testing.TB, history execute.History, late ...format.Part) {
+func (h *Height) Write(t testing.TB, history Writer, late ...format.Part) {
 	t.Helper()
 	check(t, history.Append(h.Megablock, h.Record, h.NodeResults))
 	for i, results := range h.Results {
@@ -196,4 +195,10 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A Writer takes decided heights, as the history does.
+type Writer interface {
+	Append(block *order.Megablock, record *order.Record, results format.Results) error
+	AddResults(height format.Height, part format.Part, results format.Results) error
 }
