@@ -59,7 +59,8 @@ records, an old copy of a whole disk, and the operator's recovery.
 | Agreement | At one height, no two blocks have honest precommits that the adversaries' could make a quorum. |
 | No double signature | Of every honest key, lost records included. Only a validator restored from an old disk is excused, and it counts toward the third. |
 | Progress | Once honest and whole validators with a quorum are voting, fewer than 12 of their turns to propose fail at a height. If the adversaries keep going, fewer than 24. |
-| Current | A node never takes for current, or signs at, a height more than one below what was decided before it started. |
+| Validity | No honest validator votes for a manifest that it must refuse, even if too few follow it. |
+| Current | A node never signs below the height that was decided before it started, nor takes for current one more than one below that. |
 
 The bounds on turns are limits that we chose, not theorems. In seeds 1 to 46,000 the most that failed were 4 and 6.
 

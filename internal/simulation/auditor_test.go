@@ -197,6 +197,7 @@ func (a *auditor) record(from *node, s signer.Statement) {
 		return
 	}
 	from.life.checkSignature(s)
+	a.checkValidity(from, s)
 	height.honest++
 	if !slices.Contains(height.rounds, s.Round) {
 		height.rounds = append(height.rounds, s.Round)
@@ -207,6 +208,18 @@ func (a *auditor) record(from *node, s signer.Statement) {
 	}
 	a.scheduler.react(vote)
 	a.byzantine.react(s)
+}
+
+// checkValidity sees that an engine votes for no block that every sound Chain refuses, even
+// if too few follow it for a decision.
+func (a *auditor) checkValidity(from *node, s signer.Statement) {
+	b := a.at(s.Height).block(s.Block)
+	if b == nil || s.Step == signer.Propose || slices.ContainsFunc(a.nodes, func(n *node) bool { return n.unsound }) {
+		return
+	}
+	if a.bare && isFlawed(b.manifest()) || !a.bare && a.oracle.judge(b.manifest()).flaw != nil {
+		a.fail("validity: %v signs a %v for a manifest that it must refuse", from, s.Position)
+	}
 }
 
 func (a *auditor) checkPrecommit(s signer.Statement) {

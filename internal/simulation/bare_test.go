@@ -162,7 +162,7 @@ func (w *world) awaitQuorum() {
 	// A liar can send a recovering key to a round that the others would take days to reach.
 	// They skip to it only once over a third of the power is there, so more are recovered.
 	recovering := func(n *node) bool { return n.honest() && n.power > 0 && n.record().Recovering }
-	if w.power(recovering) == 0 {
+	if w.power(recovering) == 0 || w.power((*node).isHonestAndWhole) >= w.quorum() {
 		w.fail("progress: no quorum of honest validators votes: %s", w.describe())
 		return
 	}

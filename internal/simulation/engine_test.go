@@ -90,7 +90,7 @@ func (l *life) checkSignature(s signer.Statement) {
 		l.forgetful = false
 	}
 	// What it had signed before a crash, and not yet sent, may come late.
-	if s.Height+1 < l.decidedAtStart && s.Time >= l.started.UnixNano() && !l.rolledBack {
+	if s.Height < l.decidedAtStart && s.Time >= l.started.UnixNano() && !l.rolledBack {
 		l.complain("current: %v started after height %d was decided, and signs a %v", l.node, l.decidedAtStart, s.Position)
 	}
 	l.lastSigned = max(l.lastSigned, s.Height)
