@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/pebblefs"
+	"tidewater.example/megablock/internal/durable"
 )
 
 const (
@@ -53,7 +53,7 @@ func (l *Log) create(number uint64) (*file, vfs.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := pebblefs.SyncDir(l.options.FS, l.dir); err != nil {
+	if err := durable.SyncDir(l.options.FS, l.dir); err != nil {
 		return nil, nil, errors.Join(err, handle.Close())
 	}
 	return f, handle, nil
@@ -91,7 +91,7 @@ func (l *Log) recover() error {
 	if err := disk.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	if err := pebblefs.SyncDir(l.options.FS, disk.PathDir(l.dir)); err != nil {
+	if err := durable.SyncDir(l.options.FS, disk.PathDir(l.dir)); err != nil {
 		return err
 	}
 	names, err := disk.List(l.dir)

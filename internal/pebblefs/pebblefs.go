@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/durable"
 )
 
 // Ordered returns a file system that makes a manifest's name durable as soon as
@@ -21,19 +23,10 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
 		return file, err
 	}
-	if err := SyncDir(fs, fs.PathDir(name)); err != nil {
+	if err := durable.SyncDir(fs, fs.PathDir(name)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
 }
 
 func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
-
-// SyncDir makes a directory's entries durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -13,7 +13,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/pebblefs"
+	"tidewater.example/megablock/internal/durable"
 	"tidewater.example/megablock/internal/protocol"
 )
 
@@ -144,7 +144,7 @@ func (m *importer) resume(height format.Height, root trie.Hash) error {
 		if err := m.fs.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		if err := errors.Join(pebblefs.SyncDir(m.fs, m.dir), pebblefs.SyncDir(m.fs, m.fs.PathDir(m.dir))); err != nil {
+		if err := errors.Join(durable.SyncDir(m.fs, m.dir), durable.SyncDir(m.fs, m.fs.PathDir(m.dir))); err != nil {
 			return err
 		}
 	}
@@ -188,7 +188,7 @@ func (m *importer) keep(chunk trie.Chunk, data []byte) error {
 	}
 	// A vfs.File may change what it is given to write, which is the caller's.
 	_, err = file.Write(bytes.Clone(data))
-	if err := errors.Join(err, file.Sync(), file.Close(), pebblefs.SyncDir(m.fs, dir)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(m.fs, dir)); err != nil {
 		return err
 	}
 	m.note(chunk)
