@@ -142,7 +142,7 @@ func (s *stage) deliver(from int, topic mesh.Topic, message []byte) {
 func (s *stage) vote(round int, step signer.Step, block signer.Block, validators ...int) (votes []wire.Vote) {
 	votes = s.cast(round, step, block, validators...)
 	for _, vote := range votes {
-		s.deliver(vote.Validator, wire.VoteTopic, vote.Statement.Append(nil))
+		s.deliver(vote.Validator, wire.VoteTopic, vote.Append(nil))
 	}
 	return votes
 }

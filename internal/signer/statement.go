@@ -101,7 +101,7 @@ const MaxStatementBytes = 176
 
 // Append appends the encoding of s.
 func (s Statement) Append(b []byte) []byte {
-	b = s.Block.Append(s.Position.append(b))
+	b = s.Block.Append(s.append(b))
 	if s.Step == Propose {
 		b = codec.AppendUint(b, s.ValidRound+1)
 	}

@@ -115,7 +115,7 @@ type Valid struct {
 }
 
 // Append appends the encoding of v.
-func (v *Valid) Append(b []byte) []byte { return codec.AppendBytes(v.Polka.append(b), v.Content) }
+func (v *Valid) Append(b []byte) []byte { return codec.AppendBytes(v.append(b), v.Content) }
 
 // ReadValid reads what [Valid.Append] wrote.
 func ReadValid(r *codec.Reader) *Valid { return &Valid{Polka: readPolka(r), Content: readContent(r)} }
