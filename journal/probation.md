@@ -1,5 +1,7 @@
 # A faulty third under load
 
+Probation has since been replaced by the [budget](budget.md) and the [bench](bench.md). What this entry says of lanes, credit and fetches still holds, but for [blame.md](blame.md).
+
 ## The problem
 
 `workloads/byzantine.json` on 16 validators at 45,000 tx/s **failed**: in `withhold` the p99 was 17.2 s against a limit of 16.

@@ -56,7 +56,7 @@ The [model](../spec) and a second attack, both by people who had not written the
 | A state machine that has seen a decision ignores timeouts, and waits for the block. We held that back because its polka was of a later round. A halt. | Only the polka waits. |
 | A polka from a peer reached the vote set and not the pacer. Repair then took its votes for held. A halt. | They are noted like any votes. |
 | Proposers now always offer the valid block, so one hung application copy that refused it stopped every application. | `Round.Polka`. |
-| The late lock came at the same instant as the nil precommits, and the wait for precommits was skipped as pointless. With an 80 ms round trip each of a traitor's turns took 8 to 10 rounds and up to 21.5 s, and a height 3.8 s on average. | The next proposer keeps that wait. Such a turn now takes 2 rounds and at most 0.36 s, and a height 0.18 s. |
+| The late lock came at the same instant as the nil precommits, and the wait for precommits was skipped as pointless. With an 80 ms round trip each of a traitor's turns took 8 to 10 rounds and up to 21.5 s, and a height 3.8 s on average. | The next proposer keeps that wait. Such a turn now takes 2 rounds and at most 0.36 s, and a height 0.18 s. With the later [budget](budget.md) the turn takes up to 0.69 s. |
 | A block of 500,000 empty transactions took 133 to 242 MB to refuse. | Its fields are counted first. |
 | Two validators that sat on a follower's questions kept it up to 29 heights behind. | A question stops counting after two block intervals. |
 
