@@ -52,11 +52,14 @@ func (s *Source) surveyDue(height format.Height) bool {
 
 // wantSnapshot reports whether to restore the node's state instead of replaying from height.
 func (s *Source) wantSnapshot(ctx context.Context, height format.Height, pruned bool) bool {
-	if !pruned && s.surveyDue(height) {
+	due := s.surveyDue(height)
+	if due {
 		defer func() { s.nextSurvey = time.Now().Add(surveyEvery) }()
-		return replayTooSlow(s.Newest()-height, s.survey(ctx, height)) && s.canImport(ctx)
 	}
-	return pruned && s.config.Snapshots && s.canImport(ctx)
+	if pruned {
+		return s.config.Snapshots && s.canImport(ctx)
+	}
+	return due && replayTooSlow(s.Newest()-height, s.survey(ctx, height)) && s.canImport(ctx)
 }
 
 // survey returns how many bytes most of a few peers say that there are at least

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -131,6 +132,20 @@ func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
 				t.Errorf("%d snapshots, want %d", got, c.want)
 			}
 		})
+	}
+}
+
+// A replay yields to a survey that is due. Were that never to end, no archive would be asked.
+func TestANodeThatCannotImportGoesOnAskingForAPrunedHeight(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.outrun()
+	o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{unable{}}})
+	must.Get(o.Recover(n.ctx, 1, errGone))
+	o.nextSurvey = time.Time{}
+	must.Get(o.Recover(n.ctx, 1, errFarBehind))
+	if o.nextSurvey.IsZero() {
+		t.Error("the survey is still due")
 	}
 }
 
