@@ -96,32 +96,51 @@ func (m *miser) awaitAnswers(t *testing.T, calls int64) {
 	}
 }
 
-// liveMiB returns the size of the heap without its garbage.
+// liveMiB returns the size of the heap without its garbage. The collector spares whatever
+// is made while it runs, so all of that is taken off, however long it has run.
 func liveMiB() int {
+	var before, after runtime.MemStats
+	runtime.GC() // with the next, this empties each sync.Pool
+	runtime.ReadMemStats(&before)
 	runtime.GC()
-	runtime.GC() // empties each sync.Pool
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc >> 20)
+	runtime.ReadMemStats(&after)
+	made := after.TotalAlloc - before.TotalAlloc
+	return int((after.HeapAlloc - min(made, after.HeapAlloc)) >> 20)
 }
 
-// peakMiB returns by how much the live heap was seen to grow while f ran.
-func peakMiB(f func()) (peak int) {
+// watch takes a measure again and again, until the function that it returns is asked for the highest.
+func watch(every time.Duration, measure func() int) (peak func() int) {
 	var (
-		before  = liveMiB()
+		highest int
 		done    atomic.Bool
 		sampler sync.WaitGroup
 	)
-	defer sampler.Wait()
-	defer done.Store(true)
 	sampler.Go(func() {
-		for last := false; !last; time.Sleep(100 * time.Millisecond) {
+		for last := false; !last; time.Sleep(every) {
 			last = done.Load()
-			peak = max(peak, liveMiB()-before)
+			highest = max(highest, measure())
 		}
 	})
+	return func() int {
+		done.Store(true)
+		sampler.Wait()
+		return highest
+	}
+}
+
+// peakMiB returns by how much the live heap was seen to grow while f ran.
+func peakMiB(f func()) (grown int) {
+	before := liveMiB()
+	peak := watch(100*time.Millisecond, liveMiB)
+	defer func() { grown = peak() - before }()
 	f()
-	return peak
+	return grown
+}
+
+// encodingJSON returns how many goroutines are encoding a reply in JSON at one instant.
+func encodingJSON() int {
+	stacks := make([]byte, 8<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("jsonCodec.Marshal("))
 }
 
 // commitMegabytes commits a megablock of about that size, and returns its height.
@@ -211,9 +230,17 @@ func TestASmallReplyHoldsNoLargeBuffer(t *testing.T) {
 
 // A megablock is quickly built, from what history holds anyway. Encoding copies it.
 func TestMegablocksAreEncodedInTurn(t *testing.T) {
-	const calls = 800
+	const calls, turns = 800, 4
+	// With few threads, calls would take turns for want of one, and prove nothing.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(64))
 	chain, node := start(t)
 	request := fmt.Appendf(nil, `{"height": %d, "withTransactions": true}`, commitMegabytes(chain, 4))
+	mostEncoding := watch(20*time.Millisecond, encodingJSON)
+	defer func() {
+		if most := mostEncoding(); most == 0 || most > turns {
+			t.Errorf("%d replies were seen being encoded at once, and a connection has %d turns", most, turns)
+		}
+	}()
 	peak := peakMiB(func() {
 		m := newMiser(t, node)
 		for range calls {
@@ -221,7 +248,7 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 		}
 		m.awaitAnswers(t, calls)
 	})
-	if peak > 4*256 { // the collector counts as live whatever is made while it runs
+	if peak > 5*256/2 { // buffers are larger than their contents, and four are being filled
 		t.Errorf("the node took %d MiB, with room for 256 MiB of replies", peak)
 	}
 }
@@ -250,7 +277,7 @@ func TestRepliesCountWhileTheyGrow(t *testing.T) {
 			m.awaitAnswers(t, calls)
 		}
 	})
-	if peak > 3*256 {
+	if peak > 2*256 {
 		t.Errorf("the node took %d MiB, with room for 256 MiB of replies", peak)
 	}
 }
