@@ -68,8 +68,16 @@ A benched validator loses nothing but turns: it votes, and its lane is ordered l
 A proposer that claims a later round, to bench the honest, or an earlier one, to spare an accomplice, gets no vote, and is benched itself.
 A proposal for a round that has not begun waits in the inbox, and moves nobody there.
 
+**A proposer that is late must still be waited for.** For a while the voters gave up at once on a proposer whose prevote of the turn before had
+not come. But a faulty proposer decides who gets its block. By keeping it from the next proposers, one validator of 4 failed 14 honest rounds in
+60 heights, and three of 10 failed 40 and built 36 of the heights in place of 18. Without that rule the figures were 0 and 4, so it is gone.
+A proposer that was left out could still lose its round by asking a silent peer first, so it now asks three at once.
+
 ## What is left
 
+- **Withholding for several heights makes an honest proposer look absent**, since it has then not voted lately, and its round is given up at once.
+  Six of 19 that kept blocks and votes from the proposers of the next three heights failed 17 honest rounds in 60 heights, and built up to 33 of them.
+  The victims change with each height, which the table above does not cover. With absence ignored they failed 2 at most.
 - **A block that wins a polka and is decided a round later blames nobody.** A traitor that arranges this at each turn is never benched, and costs
   one more round each time: up to 0.69 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.
 - A round that fails for another reason, such as a hung application, benches its proposer too.

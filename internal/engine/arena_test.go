@@ -38,6 +38,8 @@ type arena struct {
 	twice    []signing
 	overhear func(topic mesh.Topic, from int, message []byte) // may be nil
 	lose     func() bool                                      // whether a push is lost; may be nil
+	// withhold reports whether a validator keeps a proposal or a vote from another. It may be nil.
+	withhold func(from, to int, s signer.Statement) bool
 }
 
 type seat struct {
@@ -191,6 +193,9 @@ func (p *plug) Broadcast(topic mesh.Topic, message []byte) {
 		a.mu.Unlock()
 	}
 	for to := range mesh.Peer(a.roster.size()) {
+		if topic != wire.PassTopic && a.withhold != nil && a.withhold(p.self, int(to), signer.ReadStatement(codec.NewReader(message))) {
+			continue
+		}
 		if to != p.Self() && (a.lose == nil || !a.lose()) {
 			p.Send(to, topic, message)
 		}

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine/wire"
 	"tidewater.example/megablock/internal/signer"
 )
 
@@ -82,16 +81,4 @@ func (a *attendance) activeNear(validator int, height format.Height) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.active[validator]+idleHeights >= height
-}
-
-// votedBefore reports whether a validator has voted in the round before a turn's, or later.
-// For a first round, any of the height below will do.
-func (a *attendance) votedBefore(validator int, turn wire.Turn) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if turn.Round == 0 {
-		return a.active[validator]+1 >= turn.Height
-	}
-	before := signer.Position{Height: turn.Height, Round: turn.Round - 1, Step: signer.Prevote}
-	return !before.After(a.latest[validator].Position)
 }

@@ -77,7 +77,6 @@ func TestCometBFTMovesToAnyRoundOnATimeoutAndTakesOurProposer(t *testing.T) {
 			if x != nil {
 				s.vote(round-1, signer.Precommit, x.Block, 1)
 			}
-			s.vote(round-1, signer.Prevote, none, s.roster.proposer(wire.Turn{Height: 1, Round: round}))
 			s.vote(round, signer.Prevote, none, 1, 2, 3)
 			s.pass(0)
 			for len(s.said) > 0 {

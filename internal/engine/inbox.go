@@ -465,15 +465,7 @@ func (in *inbox) overdue(now time.Time) bool {
 	return !now.Before(in.expected)
 }
 
-// punctual guesses whether a turn's proposer is worth waiting for. Its prevote in the turn
-// before has had two trips to come. If that is not here, it is behind or on a slow link,
-// and losing its round at once costs less than waiting for it.
-func (in *inbox) punctual(turn wire.Turn, proposer int) bool {
-	peer := mesh.Peer(proposer)
-	return peer == in.network.Self() || in.votedBefore(proposer, turn) && in.network.Up(peer)
-}
-
-// present guesses whether a validator's vote is worth waiting for. One that is paused,
+// present guesses whether a validator is worth waiting for. One that is paused,
 // catching up or dissenting shows it by not voting, so it needs no message to say so.
 func (in *inbox) present(validator int) bool {
 	peer := mesh.Peer(validator)

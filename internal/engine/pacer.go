@@ -247,7 +247,7 @@ func (p *pacer) assess(what awaited, voters []Voter) pause {
 // coming reports whether a turn's proposal is still to be expected.
 func (p *pacer) coming(turn wire.Turn) bool {
 	proposal, passed := p.inbox.proposal(turn)
-	return proposal == nil && !passed && p.inbox.punctual(turn, p.proposers.of(turn))
+	return proposal == nil && !passed && p.inbox.present(p.proposers.of(turn))
 }
 
 // support returns the power that has voted for the leading block in a step of this turn,

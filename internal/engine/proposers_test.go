@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/must"
 	"tidewater.example/megablock/internal/signer"
 )
@@ -125,5 +127,69 @@ func TestABlockOfAnEarlierRoundNeedsItsPolka(t *testing.T) {
 				s.expect(t, 1, signer.Prevote, want)
 			})
 		})
+	}
+}
+
+func isFaulty(validator int) bool { return validator%3 == 2 }
+
+// targets returns the honest validators that propose before any faulty one, at so many heights
+// above this one. They are less than a third, so the rest are a quorum.
+func targets(e *Engine, height, foresight format.Height) (honest []int) {
+	for above := height + 1; above <= height+foresight; above++ {
+		benched := e.roster.order.Benched(manifestOf(e.store.tip()), above) // further up, a guess
+		for round := 0; ; round++ {
+			proposer := e.roster.order.Proposer(benched, above, round)
+			if isFaulty(proposer) {
+				break
+			}
+			if !slices.Contains(honest, proposer) {
+				honest = append(honest, proposer)
+			}
+		}
+	}
+	return honest[:min(len(honest), e.roster.size()/3)]
+}
+
+// The faulty keep their blocks and votes from the next height's proposer, who therefore comes
+// to it late. If that cost it its round, they could bench the honest and take their turns.
+func TestWithholdingDoesNotCostTheNextProposerItsTurn(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+				a.delay = delay
+				withholdFromTargets(t, a, 1)
+			})
+		})
+	}
+}
+
+func withholdFromTargets(t *testing.T, a *arena, foresight format.Height) {
+	const heights, observer = 60, 2
+	a.withhold = func(from, to int, s signer.Statement) bool {
+		return isFaulty(from) && slices.Contains(targets(a.seats[from].Engine, s.Height, foresight), to)
+	}
+	for i := range a.seats {
+		a.start(i)
+	}
+	e := a.seats[observer].Engine
+	must.Get(e.Await(t.Context(), 1))
+	for i, s := range a.seats {
+		if isFaulty(i) {
+			s.plug.Serve(wire.AskTopic, func(ctx context.Context, _ mesh.Peer, _ []byte) ([]byte, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		}
+	}
+	var failed, theirs int
+	for height := format.Height(1); height <= heights; height++ {
+		built := must.Get(e.Await(t.Context(), height)).Manifest.Bench.Round
+		failed += built
+		if isFaulty(e.proposers.of(wire.Turn{Height: height, Round: built})) {
+			theirs++
+		}
+	}
+	if failed > 0 {
+		t.Errorf("%d rounds have failed, the faulty have built %d of %d heights, and the bench holds %v", failed, theirs, heights, a.benched(observer))
 	}
 }

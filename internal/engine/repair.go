@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/blame"
 	"tidewater.example/megablock/internal/certificate"
 	"tidewater.example/megablock/internal/engine/wire"
@@ -23,6 +24,9 @@ const (
 	// followerAsks is how many validators a follower waits on at once, so that one
 	// that is slow does not delay it.
 	followerAsks = 2
+	// proposerAsks is how many peers the next height's proposer asks at once when this height is
+	// overdue. It may have been left out so that it misses its turn, and has no time for a second try.
+	proposerAsks = 3
 )
 
 // repair gives Tendermint the gossip that its proof of termination assumes: whatever one
@@ -87,10 +91,20 @@ func (r *repair) run(ctx context.Context) {
 		r.askNext(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
 		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) || r.Newest() > next) {
 			stallAsked = now
-			r.askNext(ctx, anyone)
+			for range r.asksAtOnce(next) {
+				r.askNext(ctx, anyone)
+			}
 			r.inbox.offerValid()
 		}
 	}
+}
+
+// asksAtOnce returns how many peers a validator asks about a height that is overdue.
+func (r *repair) asksAtOnce(height format.Height) int {
+	if r.proposers.of(wire.Turn{Height: height + 1}) == r.voter.self {
+		return proposerAsks
+	}
+	return 1
 }
 
 // greet greets every validator whose answer is still wanted.

@@ -53,14 +53,14 @@ func TestAnAbandonedRoundIsLeftBeforeALateLock(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x := s.propose(0)
 		s.vote(0, signer.Prevote, x.Block, 1)
-		s.vote(0, signer.Prevote, none, 3)
+		s.vote(0, signer.Prevote, none, 2)
 		s.expect(t, 0, signer.Prevote, x.Block)
 		s.vote(0, signer.Precommit, none, 1)
 		s.pass(0)
 		if len(s.said) > 0 {
 			t.Fatalf("one validator has made it give up: %v", <-s.said)
 		}
-		s.vote(0, signer.Precommit, none, 3)
+		s.vote(0, signer.Precommit, none, 2)
 		s.expect(t, 0, signer.Precommit, none)
 	})
 }
@@ -185,24 +185,6 @@ func TestTheNextProposerCollectsLocks(t *testing.T) {
 		s.pass(votePoll)
 		s.expect(t, 2, signer.Prevote, x.Block)
 	})
-}
-
-// Validator 3 proposes in round 1.
-func TestAProposerThatIsBehindIsNotWaitedFor(t *testing.T) {
-	for _, punctual := range []bool{true, false} {
-		onStage(t, 4, func(t *testing.T, s *stage) {
-			if punctual {
-				s.vote(0, signer.Prevote, none, 3)
-			}
-			s.vote(0, signer.Precommit, none, 1, 2)
-			s.pass(firstWaits.Proposal / 2)
-			if punctual {
-				s.expect(t, 0, signer.Precommit, none)
-			} else {
-				s.expect(t, 1, signer.Prevote, none)
-			}
-		})
-	}
 }
 
 func TestAnOverdueHeightAsksEveryoneWhateverArrives(t *testing.T) {
