@@ -24,6 +24,7 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/cmd/trial/internal/check"
 	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/certificate/comet"
 	"tidewater.example/megablock/internal/node"
@@ -82,6 +83,10 @@ const plantedPrefix = "planted-"
 
 // TestMain lets the test binary stand in for the product's start and app commands.
 func TestMain(m *testing.M) {
+	if slices.Contains(os.Args, rig.NodeCommand) {
+		main()
+		return
+	}
 	name, planted := strings.CutPrefix(filepath.Base(os.Args[0]), plantedPrefix)
 	if !planted {
 		os.Exit(m.Run())

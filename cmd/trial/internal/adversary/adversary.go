@@ -47,6 +47,7 @@ const (
 type adversary struct {
 	mesh.Network // the real one
 	panel        *hook.Panel
+	log          *slog.Logger
 	genesis      *genesis.Genesis
 	comet        *comet.Network
 	key, nodeKey ed25519.PrivateKey
@@ -57,6 +58,9 @@ type adversary struct {
 
 	ticks atomic.Int64 // since the cue
 	turns atomic.Int64 // proposals tampered with
+
+	forging sync.Mutex
+	untried []forgery // the one tried longest ago first
 
 	mu         sync.Mutex
 	said       map[mesh.Topic][]byte // the last broadcast
@@ -84,7 +88,7 @@ func Run(ctx context.Context, home config.Home, panel *hook.Panel, log *slog.Log
 		return err
 	}
 	a := &adversary{
-		panel: panel, genesis: g, comet: comet.NewNetwork(g), key: key, nodeKey: nodeKey,
+		panel: panel, log: log, genesis: g, comet: comet.NewNetwork(g), key: key, nodeKey: nodeKey,
 		handlers: map[mesh.Topic]func(mesh.Peer, []byte){},
 		said:     map[mesh.Topic][]byte{}, answered: map[mesh.Topic][]byte{},
 		rivals: map[wire.Turn]signer.Block{}, planted: map[format.Hash][]byte{},

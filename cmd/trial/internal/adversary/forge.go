@@ -3,6 +3,7 @@ package adversary
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
@@ -22,10 +23,41 @@ type forger struct {
 	*adversary
 }
 
-// forgeries make a manifest false. Each reports whether it had anything to work on.
-var forgeries = []func(forger, *format.Manifest) bool{
-	forger.orderInvalid, forger.splitBundles, forger.falseOverruns, forger.forgeTranscript,
-	forger.wrongRoot, forger.orderPhantom, forger.falseOverruns, forger.wrongResults,
+// A forgery makes a manifest false, and reports whether it had anything to work on.
+type forgery struct {
+	name  string
+	apply func(forger, *format.Manifest) bool
+}
+
+var forgeries = []forgery{
+	{"invalid-transaction", forger.orderInvalid},
+	{"split-bundles", forger.splitBundles},
+	{"false-overruns", forger.falseOverruns},
+	{"forged-transcript", forger.forgeTranscript},
+	{"wrong-root", forger.wrongRoot},
+	{"phantom-batches", forger.orderPhantom},
+	{"false-overruns", forger.falseOverruns},
+	{"wrong-results", forger.wrongResults},
+}
+
+// quickTurns is how many turns a forger can lose before it is benched for long. Accomplices
+// start that far apart in the forgeries, so that any three neighbours soon try them all.
+const quickTurns = 3
+
+// forge applies the forgery that has waited longest, among those that can work on a manifest.
+// It returns its name.
+func (f forger) forge(m *format.Manifest) string {
+	f.forging.Lock()
+	defer f.forging.Unlock()
+	if f.untried == nil {
+		first := int(f.Self()) * quickTurns % len(forgeries)
+		f.untried = slices.Concat(forgeries[first:], forgeries[:first])
+	}
+	// Some work on any manifest.
+	i := slices.IndexFunc(f.untried, func(next forgery) bool { return next.apply(f, m) })
+	applied := f.untried[i]
+	f.untried = append(slices.Delete(f.untried, i, i+1), applied)
+	return applied.name
 }
 
 func (f forger) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
@@ -40,9 +72,8 @@ func (f forger) Propose(ctx context.Context, round engine.Round) ([]byte, error)
 	}
 	m, err := format.ParseManifest(encoded)
 	must(err)
-	// Accomplices start at different places, so that a short run sees every forgery.
-	for !forgeries[(int(f.Self())+int(f.turns.Add(1)))%len(forgeries)](f, m) {
-	}
+	name := f.forge(m)
+	f.log.Info("forged a proposal", "height", round.Height, "round", round.Number, "forgery", name)
 	f.panel.Did(workload.Inject)
 	m.Root = m.CombinedRoot()
 	return m.Encode(), nil
