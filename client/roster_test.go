@@ -275,8 +275,12 @@ func (b *bench) tally(c choice, below int) (share float64) {
 func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 	b := newBench(99)
 	for endpoint := range 99 {
-		b.missed(endpoint, submitting) // as after a stall
+		for range maxDoubt { // as after a stall, however long
+			b.missed(endpoint, submitting)
+		}
 	}
+	b.now = b.now.Add(4 * time.Second)
+	b.choose(firstAttempt, b.now) // traffic goes on, and only that shows the roster the time
 	for endpoint := range 33 {
 		b.missed(endpoint, submitting)
 	}

@@ -167,10 +167,11 @@ func (c *cluster) auditDecisions(ctx context.Context, e *Engine) {
 			c.t.Errorf("height %d: %v", height, err)
 		}
 		c.mu.Lock()
-		if before, ok := c.decided[height]; ok && before != got.Manifest.Root {
+		digest := format.Sum(got.Manifest.Encode()) // the root does not cover the bench
+		if before, ok := c.decided[height]; ok && before != digest {
 			c.t.Errorf("two decisions at height %d", height)
 		}
-		c.decided[height] = got.Manifest.Root
+		c.decided[height] = digest
 		c.mu.Unlock()
 	}
 }

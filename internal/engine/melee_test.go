@@ -133,10 +133,11 @@ func melee(t *testing.T, a *arena, wipes bool) {
 	audit := func(e *Engine) {
 		for height := range e.store.height() + 1 {
 			if c := e.store.get(height); c != nil {
-				if root, ok := decided[height]; ok && root != c.Manifest.Root {
+				digest := format.Sum(c.Manifest.Encode()) // the root does not cover the bench
+				if first, ok := decided[height]; ok && first != digest {
 					t.Errorf("a fork at height %d", height)
 				}
-				decided[height] = c.Manifest.Root
+				decided[height] = digest
 			}
 		}
 	}
