@@ -63,6 +63,7 @@ its block from it. So `TestAFaultyThirdCannotKeepTheTurn` grants it every round 
 | 100 | 67% | 50.5% | 33 | 37 |
 
 Giving up its own rounds, wherever that lengthened the coming run, gained it nothing more. That is one greedy strategy, and no proof: the proven floor is a third.
+The honest share falls to 37% if the faulty choose new victims at each height: see [what is left](#what-is-left).
 A benched validator loses nothing but turns: it votes, and its lane is ordered like any other.
 
 A proposer that claims a later round, to bench the honest, or an earlier one, to spare an accomplice, gets no vote, and is benched itself.
@@ -76,8 +77,9 @@ A proposer that was left out could still lose its round by asking a silent peer 
 ## What is left
 
 - **Withholding for several heights makes an honest proposer look absent**, since it has then not voted lately, and its round is given up at once.
-  Six of 19 that kept blocks and votes from the proposers of the next three heights failed 17 honest rounds in 60 heights, and built up to 33 of them.
-  The victims change with each height, which the table above does not cover. With absence ignored they failed 2 at most.
+  Six of 19 that kept blocks and votes from the proposers of the next three heights failed 17 honest rounds in 60 heights, and built 38 of them.
+  The victims change with each height, which the table above does not cover. With absence ignored they failed none, and 2 at most among 7 or 40.
+  A word from the victim after each height that it had missed came too late: they still built 29.
 - **A block that wins a polka and is decided a round later blames nobody.** A traitor that arranges this at each turn is never benched, and costs
   one more round each time: up to 0.69 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.
 - A round that fails for another reason, such as a hung application, benches its proposer too.
