@@ -37,8 +37,9 @@ One run each, before the [bench](bench.md) and the [blame table](blame.md). The 
 **We expected every row to improve, and three got worse.** With probation a known offender cost 300 ms a turn. With the budget alone it costs 445 ms
 and more at every turn, so the budget needs the bench beside it.
 
-A proposer on a slow link is the worst case for short waits: it is present, is waited for in full, and then loses its round anyway. So a voter now
-waits only for a proposer whose vote in the round before has arrived. That vote has had two trips to come, so its absence is evidence, and it is fresh at every turn.
+A proposer on a slow link is the worst case for short waits: it is present, is waited for in full, and then loses its round anyway. So in `022c099`
+a voter waited only for a proposer whose vote in the round before had arrived. With that and the bench, `slow_links` had a p99 of 965 ms on 100 validators.
+But a faulty proposer decides who votes late, and could [frame the next one](bench.md). The rule was withdrawn.
 
 ## What went wrong
 
@@ -51,5 +52,6 @@ waits only for a proposer whose vote in the round before has arrived. That vote 
 ## What is left
 
 - The measures are medians of 15 heights. From 16 validators up, a third can own 8 of them in a row, and so move the trip for a while, within its bound of 1 s.
+- On 100 validators a failed round is still too dear for a p99 of 800 ms: [docs/performance.md](../docs/performance.md#a-bad-day) has the misses.
 - A burst of 3,500 bundles takes three heights, because the deadline ends the passes.
 - With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline and is benched. That costs its turns, not its votes.
