@@ -314,8 +314,11 @@ func TestFates(t *testing.T) {
 	// Height 3 settles it, but this node has not run that sub-block yet.
 	var store func()
 	chain.Commit(apitest.Plan{Withhold: &store})
-	want(apiv1.Fate_STATE_PENDING, 2, 0)
-	_, err := lookUp(3)
+	// To call it pending would be to go back from the node's height, and from any receipt
+	// that the node gave before it lost its disk.
+	_, err := lookUp(0)
+	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
+	_, err = lookUp(3)
 	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED)
 	store()
 	want(apiv1.Fate_STATE_FINAL, 3, 1)

@@ -122,6 +122,8 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		return nil, err
 	}
 	stale := s.current()
+	// Nor is anything called pending as of an earlier height, while an application trails.
+	least = max(least, s.height())
 	for _, text := range request.Msg.GetIds() {
 		var id format.ID
 		if err := id.UnmarshalText([]byte(text)); err != nil {
