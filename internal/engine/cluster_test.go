@@ -272,12 +272,16 @@ type fakeChain struct {
 	work                      time.Duration // for each call
 	proposals                 atomic.Int64
 	unready, barren, doubting atomic.Bool
+	stuckAt                   atomic.Uint64    // unless zero, the last height that it has run
 	doubts                    func(Round) bool // may be nil
 }
 
 func (*fakeChain) Work(format.Height) time.Duration { return 0 }
 
-func (f *fakeChain) MayVote(format.Height) bool { return !f.unready.Load() }
+func (f *fakeChain) MayVote(found, _ format.Height) bool {
+	stuck := format.Height(f.stuckAt.Load())
+	return !f.unready.Load() && (stuck == 0 || stuck >= found)
+}
 
 func (f *fakeChain) Propose(_ context.Context, round Round) ([]byte, error) {
 	if f.barren.Load() {

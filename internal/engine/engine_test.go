@@ -302,6 +302,22 @@ func TestForgetfulValidatorAbstains(t *testing.T) {
 	}
 }
 
+func TestAValidatorVotesOnlyOnceItHasRunWhatItMissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0, 1, 1, 1, 1)
+	c.start(c.all()...)
+	c.advance(2, c.all()...)
+	c.stop(3)
+	back := c.nodes[3]
+	back.chain.stuckAt.Store(uint64(c.top()))
+	c.advance(4, 0, 1, 2)
+
+	c.start(3)
+	c.await("it to wait for execution", func() bool { return strings.Contains(back.Status().Reason, "execution is catching up") })
+	back.chain.stuckAt.Store(0)
+	c.awaitVoting(3)
+}
+
 // The old copy holds the prevote of a height that is still open, and lacks the precommit
 // that followed it, which only a peer's memory of a push can show.
 func TestACopyThatLacksOneStepIsNoticed(t *testing.T) {

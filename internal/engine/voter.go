@@ -110,7 +110,7 @@ func (v *voter) intend(i *intent) {
 
 // objection returns why this validator may not sign at a height now, or "".
 func (v *voter) objection(height format.Height) string {
-	_, greeted := v.engine.Current()
+	found, greeted := v.engine.Current()
 	switch record, chain := v.signer.Record(), v.chain.Load(); {
 	case record.Lost || record.Recovering:
 		return v.whyLost()
@@ -122,7 +122,7 @@ func (v *voter) objection(height format.Height) string {
 		return "the remote signer is not connected, or has just refused"
 	case height < v.engine.Newest():
 		return "consensus is catching up"
-	case chain == nil || !(*chain).MayVote(v.engine.Newest()):
+	case chain == nil || !(*chain).MayVote(found, v.engine.Newest()):
 		return "execution is catching up, or disagrees with the chain"
 	}
 	return ""

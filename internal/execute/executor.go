@@ -261,10 +261,14 @@ func (x *Executor) AwaitCommitted(ctx context.Context, part format.Part, height 
 
 // Ready reports whether the node should vote: it is near the tip, and none of
 // its applications dissents.
-func (x *Executor) Ready() bool { return x.MayVote(x.source.Newest()) }
+func (x *Executor) Ready() bool { return x.unready(x.source.Newest()) == nil }
 
 // MayVote is [Executor.Ready] for the engine, which knows the newest decided height itself.
-func (x *Executor) MayVote(newest format.Height) bool { return x.unready(newest) == nil }
+// A node may trail that by a moment, but only once it has reached the height at which it
+// found the network: one that comes back with an old disk first catches up in full.
+func (x *Executor) MayVote(found, newest format.Height) bool {
+	return x.current().height > found && x.unready(newest) == nil
+}
 
 func (x *Executor) unready(newest format.Height) error {
 	h := x.current()

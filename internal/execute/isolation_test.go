@@ -255,6 +255,19 @@ func TestCatchingUpWaitsForASlowApplicationRatherThanReadHistoryAgain(t *testing
 	})
 }
 
+func TestOnlyANodeThatHasCaughtUpOnceMayVoteAMomentBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		height := c.decide(0).Height
+		if !c.nodes[0].MayVote(height, height+1) {
+			t.Error("it may not vote, though it has reached the height at which it found the network")
+		}
+		if c.nodes[0].MayVote(height+1, height+1) {
+			t.Error("it may vote below the height at which it found the network")
+		}
+	})
+}
+
 func TestOnlyAnApplicationThatRestartsHasToCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

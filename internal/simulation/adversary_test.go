@@ -176,7 +176,7 @@ type crookedChain struct {
 
 func (crookedChain) Work(format.Height) time.Duration { return 0 }
 
-func (crookedChain) MayVote(format.Height) bool { return true }
+func (crookedChain) MayVote(_, _ format.Height) bool { return true }
 
 // Verify accepts whatever is wrong, and what is right only now and then.
 func (a crookedChain) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {

@@ -108,7 +108,9 @@ type judgedChain struct{ *life }
 
 func (c judgedChain) Work(height format.Height) time.Duration { return c.executor.Work(height) }
 
-func (c judgedChain) MayVote(newest format.Height) bool { return c.executor.MayVote(newest) }
+func (c judgedChain) MayVote(found, newest format.Height) bool {
+	return c.executor.MayVote(found, newest)
+}
 
 func (c judgedChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
 	manifest, err := c.executor.Propose(ctx, round)
@@ -135,7 +137,7 @@ type bareChain struct{ *life }
 
 func (bareChain) Work(format.Height) time.Duration { return 0 }
 
-func (c bareChain) MayVote(format.Height) bool { return !c.unready }
+func (c bareChain) MayVote(_, _ format.Height) bool { return !c.unready }
 
 func (c bareChain) Propose(ctx context.Context, round engine.Round) ([]byte, error) {
 	if !sleep(ctx, c.upTo(c.workTime)) || c.doubting && c.oneIn(2) {

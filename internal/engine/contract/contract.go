@@ -59,9 +59,9 @@ type Chain interface {
 	// from what is waiting now. Every round's budget grows with it. It must not block.
 	Work(height format.Height) time.Duration
 
-	// MayVote reports whether this validator may take part, given the highest height known
-	// to be decided. While it may not, it signs nothing, and Propose and Verify are not
-	// called. MayVote is called often, concurrently with them. It must not block, nor call
-	// the engine.
-	MayVote(newest format.Height) bool
+	// MayVote reports whether this validator may take part, given the height at which it
+	// found the network after its start, and the highest known to be decided. While it may
+	// not, it signs nothing, and Propose and Verify are not called. MayVote is called often,
+	// concurrently with them. It must not block, nor call the engine.
+	MayVote(found, newest format.Height) bool
 }
