@@ -11,19 +11,19 @@ linters:
     - unused
   settings:
     depguard:
-      # Imports point down the list in docs/architecture.md, never up.
+      # The boundaries between the folders that docs/architecture.md lists.
       rules:
         wiring:
-          files: ["!**/cmd/**", "!**/e2e/**", "!**/internal/node/**", "!**/internal/testnet/**", "!$test"]
+          files: ["!**/cmd/**", "!**/e2e/**", "!**/internal/node/**", "!$test"]
           deny:
-            - {pkg: tidewater.example/megablock/internal/node, desc: only commands wire a node}
+            - {pkg: tidewater.example/megablock/internal/node$, desc: only commands wire a node}
             - {pkg: tidewater.example/megablock/cmd, desc: commands are not libraries}
         errors-are-handled:
           files: ["!**/*test/**", "!$test"]
           deny:
-            - {pkg: tidewater.example/megablock/internal/must, desc: only tests may panic on an error}
+            - {pkg: tidewater.example/megablock/internal/base/must, desc: only tests may panic on an error}
         node-knows-no-application:
-          files: ["**/internal/**", "!**/cmd/**", "!**/apps/**", "!**/internal/testnet/**", "!$test"]
+          files: ["**/internal/**", "!**/cmd/**", "!**/apps/**", "!**/internal/node/testnet/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/apps, desc: the node knows nothing of any particular application}
         applications:
@@ -32,16 +32,15 @@ linters:
             - {pkg: tidewater.example/megablock/internal, desc: applications are written on appkit alone}
         below-the-api:
           files:
-            - "**/internal/catchup/**"
-            - "**/internal/engine/**"
+            - "**/internal/consensus/**"
             - "**/internal/execute/**"
             - "**/internal/history/**"
             - "**/internal/lane/**"
-            - "**/internal/standing/**"
+            - "**/internal/api/standing/**"
             - "!$test"
           deny:
-            - {pkg: tidewater.example/megablock/internal/api, desc: the API sits above the core}
-            - {pkg: tidewater.example/megablock/internal/config, desc: take the values that you need as options}
+            - {pkg: tidewater.example/megablock/internal/api$, desc: the API sits above the core}
+            - {pkg: tidewater.example/megablock/internal/node/config, desc: take the values that you need as options}
             - {pkg: tidewater.example/megablock/client, desc: the client sits above the core}
         replica-knows-no-executor:
           files: ["**/internal/execute/replica/**"]
@@ -50,14 +49,14 @@ linters:
         live-blocks-bypass-catch-up:
           files: ["**/internal/execute/**", "!$test"]
           deny:
-            - {pkg: tidewater.example/megablock/internal/catchup, desc: the executor turns to catch-up through an interface}
-            - {pkg: tidewater.example/megablock/internal/engine$, desc: engine/contract is all that the executor needs}
+            - {pkg: tidewater.example/megablock/internal/history/catchup, desc: the executor turns to catch-up through an interface}
+            - {pkg: tidewater.example/megablock/internal/consensus/engine$, desc: engine/contract is all that the executor needs}
         history-and-catch-up-know-no-executor:
-          files: ["**/internal/history/**", "**/internal/catchup/**", "!$test"]
+          files: ["**/internal/history/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/execute$, desc: what they share with the executor is in order}
         pure:
-          files: ["**/internal/order/**", "**/internal/bundle/**", "**/internal/report/**", "**/internal/engine/rotation/**", "**/format/**", "!$test"]
+          files: ["**/internal/rules/**", "**/internal/consensus/budget/**", "**/internal/consensus/engine/rotation/**", "**/format/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/execute, desc: pure packages sit below the shell}
             - {pkg: tidewater.example/megablock/internal/mesh, desc: pure packages do no I/O}
@@ -74,7 +73,7 @@ linters:
             - {pkg: tidewater.example/megablock/internal, desc: the checker shares no code with the node}
             - {pkg: tidewater.example/megablock/client, desc: the checker shares no code with the client}
         engine-is-hidden:
-          files: ["!**/internal/engine/**", "!**/internal/signer/**", "!**/internal/certificate/**", "!**/internal/abci/**", "!**/cmd/trial/**", "!$test"]
+          files: ["!**/internal/consensus/**", "!**/internal/app/abci/**", "!**/cmd/trial/**", "!$test"]
           deny:
             - {pkg: github.com/cometbft/cometbft/consensus, desc: only the engine knows CometBFT}
             - {pkg: github.com/cometbft/cometbft/node, desc: only the engine knows CometBFT}

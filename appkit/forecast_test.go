@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 func TestForecastNamesTheAccountsOfAPayment(t *testing.T) {

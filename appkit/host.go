@@ -14,7 +14,7 @@ import (
 	"tidewater.example/megablock/appkit/internal/store"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 const (

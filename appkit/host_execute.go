@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/store"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // Execute runs items on a version, and returns the version that results.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/megablock/appkit/internal/trie"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // maxProofBytes bounds the proofs behind one named query: about 2,000 keys.

@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/proof"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 var (

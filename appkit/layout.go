@@ -9,7 +9,7 @@ import (
 	"unsafe"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // A layout lists where the values of a T lie in memory.

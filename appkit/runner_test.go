@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 type mapView map[string][]byte

@@ -18,8 +18,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/keyfile"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // Main is the whole of an application's main function. It serves app as the

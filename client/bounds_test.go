@@ -16,8 +16,8 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/rules/order"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )

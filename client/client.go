@@ -39,8 +39,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/apicodec"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -10,9 +10,9 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/protocol"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate"
 )
 
 // keptCertificates bounds a verifier's memory: about 15 MB with 100 validators.

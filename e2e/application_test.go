@@ -16,9 +16,9 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/keyfile"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 var count = appkit.NewCell[uint64]("count")

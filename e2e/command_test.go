@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 type receiptJSON struct {

@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 // A handbook hands out the shell blocks of operations.md, and fails its test if

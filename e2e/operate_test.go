@@ -10,7 +10,7 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 func TestApplicationsAreRestartedAndDieWithTheirNode(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/privval"
 
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/keyfile"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 // redialling makes CometBFT's signer dial again when the node hangs up. By itself

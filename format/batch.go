@@ -3,7 +3,7 @@ package format
 import (
 	"fmt"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // Limits on a batch and a cut.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // A Bench is what a manifest says of proposers whose rounds have failed. It follows from

@@ -8,7 +8,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // A Kind is the type of a [Value], and the first byte of its encoding.

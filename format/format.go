@@ -14,7 +14,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // ErrMalformed is wrapped by every error of a Parse function.

@@ -16,7 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write testdata/vectors.txt anew; that changes the protocol")

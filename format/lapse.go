@@ -3,7 +3,7 @@ package format
 import (
 	"crypto/ed25519"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // A Lapse is a node's word that some transactions expired before any height

@@ -3,7 +3,7 @@ package format
 import (
 	"math"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // Limits on a manifest.

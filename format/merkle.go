@@ -1,6 +1,6 @@
 package format
 
-import "tidewater.example/megablock/internal/multisum"
+import "tidewater.example/megablock/internal/base/multisum"
 
 // A tree is a binary Merkle tree, as its levels from the leaves up. Neighbours
 // are paired from the left, and a node without a partner moves up unchanged.

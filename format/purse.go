@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // Limits on a purse.

@@ -6,8 +6,8 @@ import (
 	"math"
 	"sync"
 
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/multisum"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/multisum"
 )
 
 // maxPath bounds a receipt's proof: two trees of at most 2^32 leaves.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // Limits on a transcript.

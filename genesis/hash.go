@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // tagGenesis differs from the first byte of everything that package format hashes.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 const vectorFile = "testdata/genesis.json"

@@ -15,7 +15,7 @@ cheaper, but only an order that all agree on can remove it.
 | Keep a score over the last heights. | A node that jumps has one certificate. |
 | **The manifest states the round in which it was built, and carries the bench.** | Chosen. Each voter knows its own round, so a lie gets no vote. |
 
-Only the last was built. [`rotation`](../internal/engine/rotation/rotation.go) is the rule, and its comment lists what it guarantees.
+Only the last was built. [`rotation`](../internal/consensus/engine/rotation/rotation.go) is the rule, and its comment lists what it guarantees.
 
 - **A term begins two heights after the failure**, since proposals for the next height are checked, and built, before this one is decided.
 - **Terms are 4, 16 and 64 of the validator's own turns**, and strikes are forgotten 16 turns after a term. A term in seconds would end before

@@ -45,7 +45,7 @@ Versions ran side by side on the busy machine, so only the figures within a line
 | Code one-byte fields of `Execute` directly (10,000 singles over a socket) | 8.9 to 9.3 ms | 7.3 to 7.7 |
 
 **Hashing.** No library hashes many short messages of free length: `gohashtree` takes exactly 64 bytes, and
-`sha256-simd` hands each message to a goroutine, for long streams. So `internal/multisum` has two small routines in assembly. Tests
+`sha256-simd` hands each message to a goroutine, for long streams. So `internal/base/multisum` has two small routines in assembly. Tests
 compare each with `crypto/sha256`, for every pair of sizes. The node's tree of results uses them too.
 
 | ns a sum, on Zen 5 | 41 bytes | 74 bytes |

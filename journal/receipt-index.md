@@ -60,7 +60,7 @@ one that is served, and one that the state at its start needs. That is about 1 G
 ## What went wrong
 
 - **Pebble did not survive a power loss at every write.** It creates a manifest and the marker that names it, and syncs
-  the directory only after both. With half of the unsynced data lost, the store would not open. `internal/pebblefs`
+  the directory only after both. With half of the unsynced data lost, the store would not open. `internal/base/pebblefs`
   syncs in between.
 - **We thought that skipped results could simply read as pruned.** Applications are imported some heights after the
   node's own state. A run on real machines caught a validator that said it kept heights from 1383 and answered

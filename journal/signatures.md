@@ -7,7 +7,7 @@ receipt, because a proposer cuts only what it has verified.
 
 ## Options
 
-Microseconds a signature on one core, one run of `BenchmarkVerify` in `internal/signature`. "Skewed" draws
+Microseconds a signature on one core, one run of `BenchmarkVerify` in `internal/lane/signature`. "Skewed" draws
 senders from a million accounts by Zipf's law, as Tidewater's workloads do. One at a time costs 27.
 
 | Group | curve25519-voi's batch verifier | Ours, distinct senders | Ours, skewed |

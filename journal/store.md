@@ -89,7 +89,7 @@ the height and root among them, and Pebble's log and memtable go unused. A plain
 a compaction of our own. A restart rebuilds the trie in key order and refuses a wrong root.
 
 The test crashes before every write, with 0 to 100% of unsynced data surviving. It fails without the guard in
-`internal/pebblefs`, which history's test found the need for; with fewer samples of the surviving data, ours had missed it.
+`internal/base/pebblefs`, which history's test found the need for; with fewer samples of the surviving data, ours had missed it.
 
 Two things were found only by running whole networks:
 

@@ -22,8 +22,8 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // A Config describes a network.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // Send is [Network.Run] with legs as text, such as "ledger transfer @bob USD 100".

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/abci"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/supervise"
+	"tidewater.example/megablock/internal/app/abci"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 func (c *cli) abciCommand() *cobra.Command {

@@ -16,12 +16,12 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/conform"
+	"tidewater.example/megablock/internal/app/conform"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/node"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/supervise"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 type conformFlags struct {

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/keyfile"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 type account struct {

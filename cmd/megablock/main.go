@@ -19,7 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 func main() {

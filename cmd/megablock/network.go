@@ -9,8 +9,8 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 // fundedNames are the accounts of dev and testnet. The first is the

@@ -12,7 +12,7 @@ import (
 	"github.com/lmittmann/tint"
 	"golang.org/x/term"
 
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // A view is a command's result. With --json it is marshalled, and otherwise it

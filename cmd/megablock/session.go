@@ -17,7 +17,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // diagnoseAfter is how long a question may take before a command looks for a reason.

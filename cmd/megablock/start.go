@@ -11,10 +11,10 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/node"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 func (c *cli) nodeOptions() (node.Options, error) {

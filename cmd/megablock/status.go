@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"tidewater.example/megablock/internal/apicodec"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -26,9 +26,9 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/node"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )

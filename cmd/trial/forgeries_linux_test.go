@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/cmd/trial/internal/report"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 var (

@@ -13,9 +13,9 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/check"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/node/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )

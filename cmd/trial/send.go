@@ -16,7 +16,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // A clientSide is this machine's clients, one for each of its regions, and

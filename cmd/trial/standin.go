@@ -15,7 +15,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/hook"
 	"tidewater.example/megablock/cmd/trial/internal/rig"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // The commands here are for the rig alone. It runs them in place of the

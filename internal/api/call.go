@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/megablock/internal/apicodec"
-	"tidewater.example/megablock/internal/fair"
+	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/fair"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

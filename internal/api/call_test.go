@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/fair"
+	"tidewater.example/megablock/internal/api/fair"
 )
 
 // A deafWriter is a stream of HTTP/2 whose client reads nothing from the socket.

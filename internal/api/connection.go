@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/megablock/internal/fair"
+	"tidewater.example/megablock/internal/api/fair"
 )
 
 const maxConnections = 4096

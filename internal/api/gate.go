@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/apicodec"
-	"tidewater.example/megablock/internal/fair"
+	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/fair"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/standing"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/history/catchup"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -13,11 +13,11 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/signer"
-	"tidewater.example/megablock/internal/standing"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

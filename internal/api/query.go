@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/protocol"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )

@@ -11,10 +11,10 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
-	"tidewater.example/megablock/internal/protocol"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -27,15 +27,15 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/catchup"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/api/page"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/fair"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/page"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/mesh/blame"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

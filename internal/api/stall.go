@@ -7,10 +7,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/signer"
-	"tidewater.example/megablock/internal/standing"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

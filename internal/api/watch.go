@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history"
-	"tidewater.example/megablock/internal/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 )
 

@@ -17,9 +17,9 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // TestMain lets the test binary serve as an application's process.

@@ -10,10 +10,10 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // audit runs a node's whole history through the serial oracle, and compares

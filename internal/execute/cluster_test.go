@@ -15,13 +15,13 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/budget"
-	"tidewater.example/megablock/internal/engine/contract"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // A cluster is real executors with real stores, in one synctest bubble. The test

@@ -15,10 +15,10 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // Config is what an [Executor] works with.

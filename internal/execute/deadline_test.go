@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/budget"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/budget"
 )
 
 // proposeOnBudget proposes with the budget that an engine would give, and fails if that is not kept.

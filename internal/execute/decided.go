@@ -9,7 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // Bounds on the decided megablocks held in memory for drivers that lag.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine/contract"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 )
 
 // proposeOn builds the height above a manifest that is not decided.

@@ -15,11 +15,11 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // While the node catches up it stays within leadHeights of each driver, so that

@@ -13,11 +13,11 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 func touching(apps ...string) (legs []format.Leg) {

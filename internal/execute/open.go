@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 var errDecided = errors.New("the height has been decided")

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // Work earns the passes more time, or the bundles that a height can settle would be a

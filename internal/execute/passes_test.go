@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 func TestAHintCannotComeBeforeItsBundle(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/engine/contract"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/protocol"
 )
 
 // Why a transaction is not admitted, or a read not answered.

@@ -5,7 +5,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/replica"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // miss tells the other validators at once why this node refuses a proposal,

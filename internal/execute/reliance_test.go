@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // In these tests validator 3 never votes, so every vote of the other three is

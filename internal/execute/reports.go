@@ -6,7 +6,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // ReportTopic carries result reports. They ride on the lane's batches, so they

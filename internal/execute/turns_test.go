@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // Time in these tests is the bubble's: they count calls and waits, not speed.

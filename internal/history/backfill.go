@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // ErrMoved means that pruning or a snapshot has changed a [Gap] while it was being filled.

@@ -12,11 +12,11 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // fetch puts a height's data in the store's logs, as a backfill would.

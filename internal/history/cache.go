@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // Bounds on the caches. The seconds are at Tidewater's 30,000 transactions a second.

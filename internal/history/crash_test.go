@@ -17,10 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // stage returns the snapshot at the last of a chain's heights, with its batches in the log.

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/pebblefs"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/pebblefs"
 )
 
 // Nearly every key starts with a height near the newest, so tables of different

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // An application that jumps to a snapshot, or whose store is ahead of history,

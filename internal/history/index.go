@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // The index has no key for each transaction. An ID carries its expiry, and the

@@ -8,8 +8,8 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
-	"tidewater.example/megablock/internal/must"
 )
 
 func TestATransactionIsPendingFromOrderingUntilItsResultIsHere(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
 // Logs holds the batches and transcripts of decided heights.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // A Megablock is what one height settled.

@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 func TestPruningByAge(t *testing.T) {

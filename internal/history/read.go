@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // A summary is what pruning and serving need of a height, without its record.

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // A Snapshot is the node's own state at its highest height: that height, the

@@ -28,11 +28,11 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // ErrNotYet means that a height is not in history yet, or that this node has yet

@@ -13,9 +13,9 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
 const window = 10

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
 )
 

@@ -12,11 +12,11 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/blame"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 const (

@@ -33,10 +33,10 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/blame"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // The topics of this package.

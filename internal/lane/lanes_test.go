@@ -17,9 +17,9 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/blame"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 

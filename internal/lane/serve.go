@@ -7,7 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/mesh"
 )
 

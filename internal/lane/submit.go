@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // passOnTimeout bounds a follower's wait for a validator's verdicts.

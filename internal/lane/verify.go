@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/signature"
+	"tidewater.example/megablock/internal/lane/signature"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // provenSlots is the size of the table of verified transactions: 8 MB, which

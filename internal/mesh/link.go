@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 // queueBytes bounds what waits for one peer, by class. An empty queue takes a

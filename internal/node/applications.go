@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/supervise"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 const (

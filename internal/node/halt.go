@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 var (

@@ -14,9 +14,9 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/durable"
-	"tidewater.example/megablock/internal/keyfile"
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // settings is the checked content of a home.

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/megablock/internal/supervise"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 const (

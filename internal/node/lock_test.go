@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 func validatorAt(home, data, signerDir string) *settings {

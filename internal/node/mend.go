@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/megablock/internal/catchup"
+	"tidewater.example/megablock/internal/history/catchup"
 )
 
 // mendHistory fetches again the batches of waiting work that the disk has lost. The

@@ -20,18 +20,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/internal/api"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/catchup"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/standing"
+	"tidewater.example/megablock/internal/mesh/blame"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 const (

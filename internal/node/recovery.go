@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // A Recovery is what [RecoverSigner] is about to do.

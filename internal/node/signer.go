@@ -7,8 +7,8 @@ import (
 	"net"
 	"strings"
 
-	"tidewater.example/megablock/internal/engine/privval"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/engine/privval"
 )
 
 // openKey returns a validator's consensus key: the one in its home, or the one

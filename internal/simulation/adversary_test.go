@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/protocol"
-	reports "tidewater.example/megablock/internal/report"
+	reports "tidewater.example/megablock/internal/rules/report"
 )
 
 // A vice is something that adversaries do. All those of a run have the same.

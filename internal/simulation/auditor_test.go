@@ -8,12 +8,12 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate"
-	"tidewater.example/megablock/internal/engine/rotation"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/rotation"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // The auditor sees every signature that leaves a validator, whether or not it

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine/wire"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 )
 
 const (

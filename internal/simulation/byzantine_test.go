@@ -11,11 +11,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/certificate/comet"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // byzantine is what the adversaries do to consensus. They act as one, know all that

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/engine"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 const engineDir, signerDir = "engine", "signer"

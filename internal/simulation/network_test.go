@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/mesh"
 )
 

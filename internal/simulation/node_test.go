@@ -13,18 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/catchup"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
 )
 
 // The oracle hears everything, runs every proposal serially, and is told of each

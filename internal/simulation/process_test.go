@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // A process is one node's copy of an application. It forgets all that the

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // An aim biases all that the adversaries draw in one run. Deep bugs need several

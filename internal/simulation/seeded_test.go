@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // seedRuntime seeds the scheduler. It is nil but in a seeded build.
@@ -86,7 +86,7 @@ func byBirth(children map[canceler]int) []canceler {
 var scaleEdits = []edit{
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
 	constant("internal/lane/pool.go", "cacheWeight", "4 << 10"),
-	constant("internal/signature/signature.go", "cachedKeys", "1 << 2"),
+	constant("internal/lane/signature/signature.go", "cachedKeys", "1 << 2"),
 	constant("internal/execute/replica/drive.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),
@@ -106,7 +106,7 @@ var seededBuild = []edit{
 import (
 	"runtime"
 
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/consensus/engine"
 )
 
 func init() {
@@ -116,11 +116,11 @@ func init() {
 	}
 }
 `},
-	{file: "internal/engine/genuine.go", new: `package engine
+	{file: "internal/consensus/engine/genuine.go", new: `package engine
 
 var IsGenuine func(public, message, signature []byte) bool
 `},
-	swap("internal/engine/key.go", "!k.PubKey.VerifySignature(message, signature)", "!IsGenuine(k.Bytes(), message, signature) && ${0}"),
+	swap("internal/consensus/engine/key.go", "!k.PubKey.VerifySignature(message, signature)", "!IsGenuine(k.Bytes(), message, signature) && ${0}"),
 }
 
 // seededBinary returns the path of a seeded build of these tests, with further

@@ -20,7 +20,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 var (

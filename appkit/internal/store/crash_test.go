@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // A crash is what a disk holds after one, and what had been promised by then.

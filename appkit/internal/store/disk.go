@@ -16,7 +16,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/pebblefs"
+	"tidewater.example/megablock/internal/base/pebblefs"
 )
 
 // The database holds one entry a key, under its path so that loading meets them

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"tidewater.example/megablock/appkit/internal/trie"
-	"tidewater.example/megablock/internal/proof"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // A Draft is a version being written, one item after another. One goroutine

@@ -8,7 +8,7 @@ import (
 	"unsafe"
 
 	"tidewater.example/megablock/appkit/internal/trie"
-	"tidewater.example/megablock/internal/prefetch"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // keySeed makes the hashes of keys comparable across layers, and unguessable.

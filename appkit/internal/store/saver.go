@@ -10,7 +10,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // Options configure a store. All are required, but Archive.

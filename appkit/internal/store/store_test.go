@@ -17,9 +17,9 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/proof"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // A model is a state as a plain map, or the writes to one. Empty means absent.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tidewater.example/megablock/appkit/internal/trie"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // maxVersions bounds the versions that a node may leave unreleased. One that

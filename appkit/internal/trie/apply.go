@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"sync"
 
-	"tidewater.example/megablock/internal/prefetch"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"tidewater.example/megablock/internal/prefetch"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // A ref is the place of a node in an arena, counted in units. Zero is no node.

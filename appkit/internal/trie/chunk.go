@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
 )
 
 // A chunk is encoded as its index, in four bytes; the inner nodes on the way to

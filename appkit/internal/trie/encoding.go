@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
 )
 
 var errMalformed = errors.New("malformed encoding")

@@ -20,7 +20,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
 )
 
 // A Forest is a family of trees. It and its trees are safe for concurrent use.

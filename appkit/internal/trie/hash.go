@@ -8,9 +8,9 @@ import (
 	"slices"
 	"unsafe"
 
-	"tidewater.example/megablock/internal/multisum"
-	"tidewater.example/megablock/internal/prefetch"
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/base/multisum"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // Limits on what a tree holds.

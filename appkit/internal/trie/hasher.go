@@ -3,7 +3,7 @@ package trie
 import (
 	"sync"
 
-	"tidewater.example/megablock/internal/multisum"
+	"tidewater.example/megablock/internal/base/multisum"
 )
 
 // A hasher fills in the hashes of new nodes, many at a time. A node's children

@@ -5,7 +5,7 @@ import (
 	"hash/maphash"
 	"unsafe"
 
-	"tidewater.example/megablock/internal/prefetch"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // An index finds a key's leaf in two cache misses, where the trie takes ten. It

@@ -14,7 +14,7 @@ import (
 	ics23 "github.com/cosmos/ics23/go"
 	"pgregory.net/rapid"
 
-	"tidewater.example/megablock/internal/proof"
+	"tidewater.example/megablock/internal/app/proof"
 )
 
 // A model is a state as a plain map.

@@ -17,12 +17,12 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/history"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // The chain's applications. Notes has the method "write name text", which sets

@@ -10,16 +10,16 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api"
-	"tidewater.example/megablock/internal/blame"
-	"tidewater.example/megablock/internal/catchup"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history/catchup"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/standing"
+	"tidewater.example/megablock/internal/mesh/blame"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

@@ -3,7 +3,7 @@ package replica
 import (
 	"context"
 
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // A Branch is a line of versions outside the session's tree, which nobody commits or

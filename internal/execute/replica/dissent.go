@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/durable"
+	"tidewater.example/megablock/internal/base/durable"
 )
 
 // Dissents reports whether this node's copy has got a committed height wrong. It does not block.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 const (

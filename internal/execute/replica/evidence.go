@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // evidence is the file that an alarm leaves: all that the application was given

@@ -15,11 +15,11 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/report"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/rules/order"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // NearHeights is how far a copy may be behind its node and still count as keeping up.

@@ -3,7 +3,7 @@ package replica
 import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // announce makes a finished step known, here and to peers. The lock is held.

@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 func TestLatenessOnLegsOutlastsSegmentsForAWindow(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // maxRivals bounds the steps of one height that grow from one parent, and so

@@ -5,11 +5,11 @@ import (
 	"hash/crc32"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/order"
-	"tidewater.example/megablock/internal/prefetch"
-	"tidewater.example/megablock/internal/protocol"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/prefetch"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // A Task is one call's worth of a sub-block: a segment, or all the legs.

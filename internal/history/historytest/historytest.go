@@ -13,11 +13,11 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/batchlog"
-	"tidewater.example/megablock/internal/bundle"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/order"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 // batchTxs is how many transactions share a batch.

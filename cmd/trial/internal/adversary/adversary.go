@@ -26,14 +26,14 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/certificate/comet"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/engine"
-	"tidewater.example/megablock/internal/engine/wire"
-	"tidewater.example/megablock/internal/keyfile"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node"
-	"tidewater.example/megablock/internal/signer"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 const (

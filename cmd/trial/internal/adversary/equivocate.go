@@ -10,9 +10,9 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // equivocate tells some peers one thing and the rest another. Now and then a peer

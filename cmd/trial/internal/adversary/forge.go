@@ -8,8 +8,8 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/engine"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/lane"
 )
 

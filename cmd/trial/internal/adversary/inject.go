@@ -7,11 +7,11 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/codec"
+	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/report"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // keptBatches is how many overheard batches are kept for replaying.

@@ -8,10 +8,10 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // junkPeers is how many peers get junk on every topic at each tick. More would cost a

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/codec"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/signer"
 )
 
 // lie falsifies the reply to a peer's call: for batches, transcripts, certificates,

@@ -8,10 +8,10 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/engine/wire"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/wait"
 )
 
 // maxStall ends a call whose caller never gives up.

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // teller answers each line with the time, and its own age, in seconds.

@@ -12,7 +12,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // stray is where a diverging application writes what no other validator does.

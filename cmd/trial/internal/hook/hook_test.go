@@ -7,7 +7,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 func TestACueStallsOneCallAndACarrierEveryOne(t *testing.T) {

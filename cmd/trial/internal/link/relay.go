@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 const (

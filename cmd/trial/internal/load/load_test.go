@@ -15,7 +15,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 const file = `{"schema":1,"name":"t","seed":1,"rate":3000,"validators":4,"accounts":100,

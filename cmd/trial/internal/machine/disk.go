@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 const (

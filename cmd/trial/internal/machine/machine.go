@@ -15,7 +15,7 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 // A Process is a process's account of itself.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/megablock/internal/must"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {

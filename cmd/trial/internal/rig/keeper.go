@@ -18,8 +18,8 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/wait"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

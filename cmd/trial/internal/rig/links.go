@@ -11,7 +11,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/cmd/trial/internal/link"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 // Relays are some relays that run together.

@@ -12,7 +12,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 // A Plan is what the keepers of one run have in common.

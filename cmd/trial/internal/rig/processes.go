@@ -12,8 +12,8 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/supervise"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 const (

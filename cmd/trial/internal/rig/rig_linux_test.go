@@ -14,9 +14,9 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/config"
-	"tidewater.example/megablock/internal/must"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 // idleNode has one application, the ledger, and does nothing.

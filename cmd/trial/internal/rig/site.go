@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
-	"tidewater.example/megablock/internal/testnet"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
 const (

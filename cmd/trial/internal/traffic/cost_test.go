@@ -9,7 +9,7 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/protocol"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // BenchmarkExecute measures what a single costs each application on the real

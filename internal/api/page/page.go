@@ -1,0 +1,198 @@
+// Package page serves the web page that every node shows on its API port.
+//
+// The page reads status and state through the public API. What the API would
+// give only as whole megablocks, it gets here as small JSON summaries. Those are
+// the page's own and no contract, and nothing in them is proven.
+//
+// The package does nothing until a browser asks. Then it summarises each height
+// once, for all who watch.
+package page
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history"
+)
+
+//go:embed static
+var static embed.FS
+
+// policy lets the page load nothing but its own files. Trusted types make the
+// browser refuse to turn any string into markup, whatever a transaction says.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// Requests take turns, and each turn is followed by a rest of restFactor times
+// its length. So however many ask, they get about a quarter of one core.
+const (
+	restFactor  = 3
+	maxRest     = time.Second
+	maxTurnWait = 3 * time.Second
+)
+
+// Config is what the page shows.
+type Config struct {
+	Genesis *genesis.Genesis
+	History *history.Store
+	// Current returns why the node's newest state may not be the network's, or nil.
+	Current func() error
+	Latency prometheus.Histogram // seconds from admission to receipt
+	Logger  *slog.Logger
+}
+
+type page struct {
+	Config
+	verifier *certificate.Verifier
+	faultLog rate.Sometimes
+
+	turn      chan struct{}           // held while history is read; guards summaries
+	summaries [2 * maxRecent]*summary // by height, modulo their number
+}
+
+// New returns the handler of "/" and of all under "/page/".
+func New(config Config) http.Handler {
+	p := &page{
+		Config: config, verifier: certificate.NewVerifier(config.Genesis),
+		faultLog: rate.Sometimes{Interval: time.Minute}, turn: make(chan struct{}, 1),
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, static, "static/index.html") })
+	mux.Handle("GET /page/static/{file}", http.StripPrefix("/page", http.FileServerFS(static)))
+	mux.Handle("GET /page/network", answer(p, p.network))
+	mux.Handle("GET /page/recent/{after}", answer(p, p.recent))
+	mux.Handle("GET /page/heights/{height}", answer(p, p.megablock))
+	mux.Handle("GET /page/heights/{height}/results", answer(p, p.listing))
+	mux.Handle("GET /page/transactions/{id}", answer(p, p.transaction))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Referrer-Policy", "no-referrer")
+		w.Header().Set("Cache-Control", "no-cache")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+var errBusy = errors.New("this node's page is busy; try again")
+
+// A staleError is the reason for which [Config.Current] held an answer back.
+type staleError struct{ error }
+
+// answer serves as JSON what view returns. A slow reader holds up nobody, since
+// the reply is written after the turn.
+func answer[V any](p *page, view func(*http.Request) (V, error)) http.Handler {
+	encode := func(r *http.Request) ([]byte, error) {
+		release, err := p.takeTurn(r.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		v, err := view(r)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(v)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		body, err := encode(r)
+		if err != nil {
+			status, message := p.explain(err)
+			w.WriteHeader(status)
+			body, _ = json.Marshal(map[string]string{"message": message}) // strings always encode
+		}
+		_, _ = w.Write(body) // fails only if the browser has gone
+	})
+}
+
+func (p *page) takeTurn(ctx context.Context) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxTurnWait)
+	defer cancel()
+	select {
+	case p.turn <- struct{}{}:
+		began := time.Now()
+		return func() { time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-p.turn }) }, nil
+	case <-ctx.Done():
+		return nil, errBusy
+	}
+}
+
+func (p *page) explain(err error) (status int, message string) {
+	switch {
+	case errors.Is(err, format.ErrMalformed):
+		return http.StatusBadRequest, err.Error()
+	case errors.Is(err, history.ErrNotYet), isPruned(err):
+		return http.StatusNotFound, err.Error()
+	case errors.Is(err, errBusy), errors.As(err, new(staleError)):
+		return http.StatusServiceUnavailable, err.Error()
+	}
+	p.faultLog.Do(func() { p.Logger.Error("the page failed on a local fault", "error", err) })
+	return http.StatusInternalServerError, "this node has a fault, which it has logged"
+}
+
+func isPruned(err error) bool {
+	_, pruned := errors.AsType[*history.PrunedError](err)
+	return pruned
+}
+
+func readHeight(text string) (format.Height, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %.24q is not a height", format.ErrMalformed, text)
+	}
+	return format.Height(n), nil
+}
+
+// A network is what the page needs of the genesis.
+type network struct {
+	IntervalMs   int64       `json:"intervalMs"`
+	Applications []string    `json:"applications"`
+	Validators   []validator `json:"validators"`
+}
+
+type validator struct {
+	Name  string `json:"name"`
+	Power int64  `json:"power"`
+}
+
+func (p *page) network(*http.Request) (network, error) {
+	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
+	for _, app := range p.Genesis.Applications {
+		n.Applications = append(n.Applications, app.Name)
+	}
+	for _, v := range p.Genesis.Validators {
+		n.Validators = append(n.Validators, validator{v.Name, v.Power})
+	}
+	return n, nil
+}
+
+// A histogram counts from the node's start. The browser subtracts one from the next.
+type histogram struct {
+	Total    uint64   `json:"total"`
+	BoundsMs []int    `json:"boundsMs"`
+	Within   []uint64 `json:"within"` // how many took at most each bound
+}
+
+func (p *page) latency() (histogram, error) {
+	var metric dto.Metric
+	err := p.Latency.Write(&metric)
+	h := histogram{Total: metric.GetHistogram().GetSampleCount()}
+	for _, bucket := range metric.GetHistogram().GetBucket() {
+		h.BoundsMs, h.Within = append(h.BoundsMs, int(1000*bucket.GetUpperBound())), append(h.Within, bucket.GetCumulativeCount())
+	}
+	return h, err
+}

@@ -1,0 +1,67 @@
+package abci
+
+import (
+	"math"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// maxAppHashBytes is far above any real hash.
+const maxAppHashBytes = 1 << 10
+
+// A block is a segment as the application ran it.
+type block struct {
+	number int64
+	time   int64    // Unix milliseconds
+	txs    [][]byte // those that passed screening
+
+	appHash []byte
+	// segment identifies the request that made the block, and results answer it.
+	// Both are missing from a block that did not come from this node.
+	segment format.Hash
+	results []protocol.Result
+}
+
+func (b *block) root() format.Hash { return rootOf(b.appHash) }
+
+// rootOf returns an app hash as it is if it can be a root, and otherwise its hash.
+func rootOf(appHash []byte) format.Hash {
+	if len(appHash) == len(format.Hash{}) && format.Hash(appHash) != (format.Hash{}) {
+		return format.Hash(appHash)
+	}
+	return format.Sum(appHash)
+}
+
+// appendContent appends what the application is given, which is the same on
+// every validator.
+func (b *block) appendContent(out []byte) []byte {
+	out = codec.AppendUint(codec.AppendUint(out, uint64(b.number)), uint64(b.time))
+	return codec.AppendList(out, b.txs, func(tx, out []byte) []byte { return codec.AppendBytes(out, tx) })
+}
+
+func readContent(r *codec.Reader) *block {
+	return &block{
+		number: int64(r.Int(math.MaxInt, "block number")),
+		time:   int64(r.Int(math.MaxInt, "time")),
+		txs:    codec.List(r, protocol.MaxItems, 1, "transactions", func(r *codec.Reader) []byte { return r.Bytes(format.MaxTxBytes, "transaction") }),
+	}
+}
+
+func (b *block) append(out []byte) []byte {
+	out = append(codec.AppendBytes(b.appendContent(out), b.appHash), b.segment[:]...)
+	return codec.AppendList(out, b.results, func(result protocol.Result, out []byte) []byte {
+		return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(out, result.Code), result.Reason), result.Effects)
+	})
+}
+
+func readBlock(r *codec.Reader) *block {
+	b := readContent(r)
+	b.appHash = r.Bytes(maxAppHashBytes, "app hash")
+	r.Fill(b.segment[:])
+	b.results = codec.List(r, protocol.MaxItems, 3, "results", func(r *codec.Reader) protocol.Result {
+		return protocol.Result{Code: r.View(format.MaxNameBytes, "code"), Reason: r.View(format.MaxReasonBytes, "reason"), Effects: uint32(r.Uint())}
+	})
+	return b
+}

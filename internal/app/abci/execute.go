@@ -1,0 +1,225 @@
+package abci
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// CodeScreened rejects a transaction that the application will not have in a
+// block. Its own codes become abci_1, abci_2 and so on.
+const CodeScreened = "abci_screened"
+
+var errCannotUndo = errors.New("an ABCI application cannot undo work: it runs one line of segments, of singles only")
+
+// Execute implements [protocol.Application]. It finishes a block even if ctx ends,
+// and gives the same answer when it is asked for that block again.
+func (a *Adapter) Execute(_ context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
+	segment, err := segmentOf(request)
+	if err != nil {
+		return protocol.ExecuteResponse{}, err
+	}
+	a.turn.Lock()
+	defer a.turn.Unlock()
+	parent, err := a.blockOf(request.Parent)
+	if err != nil {
+		return protocol.ExecuteResponse{}, err
+	}
+	var b *block
+	if parent.number < a.finalized {
+		b, err = a.journal.block(parent.number + 1)
+	} else {
+		b, err = a.run(segment, request)
+	}
+	if err != nil {
+		return protocol.ExecuteResponse{}, a.fatal(err)
+	}
+	if b.segment != segment {
+		return protocol.ExecuteResponse{}, errCannotUndo
+	}
+	return protocol.ExecuteResponse{Version: request.Parent + 1, Results: b.results, Root: b.root()}, nil
+}
+
+// segmentOf returns a digest of what a request asks to be run.
+func segmentOf(request protocol.ExecuteRequest) (format.Hash, error) {
+	if request.Rewind != 0 {
+		return format.Hash{}, errCannotUndo
+	}
+	b := codec.AppendUint(codec.AppendUint(nil, request.Height), uint64(request.Time))
+	for _, item := range request.Items {
+		if !item.Single || item.Undo || len(item.Legs) != 1 {
+			return format.Hash{}, errCannotUndo
+		}
+		b = codec.AppendBytes(b, item.Legs[0].Call)
+	}
+	return format.Sum(b), nil
+}
+
+// run makes a segment the next block.
+func (a *Adapter) run(segment format.Hash, request protocol.ExecuteRequest) (*block, error) {
+	if err := a.commitThrough(a.finalized); err != nil {
+		return nil, err
+	}
+	a.gate.Lock()
+	a.open = true
+	a.gate.Unlock()
+	b := &block{number: a.finalized + 1, time: request.Time, segment: segment}
+	candidates := make([]candidate, len(request.Items))
+	for i, item := range request.Items {
+		candidates[i] = candidate{i, item.Legs[0].Call}
+		b.results = append(b.results, protocol.Result{Code: CodeScreened, Reason: "the application does not accept it in a block"})
+	}
+	passed, err := a.screen(b, candidates)
+	if err != nil {
+		return nil, err
+	}
+	b.txs = txsOf(passed)
+	outcomes, err := a.finalize(b)
+	if err != nil {
+		return nil, err
+	}
+	for i, outcome := range outcomes {
+		if b.results[passed[i].item] = resultOf(outcome); outcome.IsErr() {
+			a.config.Logger.Info("rejected", "block", b.number, "code", outcome.Code, "codespace", outcome.Codespace, "log", outcome.Log)
+		}
+	}
+	if err := a.journal.addBlock(b); err != nil {
+		return nil, err
+	}
+	if a.finalized = b.number; a.settings.CommittedReads {
+		return b, nil
+	}
+	return b, a.commitThrough(b.number)
+}
+
+// resultOf uses only the fields that ABCI requires to be deterministic. The log
+// and the codespace are not among them, and a receipt's reason is hashed.
+func resultOf(outcome *types.ExecTxResult) protocol.Result {
+	if outcome.IsErr() {
+		return protocol.Result{Code: fmt.Sprint("abci_", outcome.Code), Reason: fmt.Sprint("the application returned code ", outcome.Code)}
+	}
+	return protocol.Result{Effects: crc32.ChecksumIEEE(codec.AppendBytes(codec.AppendUint(nil, uint64(outcome.GasUsed)), outcome.Data))}
+}
+
+// finalize runs a block that has passed screening, and sets its app hash.
+func (a *Adapter) finalize(b *block) ([]*types.ExecTxResult, error) {
+	header := a.proposal(b, b.txs)
+	response, err := a.process.consensus.FinalizeBlock(a.life, &types.RequestFinalizeBlock{
+		Txs: b.txs, Hash: header.Hash, Height: header.Height, Time: header.Time, ProposerAddress: header.ProposerAddress,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("finalize block %d: %w", b.number, err)
+	}
+	if len(response.TxResults) != len(b.txs) || len(response.AppHash) > maxAppHashBytes {
+		return nil, fmt.Errorf("block %d has %d results for %d transactions, and an app hash of %d bytes",
+			b.number, len(response.TxResults), len(b.txs), len(response.AppHash))
+	}
+	b.appHash = response.AppHash
+	return response.TxResults, nil
+}
+
+// replay runs and commits a block whose results nobody waits for.
+func (a *Adapter) replay(b *block) error {
+	if _, err := a.finalize(b); err != nil {
+		return err
+	}
+	if _, err := a.process.consensus.Commit(a.life, &types.RequestCommit{}); err != nil {
+		return fmt.Errorf("commit block %d: %w", b.number, err)
+	}
+	return nil
+}
+
+// proposal describes b with txs in it. Who proposed and who signed the megablock
+// is not the same in every validator's eyes, so no votes are shown, and the first
+// validator always proposes.
+func (a *Adapter) proposal(b *block, txs [][]byte) *types.RequestProcessProposal {
+	hash := format.Sum((&block{number: b.number, time: b.time, txs: txs}).appendContent(nil))
+	return &types.RequestProcessProposal{
+		Txs: txs, Hash: hash[:], Height: b.number, Time: time.UnixMilli(b.time).UTC(),
+		ProposerAddress: ed25519.PubKey(a.config.Genesis.Validators[0].ConsensusKey[:]).Address(),
+	}
+}
+
+// A candidate is a transaction with its place in the segment.
+type candidate struct {
+	item int
+	tx   []byte
+}
+
+func txsOf(candidates []candidate) (txs [][]byte) {
+	for _, c := range candidates {
+		txs = append(txs, c.tx)
+	}
+	return txs
+}
+
+// screen returns the candidates that the application accepts as block b. Anyone
+// may have sent them, and an application may crash on what its ProcessProposal
+// would have refused. That call is deterministic, which CheckTx is not.
+func (a *Adapter) screen(b *block, candidates []candidate) ([]candidate, error) {
+	if a.settings.DeterministicPrepare {
+		header := a.proposal(b, txsOf(candidates))
+		response, err := a.process.consensus.PrepareProposal(a.life, &types.RequestPrepareProposal{
+			MaxTxBytes: format.MaxCutBytes, Txs: header.Txs, Height: header.Height, Time: header.Time, ProposerAddress: header.ProposerAddress,
+		})
+		if err != nil {
+			return nil, fmt.Errorf("prepare block %d: %w", b.number, err)
+		}
+		proposed := map[string]bool{}
+		for _, tx := range response.Txs {
+			proposed[string(tx)] = true
+		}
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return !proposed[string(c.tx)] })
+	}
+	return sift(candidates, func(candidates []candidate) (bool, error) {
+		response, err := a.process.consensus.ProcessProposal(a.life, a.proposal(b, txsOf(candidates)))
+		if err != nil {
+			return false, fmt.Errorf("process block %d: %w", b.number, err)
+		}
+		return response.IsAccepted(), nil
+	})
+}
+
+// sift returns a subsequence of list that accepts agrees to, or nothing. It finds
+// the elements that are refused by halving, and if the rest is still refused, as
+// for its size, it drops the later ones. That takes fewer than 2n + log n + 2 calls.
+func sift[T any](list []T, accepts func([]T) (bool, error)) ([]T, error) {
+	var (
+		kept  []T
+		visit func([]T) error
+		calls int
+	)
+	visit = func(part []T) error {
+		calls++
+		ok, err := accepts(part)
+		if ok {
+			kept = append(kept, part...)
+		}
+		if ok || err != nil || len(part) <= 1 {
+			return err
+		}
+		if err := visit(part[:len(part)/2]); err != nil {
+			return err
+		}
+		return visit(part[len(part)/2:])
+	}
+	if err := visit(list); err != nil || calls == 1 {
+		return kept, err
+	}
+	for ; len(kept) > 0; kept = kept[:len(kept)/2] {
+		if ok, err := accepts(kept); ok || err != nil {
+			return kept, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,148 @@
+package abci
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/pebblefs"
+)
+
+// A table is the first byte of a key. The rest is a number.
+type table byte
+
+const (
+	blockTable table = 'b' // by block
+	spanTable  table = 's' // by block
+	chunkTable table = 'c' // by index: the import in progress
+	heldTable  table = 'd' // by index, and empty: lists the chunks without reading them
+)
+
+func (t table) key(n int64) []byte { return binary.BigEndian.AppendUint64([]byte{byte(t)}, uint64(n)) }
+func (t table) end() []byte        { return t.key(math.MaxInt64) }
+
+var errNoBlock = errors.New("the journal has no such block")
+
+// A journal is the adapter's own durable state. Every write is synced, and a
+// block is added before the application commits it. So whatever block the
+// application comes back with, the journal knows it, unless it is very old.
+type journal struct{ db *pebble.DB }
+
+func openJournal(dir string, log *slog.Logger) (*journal, error) {
+	db, err := pebble.Open(dir, &pebble.Options{FS: pebblefs.Ordered(vfs.Default), Logger: pebblefs.Logger(log)})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return &journal{db}, nil
+}
+
+func (j *journal) close() error { return j.db.Close() }
+
+// get returns nil if the key is absent.
+func (j *journal) get(key []byte) ([]byte, error) {
+	value, closer, err := j.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+// scan visits a table in order.
+func (j *journal) scan(t table, visit func(n int64, value []byte)) error {
+	it, err := j.db.NewIter(&pebble.IterOptions{LowerBound: t.key(0), UpperBound: t.end()})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		visit(int64(binary.BigEndian.Uint64(it.Key()[1:])), it.Value())
+	}
+	return it.Close()
+}
+
+func (j *journal) write(fill func(*pebble.Batch) error) error {
+	batch := j.db.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+func (j *journal) block(number int64) (*block, error) {
+	value, err := j.get(blockTable.key(number))
+	if err != nil {
+		return nil, err
+	}
+	if value == nil {
+		return nil, errNoBlock
+	}
+	return codec.Parse(value, readBlock)
+}
+
+func (j *journal) addBlock(b *block) error {
+	return j.db.Set(blockTable.key(b.number), b.append(nil), pebble.Sync)
+}
+
+func (j *journal) spans() (all spans, err error) {
+	err = j.scan(spanTable, func(block int64, value []byte) {
+		r := codec.NewReader(value)
+		all = append(all, span{block, format.Height(r.Uint()), format.Height(r.Uint())})
+	})
+	return all, err
+}
+
+// settle saves the newest span, and forgets what has grown too old since the block
+// previous was settled. It deletes key by key: Pebble cuts range deletions that
+// overlap into pieces, and n of them make every read cost n squared.
+func (j *journal) settle(s span, previous int64) error {
+	return j.write(func(batch *pebble.Batch) (err error) {
+		for old := max(previous-keptBlocks, 0); old < s.block-keptBlocks; old++ {
+			err = errors.Join(err, batch.Delete(blockTable.key(old), nil), batch.Delete(spanTable.key(old), nil))
+		}
+		return errors.Join(err, batch.Set(spanTable.key(s.block), codec.AppendUint(codec.AppendUint(nil, s.first), s.last), nil))
+	})
+}
+
+// truncate forgets the blocks after number, and their spans.
+func (j *journal) truncate(number int64) error {
+	return j.write(func(batch *pebble.Batch) error {
+		return errors.Join(
+			batch.DeleteRange(blockTable.key(number+1), blockTable.end(), nil),
+			batch.DeleteRange(spanTable.key(number+1), spanTable.end(), nil))
+	})
+}
+
+func (j *journal) chunk(index int) ([]byte, error) { return j.get(chunkTable.key(int64(index))) }
+
+func (j *journal) addChunk(index int, data []byte) error {
+	return j.write(func(batch *pebble.Batch) error {
+		return errors.Join(batch.Set(chunkTable.key(int64(index)), data, nil), batch.Set(heldTable.key(int64(index)), nil, nil))
+	})
+}
+
+// missingChunks returns which of the first count chunks are not held.
+func (j *journal) missingChunks(count int) (missing []int, err error) {
+	held := map[int64]bool{}
+	err = j.scan(heldTable, func(index int64, _ []byte) { held[index] = true })
+	for index := range count {
+		if !held[int64(index)] {
+			missing = append(missing, index)
+		}
+	}
+	return missing, err
+}
+
+func (j *journal) dropChunks() error {
+	return j.db.DeleteRange(chunkTable.key(0), heldTable.end(), pebble.Sync)
+}

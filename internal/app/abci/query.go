@@ -1,0 +1,62 @@
+package abci
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+)
+
+// blockAt returns the block that was the settled state at height.
+func (a *Adapter) blockAt(height format.Height) (int64, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	number, ok := a.spans.at(height)
+	if !ok {
+		return 0, protocol.ErrHeightNotKept
+	}
+	return number, context.Cause(a.life)
+}
+
+// Query implements [protocol.Application]. A key goes to [Settings.KeyPath]. A
+// named query is an ABCI path, then optionally '?' and the data.
+func (a *Adapter) Query(ctx context.Context, q protocol.QueryRequest) (protocol.QueryResponse, error) {
+	if q.Prove {
+		return protocol.QueryResponse{}, fmt.Errorf("%w: %s gives no proofs: ask for an unproven answer", protocol.ErrBadQuery, a.config.Name)
+	}
+	request := &types.RequestQuery{Path: a.settings.KeyPath, Data: q.Key}
+	if len(q.Key) == 0 {
+		path, data, _ := bytes.Cut(q.Call, []byte("?"))
+		request.Path, request.Data = strings.ToValidUTF8(string(path), "?"), data
+	}
+
+	a.gate.RLock()
+	defer a.gate.RUnlock()
+	number, err := a.blockAt(q.Height)
+	if err != nil {
+		return protocol.QueryResponse{}, err
+	}
+	if a.open && !a.settings.CommittedReads {
+		return protocol.QueryResponse{}, protocol.ErrHeightNotKept
+	}
+	// Every application can read its committed state, which the gate holds still.
+	// Many ignore a request for an older one, so that must be confirmed.
+	if number != a.committed {
+		request.Height = number
+	}
+	switch response, err := a.process.query.Query(ctx, request); {
+	case err != nil:
+		return protocol.QueryResponse{}, fmt.Errorf("query: %w", err)
+	case number != a.committed && response.Height != number:
+		return protocol.QueryResponse{}, protocol.ErrHeightNotKept
+	case response.IsErr():
+		return protocol.QueryResponse{}, fmt.Errorf("%w: code %d: %.200q", protocol.ErrBadQuery, response.Code, response.Log)
+	default:
+		return protocol.QueryResponse{Value: response.Value}, nil
+	}
+}

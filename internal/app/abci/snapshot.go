@@ -1,0 +1,285 @@
+package abci
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+const (
+	// maxSnapshotChunks, of the usual 10 MB, make 650 GB.
+	maxSnapshotChunks = 1 << 16
+	// maxSnapshotBytes bounds the description of a snapshot, as CometBFT does.
+	maxSnapshotBytes = 4 << 20
+	// maxApplyTries bounds an application's requests to be given a chunk again.
+	maxApplyTries = 3
+)
+
+// A plan says how to reach a block. The node asks for the state at a height of its
+// own choice, and an application takes snapshots at blocks of its own. So an
+// export is the plan as chunk 0, the chunks of the newest snapshot before that
+// block, and then one chunk for each block since.
+//
+// ABCI has no way to check a chunk alone. Only the app hash at the end shows
+// whether all were true.
+type plan struct {
+	snapshot types.Snapshot
+	start    []byte // the app hash in the snapshot
+	block    int64
+	root     format.Hash // after block
+}
+
+func (p *plan) chunks() int {
+	return 1 + int(p.snapshot.Chunks) + int(p.block) - int(p.snapshot.Height)
+}
+
+// blockIn returns the number of the block in a chunk that follows the snapshot's.
+func (p *plan) blockIn(index int) int64 { return p.block - int64(p.chunks()-1-index) }
+
+func (p *plan) encode() []byte {
+	snapshot, err := p.snapshot.Marshal()
+	if err != nil {
+		panic(fmt.Sprintf("abci: encode a snapshot: %v", err))
+	}
+	b := codec.AppendBytes(codec.AppendBytes(nil, snapshot), p.start)
+	return append(codec.AppendUint(b, uint64(p.block)-p.snapshot.Height), p.root[:]...)
+}
+
+func readPlan(r *codec.Reader) *plan {
+	p := new(plan)
+	if err := p.snapshot.Unmarshal(r.Bytes(maxSnapshotBytes, "snapshot")); err != nil {
+		r.Fail("snapshot: %v", err)
+	}
+	if s := p.snapshot; s.Height == 0 || s.Height > 1<<62 || s.Chunks > maxSnapshotChunks {
+		r.Fail("a snapshot of block %d in %d chunks", s.Height, s.Chunks)
+	}
+	p.start = r.Bytes(maxAppHashBytes, "app hash")
+	p.block = int64(p.snapshot.Height) + int64(r.Int(keptBlocks, "blocks"))
+	r.Fill(p.root[:])
+	return p
+}
+
+// A piece is a chunk with its place. The digest of the plan keeps the chunks of
+// different snapshots apart.
+type piece struct {
+	plan  format.Hash
+	index int
+	data  []byte
+}
+
+func (p piece) encode() []byte { return append(codec.AppendUint(p.plan[:], p.index), p.data...) }
+
+func readPiece(r *codec.Reader) (p piece) {
+	r.Fill(p.plan[:])
+	p.index = r.Int(maxSnapshotChunks+keptBlocks, "index")
+	p.data = r.Take(r.Len())
+	return p
+}
+
+// Export implements [protocol.Application]. Applications return the same chunks
+// if they take the same snapshots.
+func (a *Adapter) Export(ctx context.Context, height format.Height, index, _ int) (protocol.Chunk, error) {
+	a.gate.RLock()
+	app := a.process.snapshot
+	a.gate.RUnlock()
+	p, err := a.planFor(ctx, app, height)
+	if errors.Is(err, errNoBlock) {
+		err = protocol.ErrHeightNotKept
+	}
+	if err != nil {
+		return protocol.Chunk{}, err
+	}
+	out := piece{format.Sum(p.encode()), index, p.encode()}
+	switch s := p.snapshot; {
+	case index < 0 || index >= p.chunks():
+		return protocol.Chunk{}, fmt.Errorf("no chunk %d", index)
+	case index > int(s.Chunks):
+		b, err := a.journal.block(p.blockIn(index))
+		if err != nil {
+			return protocol.Chunk{}, err
+		}
+		out.data = b.appendContent(nil)
+	case index > 0:
+		response, err := app.LoadSnapshotChunk(ctx, &types.RequestLoadSnapshotChunk{Height: s.Height, Format: s.Format, Chunk: uint32(index - 1)})
+		if err != nil || len(response.Chunk) == 0 {
+			return protocol.Chunk{}, cmp.Or(err, protocol.ErrHeightNotKept)
+		}
+		out.data = response.Chunk
+	}
+	return protocol.Chunk{Data: out.encode(), Count: p.chunks()}, nil
+}
+
+func (a *Adapter) planFor(ctx context.Context, app types.ABCIClient, height format.Height) (*plan, error) {
+	number, err := a.blockAt(height)
+	if err != nil {
+		return nil, err
+	}
+	list, err := app.ListSnapshots(ctx, &types.RequestListSnapshots{})
+	if err != nil {
+		return nil, fmt.Errorf("list snapshots: %w", err)
+	}
+	usable := slices.DeleteFunc(list.Snapshots, func(s *types.Snapshot) bool { return s.Height > uint64(number) })
+	if len(usable) == 0 {
+		return nil, protocol.ErrHeightNotKept
+	}
+	newest := slices.MaxFunc(usable, func(s, t *types.Snapshot) int {
+		return cmp.Or(cmp.Compare(s.Height, t.Height), cmp.Compare(s.Format, t.Format))
+	})
+	first, err := a.journal.block(int64(newest.Height))
+	if err != nil {
+		return nil, err
+	}
+	last, err := a.journal.block(number)
+	if err != nil {
+		return nil, err
+	}
+	return &plan{*newest, first.appHash, number, last.root()}, nil
+}
+
+// Import implements [protocol.Application]. It collects the chunks in the journal,
+// and leaves the application alone until it has them all. If they then turn out
+// false, the adapter fails, and comes back at the genesis.
+func (a *Adapter) Import(_ context.Context, height format.Height, root format.Hash, chunk []byte) (progress protocol.ImportProgress, err error) {
+	a.turn.Lock()
+	defer a.turn.Unlock()
+	if info, err := a.Info(a.life); err != nil || info.Height == height && info.Root == root {
+		return protocol.ImportProgress{Done: err == nil}, err
+	}
+	if chunk != nil {
+		if err := a.collect(root, chunk); err != nil {
+			return progress, err
+		}
+	}
+	p, _, err := a.collectedPlan(root)
+	if p == nil {
+		return protocol.ImportProgress{Missing: []int{0}}, err
+	}
+	if progress.Missing, err = a.journal.missingChunks(p.chunks()); err != nil || len(progress.Missing) > 0 {
+		return progress, err
+	}
+	a.gate.Lock()
+	defer a.gate.Unlock()
+	if err = a.restore(p, height); err != nil {
+		err = fmt.Errorf("restore the snapshot of block %d: %w", p.snapshot.Height, err)
+	}
+	err = errors.Join(err, a.journal.dropChunks())
+	return protocol.ImportProgress{Done: err == nil}, a.fatal(err)
+}
+
+// collectedPlan returns the plan of the import in progress and its digest, or nil
+// unless that leads to root.
+func (a *Adapter) collectedPlan(root format.Hash) (*plan, format.Hash, error) {
+	data, err := a.journal.chunk(0)
+	if data == nil {
+		return nil, format.Hash{}, err
+	}
+	p, err := codec.Parse(data, readPlan)
+	if err != nil || p.root != root {
+		return nil, format.Hash{}, err
+	}
+	return p, format.Sum(data), nil
+}
+
+// collect keeps a chunk. A new plan displaces the old one and its chunks.
+func (a *Adapter) collect(root format.Hash, chunk []byte) error {
+	in, err := codec.Parse(chunk, readPiece)
+	if err != nil {
+		return fmt.Errorf("%w: %w", protocol.ErrBadChunk, err)
+	}
+	p, digest, err := a.collectedPlan(root)
+	if err != nil {
+		return err
+	}
+	switch known := p != nil && in.plan == digest; {
+	case in.index == 0:
+		if p, err := codec.Parse(in.data, readPlan); err != nil || p.root != root || format.Sum(in.data) != in.plan {
+			return protocol.ErrBadChunk
+		}
+		if known {
+			return nil
+		}
+		if err := a.journal.dropChunks(); err != nil {
+			return err
+		}
+	case !known || in.index >= p.chunks():
+		return protocol.ErrBadChunk
+	case in.index > int(p.snapshot.Chunks):
+		if b, err := codec.Parse(in.data, readContent); err != nil || b.number != p.blockIn(in.index) {
+			return protocol.ErrBadChunk
+		}
+	}
+	return a.journal.addChunk(in.index, in.data)
+}
+
+// restore follows a plan whose chunks are all there. ABCI restores only into an
+// application that has no state.
+func (a *Adapter) restore(p *plan, height format.Height) error {
+	if err := a.restartEmpty(); err != nil {
+		return err
+	}
+	if err := a.applySnapshot(p); err != nil {
+		return err
+	}
+	b := &block{number: int64(p.snapshot.Height), appHash: p.start}
+	for index := int(p.snapshot.Chunks) + 1; index < p.chunks(); index++ {
+		if err := a.journal.addBlock(b); err != nil {
+			return err
+		}
+		data, err := a.journal.chunk(index)
+		if err != nil {
+			return err
+		}
+		if b, err = codec.Parse(data, readContent); err != nil {
+			return err
+		}
+		if err := a.replay(b); err != nil {
+			return err
+		}
+	}
+	if b.root() != p.root {
+		return fmt.Errorf("it leads to the root %s, not %s", b.root(), p.root)
+	}
+	return a.install(b, height)
+}
+
+func (a *Adapter) applySnapshot(p *plan) error {
+	offer, err := a.process.snapshot.OfferSnapshot(a.life, &types.RequestOfferSnapshot{Snapshot: &p.snapshot, AppHash: p.start})
+	if err != nil || offer.Result != types.ResponseOfferSnapshot_ACCEPT {
+		return cmp.Or(err, fmt.Errorf("the application answers the offer with %v", offer.GetResult()))
+	}
+	for index := range p.snapshot.Chunks {
+		if err := a.applyChunk(index); err != nil {
+			return fmt.Errorf("chunk %d: %w", index, err)
+		}
+	}
+	info, err := a.process.info(a.life)
+	if err == nil && (info.LastBlockHeight != int64(p.snapshot.Height) || !bytes.Equal(info.LastBlockAppHash, p.start)) {
+		err = fmt.Errorf("it leaves the application at block %d with the hash %x", info.LastBlockHeight, info.LastBlockAppHash)
+	}
+	return err
+}
+
+func (a *Adapter) applyChunk(index uint32) error {
+	data, err := a.journal.chunk(int(index) + 1)
+	if err != nil {
+		return err
+	}
+	for try := 1; ; try++ {
+		response, err := a.process.snapshot.ApplySnapshotChunk(a.life, &types.RequestApplySnapshotChunk{Index: index, Chunk: data})
+		switch {
+		case err != nil || response.Result == types.ResponseApplySnapshotChunk_ACCEPT:
+			return err
+		case response.Result != types.ResponseApplySnapshotChunk_RETRY || try == maxApplyTries:
+			return fmt.Errorf("the application answers %v", response.Result)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+const (
+	// asksPerSecond is each peer's allowance: twice what an honest one can use.
+	asksPerSecond = 2 * int(time.Second/repairTick)
+	// runBytes ends a run of certificates, which shares a connection with votes.
+	runBytes = 512 << 10
+	// followerWait is how long a follower's question is held for the next certificate.
+	followerWait = askTimeout / 2
+)
+
+var errTooManyAsks = errors.New("too many asks")
+
+// standing describes what this node has.
+func (e *Engine) standing() wire.Ask {
+	now := e.inbox.view()
+	if next := e.store.height() + 1; now.Height != next {
+		now = view{Turn: wire.Turn{Height: next}}
+	}
+	ask := wire.Ask{Turn: now.Turn, ValidRound: e.inbox.valid(now.Height).round()}
+	prevotes := now.set(now.Round, signer.Prevote)
+	precommits := now.set(now.Round, signer.Precommit)
+	for validator, seat := range e.roster.Seat {
+		if prevotes.GetByIndex(seat) != nil {
+			ask.Prevotes.Add(validator)
+		}
+		if precommits.GetByIndex(seat) != nil {
+			ask.Precommits.Add(validator)
+		}
+	}
+	if p, _ := e.inbox.proposal(now.Turn); p != nil {
+		ask.Proposal = p.Block
+	}
+	return ask
+}
+
+// A responder answers asks. It never waits for the state machine.
+type responder struct {
+	*Engine
+	mu         sync.Mutex
+	allowances map[mesh.Peer]*rate.Limiter
+}
+
+func newResponder(e *Engine) *responder {
+	return &responder{Engine: e, allowances: map[mesh.Peer]*rate.Limiter{}}
+}
+
+func (r *responder) allow(peer mesh.Peer) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.allowances[peer] == nil {
+		r.allowances[peer] = rate.NewLimiter(rate.Limit(asksPerSecond), asksPerSecond)
+	}
+	return r.allowances[peer].Allow()
+}
+
+func (r *responder) answer(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+	if !r.allow(from) {
+		return nil, errTooManyAsks
+	}
+	ask, err := wire.ParseAsk(request)
+	if err != nil {
+		return nil, err
+	}
+	follower := int(from) >= r.roster.size()
+	if follower && !ask.Greeting {
+		ctx, cancel := context.WithTimeout(ctx, followerWait)
+		defer cancel()
+		_ = r.store.await(ctx, ask.Height) // if the wait runs out, the answer is empty
+	}
+	// The tip is read after vouching for it, and can only have risen.
+	answer := wire.Answer{Vouches: ask.Greeting && r.vouches()}
+	answer.Certificates = r.certificates(ask)
+	if follower {
+		return answer.Append(nil), nil
+	}
+	if ask.Greeting {
+		answer.Witnessed = r.witnessed(int(from))
+	}
+	if answer.Certificates == nil {
+		answer.Votes = r.votes(ask)
+		if p, _ := r.inbox.proposal(ask.Turn); p != nil && p.Block != ask.Proposal {
+			answer.Proposal = p.Proposal
+		}
+		if valid := r.inbox.valid(ask.Height); valid.round() > ask.ValidRound {
+			answer.Valid = valid.Valid
+		}
+	}
+	return answer.Append(nil), nil
+}
+
+// certificates returns those that an asker lacks, or only the newest if it should jump.
+func (r *responder) certificates(ask wire.Ask) (run [][]byte) {
+	tip := r.store.tip()
+	if tip == nil || tip.Height < ask.Height {
+		return nil
+	}
+	if ask.Greeting || tip.Height-ask.Height >= wire.MaxCertificates || r.store.get(ask.Height) == nil {
+		return [][]byte{tip.Bytes}
+	}
+	for height, size := ask.Height, 0; height <= tip.Height && size < runBytes; height++ {
+		if c := r.store.get(height); c != nil {
+			run, size = append(run, c.Bytes), size+len(c.Bytes)
+		}
+	}
+	return run
+}
+
+// witnessed returns the latest statement of a validator that this node has seen, or nil.
+func (r *responder) witnessed(validator int) *signer.Statement {
+	latest := r.inbox.lastFrom(validator)
+	// Passing junk on would make this node the forger.
+	if latest.Height == 0 || !r.roster.signed(validator, latest) {
+		return nil
+	}
+	return &latest
+}
+
+// votes returns all that this node's [progress] rests on, as far as an asker lacks it.
+func (r *responder) votes(ask wire.Ask) (votes []wire.Vote) {
+	now := r.inbox.view()
+	if now.Height != ask.Height {
+		now = view{}
+	}
+	held := map[signer.Step]wire.Voters{signer.Prevote: ask.Prevotes, signer.Precommit: ask.Precommits}
+	for validator, voter := range r.inbox.voters(ask.Height) {
+		for _, step := range []signer.Step{signer.Prevote, signer.Precommit} {
+			if held[step].Has(validator) {
+				continue
+			}
+			if latest := voter.latest(step); turnOf(*latest) == ask.Turn {
+				votes = append(votes, wire.Vote{Validator: validator, Statement: *latest})
+			} else if counted := now.set(ask.Round, step).GetByIndex(r.roster.Seat[validator]); counted != nil {
+				votes = append(votes, wire.Vote{Validator: validator, Statement: wire.FromVote(counted.ToProto())})
+			}
+		}
+		if furthest := voter.furthest(); furthest.Round > ask.Round {
+			votes = append(votes, wire.Vote{Validator: validator, Statement: *furthest})
+		}
+	}
+	return votes
+}

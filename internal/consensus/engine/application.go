@@ -1,0 +1,261 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// application is the Chain, as the state machine's ABCI application.
+type application struct {
+	proxy.AppConnConsensus // nil: the rest is never called
+	*session
+}
+
+func (s *session) round() Round {
+	turn := s.view().Turn
+	waits, deadline := s.pacer.current()
+	return Round{
+		Budget:   waits,
+		Deadline: deadline,
+		Height:   turn.Height,
+		Number:   turn.Round,
+		Proposer: mesh.Peer(s.proposers.of(turn)),
+		Time:     s.state.LastBlockTime.UnixMilli(),
+	}
+}
+
+// undecided reports whether the Chain's work at a height could still lead to a vote.
+func (s *session) undecided(height format.Height) bool {
+	return s.Newest() < height && s.voter.objection(height) == ""
+}
+
+// parseManifest holds a manifest to what a certificate for it must satisfy.
+func parseManifest(round Round, encoded []byte) (*format.Manifest, error) {
+	if len(encoded) > format.MaxManifestBytes {
+		return nil, fmt.Errorf("a manifest of %d bytes", len(encoded))
+	}
+	manifest, err := format.ParseManifest(encoded)
+	if err == nil && (manifest.Height != round.Height || manifest.Time != round.Time) {
+		return nil, fmt.Errorf("a manifest for height %d and time %d", manifest.Height, manifest.Time)
+	}
+	return manifest, err
+}
+
+// withBench fills in the one field of a new manifest that is the engine's.
+func (s *session) withBench(round Round, built []byte) ([]byte, error) {
+	manifest, err := parseManifest(round, built)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Bench = s.proposers.bench(round.Number)
+	return manifest.Encode(), nil
+}
+
+// checkManifest is all that the engine asks of a proposed manifest.
+func (s *session) checkManifest(round Round, encoded []byte) error {
+	manifest, err := parseManifest(round, encoded)
+	if err != nil {
+		return err
+	}
+	return s.proposers.checkBench(round, manifest.Bench)
+}
+
+// PrepareProposal hands the voter a block of the engine's own making, and the state machine
+// an empty one, which is never signed. The state machine gets the real one a moment
+// later, like anyone else's.
+func (a application) PrepareProposal(context.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	a.propose()
+	return &abci.ResponsePrepareProposal{}, nil
+}
+
+// propose takes this validator's turn. It proposes its valid block if it has one, since
+// others may be locked on that, and otherwise a new one.
+func (s *session) propose() {
+	round := s.round()
+	turn := s.view().Turn
+	switch valid := s.inbox.valid(turn.Height); {
+	case !s.undecided(turn.Height) || valid.round() >= turn.Round:
+		s.voter.pass(turn)
+	case valid != nil:
+		s.intendProposal(valid.Block(), valid.Content, valid.Polka)
+	default:
+		if err := s.proposeNew(round); err != nil {
+			if s.ctx.Err() == nil {
+				s.log.Warn("passing a turn to propose", "height", turn.Height, "round", turn.Round, "error", err)
+			}
+			s.voter.pass(turn)
+		}
+	}
+}
+
+func (s *session) proposeNew(round Round) error {
+	manifest, err := s.build(round)
+	if err != nil {
+		return err
+	}
+	manifest, err = s.withBench(round, manifest)
+	if err != nil {
+		return err
+	}
+	lastCommit := new(types.ExtendedCommit)
+	if s.state.LastBlockHeight > 0 {
+		lastCommit = s.machine.LastCommit.MakeExtendedCommit(s.state.ConsensusParams.ABCI)
+	}
+	self := s.roster.Validators.Validators[s.roster.Seat[s.voter.self]]
+	block, err := s.state.MakeBlock(s.machine.Height, types.Txs{manifest}, lastCommit.ToCommit(), nil, self.Address)
+	if err != nil {
+		return err
+	}
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if err != nil {
+		return err
+	}
+	s.intendProposal(nameOf(block, parts), contentOf(parts), nil)
+	return nil
+}
+
+// intendProposal takes the polka of a block that is proposed again, or nil.
+func (s *session) intendProposal(block signer.Block, content []byte, polka wire.Polka) {
+	now := s.view()
+	statement := signer.Statement{
+		Position:   signer.Position{Height: now.Height, Round: now.Round, Step: signer.Propose},
+		Block:      block,
+		ValidRound: -1,
+		Time:       time.Now().UnixNano(),
+	}
+	if polka != nil {
+		statement.ValidRound = polka.Turn().Round
+	}
+	s.voter.intend(&intent{Statement: statement, view: now, content: content, polka: polka})
+}
+
+func nameOf(block *types.Block, parts *types.PartSet) signer.Block {
+	return wire.FromBlockID(types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
+}
+
+func contentOf(parts *types.PartSet) []byte {
+	content := make([]byte, 0, parts.ByteSize())
+	for i := range int(parts.Total()) {
+		content = append(content, parts.GetPart(i).Bytes...)
+	}
+	return content
+}
+
+// keepValid tells the inbox of a block for which the state machine has counted a polka,
+// and returns the valid block of the latest round that this node knows.
+func (s *session) keepValid(round int, block *types.Block, parts *types.PartSet) *validBlock {
+	now := s.view()
+	name := nameOf(block, parts)
+	polka := s.roster.votesFor(now.set(round, signer.Prevote), name)
+	if polka == nil {
+		panic(fmt.Sprintf("engine: CometBFT takes a block for valid without a polka at height %d, round %d", now.Height, round))
+	}
+	return s.inbox.keepValid(&validBlock{&wire.Valid{Polka: polka, Content: contentOf(parts)}, parts})
+}
+
+// votesFor returns the votes of a set for a block, or nil if they are no quorum.
+func (r *roster) votesFor(set *types.VoteSet, block signer.Block) (votes []wire.Vote) {
+	id, ok := set.TwoThirdsMajority()
+	if !ok || wire.FromBlockID(id) != block {
+		return nil
+	}
+	for validator, seat := range r.Seat {
+		if vote := set.GetByIndex(seat); vote != nil && vote.BlockID.Equals(id) {
+			votes = append(votes, wire.Vote{Validator: validator, Statement: wire.FromVote(vote.ToProto())})
+		}
+	}
+	return votes
+}
+
+func (a application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if len(request.Txs) == 1 && a.accepts(request.Txs[0], request.Hash, request.Time) {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+}
+
+func (s *session) accepts(manifest, block []byte, headerTime time.Time) bool {
+	round, digest := s.round(), format.Sum(manifest)
+	round.HeaderTime = headerTime.UnixMilli()
+	round.Polka = s.hasPolka(nameOf(s.machine.ProposalBlock, s.machine.ProposalBlockParts))
+	// A manifest that was right for one round is wrong as a new one of the next.
+	if s.checkManifest(round, manifest) != nil {
+		return false
+	}
+	if !s.accepted[digest] && s.undecided(round.Height) && s.chain.Verify(s.ctx, round, manifest) {
+		s.accepted[digest] = true
+		s.prepareEarly(round, digest, block)
+	}
+	return s.accepted[digest]
+}
+
+// hasPolka reports whether a block is the valid one, or was proposed with an earlier polka.
+func (s *session) hasPolka(block signer.Block) bool {
+	turn := s.view().Turn
+	proposal, _ := s.inbox.proposal(turn)
+	return s.inbox.valid(turn.Height).is(block) || proposal != nil && proposal.Polka != nil && proposal.Block == block
+}
+
+// FinalizeBlock comes after [blockStore.SaveBlock], which has done all that matters. The
+// certificate has been syncing since then, and the next height must not begin without it.
+func (a application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if err := a.store.sync(); err != nil {
+		a.fail(fmt.Errorf("sync the certificate of height %d: %w", a.store.height(), err))
+		return nil, err
+	}
+	clear(a.accepted)
+	a.early.decided(time.Now())
+	return &abci.ResponseFinalizeBlock{TxResults: blockResults(), AppHash: a.store.tip().Manifest.Root[:]}, nil
+}
+
+func (application) Commit(context.Context) (*abci.ResponseCommit, error) {
+	return &abci.ResponseCommit{}, nil
+}
+
+// errSignedElsewhere is how privValidator answers every request.
+var errSignedElsewhere = errors.New("the voter will deliver it")
+
+// privValidator hands the state machine's wishes to the voter. The state machine takes
+// the error for a refusal and carries on, and gets its own statement a moment later like
+// anyone else's.
+type privValidator struct{ *session }
+
+func (p privValidator) GetPubKey() (crypto.PubKey, error) {
+	return p.roster.Validators.Validators[p.roster.Seat[p.voter.self]].PubKey, nil
+}
+
+func (p privValidator) SignVote(_ string, vote *cmtproto.Vote) error {
+	i := &intent{Statement: wire.FromVote(vote), view: p.view()}
+	if i.Step == signer.Precommit {
+		if !i.Block.IsNil() {
+			i.valid = p.keepValid(i.Round, p.machine.LockedBlock, p.machine.LockedBlockParts)
+		}
+		p.early.precommitted(vote.BlockID.Hash, time.Now())
+	}
+	p.voter.intend(i)
+	p.pacer.voted(i.Position)
+	return errSignedElsewhere
+}
+
+// SignProposal has work only if the state machine has a valid block of its own, in which
+// case it has not called [application.PrepareProposal].
+func (p privValidator) SignProposal(string, *cmtproto.Proposal) error {
+	if m := p.machine; m.ValidBlock != nil {
+		p.keepValid(int(m.ValidRound), m.ValidBlock, m.ValidBlockParts)
+		p.propose()
+	}
+	return errSignedElsewhere
+}

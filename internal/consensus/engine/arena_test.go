@@ -1,0 +1,256 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// An arena is real engines in fake time, on a network in memory. A traitor is a seat
+// without an engine, whose handlers the test sets.
+type arena struct {
+	t       *testing.T
+	genesis *genesis.Genesis
+	roster  *roster
+	delay   time.Duration // one way
+
+	mu       sync.Mutex
+	seats    []*seat
+	cut      func(from, to int) bool
+	signed   map[signing]signer.Statement
+	twice    []signing
+	overhear func(topic mesh.Topic, from int, message []byte) // may be nil
+	lose     func() bool                                      // whether a push is lost; may be nil
+	// withhold reports whether a validator keeps a proposal or a vote from another. It may be nil.
+	withhold func(from, to int, s signer.Statement) bool
+}
+
+type seat struct {
+	*Engine
+	fs    *vfs.MemFS
+	chain *fakeChain
+	plug  *plug // nil while it is down
+	halt  func()
+}
+
+func inArena(t *testing.T, followers int, powers []int64, test func(t *testing.T, a *arena)) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &arena{t: t, genesis: testGenesis(powers...), delay: time.Millisecond, signed: map[signing]signer.Statement{}}
+		a.genesis.Time = time.Now()
+		a.genesis.BlockInterval.Duration = 100 * time.Millisecond
+		a.roster = newRoster(a.genesis)
+		for i := range len(powers) + followers {
+			a.seats = append(a.seats, &seat{fs: vfs.NewCrashableMem(), chain: &fakeChain{self: i}})
+			check(t, signer.Create(a.seats[i].fs, "signer"))
+		}
+		defer func() {
+			for i := range a.seats {
+				a.stop(i)
+			}
+			time.Sleep(time.Minute)
+		}()
+		test(t, a)
+	})
+}
+
+func (a *arena) connect(p *plug) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.seats[p.self].plug = p
+}
+
+// traitor connects a seat that vouches, and says nothing else until the test makes it.
+func (a *arena) traitor(i int) *plug {
+	p := &plug{arena: a, self: i, traitor: true}
+	p.Serve(wire.AskTopic, func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+		return wire.Answer{Vouches: true}.Append(nil), nil
+	})
+	a.connect(p)
+	return p
+}
+
+func (a *arena) start(indices ...int) {
+	for _, i := range indices {
+		s, p := a.seats[i], &plug{arena: a, self: i}
+		config := Config{Genesis: a.genesis, FS: s.fs, Dir: "engine", SignerDir: "signer", Network: p}
+		if i < a.roster.size() {
+			config.Key = certificatetest.Key(i)
+		}
+		e := must.Get(New(config))
+		ctx, cancel := context.WithCancel(context.Background())
+		ended := make(chan error)
+		s.Engine = e
+		a.connect(p)
+		go func() { ended <- e.Run(ctx, s.chain) }()
+		s.halt = func() { cancel(); check(a.t, <-ended) }
+	}
+}
+
+func (a *arena) stop(indices ...int) {
+	for _, i := range indices {
+		s := a.seats[i]
+		a.mu.Lock()
+		s.plug = nil
+		a.mu.Unlock()
+		if s.halt != nil {
+			s.halt()
+			s.halt = nil
+		}
+	}
+}
+
+func (a *arena) setCut(cut func(from, to int) bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.cut = cut
+}
+
+// reach returns the plug at the far end of a link, or nil if the link is down.
+func (a *arena) reach(from, to int) *plug {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.seats[from].plug == nil || a.cut != nil && (a.cut(from, to) || a.cut(to, from)) {
+		return nil
+	}
+	return a.seats[to].plug
+}
+
+// within reports whether a condition comes true in so much fake time.
+func (a *arena) within(limit time.Duration, condition func() bool) bool {
+	for end := time.Now().Add(limit); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// A plug is one run of a node's mesh.
+type plug struct {
+	arena    *arena
+	self     int
+	traitor  bool
+	handlers sync.Map
+	services sync.Map
+
+	mu  sync.Mutex
+	due time.Time // of the last message, so that they arrive in order
+}
+
+func (p *plug) Self() mesh.Peer { return mesh.Peer(p.self) }
+
+func (*plug) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
+
+func (p *plug) Up(peer mesh.Peer) bool { return p.arena.reach(p.self, int(peer)) != nil }
+
+func (p *plug) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.due = later(time.Now().Add(p.arena.delay), p.due.Add(time.Nanosecond))
+	time.AfterFunc(time.Until(p.due), func() {
+		if far := p.arena.reach(p.self, int(to)); far != nil {
+			if handler, ok := far.handlers.Load(topic); ok {
+				handler.(func(mesh.Peer, []byte))(p.Self(), message)
+			}
+		}
+	})
+}
+
+func (p *plug) Broadcast(topic mesh.Topic, message []byte) {
+	a := p.arena
+	if topic != wire.PassTopic && !p.traitor {
+		s := signer.ReadStatement(codec.NewReader(message))
+		key := signing{p.self, s.Position}
+		a.mu.Lock()
+		if a.seats[p.self].plug != p {
+			a.mu.Unlock()
+			return
+		}
+		if a.overhear != nil {
+			a.overhear(topic, p.self, message)
+		}
+		if before, ok := a.signed[key]; ok && before.Block != s.Block {
+			a.twice = append(a.twice, key)
+		}
+		a.signed[key] = s
+		a.mu.Unlock()
+	}
+	for to := range mesh.Peer(a.roster.size()) {
+		if topic != wire.PassTopic && a.withhold != nil && a.withhold(p.self, int(to), signer.ReadStatement(codec.NewReader(message))) {
+			continue
+		}
+		if to != p.Self() && (a.lose == nil || !a.lose()) {
+			p.Send(to, topic, message)
+		}
+	}
+}
+
+func (p *plug) BroadcastSoon(topic mesh.Topic, message []byte) { p.Broadcast(topic, message) }
+
+func (p *plug) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
+	p.handlers.Store(topic, handler)
+}
+
+func (p *plug) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	p.services.Store(topic, answer)
+}
+
+func (p *plug) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+	time.Sleep(p.arena.delay)
+	far := p.arena.reach(p.self, int(to))
+	if far == nil {
+		return nil, errors.New("the link is down")
+	}
+	answer, _ := far.services.Load(topic)
+	reply, err := answer.(func(context.Context, mesh.Peer, []byte) ([]byte, error))(ctx, p.Self(), request)
+	time.Sleep(p.arena.delay)
+	return reply, errors.Join(err, ctx.Err())
+}
+
+// vote has a traitor push a vote to some validators, and returns it.
+func (p *plug) vote(turn wire.Turn, step signer.Step, block signer.Block, to ...int) wire.Vote {
+	at := signer.Position{Height: turn.Height, Round: turn.Round, Step: step}
+	s := resign(p.arena.roster, p.self, signer.Statement{Position: at, Block: block, Time: time.Now().UnixNano()})
+	for _, validator := range to {
+		p.Send(mesh.Peer(validator), wire.VoteTopic, s.Append(nil))
+	}
+	return wire.Vote{Validator: p.self, Statement: s}
+}
+
+// proposal returns a new block of a traitor, on the tip of an engine.
+func (p *plug) proposal(e *Engine, turn wire.Turn) *wire.Proposal {
+	r, tip := p.arena.roster, e.store.get(turn.Height-1)
+	state, commit := must.Get(r.stateAfter(tip)), new(types.Commit)
+	if tip != nil {
+		commit = must.Get(comet.Decode(tip.Bytes)).Commit
+	}
+	m := &format.Manifest{Height: turn.Height, Time: state.LastBlockTime.UnixMilli()}
+	m.Apps = []format.SubBlock{{Root: format.Sum(turn.Append(nil))}}
+	m.Bench = r.order.Next(manifestOf(tip), turn.Round)
+	m.Root = m.CombinedRoot()
+	block := must.Get(state.MakeBlock(int64(turn.Height), types.Txs{m.Encode()}, commit, nil, r.Validators.Validators[r.Seat[p.self]].Address))
+	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
+	s := signer.Statement{Position: signer.Position{Height: turn.Height, Round: turn.Round}, ValidRound: -1, Block: nameOf(block, parts)}
+	return &wire.Proposal{Statement: resign(r, p.self, s), Content: contentOf(parts)}
+}
+
+func without(all []int, one int) []int {
+	return slices.DeleteFunc(slices.Clone(all), func(i int) bool { return i == one })
+}

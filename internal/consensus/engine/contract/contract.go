@@ -1,0 +1,67 @@
+// Package contract is what the engine asks of the chain whose manifests it decides.
+// It stands apart so that a chain need not import the engine, and with it CometBFT.
+package contract
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A Round is one attempt to decide a height.
+type Round struct {
+	Height format.Height
+	Number int // from 0
+	// Proposer is whose turn it is. It may propose a manifest that another
+	// validator built in an earlier round.
+	Proposer mesh.Peer
+	// Time is the header time of the block before, in Unix milliseconds. At
+	// height 1 it is the time of the genesis.
+	Time int64
+	// Budget is how long each stage of the round may take.
+	Budget budget.Round
+
+	// HeaderTime, for [Chain.Verify], is that of the block proposed.
+	HeaderTime int64
+	// Polka tells [Chain.Verify] that more than two thirds of the power have accepted
+	// this manifest in an earlier round. Validators may be locked on it, and then no
+	// other can be decided.
+	Polka bool
+	// Below, for [Chain.Propose], is the digest of the manifest to build on if the
+	// height below is not decided yet, and otherwise zero.
+	Below format.Hash
+	// Deadline is when [Chain.Propose] must return, with whatever it has by then.
+	Deadline time.Time
+}
+
+// A Chain builds and judges manifests.
+//
+// Consensus waits for Propose and Verify, so they must keep to the round's budget. They
+// may be called for a height before anyone has asked for the certificate of the one
+// below, and beside a Propose that has been cancelled.
+type Chain interface {
+	// Propose returns an encoded manifest for the round. After an error the turn
+	// passes to the next proposer. The engine fills in the manifest's bench.
+	//
+	// It may be called early, while the manifest that Verify accepted last is being
+	// voted on. What it returns is then proposed only if that block is decided.
+	Propose(ctx context.Context, round Round) ([]byte, error)
+
+	// Verify reports whether this validator may vote for a manifest, its own
+	// included. The manifest parses, and has the round's height and time. One that
+	// was accepted is not asked about again; one that was not may be.
+	Verify(ctx context.Context, round Round, manifest []byte) bool
+
+	// Work returns how long this node would expect to take to build a megablock at a height
+	// from what is waiting now. Every round's budget grows with it. It must not block.
+	Work(height format.Height) time.Duration
+
+	// MayVote reports whether this validator may take part, given the height at which it
+	// found the network after its start, and the highest known to be decided. While it may
+	// not, it signs nothing, and Propose and Verify are not called. MayVote is called often,
+	// concurrently with them. It must not block, nor call the engine.
+	MayVote(found, newest format.Height) bool
+}

@@ -1,0 +1,381 @@
+// Package engine decides one manifest at each height, and yields its certificate.
+//
+// CometBFT's state machine counts the votes, locks and decides. Everything around it is
+// ours, because a block here is one small manifest and the validators are a full mesh:
+//
+//	inbox          holds what peers push until the state machine can use it
+//	repair         asks peers for whatever has not arrived
+//	pacer          owns every timeout, the moves between rounds, and the block interval
+//	early          has the next proposer build while the height below is voted on
+//	proposers      says whose turn it is, by the bench in the newest certificates
+//	greeting       learns after a start how far the chain has come
+//	voter          signs what the state machine wants to say, when that is safe
+//	justification  keeps the evidence for those signatures across a restart
+//	store          keeps recent certificates
+//	session        is one run of the state machine, from the newest certificate
+//
+// So agreement rests on CometBFT and on the signer, and termination rests on this package.
+// docs/cometbft.md says where the line runs, and spec/ has a model of the whole.
+//
+// The engine never waits for execution, and keeps itself at the tip of the chain.
+// A little behind, it takes the missing certificates from a peer. Far behind, it
+// jumps to the newest and leaves the heights between to whoever needs them.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// ErrNotHeld means that the engine has no certificate for a height. It has jumped
+// over it or released it, or the height is not yet decided.
+var ErrNotHeld = errors.New("the engine does not hold that height")
+
+// A Config is what an engine is made from.
+type Config struct {
+	Genesis *genesis.Genesis
+	// FS holds Dir and SignerDir. It is the real disk if nil.
+	FS vfs.FS
+	// Dir is the engine's own directory. It may be lost at any stop.
+	Dir string
+	// Key is the ed25519 consensus key that the genesis gives Network.Self. It is
+	// nil on a follower, whose engine only collects certificates.
+	Key crypto.Signer
+	// SignerDir is the directory that signer.Create made for the key. If it is lost or
+	// old, the key must abstain for some heights.
+	SignerDir string
+	// Network must not be running yet.
+	Network mesh.Network
+	Blame   *blame.Record // nil gives the engine one of its own
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+// An Engine is one node's part in consensus. It is safe for concurrent use.
+type Engine struct {
+	network  mesh.Network
+	blame    *blame.Record
+	log      *slog.Logger
+	metrics  *metrics
+	roster   *roster
+	verifier *certificate.Verifier
+	started  time.Time
+	opened   atomic.Pointer[time.Time] // when the tip last rose
+
+	store     *store
+	proposers proposers
+	ahead     *ahead
+	evidence  *evidence
+	inbox     *inbox
+	greeting  *greeting
+	repair    *repair
+	voter     *voter       // nil on a follower
+	witnesses *witnessFile // nil on a follower
+}
+
+// New opens an engine's files and registers its topics. [Engine.Run] closes the files.
+func New(config Config) (*Engine, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	e := &Engine{
+		network:  config.Network,
+		blame:    cmp.Or(config.Blame, blame.New(config.Genesis, config.Logger, nil)),
+		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metrics:  newMetrics(config.Metrics),
+		roster:   newRoster(config.Genesis),
+		verifier: certificate.NewVerifier(config.Genesis),
+		started:  time.Now(),
+	}
+	e.opened.Store(&e.started)
+	e.greeting = newGreeting(e.roster)
+	if err := e.open(config); err != nil {
+		return nil, fmt.Errorf("engine: %w", errors.Join(err, e.close()))
+	}
+	e.repair = newRepair(e)
+	return e, nil
+}
+
+func (e *Engine) open(config Config) (err error) {
+	fs := config.FS
+	if e.store, err = openStore(fs, fs.PathJoin(config.Dir, "certificates")); err != nil {
+		return err
+	}
+	if e.evidence, err = openEvidence(fs, fs.PathJoin(config.Dir, "equivocations"), e.roster, e.blame, e.log, e.metrics); err != nil {
+		return err
+	}
+	e.proposers = proposers{e.roster.order, e.store}
+	e.ahead = newAhead(e.store)
+	if config.Key != nil {
+		if e.voter, err = openVoter(e, config); err != nil {
+			return err
+		}
+	}
+	if err := e.recall(e.store.tip(), config.Dir); err != nil {
+		return err
+	}
+	if e.voter != nil {
+		if err := e.recall(e.voter.justification.tip, config.SignerDir); err != nil {
+			return err
+		}
+	}
+	e.inbox = newInbox(e.roster, e.proposers, e.network, e.evidence, e.store.height()+1)
+	if e.voter == nil {
+		return nil
+	}
+	if err := e.recallWitnesses(fs, fs.PathJoin(config.Dir, "witnessed")); err != nil {
+		return err
+	}
+	e.inbox.listen()
+	return e.voter.recall()
+}
+
+// recall takes a certificate that was found in a directory, or nil.
+func (e *Engine) recall(saved *certificate.Certificate, dir string) error {
+	if saved == nil {
+		return nil
+	}
+	c, err := e.verifier.Verify(saved.Bytes)
+	if err != nil {
+		return fmt.Errorf("%s does not belong to this genesis: %w", dir, err)
+	}
+	if e.voter != nil {
+		e.voter.witnessCertificate(c)
+	}
+	return e.adopt(c)
+}
+
+func (e *Engine) recallWitnesses(fs vfs.FS, path string) error {
+	file, statements, err := openWitnessFile(fs, path)
+	if err != nil {
+		return err
+	}
+	e.witnesses = file
+	for validator, s := range statements {
+		if validator >= e.roster.size() || s.Height == 0 || !e.roster.signed(validator, s) {
+			continue
+		}
+		e.inbox.witness(validator, s)
+		if validator == e.voter.self {
+			e.voter.witness(s.Position)
+		}
+	}
+	return nil
+}
+
+// close closes whichever files are open.
+func (e *Engine) close() (err error) {
+	if e.store != nil {
+		err = e.store.close()
+	}
+	if e.voter != nil {
+		err = errors.Join(err, e.voter.close())
+	}
+	if e.witnesses != nil {
+		err = errors.Join(err, e.witnesses.register.Close())
+	}
+	return err
+}
+
+// Run takes part in consensus until ctx ends, and then returns nil. It returns an
+// error if consensus fails or the disk does, and the node must then stop. It may
+// be called once. A follower's chain is never used, and may be nil.
+func (e *Engine) Run(ctx context.Context, chain Chain) error {
+	group, running := errgroup.WithContext(ctx)
+	if e.voter == nil {
+		group.Go(func() error { return e.collect(running) })
+	} else {
+		e.voter.chain.Store(&chain)
+		// The witness file is saved once more after the last signature.
+		signing, signed := context.WithCancel(context.WithoutCancel(ctx))
+		group.Go(func() error { defer signed(); return e.voter.run(running) })
+		group.Go(func() error { return e.witnesses.run(signing, e.inbox.attendance) })
+		group.Go(func() error { return e.decide(running, chain) })
+	}
+	group.Go(func() error { e.repair.run(running); return nil })
+
+	if err := errors.Join(group.Wait(), e.close()); err != nil {
+		return fmt.Errorf("engine: %w", err)
+	}
+	return nil
+}
+
+// decide runs one session after another. Each ends with a jump.
+func (e *Engine) decide(ctx context.Context, chain Chain) error {
+	for {
+		target, err := e.runSession(ctx, chain)
+		if err != nil || target == nil {
+			return err
+		}
+		if err := e.adopt(target); err != nil {
+			return err
+		}
+	}
+}
+
+// collect is all that a follower does.
+func (e *Engine) collect(ctx context.Context) error {
+	for next := e.ahead.await(ctx); next != nil; next = e.ahead.await(ctx) {
+		if err := e.adopt(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adopt makes a certificate the tip, durably, unless the tip is already as high.
+// It is the one write of a jump, which a crash therefore cannot leave half done.
+func (e *Engine) adopt(c *certificate.Certificate) error {
+	if err := e.announce(c); err != nil {
+		return err
+	}
+	return e.store.sync()
+}
+
+// announce is adopt without the wait for the disk.
+func (e *Engine) announce(c *certificate.Certificate) error {
+	from := e.store.height()
+	if c.Height <= from {
+		return nil
+	}
+	if err := e.store.append(c); err != nil {
+		return fmt.Errorf("save the certificate of height %d: %w", c.Height, err)
+	}
+	e.opened.Store(new(time.Now()))
+	if e.voter != nil {
+		e.voter.wake.Ring()
+	}
+	e.metrics.height.Set(float64(c.Height))
+	e.metrics.rounds.Observe(float64(c.Round + 1))
+	if c.Height > from+1 {
+		e.metrics.jumps.Inc()
+		e.log.Info("consensus jumped to the tip of the chain", "from", from, "to", c.Height)
+	}
+	return nil
+}
+
+// Await returns the certificate of a height as soon as it is decided. If the engine
+// is past that height without it, the error is [ErrNotHeld]. The certificate's Signers
+// may be nil. A power loss may take the newest one back: see [Engine.Learn].
+func (e *Engine) Await(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
+	if err := e.store.await(ctx, height); err != nil {
+		return nil, err
+	}
+	return e.Certificate(height)
+}
+
+// Certificate is [Engine.Await] without the wait.
+func (e *Engine) Certificate(height format.Height) (*certificate.Certificate, error) {
+	if c := e.store.get(height); c != nil {
+		return c, nil
+	}
+	return nil, ErrNotHeld
+}
+
+// Release lets the engine forget the certificates below a height. Until then it
+// keeps them, across restarts, but never more than the newest [maxKept].
+func (e *Engine) Release(height format.Height) { e.store.release(height) }
+
+// Learn tells the engine of a certificate that the caller has VERIFIED. A caller
+// that keeps certificates should pass on its newest at each start.
+func (e *Engine) Learn(c *certificate.Certificate) {
+	if e.voter != nil {
+		e.voter.witnessCertificate(c)
+	}
+	e.ahead.add(c, time.Now())
+}
+
+// Newest returns the highest height for which this node has seen a certificate.
+func (e *Engine) Newest() format.Height { return e.ahead.newest() }
+
+// Current returns the height that this node must reach before it may pass for current,
+// once it knows: when validators with more than two thirds of the power have vouched for
+// their tips, itself included only if its signer's record has survived. It does not block.
+//
+// A follower may have links to fewer. It also knows once a peer gives it a certificate whose
+// header is younger than its own start, which trusts its clock.
+func (e *Engine) Current() (height format.Height, known bool) {
+	if height, known := e.greeting.result(); known {
+		return height, true
+	}
+	power := e.greeting.power()
+	e.greeting.conclude(e.Newest(), func() bool {
+		if e.vouches() {
+			power += e.roster.power(e.voter.self)
+		}
+		return power >= e.roster.quorum
+	})
+	return e.greeting.result()
+}
+
+func (e *Engine) vouches() bool {
+	return e.voter != nil && vouches(e.voter.signer.Record(), e.store.height())
+}
+
+// Proposes reports whether a round is a validator's turn, and is under way or about
+// to be: the current round or the next, or one of the first two of the next height.
+// It does not block.
+func (e *Engine) Proposes(validator mesh.Peer, height format.Height, round int) bool {
+	now := e.inbox.view().Turn
+	if height == now.Height+1 {
+		now = wire.Turn{Height: height}
+	}
+	return height == now.Height && (round == now.Round || round == now.Round+1) &&
+		e.proposers.of(wire.Turn{Height: height, Round: round}) == int(validator)
+}
+
+// A Status is a glance at an engine.
+type Status struct {
+	Height format.Height // the one being decided
+	Round  int
+	// Waiting is how long ago this node last saw a new height, or else started.
+	Waiting time.Duration
+	// Voters is what this node has seen of each validator at Height. A follower sees nothing.
+	Voters []Voter
+	// Voting says whether this node would sign at Height. If not, Reason says why,
+	// in words for its operator.
+	Voting     bool
+	Reason     string
+	LastSigned format.Height
+	// Equivocations has the first offence of each validator that has been caught,
+	// also before the last restart.
+	Equivocations []Equivocation
+	// Bench is who loses its turns to propose at Height.
+	Bench []Benching
+}
+
+// Status returns the engine's status.
+func (e *Engine) Status() Status {
+	status := Status{
+		Height:        e.store.height() + 1,
+		Waiting:       time.Since(*e.opened.Load()),
+		Reason:        "a follower has no voting power",
+		Equivocations: e.evidence.list(),
+		Bench:         e.proposers.benchings(),
+	}
+	if now := e.inbox.view(); now.Height == status.Height {
+		status.Round = now.Round
+	}
+	if e.voter != nil {
+		status.Voters = e.inbox.voters(status.Height)
+		status.LastSigned = e.voter.signer.Record().Last().Height
+		status.Reason = e.voter.objection(status.Height)
+		status.Voting = status.Reason == ""
+	}
+	return status
+}

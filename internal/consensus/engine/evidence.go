@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// An Equivocation proves that a validator signed two blocks for one position.
+type Equivocation struct {
+	Validator int           `json:"validator"` // its index in the genesis
+	Height    format.Height `json:"height"`
+	Round     int           `json:"round"`
+	Step      string        `json:"step"` // proposal, prevote or precommit
+	Proof     [2]Signed     `json:"proof"`
+}
+
+// Signed is a message and its ed25519 signature.
+type Signed struct {
+	Message   []byte `json:"message"`
+	Signature []byte `json:"signature"`
+}
+
+// evidence keeps the first equivocation of each validator, in a file of its own.
+// One is proof enough, and an offender must not be able to fill the disk. Nothing
+// in the protocol punishes it, so evidence is for operators and stays out of blocks.
+type evidence struct {
+	fs      vfs.FS
+	dir     string
+	roster  *roster
+	blame   *blame.Record
+	log     *slog.Logger
+	metrics *metrics
+
+	mu     sync.Mutex
+	caught []Equivocation
+}
+
+func openEvidence(fs vfs.FS, dir string, roster *roster, record *blame.Record, log *slog.Logger, metrics *metrics) (*evidence, error) {
+	e := &evidence{fs: fs, dir: dir, roster: roster, blame: record, log: log, metrics: metrics}
+	if err := durable.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	for validator := range roster.size() {
+		var saved Equivocation
+		data, err := durable.ReadFile(fs, e.path(validator))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+		if err == nil && json.Unmarshal(data, &saved) == nil {
+			e.caught = append(e.caught, saved)
+		}
+	}
+	return e, nil
+}
+
+func (e *evidence) path(validator int) string {
+	return e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d.json", validator))
+}
+
+// report takes two statements for one position, both with good signatures.
+func (e *evidence) report(validator int, first, second signer.Statement) {
+	e.metrics.equivocations.Inc()
+	e.blame.Charge(validator, blame.Equivocation)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator }) {
+		return
+	}
+	offence := Equivocation{Validator: validator, Height: first.Height, Round: first.Round, Step: first.Step.String()}
+	for i, s := range []signer.Statement{first, second} {
+		offence.Proof[i] = Signed{Message: e.roster.signBytes(s), Signature: s.Signature[:]}
+	}
+	e.caught = append(e.caught, offence)
+	e.log.Error("a validator has signed two different blocks: its key is stolen, or runs twice",
+		"validator", e.roster.genesis.Validators[validator].Name, "position", first.Position, "proof", e.path(validator))
+
+	data, err := json.MarshalIndent(offence, "", "  ")
+	if err == nil {
+		err = durable.ReplaceFile(e.fs, e.path(validator), data)
+	}
+	if err != nil {
+		e.log.Error("cannot save the proof of an equivocation", "error", err)
+	}
+}
+
+func (e *evidence) list() []Equivocation {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.caught)
+}

@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// blindHeights is how far above the newest certificate that a vouching quorum of others
+// has shown a key may have voted. To vote at h+2 it saw a quorum precommit h+1. The two
+// quorums share an honest validator, which therefore held the certificate of h, and
+// has not forgotten it.
+const blindHeights = 2
+
+// vouches reports whether a validator's tip can be taken as a bound on what it has decided.
+// One that has lost its record could pass for a laggard, and so could one that has lost
+// the certificates under its signatures.
+func vouches(record *signer.Record, tip format.Height) bool {
+	return !record.Lost && tip >= record.Abstain && tip+1 >= record.Last().Height
+}
+
+// A greeting is what the other validators have answered since this node started. Until
+// a quorum vouches, the node cannot know whether its disk is old or the chain is short.
+type greeting struct {
+	roster *roster
+
+	mu      sync.Mutex
+	vouched []bool            // by validator
+	shown   []signer.Position // by validator: see hear
+	known   bool
+	height  format.Height // the newest when it became known
+}
+
+func newGreeting(roster *roster) *greeting {
+	return &greeting{roster: roster, vouched: make([]bool, roster.size()), shown: make([]signer.Position, roster.size())}
+}
+
+// hear records an answer, once all that was in it has been passed on. It has shown what
+// the validator holds of a height, at a time when that had voted up to the given position.
+func (g *greeting) hear(validator int, shown signer.Position, vouches bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.vouched[validator] = g.vouched[validator] || vouches
+	g.shown[validator] = shown
+}
+
+func (g *greeting) hasVouched(validator int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.vouched[validator]
+}
+
+// answeredSince reports whether a validator has shown what it holds of a position's height,
+// after it had voted up to that position.
+func (g *greeting) answeredSince(validator int, p signer.Position) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.shown[validator].Height == p.Height && !p.After(g.shown[validator])
+}
+
+// power returns that of the others who have vouched.
+func (g *greeting) power() int64 { return g.roster.weigh(g.hasVouched) }
+
+// result returns the height that the node must reach, if it knows.
+func (g *greeting) result() (height format.Height, known bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.height, g.known
+}
+
+// conclude fixes the result if enough has been heard, unless that has been done. It asks
+// under the lock, so that an answer from before a reopen cannot count after it.
+func (g *greeting) conclude(height format.Height, enough func() bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.known && enough() {
+		g.known = true
+		g.height = height
+	}
+}
+
+// reopen withdraws the result, which may have rested on this validator's own word.
+func (g *greeting) reopen() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.known = false
+}
+
+// maxRoundLead is how far beyond a third of the power a validator's round is believed in a
+// recovery. It bounds how far a liar can send the chain, whose waits grow with the round.
+const maxRoundLead = 64
+
+// barredRounds returns how many rounds of the open height, and of the next, a key may have
+// signed in, given the furthest votes of all validators who are not gone. If one of them
+// claims a round far beyond the rest, it returns that validator instead, and otherwise -1.
+//
+// The first honest validator to enter a round saw a quorum finish the one before. If the
+// faulty and the forgetful together hold under two thirds of the power, one of that quorum
+// has shown as much. For the same reason nobody has left round 0 of the next height.
+func (r *roster) barredRounds(voters []Voter, gone []int) (rounds [2]int, liar int) {
+	furthest := 0
+	limit := r.roundReached(voters) + maxRoundLead
+	for validator, voter := range voters {
+		if slices.Contains(gone, validator) {
+			continue
+		}
+		round := voter.round()
+		if round > limit {
+			return rounds, validator
+		}
+		furthest = max(furthest, round)
+	}
+	return [2]int{furthest + 2, 1}, -1
+}

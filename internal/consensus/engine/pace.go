@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"time"
+
+	"tidewater.example/megablock/internal/consensus/budget"
+)
+
+// An awaited is what the state machine is waiting for.
+type awaited int
+
+const (
+	awaitSlot awaited = iota // the time to open round 0
+	awaitProposal
+	awaitPrevotes   // more than two thirds have come, and disagree
+	awaitPrecommits // likewise; the end of this wait opens the next round
+)
+
+// A pause is all that decides when the state machine stops waiting.
+type pause struct {
+	what   awaited
+	budget budget.Round
+	since  time.Time
+	// slot is the earliest time at which this height should be proposed.
+	slot time.Time
+	// proposed is when this node began on the round's proposal, or zero.
+	proposed time.Time
+	// pointless says that the proposal or the votes will not come, or cannot matter.
+	pointless bool
+	// collecting says that this node proposes next, and may yet learn of a lock in this round.
+	// The wait is then not skipped: one who is locked would vote against it.
+	collecting bool
+	// paced says that the round which this pause opens has a proposer who is present,
+	// and has not proposed yet.
+	paced bool
+}
+
+// deadline returns when the pause ends, as things stand.
+//
+// Only a round that can succeed waits for the slot. Those of absent proposers are
+// played out at once, in time that would have been idle.
+func (w pause) deadline() time.Time {
+	end := w.since
+	switch {
+	case w.pointless && !w.collecting:
+		end = end.Add(w.budget.Rest)
+	case w.what == awaitProposal:
+		end = later(end, w.slot).Add(w.budget.Proposal)
+	case w.what == awaitPrevotes:
+		// Without a proposal, the most to hope for is a polka that is on its way.
+		end = later(end.Add(2*w.budget.Trip), w.proposed.Add(w.budget.Prevotes))
+	case w.what == awaitPrecommits:
+		end = end.Add(w.budget.Precommits)
+	}
+	if w.paced {
+		return later(end, w.slot)
+	}
+	return end
+}
+
+// nextSlot returns the slot that follows one whose proposal arrived at a given time.
+//
+// Counting from the arrival would add the time to build and send a proposal to every
+// interval, so it counts from the slot, as long as the arrival is consistent with it.
+// A proposal that came before the slot shows that this node runs late. One that came
+// long after shows a stall, and the time lost is not made up. No clocks are compared.
+func nextSlot(slot, arrival time.Time, interval time.Duration) time.Time {
+	if slot.IsZero() || slot.After(arrival) {
+		slot = arrival
+	}
+	return later(slot, arrival.Add(-interval*3/4)).Add(interval)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,243 @@
+// Package privval reaches a consensus key that lives in a remote signer, such as
+// tmkms or Horcrux, over CometBFT's protocol.
+//
+// The signer dials the node. It is asked only for what package signer has already
+// allowed, so its own check against double signing is a second line of defence.
+package privval
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/protoio"
+	p2p "github.com/cometbft/cometbft/p2p/conn"
+	pb "github.com/cometbft/cometbft/proto/tendermint/privval"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+const (
+	// callTimeout bounds the handshake and each request. A vote that takes longer is
+	// of little use.
+	callTimeout = 2 * time.Second
+	// pingEvery is well within the seconds of silence after which signers hang up.
+	pingEvery = time.Second
+	// maxCallers bounds the connections that are being greeted or are in use.
+	maxCallers = 16
+	// maxReplyBytes is CometBFT's own limit.
+	maxReplyBytes = 10 << 10
+	// refusalPause paces the retries of a statement that the signer refuses.
+	refusalPause = 250 * time.Millisecond
+	// acceptPause follows a failure to accept, as for lack of file descriptors.
+	acceptPause = 100 * time.Millisecond
+)
+
+var (
+	errNotConnected = errors.New("the remote signer is not connected")
+	errRefused      = errors.New("the remote signer refuses")
+)
+
+// A Config says which signer to await.
+type Config struct {
+	Genesis      *genesis.Genesis
+	ConsensusKey format.Address
+	// Identity is this side's key in the handshake that a TCP connection starts
+	// with. Peer, unless it is zero, is the only one accepted from the other side.
+	Identity ed25519.PrivateKey
+	Peer     format.Address
+	Logger   *slog.Logger
+}
+
+// A Key is a consensus key in a remote signer. It is safe for concurrent use.
+type Key struct {
+	config  Config
+	chainID string
+	current atomic.Pointer[link] // nil while no signer is connected
+}
+
+var _ signer.Remote = (*Key)(nil)
+
+// New returns a key that cannot sign until a signer has connected to [Key.Run].
+func New(config Config) *Key {
+	return &Key{config: config, chainID: comet.NewNetwork(config.Genesis).ChainID}
+}
+
+// Run serves one signer at a time until ctx ends, and closes the listener.
+func (k *Key) Run(ctx context.Context, listener net.Listener) error {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	k.config.Logger.Info("awaiting the remote signer", "address", listener.Addr().String(), "chain_id", k.chainID)
+	var callers errgroup.Group
+	callers.SetLimit(maxCallers)
+	for ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err != nil {
+			wait.Sleep(ctx, acceptPause)
+			continue
+		}
+		callers.Go(func() error {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			if err := k.serve(ctx, conn); ctx.Err() == nil {
+				k.config.Logger.Warn("a remote signer's connection has ended", "error", err)
+			}
+			return nil
+		})
+	}
+	return callers.Wait()
+}
+
+// serve makes a connection the current one for as long as it answers pings. A
+// newcomer never displaces a signer that works.
+func (k *Key) serve(ctx context.Context, conn net.Conn) error {
+	l, err := k.greet(conn)
+	if err != nil {
+		return err
+	}
+	if !k.current.CompareAndSwap(nil, l) {
+		return errors.New("another signer is connected")
+	}
+	defer k.current.CompareAndSwap(l, nil)
+	k.config.Logger.Info("the remote signer is connected")
+	for err == nil {
+		wait.Sleep(ctx, pingEvery)
+		_, err = l.call(&pb.Message{Sum: &pb.Message_PingRequest{PingRequest: &pb.PingRequest{}}})
+	}
+	return err
+}
+
+func (k *Key) greet(conn net.Conn) (*link, error) {
+	if conn.LocalAddr().Network() == "tcp" {
+		if err := conn.SetDeadline(time.Now().Add(callTimeout)); err != nil {
+			return nil, err
+		}
+		secret, err := p2p.MakeSecretConnection(conn, cmted25519.PrivKey(k.config.Identity))
+		if err != nil {
+			return nil, fmt.Errorf("handshake: %w", err)
+		}
+		if peer := secret.RemotePubKey(); k.config.Peer != (format.Address{}) && !peer.Equals(cmted25519.PubKey(k.config.Peer[:])) {
+			return nil, fmt.Errorf("the caller's key is %x, not %s", peer.Bytes(), k.config.Peer)
+		}
+		conn = secret
+	}
+	l := &link{conn: conn}
+	reply, err := l.call(&pb.Message{Sum: &pb.Message_PubKeyRequest{PubKeyRequest: &pb.PubKeyRequest{ChainId: k.chainID}}})
+	if err != nil {
+		return nil, err
+	}
+	offer := reply.GetPubKeyResponse()
+	if key := offer.GetPubKey(); !ed25519.PublicKey(key.GetEd25519()).Equal(k.Public()) {
+		return nil, errors.Join(fmt.Errorf("it does not hold the key %s for the chain ID %s", k.config.ConsensusKey, k.chainID), refusal(offer.GetError()))
+	}
+	return l, nil
+}
+
+func refusal(e *pb.RemoteSignerError) error {
+	if e == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %q", errRefused, e.Description)
+}
+
+// Public returns the ed25519 public key.
+func (k *Key) Public() crypto.PublicKey { return ed25519.PublicKey(k.config.ConsensusKey[:]) }
+
+// Sign fails: a remote signer signs only statements that it can read.
+func (k *Key) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Connected implements [signer.Remote].
+func (k *Key) Connected() bool {
+	l := k.current.Load()
+	return l != nil && !l.resting.Load()
+}
+
+// SignStatement implements [signer.Remote].
+func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
+	l := k.current.Load()
+	if l == nil {
+		return s, errNotConnected
+	}
+	reply, err := l.call(k.request(s))
+	if err == nil {
+		s, err = k.signed(s, reply)
+	}
+	if errors.Is(err, errRefused) {
+		// Hanging up would be simpler, but CometBFT's own signer never dials again.
+		l.resting.Store(true)
+		time.AfterFunc(refusalPause, func() { l.resting.Store(false) })
+	} else if err != nil {
+		k.current.CompareAndSwap(l, nil)
+		l.conn.Close()
+	}
+	return s, err
+}
+
+func (k *Key) request(s signer.Statement) *pb.Message {
+	if s.Step == signer.Propose {
+		proposal := wire.ToProposal(s).ToProto()
+		proposal.Signature = nil
+		return &pb.Message{Sum: &pb.Message_SignProposalRequest{SignProposalRequest: &pb.SignProposalRequest{Proposal: proposal, ChainId: k.chainID}}}
+	}
+	vote := wire.ToVote(s).ToProto()
+	vote.Signature, vote.ValidatorAddress = nil, cmted25519.PubKey(k.config.ConsensusKey[:]).Address()
+	return &pb.Message{Sum: &pb.Message_SignVoteRequest{SignVoteRequest: &pb.SignVoteRequest{Vote: vote, ChainId: k.chainID}}}
+}
+
+// signed returns s with the time and signature of a reply, and believes nothing
+// else in it.
+func (k *Key) signed(s signer.Statement, reply *pb.Message) (signer.Statement, error) {
+	proposed, voted := reply.GetSignedProposalResponse(), reply.GetSignedVoteResponse()
+	if err := errors.Join(refusal(proposed.GetError()), refusal(voted.GetError())); err != nil {
+		return s, err
+	}
+	when, signature := voted.GetVote().Timestamp, voted.GetVote().Signature
+	if s.Step == signer.Propose {
+		when, signature = proposed.GetProposal().Timestamp, proposed.GetProposal().Signature
+	}
+	s.Time = when.UnixNano()
+	if !ed25519.Verify(k.config.ConsensusKey[:], wire.SignBytes(k.chainID, s), signature) {
+		return s, fmt.Errorf("the remote signer has not signed the %v", s.Position)
+	}
+	copy(s.Signature[:], signature)
+	return s, nil
+}
+
+// A link carries one request at a time.
+type link struct {
+	mu      sync.Mutex
+	conn    net.Conn
+	resting atomic.Bool // after a refusal
+}
+
+// call closes the connection if it fails, since a late reply would be taken for the next.
+func (l *link) call(request *pb.Message) (reply *pb.Message, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err = l.conn.SetDeadline(time.Now().Add(callTimeout)); err == nil {
+		_, err = protoio.NewDelimitedWriter(l.conn).WriteMsg(request)
+	}
+	if reply = new(pb.Message); err == nil {
+		_, err = protoio.NewDelimitedReader(l.conn, maxReplyBytes).ReadMsg(reply)
+	}
+	if err != nil {
+		l.conn.Close()
+	}
+	return reply, err
+}

@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// A Voter is what a node has seen of one validator at one height. A statement at
+// height zero means that it has seen none.
+type Voter struct {
+	Prevote   signer.Statement // of the latest round
+	Precommit signer.Statement // of the latest round
+	Lock      signer.Statement // the latest precommit for a block
+}
+
+// note takes a vote. Of two for one position the first is kept.
+func (v *Voter) note(vote signer.Statement) {
+	keepLater := func(kept *signer.Statement) {
+		if vote.After(kept.Position) {
+			*kept = vote
+		}
+	}
+	if vote.Step == signer.Prevote {
+		keepLater(&v.Prevote)
+		return
+	}
+	keepLater(&v.Precommit)
+	if !vote.Block.IsNil() {
+		keepLater(&v.Lock)
+	}
+}
+
+func (v *Voter) latest(step signer.Step) *signer.Statement {
+	if step == signer.Prevote {
+		return &v.Prevote
+	}
+	return &v.Precommit
+}
+
+func (v *Voter) furthest() *signer.Statement {
+	if v.Prevote.After(v.Precommit.Position) {
+		return &v.Prevote
+	}
+	return &v.Precommit
+}
+
+// passed reports whether the validator has voted in a step of a round, or beyond it.
+func (v *Voter) passed(round int, step signer.Step) bool {
+	last := v.furthest()
+	return last.Height != 0 && (last.Round > round || last.Round == round && last.Step >= step)
+}
+
+// round returns the latest round that the validator has been led to. A recovered key's
+// opening does not count: if it could draw others there, the first to enter a round might
+// not have seen a quorum finish the one before, which every recovery relies on.
+func (v *Voter) round() int {
+	if v.Precommit.IsOpening() {
+		return v.Prevote.Round
+	}
+	return v.furthest().Round
+}
+
+// lockedAfter reports whether the validator must hold a later valid block than one, which may be nil.
+func (v *Voter) lockedAfter(valid *validBlock) bool {
+	return v.Lock.Height != 0 && v.Lock.Round > valid.round()
+}
+
+// progress is how far the validators have come, seen from one round.
+//
+// Tendermint moves from step to step on quorums of votes for that very step, and assumes
+// that such votes are never lost. Here a restart forgets all but a validator's last ones.
+// So a later vote stands in for an earlier one, and the last vote of each honest validator,
+// which its signer keeps, is enough to bring them all into one round. Safety does not
+// depend on any of this: a validator may time out whenever it likes.
+type progress struct {
+	// round is the latest that an honest validator has surely reached, or else the given one.
+	round int
+	// A quorum has voted in that step of the given round, or beyond it.
+	prevoted, precommitted bool
+	// abandoned says that too many have precommitted nil, or left, for the round to decide.
+	// Precommitting at once then keeps the faulty from locking a straggler on a block after
+	// the next proposer has chosen another, which they could do in every round.
+	abandoned bool
+}
+
+func (r *roster) progress(voters []Voter, round int) progress {
+	passed := func(round int, step signer.Step) int64 {
+		return r.weigh(func(validator int) bool { return voters[validator].passed(round, step) })
+	}
+	gaveUp := r.weigh(func(validator int) bool {
+		v := &voters[validator]
+		return v.passed(round+1, signer.Prevote) || v.passed(round, signer.Precommit) && v.Precommit.Block.IsNil()
+	})
+	seen := progress{
+		round:        round,
+		prevoted:     passed(round, signer.Prevote) >= r.quorum,
+		precommitted: passed(round, signer.Precommit) >= r.quorum,
+		abandoned:    gaveUp >= r.blocking,
+	}
+	if passed(round+1, signer.Prevote) >= r.blocking {
+		seen.round = max(round, r.roundReached(voters))
+	}
+	return seen
+}
+
+// roundReached returns the latest round that a blocking share of the power has been led to.
+func (r *roster) roundReached(voters []Voter) int {
+	round := func(validator int) int { return voters[validator].round() }
+	order := make([]int, len(voters))
+	for validator := range order {
+		order[validator] = validator
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(round(b), round(a)) })
+	var power int64
+	for _, validator := range order {
+		power += r.power(validator)
+		if power >= r.blocking {
+			return round(validator)
+		}
+	}
+	panic("engine: all of the power is less than a third of it")
+}
+
+// awaited returns the wait that a timeout may end, for a state machine that has taken a
+// step of the round. There is none while it has voted and too few others have.
+func (p progress) awaited(step cstypes.RoundStepType) (what awaited, waiting bool) {
+	switch {
+	case p.precommitted:
+		return awaitPrecommits, true
+	case step == cstypes.RoundStepNewHeight:
+		return awaitSlot, true
+	case step == cstypes.RoundStepPropose:
+		return awaitProposal, true
+	}
+	return awaitPrevotes, step == cstypes.RoundStepPrevote && p.prevoted
+}

@@ -1,0 +1,309 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+const (
+	repairTick = 50 * time.Millisecond
+	// A node whose height is overdue asks a peer every stallRepeat.
+	stallRepeat = 100 * time.Millisecond
+	askTimeout  = 3 * time.Second
+	// followerAsks is how many validators a follower waits on at once, so that one
+	// that is slow does not delay it.
+	followerAsks = 2
+	// proposerAsks is how many peers the next height's proposer asks at once when this height is
+	// overdue. It may have been left out so that it misses its turn, and has no time for a second try.
+	proposerAsks = 3
+)
+
+// repair gives Tendermint the gossip that its proof of termination assumes: whatever one
+// honest validator has acted on reaches them all. That is a certificate, a valid block, the
+// proposal and votes of the current round, or the furthest vote of each validator.
+//
+// Nothing is ever sent twice unasked, so in good times it costs nothing. A node whose height
+// is overdue tells one peer after another what it has, and is given the rest. News spreads
+// in a number of steps that grows with the logarithm of their count, and at worst in one
+// pass over them.
+type repair struct {
+	*Engine
+	urgent wait.Bell // this node proposes next, and must know of every lock
+	asking sync.WaitGroup
+	order  []int // the other validators, with the one asked longest ago first; it belongs to run
+
+	mu       sync.Mutex
+	busy     map[int]question // by validator
+	notUntil []time.Time      // by validator; never more than [blame.Pause] ahead
+}
+
+// A question is an ask that is yet to be answered.
+type question struct {
+	began    time.Time
+	greeting bool
+}
+
+func newRepair(e *Engine) *repair {
+	e.network.Serve(wire.AskTopic, newResponder(e).answer)
+	return &repair{
+		Engine:   e,
+		order:    slices.DeleteFunc(rand.Perm(e.roster.size()), func(validator int) bool { return mesh.Peer(validator) == e.network.Self() }),
+		urgent:   wait.NewBell(),
+		busy:     map[int]question{},
+		notUntil: make([]time.Time, e.roster.size()),
+	}
+}
+
+func (r *repair) run(ctx context.Context) {
+	defer r.asking.Wait()
+	tick := time.NewTicker(repairTick)
+	defer tick.Stop()
+	anyone := func(int) bool { return true }
+	for stallAsked := time.Now(); ; {
+		select {
+		case <-tick.C:
+		case <-r.urgent:
+			r.askLocked(ctx)
+			continue
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		r.greet(ctx)
+		if r.voter == nil {
+			if r.awaited(now) < followerAsks {
+				r.askNext(ctx, anyone)
+			}
+			continue
+		}
+		next := r.store.height() + 1
+		r.askNext(ctx, func(validator int) bool { return r.inbox.claimsAbove(validator, next) })
+		if now.Sub(stallAsked) >= stallRepeat && (r.inbox.overdue(now) || r.Newest() > next) {
+			stallAsked = now
+			for range r.asksAtOnce(next) {
+				r.askNext(ctx, anyone)
+			}
+			r.inbox.offerValid()
+		}
+	}
+}
+
+// asksAtOnce returns how many peers a validator asks about a height that is overdue.
+func (r *repair) asksAtOnce(height format.Height) int {
+	if r.proposers.of(wire.Turn{Height: height + 1}) == r.voter.self {
+		return proposerAsks
+	}
+	return 1
+}
+
+// greet greets every validator whose answer is still wanted.
+func (r *repair) greet(ctx context.Context) {
+	// A validator goes on: those who answer late may know of a vote that the quorum did not.
+	if _, known := r.Current(); known && r.voter == nil {
+		return
+	}
+	recovering := r.voter != nil && r.voter.signer.Record().Recovering
+	for validator := range r.roster.size() {
+		if !r.greeting.hasVouched(validator) || recovering {
+			r.ask(ctx, validator, true)
+		}
+	}
+}
+
+// askLocked asks every validator whose precommit shows that it has a later valid block.
+func (r *repair) askLocked(ctx context.Context) {
+	height := r.store.height() + 1
+	valid := r.inbox.valid(height)
+	for validator, voter := range r.inbox.voters(height) {
+		if voter.lockedAfter(valid) {
+			r.ask(ctx, validator, false)
+		}
+	}
+}
+
+// awaited returns how many asks a follower still expects the next certificate from. An honest
+// validator answers as soon as it has one, which is within a block interval or so.
+func (r *repair) awaited(now time.Time) (asks int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, q := range r.busy {
+		if !q.greeting && now.Sub(q.began) < 2*r.roster.genesis.BlockInterval.Duration {
+			asks++
+		}
+	}
+	return asks
+}
+
+// askNext asks the validator that was asked longest ago among those that suit, if there is one.
+func (r *repair) askNext(ctx context.Context, suits func(validator int) bool) {
+	for i, validator := range r.order {
+		if suits(validator) && r.ask(ctx, validator, false) {
+			r.order = append(slices.Delete(r.order, i, i+1), validator)
+			return
+		}
+	}
+}
+
+// ask starts to ask a validator, unless it is unreachable, being asked, or was asked too lately.
+func (r *repair) ask(ctx context.Context, validator int, greeting bool) bool {
+	if peer := mesh.Peer(validator); peer == r.network.Self() || !r.network.Up(peer) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, busy := r.busy[validator]; busy || time.Now().Before(r.notUntil[validator]) {
+		return false
+	}
+	r.busy[validator] = question{time.Now(), greeting}
+	r.asking.Go(func() {
+		var pause time.Duration
+		if !r.call(ctx, validator, greeting) {
+			pause = stallRepeat
+		}
+		if r.blame.Cost(validator).Has(blame.AskedSeldom) {
+			pause = blame.Pause
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.busy, validator)
+		r.notUntil[validator] = time.Now().Add(pause)
+	})
+	return true
+}
+
+// call asks a validator, and reports whether it answered, truly or not.
+func (r *repair) call(ctx context.Context, validator int, greeting bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	r.metrics.asks.Inc()
+	ask := r.standing()
+	ask.Greeting = greeting
+	ahead := r.inbox.claimsAbove(validator, ask.Height)
+	seen := r.inbox.voters(ask.Height)[validator]
+	// An answer about a height that the inbox has yet to reach could be dropped.
+	shown := seen.furthest().Position
+	shown.Height = 0
+	if r.inbox.view().Height == ask.Height {
+		shown.Height = ask.Height
+	}
+
+	reply, err := r.network.Call(ctx, mesh.Peer(validator), wire.AskTopic, ask.Append(nil))
+	if err != nil {
+		return false
+	}
+	answer, err := wire.ParseAnswer(reply)
+	if err == nil {
+		err = r.accept(answer)
+	}
+	switch {
+	case err != nil:
+		r.blame.Charge(validator, blame.Forgery, "error", err)
+	case greeting:
+		r.greeting.hear(validator, shown, answer.Vouches)
+	case (ahead || seen.lockedAfter(r.inbox.valid(ask.Height))) && r.Newest() < ask.Height:
+		r.blame.Charge(validator, blame.UnprovenClaim, "height", ask.Height)
+	}
+	return true
+}
+
+// accept passes on what an answer holds, and fails if any of that is forged.
+func (r *repair) accept(answer wire.Answer) error {
+	for _, encoded := range answer.Certificates {
+		if err := r.acceptCertificate(encoded); err != nil {
+			return err
+		}
+	}
+	if r.voter == nil {
+		return nil
+	}
+	if s := answer.Witnessed; s != nil {
+		if !r.roster.signed(r.voter.self, *s) {
+			return errors.New("it shows a statement that this key did not sign")
+		}
+		r.voter.witness(s.Position)
+	}
+	if err := r.acceptValid(answer.Valid); err != nil {
+		return err
+	}
+	if err := r.acceptVotes(answer.Votes); err != nil {
+		return err
+	}
+	if answer.Proposal != nil {
+		return r.inbox.addProposal(answer.Proposal)
+	}
+	return nil
+}
+
+func (r *repair) acceptCertificate(encoded []byte) error {
+	if !r.roster.Fits(encoded) {
+		return errors.New("it shows a certificate that is malformed, or too large")
+	}
+	c, err := certificate.Parse(encoded)
+	if err != nil || !r.ahead.wants(c.Height) {
+		return err
+	}
+	if c, err = r.verifier.Verify(encoded); err != nil {
+		return err
+	}
+	r.Learn(c)
+	// A quorum has signed since this follower started, if its clock is right.
+	if r.voter == nil && c.Time > r.started.UnixMilli() {
+		r.greeting.conclude(c.Height, func() bool { return true })
+	}
+	return nil
+}
+
+func (r *repair) acceptValid(v *wire.Valid) error {
+	if v == nil || v.Turn().Height <= r.store.height() || v.Turn().Round <= r.inbox.valid(v.Turn().Height).round() {
+		return nil
+	}
+	valid, err := r.roster.checkValid(v)
+	if err != nil {
+		return err
+	}
+	r.witnessAmong(valid.Polka)
+	r.inbox.addValid(valid)
+	return nil
+}
+
+// acceptVotes checks the votes that this node lacks. The state machine checks signatures
+// too, but it cannot say whose fault they are, and consensus waits while it does.
+func (r *repair) acceptVotes(votes []wire.Vote) error {
+	now := r.inbox.view()
+	var news []wire.Vote
+	for _, vote := range votes {
+		if vote.Validator >= r.roster.size() {
+			return errors.New("it shows a vote by nobody")
+		}
+		if vote.Height < now.Height || now.holds(r.roster.Seat[vote.Validator], vote.Statement) {
+			continue
+		}
+		if !r.roster.signed(vote.Validator, vote.Statement) {
+			return errors.New("it shows a forged vote")
+		}
+		news = append(news, vote)
+	}
+	r.witnessAmong(news)
+	r.inbox.addRelayed(news)
+	return nil
+}
+
+// witnessAmong looks for this validator's own among checked votes.
+func (r *repair) witnessAmong(votes []wire.Vote) {
+	for _, vote := range votes {
+		if vote.Validator == r.voter.self {
+			r.voter.witness(vote.Position)
+		}
+	}
+}

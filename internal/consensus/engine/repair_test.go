@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+func TestAnOffenderIsAskedSeldomButNotNever(t *testing.T) {
+	const offender, pauses = 3, 4
+	for name, offend := range map[string]func(s *stage){
+		"forgery": func(s *stage) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.liar = offender
+		},
+		"unproven claim": func(s *stage) {
+			vote := signer.Statement{Position: signer.Position{Height: 9, Step: signer.Prevote}}
+			s.deliver(offender, wire.VoteTopic, s.sign(offender, vote).Append(nil))
+		},
+		"forgery to another part of the node": func(s *stage) { s.blame.Charge(offender, blame.Forgery) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 4, func(t *testing.T, s *stage) {
+				offend(s)
+				s.takeAsked()
+				s.pass(pauses * blame.Pause)
+				asks := map[mesh.Peer]int{}
+				for _, peer := range s.takeAsked() {
+					asks[peer]++
+				}
+				if asks[offender] < 2 || asks[offender] > pauses || asks[1] < 2*pauses {
+					t.Errorf("asks by validator: %v", asks)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEquivocatorIsBlamed(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.vote(0, signer.Prevote, s.propose(0).Block, 3)
+		s.vote(0, signer.Prevote, none, 3)
+		s.pass(100 * time.Millisecond)
+		if list := s.blame.List(); len(list) != 1 || list[0].Validator != 3 || list[0].Offence != blame.Equivocation {
+			t.Errorf("blamed: %+v", list)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// This file is the voter's part in noticing that the signer's record is lost, and in
+// finding the positions at which its key can safely sign again.
+
+// witness takes a position at which the key has provably signed.
+func (v *voter) witness(position signer.Position) {
+	before := v.signer.Record()
+	// After an error the signer refuses everything, and the next attempt reports that.
+	if lost, _ := v.signer.Witness(position); !lost || before.Lost {
+		return
+	}
+	v.engine.greeting.reopen()
+	v.engine.log.Warn("the signer's record is out of date, or its key runs twice", "recorded", before.Last(), "witnessed", position)
+	v.wake.Ring()
+}
+
+func (v *voter) witnessCertificate(c *certificate.Certificate) {
+	if slices.Contains(c.Signers, v.self) {
+		v.witness(signer.Position{Height: c.Height, Round: c.Round, Step: signer.Precommit})
+	}
+}
+
+// restore makes a lost record usable again, if enough has been heard.
+//
+// As a rule the key abstains from every height at which it may have signed, and the others
+// carry the chain past those. They cannot if a third of the power abstains, which is what
+// the operator's recovery is for.
+func (v *voter) restore() error {
+	e := v.engine
+	record := v.signer.Record()
+	if !record.Lost && record.Recovering {
+		return v.relock(record)
+	}
+	if !record.Lost {
+		return nil
+	}
+	if v.blindThrough == 0 && e.greeting.power() >= e.roster.quorum {
+		v.blindThrough = e.Newest() + blindHeights
+	}
+	if record.Recovering && (v.blindThrough == 0 || e.Newest() < v.blindThrough) {
+		return v.resume(record.Gone)
+	}
+	if v.blindThrough == 0 {
+		return nil
+	}
+	if err := v.signer.Abstain(v.blindThrough); err != nil {
+		return err
+	}
+	v.blindThrough = 0
+	e.log.Warn("the signer's record was lost, so this validator abstains for now", "through", v.signer.Record().Abstain)
+	return nil
+}
+
+// resume is the first half of a recovery. Once every validator has shown how far it has
+// come in the open height, it bars the rounds in which the key may have signed.
+func (v *voter) resume(gone []int) error {
+	e := v.engine
+	height := e.Newest() + 1
+	if !v.heardAll(signer.Position{Height: height}, gone) {
+		return nil
+	}
+	rounds, liar := e.roster.barredRounds(e.inbox.voters(height), gone)
+	// An answer with a certificate shows no votes, and may have come just now.
+	if e.Newest() >= height {
+		return nil
+	}
+	if liar >= 0 {
+		v.setObstacle(fmt.Sprintf("%s claims a round far beyond the others: if that lasts it is lying, and the recovery must be repeated without it", e.roster.genesis.Validators[liar].Name))
+		return nil
+	}
+	v.blindThrough = 0
+	err := v.signer.Resume(height, rounds)
+	if errors.Is(err, signer.ErrPast) {
+		v.setObstacle(fmt.Sprintf("it cannot be recovered at height %d, because the key has been far beyond: a node with the later certificates must join", height))
+		return nil
+	}
+	return err
+}
+
+// relock is the second half. A precommit that the key has forgotten may still complete a
+// decision, for as long as another validator can precommit in a barred round. So the key's
+// opening draws them all past those rounds, and then they are asked again. If a block
+// has been decided, or ever can be there, it is the latest valid block that they show.
+func (v *voter) relock(record *signer.Record) error {
+	e := v.engine
+	height := record.Abstain + 1
+	free := record.BarredRounds[0]
+	heard := v.heardAll(signer.Position{Height: height, Round: free - 1, Step: signer.Precommit}, record.Gone)
+	valid := e.inbox.valid(height)
+	// This comes last, since an answer with a certificate shows no valid block.
+	if e.Newest() >= height {
+		return v.signer.Forgo()
+	}
+	if !heard {
+		return nil
+	}
+	var lock signer.Statement
+	if valid != nil {
+		lock.Position = signer.Position{Height: height, Round: valid.round(), Step: signer.Precommit}
+		lock.Block = valid.Block()
+	}
+	if err := v.justification.cover(e.store.tip(), valid); err != nil {
+		return err
+	}
+	e.log.Warn("the signer's record has been recovered", "height", height, "round", free)
+	return v.signer.Relock(lock)
+}
+
+// open sends a recovered key's opening for the open height, if there is one to send. It
+// waits for no gate, since it claims nothing about any block.
+func (v *voter) open() (waiting bool, err error) {
+	e := v.engine
+	height := e.store.height() + 1
+	record := v.signer.Record()
+	opening, ok := record.Opening(height)
+	if !ok || record.Lost || e.inbox.voters(height)[v.self].passed(opening.Round, opening.Step) {
+		return false, nil
+	}
+	i := &intent{Statement: opening}
+	said, err := v.sign(i)
+	if err == nil {
+		v.send(i, said)
+	}
+	if errors.Is(err, signer.ErrDisk) {
+		return false, err
+	}
+	return err != nil && !errors.Is(err, signer.ErrPast), nil
+}
+
+// heardAll reports whether every validator that is not gone has answered since it voted up
+// to a position. If not, it tells the operator which have yet to.
+func (v *voter) heardAll(since signer.Position, gone []int) bool {
+	var missing []string
+	for validator, about := range v.engine.roster.genesis.Validators {
+		if validator != v.self && !slices.Contains(gone, validator) && !v.engine.greeting.answeredSince(validator, since) {
+			missing = append(missing, about.Name)
+		}
+	}
+	switch {
+	case len(missing) == 0:
+		v.setObstacle("")
+	case since.Step == signer.Precommit:
+		v.setObstacle(fmt.Sprintf("its recovery waits for %s to vote beyond round %d", strings.Join(missing, ", "), since.Round))
+	default:
+		v.setObstacle("its recovery waits to hear from " + strings.Join(missing, ", "))
+	}
+	return len(missing) == 0
+}
+
+func (v *voter) setObstacle(obstacle string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.obstacle = obstacle
+}
+
+// whyLost says what a lost record is waiting for, in words for the operator.
+func (v *voter) whyLost() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	const usually = "the key waits to hear from other validators with more than two thirds of the power whose records are whole; " +
+		"if there are none, see 'megablock recover-signer --help'"
+	return "the signer's record is missing, copied or out of date, and " + cmp.Or(v.obstacle, usually)
+}

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine/rotation"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// A roster is the validators, numbered as in the genesis. It never changes.
+type roster struct {
+	*comet.Network
+	genesis *genesis.Genesis
+	quorum  int64 // the least power above two thirds
+	// blocking is the least power without which there is no quorum. It is at least a
+	// third, so some of it is honest.
+	blocking int64
+	order    rotation.Order
+	// checking is Validators with keys that remember: see [key].
+	checking *types.ValidatorSet
+}
+
+func newRoster(g *genesis.Genesis) *roster {
+	r := &roster{Network: comet.NewNetwork(g), genesis: g, quorum: g.Quorum()}
+	r.checking = remembering(r.Validators)
+	var powers []int64
+	for _, v := range g.Validators {
+		powers = append(powers, v.Power)
+	}
+	r.order = rotation.New(powers)
+	r.blocking = g.TotalPower() - r.quorum + 1
+	return r
+}
+
+func (r *roster) size() int { return len(r.genesis.Validators) }
+
+func (r *roster) power(validator int) int64 { return r.genesis.Validators[validator].Power }
+
+func (r *roster) signBytes(s signer.Statement) []byte { return wire.SignBytes(r.ChainID, s) }
+
+// weigh returns the power of the validators that meet a condition.
+func (r *roster) weigh(condition func(validator int) bool) (power int64) {
+	for validator := range r.size() {
+		if condition(validator) {
+			power += r.power(validator)
+		}
+	}
+	return power
+}
+
+// signed reports whether a statement bears a validator's signature.
+func (r *roster) signed(validator int, s signer.Statement) bool {
+	return r.checking.Validators[r.Seat[validator]].PubKey.VerifySignature(r.signBytes(s), s.Signature[:])
+}
+
+// cometVote translates a validator's vote for CometBFT.
+func (r *roster) cometVote(validator int, s signer.Statement) *types.Vote {
+	vote := wire.ToVote(s)
+	vote.ValidatorIndex = r.Seat[validator]
+	vote.ValidatorAddress = r.Validators.Validators[vote.ValidatorIndex].Address
+	return vote
+}

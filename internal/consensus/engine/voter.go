@@ -1,0 +1,263 @@
+package engine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+const (
+	// maxIntents bounds the statements that wait to be signed. Older ones are dropped:
+	// the rounds moved on without them.
+	maxIntents = 8
+	// gatePoll is how often a waiting statement is tried again.
+	gatePoll = 20 * time.Millisecond
+)
+
+// An intent is a statement that the state machine wants to make.
+type intent struct {
+	signer.Statement
+	view    view        // at the time
+	content []byte      // a proposal's block
+	polka   wire.Polka  // a proposal's, if it has a valid round
+	valid   *validBlock // what justifies a precommit for a block
+}
+
+// The voter signs intents in order, when it is safe to, and sends them to everyone,
+// this node included.
+//
+// The state machine never asks twice for a vote that was refused. So the voter keeps
+// them until its gate opens, and to the algorithm a vote that is signed late is only a
+// slow message. After a start the gate stays shut until the [greeting] has ended, and
+// for as long as the signer's record is lost.
+type voter struct {
+	engine *Engine
+	self   int
+	signer *signer.Signer
+	chain  atomic.Pointer[Chain]
+	wake   wait.Bell
+
+	// These belong to the voter's goroutine.
+	justification *justification
+	blindThrough  format.Height // above it the key has surely not signed; zero until known
+
+	mu       sync.Mutex
+	intents  []*intent
+	obstacle string // what keeps a lost record from being restored
+}
+
+func openVoter(e *Engine, config Config) (*voter, error) {
+	self := int(e.network.Self())
+	validators := e.roster.genesis.Validators
+	if self >= len(validators) || !ed25519.PublicKey(validators[self].ConsensusKey[:]).Equal(config.Key.Public()) {
+		return nil, errors.New("the consensus key is not the one that the genesis gives this node")
+	}
+	s, err := signer.Open(config.FS, config.SignerDir, config.Key, e.roster.signBytes)
+	if err != nil {
+		return nil, err
+	}
+	j, err := openJustification(config.FS, config.FS.PathJoin(config.SignerDir, "justification"))
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return &voter{engine: e, self: self, signer: s, justification: j, wake: wait.NewBell()}, nil
+}
+
+func (v *voter) close() error { return errors.Join(v.signer.Close(), v.justification.register.Close()) }
+
+// recall gives a new inbox what this validator had committed itself to before the restart.
+func (v *voter) recall() error {
+	e := v.engine
+	if saved := v.justification.valid; saved != nil {
+		valid, err := e.roster.checkValid(saved)
+		if err != nil {
+			return fmt.Errorf("the signer's directory does not belong to this genesis: %w", err)
+		}
+		e.inbox.addValid(valid)
+	}
+	record := v.signer.Record()
+	for _, vote := range []signer.Statement{record.Lock, record.Signed[signer.Prevote], record.Signed[signer.Precommit]} {
+		if vote.Height > e.store.height() && vote.HasSignature() {
+			e.inbox.addVote(v.self, vote)
+		}
+	}
+	// The last votes may have been saved and never sent.
+	for _, last := range record.Signed[signer.Prevote:] {
+		if last.Height > e.store.height() {
+			v.intend(&intent{Statement: last})
+		}
+	}
+	return nil
+}
+
+// intend queues a statement, and does not block.
+func (v *voter) intend(i *intent) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.intents = append(v.intents[max(len(v.intents)+1-maxIntents, 0):], i)
+	v.wake.Ring()
+}
+
+// objection returns why this validator may not sign at a height now, or "".
+func (v *voter) objection(height format.Height) string {
+	found, greeted := v.engine.Current()
+	switch record, chain := v.signer.Record(), v.chain.Load(); {
+	case record.Lost || record.Recovering:
+		return v.whyLost()
+	case height <= record.Abstain:
+		return fmt.Sprintf("the signer's record was missing or out of date, so the key abstains through height %d", record.Abstain)
+	case !greeted:
+		return "waiting to hear from validators with more than two thirds of the power"
+	case !v.signer.Connected():
+		return "the remote signer is not connected, or has just refused"
+	case height < v.engine.Newest():
+		return "consensus is catching up"
+	case chain == nil || !(*chain).MayVote(found, v.engine.Newest()):
+		return "execution is catching up, or disagrees with the chain"
+	}
+	return ""
+}
+
+func (v *voter) run(ctx context.Context) error {
+	for {
+		waiting, err := v.work()
+		if err != nil {
+			return err
+		}
+		var retry <-chan time.Time
+		if waiting {
+			retry = time.After(gatePoll)
+		}
+		select {
+		case <-v.wake:
+		case <-retry:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// work does all that can be done now, and reports whether something is left waiting.
+func (v *voter) work() (waiting bool, err error) {
+	// The next signature will need this, so it is saved while the proposal is on its way.
+	if err := v.justification.cover(v.engine.store.tip(), nil); err != nil {
+		return false, err
+	}
+	if err := v.restore(); err != nil {
+		return false, err
+	}
+	if waiting, err := v.open(); err != nil || waiting {
+		return true, err
+	}
+	for i := v.first(); i != nil; i = v.first() {
+		if done, err := v.attempt(i); err != nil || !done {
+			return true, err
+		}
+		v.forget(i)
+	}
+	record := v.signer.Record()
+	return record.Lost || record.Recovering, nil
+}
+
+func (v *voter) first() *intent {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.intents) == 0 {
+		return nil
+	}
+	return v.intents[0]
+}
+
+func (v *voter) forget(i *intent) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.intents = slices.DeleteFunc(v.intents, func(other *intent) bool { return other == i })
+}
+
+// attempt reports whether it is done with an intent, signed or not. A proposal is
+// never kept for later, since the next proposer can do as well.
+func (v *voter) attempt(i *intent) (done bool, err error) {
+	if i.Height < v.engine.Newest() {
+		return true, nil
+	}
+	// What can never be signed must not hold up the first statement that can be.
+	done = v.signer.Record().Bars(i.Position)
+	sent := false
+	if !done && v.objection(i.Height) == "" {
+		said, err := v.sign(i)
+		switch {
+		case err == nil:
+			sent = v.send(i, said)
+		case errors.Is(err, signer.ErrDisk):
+			return false, err
+		case errors.Is(err, signer.ErrPast):
+			done = true
+		default:
+			v.engine.log.Warn("cannot sign", "position", i.Position, "error", err)
+		}
+	}
+	if i.Step == signer.Propose && !sent {
+		v.pass(turnOf(i.Statement))
+	}
+	return done || sent || i.Step == signer.Propose, nil
+}
+
+func (v *voter) sign(i *intent) (signer.Statement, error) {
+	began := time.Now()
+	if err := v.justification.cover(v.engine.store.tip(), i.valid); err != nil {
+		return signer.Statement{}, fmt.Errorf("%w: %w", signer.ErrDisk, err)
+	}
+	said, err := v.signer.Sign(i.Statement, v.released(i))
+	if err == nil {
+		v.engine.metrics.sign.Observe(time.Since(began).Seconds())
+	}
+	return said, err
+}
+
+// released reports whether a polka has freed the signer from its lock.
+func (v *voter) released(i *intent) bool {
+	lock := v.signer.Record().Lock
+	for round := i.Round; round > lock.Round && lock.Height == i.Height; round-- {
+		if id, ok := i.view.set(round, signer.Prevote).TwoThirdsMajority(); ok && wire.FromBlockID(id).Hash != lock.Block.Hash {
+			return true
+		}
+	}
+	return false
+}
+
+// send fails for another proposal than intended, which was signed before a restart.
+func (v *voter) send(i *intent, said signer.Statement) bool {
+	e := v.engine
+	e.metrics.lastSigned.Set(float64(said.Height))
+	e.inbox.witness(v.self, said)
+	if said.Step != signer.Propose {
+		e.network.Broadcast(wire.VoteTopic, said.Append(nil))
+		e.inbox.addVote(v.self, said)
+		return true
+	}
+	if said.Block != i.Block || said.ValidRound != i.ValidRound {
+		return false
+	}
+	p := &wire.Proposal{Statement: said, Content: i.content, Polka: i.polka}
+	e.network.Broadcast(wire.ProposalTopic, p.Append(nil))
+	if err := e.inbox.addProposal(p); err != nil {
+		e.log.Error("this validator's own proposal is not well formed", "position", said.Position, "error", err)
+	}
+	return true
+}
+
+// pass gives up this validator's turn, so that nobody waits for it.
+func (v *voter) pass(turn wire.Turn) {
+	v.engine.network.Broadcast(wire.PassTopic, turn.Append(nil))
+	v.engine.inbox.addPass(turn)
+}

@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// SignBytes returns what a key signs for a statement. They are CometBFT's bytes.
+func SignBytes(chainID string, s signer.Statement) []byte {
+	if s.Step == signer.Propose {
+		return types.ProposalSignBytes(chainID, ToProposal(s).ToProto())
+	}
+	return types.VoteSignBytes(chainID, ToVote(s).ToProto())
+}
+
+// ToProposal translates a proposal for CometBFT.
+func ToProposal(s signer.Statement) *types.Proposal {
+	return &types.Proposal{
+		Type:      cmtproto.ProposalType,
+		Height:    int64(s.Height),
+		Round:     int32(s.Round),
+		POLRound:  int32(s.ValidRound),
+		BlockID:   ToBlockID(s.Block),
+		Timestamp: time.Unix(0, s.Time).UTC(),
+		Signature: s.Signature[:],
+	}
+}
+
+// ToVote translates a vote for CometBFT, and leaves its author to be filled in.
+func ToVote(s signer.Statement) *types.Vote {
+	vote := &types.Vote{
+		Type:      cmtproto.PrevoteType,
+		Height:    int64(s.Height),
+		Round:     int32(s.Round),
+		BlockID:   ToBlockID(s.Block),
+		Timestamp: time.Unix(0, s.Time).UTC(),
+		Signature: s.Signature[:],
+	}
+	if s.Step == signer.Precommit {
+		vote.Type = cmtproto.PrecommitType
+	}
+	return vote
+}
+
+// FromVote translates one of CometBFT's votes.
+func FromVote(v *cmtproto.Vote) signer.Statement {
+	s := signer.Statement{
+		Position: signer.Position{Height: format.Height(v.Height), Round: int(v.Round), Step: signer.Prevote},
+		Block:    fromProtoBlockID(v.BlockID),
+		Time:     v.Timestamp.UnixNano(),
+	}
+	if v.Type == cmtproto.PrecommitType {
+		s.Step = signer.Precommit
+	}
+	copy(s.Signature[:], v.Signature)
+	return s
+}
+
+// ToBlockID translates the name of a block for CometBFT.
+func ToBlockID(b signer.Block) types.BlockID {
+	if b.IsNil() {
+		return types.BlockID{}
+	}
+	return types.BlockID{Hash: b.Hash[:], PartSetHeader: types.PartSetHeader{Total: uint32(b.Parts), Hash: b.PartsHash[:]}}
+}
+
+// FromBlockID is the inverse of [ToBlockID].
+func FromBlockID(id types.BlockID) signer.Block { return fromProtoBlockID(id.ToProto()) }
+
+func fromProtoBlockID(id cmtproto.BlockID) signer.Block {
+	b := signer.Block{Parts: int(id.PartSetHeader.Total)}
+	copy(b.Hash[:], id.Hash)
+	copy(b.PartsHash[:], id.PartSetHeader.Hash)
+	return b
+}

@@ -1,0 +1,180 @@
+package signer
+
+import (
+	"errors"
+	"math"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// The reasons for which a statement is refused.
+var (
+	// ErrPast means that the key has signed at a later position.
+	ErrPast = errors.New("the key has already signed later")
+	// ErrAbstaining means that the key may have signed at this position without
+	// this record knowing.
+	ErrAbstaining = errors.New("the key may already have signed here")
+)
+
+// A Record is all that a signer remembers.
+//
+// Unless it is lost, every position at which the key has ever signed is either
+// barred, or not after [Record.Last].
+type Record struct {
+	// Lost says that the key may have signed anything at all. It ends with
+	// [Signer.Abstain] or [Signer.Resume].
+	Lost bool
+	// Witnessed is the latest position at which the key is known to have signed behind
+	// the back of this record. It is zero unless the record is lost.
+	Witnessed Position
+	// Recovering says that the operator has called [Recover], and Gone is its argument. It
+	// outlasts Lost: until [Signer.Relock] the key may have a lock that the record lacks.
+	Recovering bool
+	Gone       []int
+
+	// Abstain is the height up to which every position is barred.
+	Abstain format.Height
+	// BarredRounds is how many rounds are barred at each of the two heights after that.
+	// In the next round the key signs only its [Record.Opening].
+	BarredRounds [2]int
+
+	// Signed holds the last statement of each step. One without a signature was put
+	// to a [Remote], whose reply has not come.
+	Signed [stepCount]Statement
+	// Lock is the last precommit for a block. After [Signer.Relock] it has no signature.
+	Lock Statement
+}
+
+// Last returns the latest position at which the key has signed.
+func (r *Record) Last() (last Position) {
+	for _, s := range r.Signed {
+		if s.After(last) {
+			last = s.Position
+		}
+	}
+	return last
+}
+
+// FirstRound returns the earliest round of a height in which the key can still sign.
+func (r *Record) FirstRound(height format.Height) int {
+	if last := r.Last(); last.Height == height {
+		return max(last.Round, r.barredRounds(height))
+	}
+	return r.barredRounds(height)
+}
+
+func (r *Record) barredRounds(height format.Height) int {
+	if height <= r.Abstain || height > r.Abstain+format.Height(len(r.BarredRounds)) {
+		return 0
+	}
+	return r.BarredRounds[height-r.Abstain-1]
+}
+
+// Opening returns the first statement that a recovered key makes at a height where it has
+// barred rounds. It is a nil precommit, which no lock forbids, and which shows the others
+// how far they must come. Nobody has led the key to that round, so a second recovery could
+// choose it again: hence it has no time, and would be the very same statement.
+func (r *Record) Opening(height format.Height) (opening Statement, ok bool) {
+	round := r.barredRounds(height)
+	return Statement{Position: Position{Height: height, Round: round, Step: Precommit}}, round > 0
+}
+
+// Bars reports whether the key will never sign at a position, because it may have done
+// so before an earlier record was lost.
+func (r *Record) Bars(p Position) bool {
+	opening, ok := r.Opening(p.Height)
+	return p.Height <= r.Abstain || ok && opening.After(p)
+}
+
+// explains reports whether a signature at a position would be no news to the record.
+func (r *Record) explains(p Position) bool {
+	opening, ok := r.Opening(p.Height)
+	return r.Bars(p) || ok && p == opening.Position || !p.After(r.Last()) || !p.After(r.Witnessed)
+}
+
+// decide returns what the key may say where it is asked to say want, and whether
+// it has said so before. The rules are those of [Signer.Sign].
+func (r *Record) decide(want Statement, released bool) (say Statement, repeat bool, err error) {
+	opening, ok := r.Opening(want.Height)
+	opens := ok && want.Position == opening.Position
+	if opens {
+		want = opening
+	}
+	switch before := r.Signed[want.Step]; {
+	case r.Lost || r.Bars(want.Position):
+		return Statement{}, false, ErrAbstaining
+	case r.Recovering && !opens:
+		return Statement{}, false, ErrAbstaining
+	case before.Position == want.Position && (before.HasSignature() || before.Position == r.Last()):
+		return before, true, nil
+	case !want.After(r.Last()):
+		return Statement{}, false, ErrPast
+	}
+	if want.Step == Prevote && want.Height == r.Lock.Height && !released {
+		want.Block = r.Lock.Block
+	}
+	return want, false, nil
+}
+
+// with returns the record after s was signed.
+func (r Record) with(s Statement) Record {
+	r.Signed[s.Step] = s
+	if s.Step == Precommit && !s.Block.IsNil() {
+		r.Lock = s
+	}
+	return r
+}
+
+// resumed returns the record after [Signer.Resume].
+func (r *Record) resumed(height format.Height, barredRounds [2]int) (Record, error) {
+	if max(r.Abstain, r.Last().Height, r.Witnessed.Height) >= height+format.Height(len(barredRounds)) {
+		return Record{}, ErrPast
+	}
+	for i := range barredRounds {
+		at := height + format.Height(i)
+		barredRounds[i] = max(barredRounds[i], r.barredRounds(at))
+		for _, known := range []Position{r.Last(), r.Witnessed} {
+			if known.Height == at {
+				barredRounds[i] = max(barredRounds[i], known.Round+1)
+			}
+		}
+	}
+	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock}, nil
+}
+
+const tagRecord = 'V'
+
+func (r *Record) encode() []byte {
+	b := codec.AppendBool([]byte{tagRecord}, r.Lost)
+	b = r.Witnessed.append(b)
+	b = codec.AppendBool(b, r.Recovering)
+	b = codec.AppendList(b, r.Gone, func(validator int, b []byte) []byte { return codec.AppendUint(b, validator) })
+	b = codec.AppendUint(b, r.Abstain)
+	for _, rounds := range r.BarredRounds {
+		b = codec.AppendUint(b, rounds)
+	}
+	for _, s := range r.Signed {
+		b = s.Append(b)
+	}
+	return r.Lock.Append(b)
+}
+
+func readRecord(r *codec.Reader) (record Record) {
+	r.Tag(tagRecord, "a signer's record")
+	record.Lost = r.Bool()
+	record.Witnessed = readPosition(r)
+	record.Recovering = r.Bool()
+	record.Gone = codec.List(r, format.MaxValidators, 1, "validators", func(r *codec.Reader) int {
+		return r.Int(format.MaxValidators-1, "validator")
+	})
+	record.Abstain = format.Height(r.Uint())
+	for i := range record.BarredRounds {
+		record.BarredRounds[i] = r.Int(math.MaxInt32, "rounds")
+	}
+	for i := range record.Signed {
+		record.Signed[i] = ReadStatement(r)
+	}
+	record.Lock = ReadStatement(r)
+	return record
+}

@@ -1,0 +1,251 @@
+// Package signer guards a validator's consensus key.
+//
+// It never signs two statements for one position, never prevotes against its
+// lock, and lets no signature leave before its record is on the disk. It refuses
+// nothing else: whether a block deserves a vote is not its business.
+//
+// A record can go missing, or be replaced by an old one. The signer notices by itself
+// that it is missing, or that its file is a copy. For the rest it depends on its caller,
+// who must ask the network what the key has signed before signing anything, and tell
+// [Signer.Witness]. In each case the record is lost, and nothing is signed until the
+// caller has learnt where that is safe again: see [Signer.Abstain].
+package signer
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/durable"
+)
+
+// ErrDisk is wrapped by the error of a failed write. The signer then does not
+// know what its files hold, and refuses everything until it is opened again.
+var ErrDisk = errors.New("signer: cannot save the record")
+
+// Create writes the record of a key that has never signed. It must be called only
+// when the key or the network is new, and never to replace a record that was lost.
+// It fails if dir is not empty. Here and below, a nil fs is the real disk.
+func Create(fs vfs.FS, dir string) error {
+	if names, _ := cmp.Or(fs, vfs.Default).List(dir); len(names) > 0 {
+		return fmt.Errorf("signer: create %s: %w", dir, os.ErrExist)
+	}
+	return rewrite(fs, dir, func(r *Record) { *r = Record{} })
+}
+
+// Recover is the operator's way out when so much of the power has lost its records that
+// the chain cannot pass the heights from which those keys would abstain. The node must
+// be stopped. The record is then lost, and asks for [Signer.Resume] and [Signer.Relock].
+// Each needs word from every validator but those that are gone, given by index in the genesis.
+func Recover(fs vfs.FS, dir string, gone []int) error {
+	return rewrite(fs, dir, func(r *Record) {
+		r.Lost = true
+		r.Recovering = true
+		r.Gone = gone
+	})
+}
+
+func rewrite(fs vfs.FS, dir string, change func(*Record)) error {
+	s, err := Open(fs, dir, nil, nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.update(change), s.Close())
+}
+
+// A Remote is a key in another process, which insists on reading what it signs.
+type Remote interface {
+	crypto.Signer
+	// SignStatement returns the statement with a valid signature. It may change the
+	// time to that at which it signed the same before, and changes nothing else.
+	SignStatement(Statement) (Statement, error)
+	// Connected reports whether SignStatement is worth trying. It does not block.
+	Connected() bool
+}
+
+// A Signer is a key and its record. It is safe for concurrent use.
+type Signer struct {
+	key       crypto.Signer
+	signBytes func(Statement) []byte
+	record    atomic.Pointer[Record] // as saved last; it changes only under mu
+
+	mu       sync.Mutex
+	register *durable.Register
+	broken   error
+}
+
+// Open returns the signer whose record is in dir. The record is [Record.Lost] if it
+// is missing or unreadable, and also if it is a copy: the key may have signed since that
+// was made. Only the record of a key that has never signed may be copied.
+//
+// The key is an ed25519 key, which may live in another process or a device.
+// It signs what signBytes makes of a statement.
+func Open(fs vfs.FS, dir string, key crypto.Signer, signBytes func(Statement) []byte) (*Signer, error) {
+	fs = cmp.Or(fs, vfs.Default)
+	register, saved, err := durable.OpenRegister(fs, fs.PathJoin(dir, "record"))
+	if err != nil {
+		return nil, fmt.Errorf("signer: %w", err)
+	}
+	record, err := codec.Parse(saved, readRecord)
+	used := record.Last().Height > 0 || record.Abstain > 0
+	if err != nil || used && register.Copied() {
+		record.Lost = true
+	}
+	s := &Signer{key: key, signBytes: signBytes, register: register}
+	s.record.Store(&record)
+	return s, nil
+}
+
+// Close releases the files.
+func (s *Signer) Close() error { return s.register.Close() }
+
+// Record returns what the signer remembers, which must not be changed. It does not block.
+func (s *Signer) Record() *Record { return s.record.Load() }
+
+// Sign returns the signed statement that the key stands by at want's position.
+// That is want itself, with three exceptions, so that a caller who has forgotten
+// something gets the right vote instead of none:
+//
+//   - If the key has signed there before, it is that statement.
+//   - At the position of a recovered key's [Record.Opening], it is that.
+//   - A prevote at the height of the lock is for the locked block, unless the
+//     caller has released the lock: it has seen more than two thirds prevote for
+//     something else, in a round after the lock's and not after want's.
+func (s *Signer) Sign(want Statement, released bool) (Statement, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken != nil {
+		return Statement{}, s.broken
+	}
+	say, repeat, err := s.Record().decide(want, released)
+	if err != nil || repeat && say.HasSignature() {
+		return say, err
+	}
+	// A remote keeps a record of its own. Should its reply be lost, it will sign
+	// nothing else at this position, so the question must outlive a crash.
+	if _, remote := s.key.(Remote); remote && !repeat {
+		clear(say.Signature[:])
+		if err := s.save(s.Record().with(say)); err != nil {
+			return Statement{}, err
+		}
+	}
+	if say, err = s.useKey(say); err != nil {
+		return Statement{}, fmt.Errorf("signer: key: %w", err)
+	}
+	if err := s.save(s.Record().with(say)); err != nil {
+		return Statement{}, err
+	}
+	return say, nil
+}
+
+func (s *Signer) useKey(say Statement) (Statement, error) {
+	if remote, ok := s.key.(Remote); ok {
+		return remote.SignStatement(say)
+	}
+	signature, err := s.key.Sign(rand.Reader, s.signBytes(say), crypto.Hash(0))
+	if err == nil && len(signature) != ed25519.SignatureSize {
+		err = fmt.Errorf("a signature of %d bytes", len(signature))
+	}
+	copy(say.Signature[:], signature)
+	return say, err
+}
+
+// Connected reports whether the key is within reach.
+func (s *Signer) Connected() bool {
+	remote, ok := s.key.(Remote)
+	return !ok || remote.Connected()
+}
+
+// Witness takes a position at which the key has provably signed. If the record does
+// not explain that signature it is lost from then on, which Witness reports.
+func (s *Signer) Witness(p Position) (lost bool, err error) {
+	if s.Record().explains(p) {
+		return false, nil
+	}
+	return true, s.update(func(r *Record) {
+		r.Lost = true
+		if p.After(r.Witnessed) {
+			r.Witnessed = p
+		}
+	})
+}
+
+// Abstain restores a lost record by barring every height up to and including through,
+// for good. The key must not have signed above that height.
+func (s *Signer) Abstain(through format.Height) error {
+	return s.update(func(r *Record) {
+		*r = Record{Abstain: max(through, r.Abstain, r.Last().Height, r.Witnessed.Height)}
+	})
+}
+
+// Resume restores a lost record in the middle of a height, for [Recover]. It bars the
+// heights below, and at least so many rounds of this height and the next. The key must
+// not have signed beyond those. Until [Signer.Relock] it signs only its
+// [Record.Opening].
+//
+// If the record itself shows that the key has been beyond both heights, the error is [ErrPast].
+func (s *Signer) Resume(height format.Height, barredRounds [2]int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record, err := s.Record().resumed(height, barredRounds)
+	if err := cmp.Or(s.broken, err); err != nil {
+		return err
+	}
+	return s.save(record)
+}
+
+// Relock ends a recovery, and locks the key as if it had made a precommit, which may be
+// zero. No other block may be decidable with what the key signed before its record was lost.
+func (s *Signer) Relock(precommit Statement) error {
+	return s.update(func(r *Record) {
+		if precommit.After(r.Lock.Position) {
+			r.Lock = precommit
+		}
+		// If it has been lost once more meanwhile, the recovery starts again.
+		if !r.Lost {
+			r.Recovering = false
+			r.Gone = nil
+		}
+	})
+}
+
+// Forgo ends a recovery without a lock, by barring the rest of the height at which it
+// resumed. That is for a height that has been decided meanwhile: a prevote there could still
+// release the locks of validators who do not know.
+func (s *Signer) Forgo() error {
+	return s.update(func(r *Record) {
+		if !r.Lost {
+			*r = Record{Abstain: r.Abstain + 1, BarredRounds: [2]int{r.BarredRounds[1]}}
+		}
+	})
+}
+
+func (s *Signer) update(change func(*Record)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken != nil {
+		return s.broken
+	}
+	record := *s.Record()
+	change(&record)
+	return s.save(record)
+}
+
+func (s *Signer) save(record Record) error {
+	if err := s.register.Save(record.encode()); err != nil {
+		s.broken = fmt.Errorf("%w: %w", ErrDisk, err)
+		return s.broken
+	}
+	s.record.Store(&record)
+	return nil
+}

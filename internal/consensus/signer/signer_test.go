@@ -1,0 +1,324 @@
+package signer
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+var (
+	key    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	blocks = []Block{{}, {Parts: 1, Hash: format.Hash{'a'}}, {Parts: 1, Hash: format.Hash{'b'}}}
+)
+
+func signBytes(s Statement) []byte {
+	clear(s.Signature[:])
+	return s.Append(nil)
+}
+
+type failer interface {
+	Helper()
+	Fatal(...any)
+}
+
+func check(t failer, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func create(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "data", "signer")
+	check(t, Create(nil, path))
+	return path
+}
+
+// file returns the path of one of a record's two files.
+func file(dir string, i int) string { return filepath.Join(dir, fmt.Sprint("record.", i)) }
+
+func open(t *testing.T, path string) *Signer {
+	s, err := Open(nil, path, key, signBytes)
+	check(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func statement(height format.Height, round int, step Step, block Block) Statement {
+	return Statement{Position: Position{height, round, step}, Block: block}
+}
+
+func TestRules(t *testing.T) {
+	none, a, b := blocks[0], blocks[1], blocks[2]
+	path := create(t)
+	for i, c := range []struct {
+		want     Statement
+		released bool
+		block    Block
+		err      error
+	}{
+		{want: statement(5, 0, Prevote, a), block: a},
+		{want: statement(5, 0, Prevote, b), block: a},
+		{want: statement(5, 0, Propose, a), err: ErrPast},
+		{want: statement(5, 0, Precommit, a), block: a},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 1, Prevote, b), block: a},
+		{want: statement(5, 1, Precommit, none), block: none},
+		{want: statement(5, 2, Prevote, none), block: a}, // a nil polka would release the others' locks
+		{want: statement(5, 3, Prevote, b), released: true, block: b},
+		{want: statement(5, 3, Precommit, b), block: b},
+		{want: statement(5, 4, Prevote, a), block: b},
+		{want: statement(6, 0, Prevote, a), block: a},
+		{want: statement(5, 9, Precommit, a), err: ErrPast},
+	} {
+		got, err := open(t, path).Sign(c.want, c.released) // each after a restart
+		if !errors.Is(err, c.err) || got.Block != c.block {
+			t.Fatalf("step %d: signed %v with error %v", i, got.Block, err)
+		}
+		if err == nil && !ed25519.Verify(key.Public().(ed25519.PublicKey), signBytes(got), got.Signature[:]) {
+			t.Fatalf("step %d: bad signature", i)
+		}
+	}
+}
+
+func TestCreateNeverReplaces(t *testing.T) {
+	if err := Create(nil, create(t)); !errors.Is(err, os.ErrExist) {
+		t.Errorf("error %v", err)
+	}
+}
+
+func TestLostRecord(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"deleted":           func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"one file deleted":  func(path string) error { return os.Remove(file(path, 0)) },
+		"the other emptied": func(path string) error { return os.Truncate(file(path, 1), 0) },
+		"zeroed": func(path string) error {
+			return errors.Join(os.WriteFile(file(path, 0), make([]byte, 1024), 0o600), os.WriteFile(file(path, 1), make([]byte, 1024), 0o600))
+		},
+	} {
+		path := create(t)
+		_, err := open(t, path).Sign(statement(2, 0, Prevote, blocks[1]), false)
+		check(t, err)
+		check(t, lose(path))
+		expect := func(height format.Height, want error) {
+			t.Helper()
+			if _, err := open(t, path).Sign(statement(height, 0, Prevote, blocks[1]), false); !errors.Is(err, want) {
+				t.Errorf("%s, at height %d: error %v", name, height, err)
+			}
+		}
+		expect(100, ErrAbstaining)
+		expect(100, ErrAbstaining) // the file that Open has made is no licence
+		check(t, open(t, path).Abstain(9))
+		check(t, open(t, path).Abstain(3))
+		expect(9, ErrAbstaining)
+		expect(10, nil)
+	}
+}
+
+func TestACopyIsLostUnlessTheKeyHasNeverSigned(t *testing.T) {
+	copyOf := func(dir string) string {
+		copied := filepath.Join(t.TempDir(), "signer")
+		check(t, os.CopyFS(copied, os.DirFS(dir)))
+		return copied
+	}
+	path := copyOf(create(t))
+	_, err := open(t, path).Sign(statement(1, 0, Prevote, blocks[1]), false)
+	check(t, err)
+	moved := filepath.Join(t.TempDir(), "moved")
+	check(t, os.Rename(path, moved))
+	if open(t, moved).Record().Lost {
+		t.Error("a record that was renamed is lost")
+	}
+	if runtime.GOOS == "linux" && !open(t, copyOf(moved)).Record().Lost {
+		t.Error("a copy passes for the record")
+	}
+}
+
+func TestAWitnessedSignatureLosesTheRecord(t *testing.T) {
+	path := create(t)
+	_, err := open(t, path).Sign(statement(5, 1, Prevote, blocks[1]), false)
+	check(t, err)
+	if must.Get(open(t, path).Witness(Position{5, 1, Prevote})) {
+		t.Error("its own signature has lost the record")
+	}
+	if !must.Get(open(t, path).Witness(Position{9, 0, Propose})) || !open(t, path).Record().Lost {
+		t.Error("a later signature has not")
+	}
+	check(t, open(t, path).Abstain(7))
+	if through := open(t, path).Record().Abstain; through != 9 {
+		t.Errorf("it abstains through %d", through)
+	}
+}
+
+func TestRecovery(t *testing.T) {
+	none, a, b := blocks[0], blocks[1], blocks[2]
+	path := filepath.Join(t.TempDir(), "signer")
+	expect := func(want Statement, block Block, refusal error) {
+		t.Helper()
+		want.Time = 1
+		got, err := open(t, path).Sign(want, false) // each after a restart
+		if !errors.Is(err, refusal) || got.Block != block {
+			t.Fatalf("at the %v: signed %v with error %v", want.Position, got.Block, err)
+		}
+		if opening, ok := open(t, path).Record().Opening(want.Height); ok && got.Position == opening.Position && got.Time != 0 {
+			t.Fatal("a second recovery would sign another opening")
+		}
+	}
+	check(t, Recover(nil, path, []int{3}))
+	must.Get(open(t, path).Witness(Position{8, 4, Prevote}))
+	if err := open(t, path).Resume(6, [2]int{2, 1}); !errors.Is(err, ErrPast) {
+		t.Fatalf("it resumes two heights below a signature: %v", err)
+	}
+	check(t, open(t, path).Resume(8, [2]int{2, 1}))
+	expect(statement(8, 4, Precommit, none), none, ErrAbstaining)
+	expect(statement(8, 5, Prevote, a), none, ErrAbstaining)
+	expect(statement(8, 5, Precommit, a), none, nil)
+	expect(statement(8, 6, Prevote, a), none, ErrAbstaining)
+
+	check(t, open(t, path).Relock(statement(8, 3, Precommit, b)))
+	expect(statement(8, 6, Prevote, a), b, nil)
+	expect(statement(9, 0, Prevote, a), none, ErrAbstaining)
+	expect(statement(9, 1, Precommit, a), none, nil)
+	expect(statement(9, 2, Prevote, a), a, nil)
+	expect(statement(10, 0, Prevote, a), a, nil)
+
+	check(t, Recover(nil, path, nil))
+	check(t, open(t, path).Resume(11, [2]int{2, 1}))
+	check(t, open(t, path).Forgo())
+	expect(statement(11, 3, Prevote, none), none, ErrAbstaining)
+	expect(statement(12, 0, Prevote, a), none, ErrAbstaining)
+	expect(statement(12, 2, Prevote, a), a, nil)
+}
+
+func TestFailedWriteReleasesNothing(t *testing.T) {
+	s := open(t, create(t))
+	check(t, s.Close())
+	for range 2 {
+		if got, err := s.Sign(statement(1, 0, Prevote, blocks[1]), false); !errors.Is(err, ErrDisk) || got != (Statement{}) {
+			t.Errorf("got %+v with error %v", got, err)
+		}
+	}
+}
+
+// A vault is a remote signer with the usual rule: it signs only after its last
+// position, or the same again.
+type vault struct {
+	ed25519.PrivateKey
+	last Statement
+	mute bool // it signs, and the reply is lost
+}
+
+func (*vault) Connected() bool { return true }
+
+func (v *vault) SignStatement(s Statement) (Statement, error) {
+	if s.After(v.last.Position) {
+		copy(s.Signature[:], ed25519.Sign(v.PrivateKey, signBytes(s)))
+		v.last = s
+	}
+	if v.mute || s.Position != v.last.Position || s.Block != v.last.Block {
+		return Statement{}, errors.New("no signature")
+	}
+	return v.last, nil
+}
+
+// The node crashes while a reply is on its way, and then wants another vote. If it
+// asked for that, it would be refused for ever, and the round might never end.
+func TestARemoteIsNeverAskedToEquivocate(t *testing.T) {
+	none, a := blocks[0], blocks[1]
+	path, remote := create(t), &vault{PrivateKey: key}
+	for i, c := range []struct {
+		want  Statement
+		mute  bool
+		block Block
+		err   error
+	}{
+		{want: statement(5, 0, Propose, a), mute: true},
+		{want: statement(5, 0, Prevote, a), mute: true},
+		{want: statement(5, 0, Propose, a), err: ErrPast},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 0, Precommit, a), mute: true},
+		{want: statement(5, 0, Prevote, none), block: a},
+		{want: statement(5, 0, Precommit, none), block: a},
+		{want: statement(5, 1, Prevote, none), block: a},
+	} {
+		s, err := Open(nil, path, remote, signBytes) // each after a restart
+		check(t, err)
+		remote.mute = c.mute
+		got, err := s.Sign(c.want, false)
+		if check(t, s.Close()); c.mute {
+			continue
+		}
+		if !errors.Is(err, c.err) || got.Block != c.block {
+			t.Fatalf("step %d: signed %v with error %v", i, got.Block, err)
+		}
+		if err == nil && !ed25519.Verify(key.Public().(ed25519.PublicKey), signBytes(got), got.Signature[:]) {
+			t.Fatalf("step %d: bad signature", i)
+		}
+	}
+}
+
+// The power fails during some writes. Any part of such a write may have reached the
+// disk, and its signature has not left.
+func TestNeverSignsTwice(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		path := create(t)
+		s, left := open(t, path), map[Position]Statement{}
+		for i := range 12 {
+			want := statement(
+				format.Height(1+i/8), rapid.IntRange(0, 1+i/4).Draw(r, "round"),
+				Step(rapid.IntRange(0, 2).Draw(r, "step")), rapid.SampledFrom(blocks).Draw(r, "block"))
+			before := [2][]byte{must.Get(os.ReadFile(file(path, 0))), must.Get(os.ReadFile(file(path, 1)))}
+			got, refusal := s.Sign(want, false)
+			if rapid.IntRange(0, 3).Draw(r, "crash") == 0 {
+				for i, old := range before {
+					after := must.Get(os.ReadFile(file(path, i)))
+					tear := min(rapid.IntRange(0, 700).Draw(r, "tear"), len(after))
+					torn := append(after[:tear], old[min(tear, len(old)):]...)
+					check(r, os.WriteFile(file(path, i), torn, 0o600))
+				}
+				if s = open(t, path); s.Record().Lost {
+					r.Fatal("a torn write has lost the record")
+				}
+			} else if earlier, ok := left[want.Position]; refusal == nil && ok && earlier != got {
+				r.Fatalf("signed twice: %v", want.Position)
+			} else if refusal == nil {
+				left[want.Position] = got
+			}
+		}
+	})
+}
+
+func BenchmarkSign(b *testing.B) {
+	path := filepath.Join(b.TempDir(), "signer")
+	check(b, Create(nil, path))
+	s, err := Open(nil, path, key, signBytes)
+	check(b, err)
+	defer s.Close()
+	for height := format.Height(1); b.Loop(); height++ {
+		_, err := s.Sign(statement(height, 0, Precommit, blocks[1]), false)
+		check(b, err)
+	}
+}
+
+// No crash makes a file shorter than it was, so this is damage, and not a torn write.
+func TestARecordCutShortIsLost(t *testing.T) {
+	for i := range 2 {
+		path := create(t)
+		for height := range format.Height(4) {
+			must.Get(open(t, path).Sign(statement(height+1, 0, Prevote, blocks[1]), false))
+		}
+		check(t, os.Truncate(file(path, i), 40))
+		if got, err := open(t, path).Sign(statement(4, 0, Prevote, blocks[2]), false); err == nil && got.Block != blocks[1] {
+			t.Errorf("with file %d cut short, it has signed twice", i)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/meshtest"
+)
+
+// stateKeys make a state of several chunks.
+const stateKeys = 4000
+
+type filler struct{ bytes []byte }
+
+var fillers = appkit.NewTable[uint64, filler]("filler")
+
+// host opens the first application. Its state never changes, and is either the
+// one that the chain certifies or an empty one.
+func (n *network) host(dir string, certified bool) *appkit.Host {
+	app := appkit.App{Name: "app0", Run: func(*appkit.Leg) error { return nil }, Genesis: func(g *appkit.Genesis) error {
+		for i := 0; certified && i < stateKeys; i++ {
+			fillers.Set(g, uint64(i), filler{make([]byte, 1000)})
+		}
+		return nil
+	}}
+	host := must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: dir}))
+	n.t.Cleanup(func() { _ = host.Close() })
+	return host
+}
+
+// startWithApplication returns a network in which validator 0 has restored its own
+// state, and has yet to restore the first application.
+func startWithApplication(t *testing.T) *network {
+	n := newNetwork(t, historytest.Genesis(validators, 3, window))
+	n.open(0, vfs.NewMem(), Config{Snapshots: true})
+	for i := 1; i < validators; i++ {
+		host := n.host("", true)
+		n.chain.Roots[0] = must.Get(host.Info(n.ctx)).Root
+		n.open(i, vfs.NewMem(), Config{Applications: []protocol.Application{host}})
+	}
+	n.cluster.Start()
+	n.outrun()
+	n.follow(n.nodes[0])
+	return n
+}
+
+func (n *network) expectRestored(app protocol.Application) protocol.Info {
+	n.t.Helper()
+	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0)
+	info := must.Get(app.Info(n.ctx))
+	if !restored || err != nil || info.Root != n.chain.Roots[0] || info.Height+1 < n.nodes[0].history.Oldest() {
+		n.t.Fatalf("restored: %v, %v; the application is at %+v", restored, err, info)
+	}
+	return info
+}
+
+func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := startWithApplication(t)
+		o, app := n.nodes[0], n.host("", false)
+		for range 5 {
+			n.grow(1, 8)
+			h := n.heights[len(n.heights)-1]
+			h.Log(t, o.log)
+			h.Write(t, o.history, 0)
+		}
+		n.nodes[1].face.behave(m)
+		info := n.expectRestored(app)
+
+		// The receipts of the heights that it jumped over come from peers.
+		for height := o.history.Oldest(); height <= info.Height; height++ {
+			meshtest.Await(t, "results to be filled in", func() bool {
+				fate := must.Get(o.history.Lookup(n.heights[height-1].Results[0][0].List[0].ID))
+				if fate.State != history.Pending && fate.State != history.Final {
+					t.Fatalf("a transaction of height %d is %v, and history starts at %d", height, fate.State, o.history.Oldest())
+				}
+				return fate.State == history.Final
+			})
+		}
+		if restored, err := o.RestoreApplication(n.ctx, 0, app, info.Height); restored || err != nil {
+			t.Errorf("an application that history can bring up: restored %v, %v", restored, err)
+		}
+	})
+}
+
+func TestHistoryStartsAfterResultsThatNoPeerHas(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(100, 8)
+	n.prune(1, 2, 3)
+	o := n.nodes[0]
+	for _, h := range n.heights {
+		h.Log(t, o.log)
+		h.Write(t, o.history, 1)
+	}
+	n.check(o.history.Skip(1, 100))
+	meshtest.Await(t, "the gap to be dealt with", func() bool { return len(must.Get(o.history.Missing(1, 1))) == 0 })
+	if oldest := o.history.Oldest(); oldest == 1 || oldest > n.nodes[1].history.Oldest() {
+		t.Errorf("history starts at %d, and a peer's at %d", oldest, n.nodes[1].history.Oldest())
+	}
+	for height := o.history.Oldest(); height <= 100; height++ {
+		must.Get(o.history.Megablock(height, true))
+	}
+}
+
+var errCrashed = errors.New("crashed")
+
+// A mortal application dies after it has imported some chunks.
+type mortal struct {
+	protocol.Application
+	left atomic.Int64
+}
+
+func (m *mortal) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if chunk != nil {
+		if m.left.Add(-1) < 0 {
+			return protocol.ImportProgress{}, errCrashed
+		}
+	}
+	return m.Application.Import(ctx, height, root, chunk)
+}
+
+func TestAnImportResumesAfterACrashAtEveryChunk(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	chunks := must.Get(n.nodes[1].config.Applications[0].Export(n.ctx, n.chain.Height(), 0, 0)).Count
+	if chunks < 3 {
+		t.Fatalf("only %d chunks", chunks)
+	}
+	dir := t.TempDir()
+	for crashes := 0; ; crashes++ {
+		host := n.host(dir, false)
+		app := &mortal{Application: host}
+		app.left.Store(1)
+		if crashes == chunks-1 {
+			n.expectRestored(app)
+			return
+		}
+		if _, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0); !errors.Is(err, errCrashed) {
+			t.Fatalf("after %d crashes: %v", crashes, err)
+		}
+		n.check(host.Close())
+		n.grow(5, 8) // a newer height to be tempted by
+	}
+}
+
+func TestAnImportStartsAnewWhenPeersHaveMovedOn(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	stale := n.chain.Height()
+	n.check(n.nodes[0].history.Skip(0, stale))
+	n.grow(128, 0) // twice the heights that an application keeps
+	if info := n.expectRestored(n.host("", false)); info.Height <= stale {
+		t.Errorf("restored at height %d", info.Height)
+	}
+}
+
+func TestALiarCannotKeepUpAnImportThatNoHonestPeerServes(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	n.nodes[1].face.behave(misbehaviours["flips the last bit"])
+	for _, o := range n.nodes[2:validators] {
+		o.face.behave(misbehaviours["claims to have pruned"])
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	defer cancel()
+	i := importer{n.nodes[0].Source, n.host("", false), 0, n.chain.Height(), n.chain.Roots[0]}
+	must.Get(i.app.Import(ctx, i.height, i.root, nil))
+	if _, err := i.chunk(ctx, 0); !errors.Is(err, errGone) {
+		t.Errorf("after %d requests to the liar: %v", n.nodes[1].face.asked[kindChunk].Load(), err)
+	}
+}
+
+func TestAPeerThatAsksForEveryHeightCannotSpoilAnImport(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	const exporter, hostile = 1, 2
+	export := func(to int, height format.Height) error {
+		_, err := n.nodes[to].peers.call(n.ctx, exporter, request{kind: kindChunk, height: height})
+		return err
+	}
+	begun := n.chain.Height()
+	n.check(export(0, begun))
+	for range 8 {
+		n.grow(16, 0) // in all, twice the heights that an application keeps
+		n.check(export(hostile, n.chain.Height()))
+	}
+	n.check(export(0, begun))
+}
+
+// A later program lacks the rules of the heights below some height.
+type later struct {
+	protocol.Application
+	info protocol.Info
+}
+
+func (l later) Info(context.Context) (protocol.Info, error) { return l.info, nil }
+
+func TestAProgramThatLacksRulesAndCannotImportIsReported(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.grow(5, 8)
+	o := n.nodes[0]
+	n.follow(o)
+	for want, info := range map[string]protocol.Info{
+		"cannot import a snapshot: run its earlier program with halt_height = 3": {RulesFrom: 4},
+		"come that far: run its earlier program with halt_height = 8":            {RulesFrom: 9, Snapshots: true},
+	} {
+		if _, err := o.RestoreApplication(n.ctx, 0, later{info: info}, 0); err == nil || !strings.Contains(o.Status().Detail, want) {
+			t.Errorf("%v; status %+v, want %q", err, o.Status(), want)
+		}
+	}
+}
+
+func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	o := n.nodes[0]
+	if _, err := o.RestoreApplication(n.ctx, 0, unable{}, 0); err == nil || !strings.Contains(o.Status().Detail, "app0") {
+		t.Errorf("%v; status %+v", err, o.Status())
+	}
+}

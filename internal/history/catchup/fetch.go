@@ -1,0 +1,198 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// Bounds on what one peer may send for one request.
+const (
+	lengthBytes     = 3 // of a batch's length
+	maxBatchesBytes = format.MaxCutBytes + lengthBytes*format.MaxCutBatches
+	// A record has an ID for each transaction, a manifest, and the waiting work.
+	maxRecordBytes = format.MaxCutBytes
+	// A result is less than twice as long as the shortest transaction.
+	maxResultsBytes = 2 * (order.MaxQueueBytes + format.MaxCutBytes)
+)
+
+var errWrongBatches = errors.New("not the batches of the cut")
+
+// A fetcher gets the pieces of decided heights, from this node if it has them and
+// otherwise from peers, and checks each against a certificate.
+type fetcher struct {
+	genesis  *genesis.Genesis
+	verifier *certificate.Verifier
+	engine   Engine
+	history  *history.Store
+	peers    *peers
+	log      dataLog // where batches and transcripts go
+}
+
+// A dataLog is a [batchlog.Log], or [history.Logs].
+type dataLog interface {
+	Get(digest format.Hash) (batchlog.Entry, error)
+	Put(entries ...batchlog.Entry) error
+	Sync() error
+}
+
+// askWhole is [ask] for an encoding that is paged by bytes.
+func askWhole[T any](ctx context.Context, p *peers, q request, maxBytes int, parse func([]byte) (T, error)) (T, error) {
+	value, _, err := ask(ctx, p, q, maxBytes, func(payloads [][]byte) (T, error) {
+		if len(payloads) == 1 {
+			return parse(payloads[0])
+		}
+		return parse(bytes.Join(payloads, nil))
+	})
+	return value, err
+}
+
+// megablock returns a decided height with its data synced to disk. It takes from
+// peers whatever this node lacks.
+func (f *fetcher) megablock(ctx context.Context, height format.Height) (*order.Megablock, error) {
+	c, err := f.certificate(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	block := newMegablock(c)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		block.Batches, err = f.batches(ctx, c.Manifest)
+		return err
+	})
+	group.Go(func() (err error) {
+		block.Transcript, err = f.transcript(ctx, c.Manifest)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return block, f.log.Sync()
+}
+
+// certificate returns the certificate of a decided height.
+func (f *fetcher) certificate(ctx context.Context, height format.Height) (*certificate.Certificate, error) {
+	if c, err := f.engine.Certificate(height); err == nil {
+		return c, nil
+	}
+	if c, err := f.history.Certificate(height); err == nil {
+		return c, nil
+	}
+	q := request{kind: kindCertificate, height: height}
+	return askWhole(ctx, f.peers, q, certificate.MaxBytes, func(b []byte) (*certificate.Certificate, error) {
+		f.peers.pace.charge(signatureCost * len(f.genesis.Validators))
+		c, err := f.verifier.Verify(b)
+		if err == nil && c.Height != height {
+			err = fmt.Errorf("it is of height %d", c.Height)
+		}
+		return c, err
+	})
+}
+
+// batches returns the batches of a cut, once the batch log keeps them for its height.
+func (f *fetcher) batches(ctx context.Context, m *format.Manifest) ([]*format.Batch, error) {
+	var lacking []batchlog.Entry
+	batches, err := walkCut(m.Cut, func(_ int, digest format.Hash) ([]byte, error) {
+		entry, err := f.log.Get(digest)
+		if err == nil && entry.Until < m.Height {
+			lacking = append(lacking, batchlog.Entry{Digest: digest, Bytes: entry.Bytes, Until: m.Height})
+		}
+		return entry.Bytes, err
+	})
+	if err != nil {
+		q := request{kind: kindBatches, height: m.Height}
+		batches, _, err = ask(ctx, f.peers, q, maxBatchesBytes, func(payloads [][]byte) ([]*format.Batch, error) {
+			return parseBatches(payloads, m.Cut)
+		})
+		if err != nil {
+			return nil, err
+		}
+		lacking = make([]batchlog.Entry, len(batches))
+		for i, batch := range batches {
+			lacking[i] = batchlog.Entry{Digest: batch.Digest, Bytes: batch.Bytes, Until: m.Height}
+		}
+	}
+	return batches, f.log.Put(lacking...)
+}
+
+func countBatches(cut format.Cut) (count int) {
+	for _, run := range cut {
+		count += run.Count
+	}
+	return count
+}
+
+// walkCut follows each run back from its tip, and returns the cut's batches in
+// order. get supplies the encoding of the i-th, which must have that digest.
+func walkCut(cut format.Cut, get func(i int, digest format.Hash) ([]byte, error)) ([]*format.Batch, error) {
+	batches, start := make([]*format.Batch, countBatches(cut)), 0
+	for _, run := range cut {
+		for i, digest := start+run.Count-1, run.Tip; i >= start; i, digest = i-1, batches[i].Prev {
+			b, err := get(i, digest)
+			if err != nil {
+				return nil, err
+			}
+			if batches[i], err = format.ParseBatch(b); err != nil {
+				return nil, err
+			}
+			if batches[i].Digest != digest {
+				return nil, errWrongBatches
+			}
+		}
+		start += run.Count
+	}
+	return batches, nil
+}
+
+// transcript returns a manifest's transcript, or nil if it has none, once the batch
+// log keeps it for its height.
+func (f *fetcher) transcript(ctx context.Context, m *format.Manifest) ([]byte, error) {
+	if m.Transcript == (format.Hash{}) {
+		return nil, nil
+	}
+	entry, err := f.log.Get(m.Transcript)
+	if err == nil && entry.Until >= m.Height {
+		return entry.Bytes, nil
+	}
+	if err != nil {
+		q := request{kind: kindTranscript, height: m.Height}
+		entry.Bytes, err = askWhole(ctx, f.peers, q, format.MaxTranscriptBytes, func(b []byte) ([]byte, error) {
+			if format.Sum(b) != m.Transcript {
+				return nil, errors.New("it has another digest")
+			}
+			return b, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return entry.Bytes, f.log.Put(batchlog.Entry{Digest: m.Transcript, Bytes: entry.Bytes, Until: m.Height})
+}
+
+// Results implements [replica.Catchup].
+func (f *fetcher) Results(ctx context.Context, m *format.Manifest, part format.Part) (format.Results, error) {
+	sub, ok := m.SubBlock(part)
+	if !ok {
+		return nil, fmt.Errorf("a megablock has no part %d", part)
+	} else if sub.Results == (format.Hash{}) {
+		return nil, nil
+	}
+	q := request{kind: kindResults, height: m.Height, part: part}
+	return askWhole(ctx, f.peers, q, maxResultsBytes, func(b []byte) (format.Results, error) {
+		results, err := format.ParseResults(b)
+		if err == nil && results.Root() != sub.Results {
+			return nil, errors.New("they have another root")
+		}
+		return results, err
+	})
+}

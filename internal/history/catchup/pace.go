@@ -1,0 +1,62 @@
+package catchup
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/internal/base/wait"
+)
+
+const (
+	// pacedRequests bounds the requests in progress. Spread over three peers, they
+	// leave half of what the mesh allows to requests that are urgent.
+	pacedRequests = 24
+	pacedBurst    = 1 << 20
+	// signatureCost is the bytes that are about as much work as checking a signature.
+	signatureCost = 4 << 10
+)
+
+// A pace holds back requests that are not urgent, to a rate in bytes. A reply's size
+// is known only afterwards, so it delays the requests that follow. A nil pace lets
+// every request enter, and charges nothing.
+type pace struct {
+	bytes    *rate.Limiter
+	requests chan struct{} // a token for each in progress
+}
+
+func newPace(bytesPerSecond int) *pace {
+	return &pace{rate.NewLimiter(rate.Limit(bytesPerSecond), pacedBurst), make(chan struct{}, pacedRequests)}
+}
+
+// enter waits until a request may start. The caller must leave when it has ended.
+func (p *pace) enter(ctx context.Context) (leave func(), err error) {
+	if p == nil {
+		return func() {}, nil
+	}
+	select {
+	case p.requests <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	leave = func() { <-p.requests }
+	if err := p.await(ctx); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
+}
+
+// await waits until the rate has allowed for all work so far, and for one request.
+func (p *pace) await(ctx context.Context) error {
+	wait.Sleep(ctx, p.bytes.ReserveN(time.Now(), requestCost).Delay())
+	return ctx.Err()
+}
+
+// charge counts work that has been done.
+func (p *pace) charge(bytes int) {
+	for ; p != nil && bytes > 0; bytes -= pacedBurst {
+		p.bytes.ReserveN(time.Now(), min(bytes, pacedBurst))
+	}
+}

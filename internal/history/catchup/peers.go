@@ -1,0 +1,187 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+const (
+	// neighbours is among how many validators a node spreads its requests, while
+	// those serve it well. Each has its own, and each costs a connection.
+	neighbours = 8
+	// A request that has taken patienceFactor times as long as is usual for its
+	// kind, and at least minPatience, also goes to another peer.
+	minPatience    = 500 * time.Millisecond
+	patienceFactor = 4
+)
+
+// Why a peer did not serve a request.
+var (
+	errNotYet  = errors.New("the peer does not have it yet")
+	errGone    = errors.New("the peers no longer have it")
+	errLied    = errors.New("the peer's answer is false")
+	errStalled = errors.New("the peer stalled")
+)
+
+func lied(text string, args ...any) error {
+	return fmt.Errorf("%w: %w", errLied, fmt.Errorf(text, args...))
+}
+
+// peers knows which validators are worth asking.
+type peers struct {
+	genesis *genesis.Genesis
+	network mesh.Network
+	record  *blame.Record
+	metrics *metrics
+	pace    *pace // nil if requests are urgent
+
+	mu        sync.Mutex
+	standings []standing // by validator
+	turn      uint64     // requests so far
+	usual     [kinds]time.Duration
+}
+
+type standing struct {
+	busy   int           // requests in progress
+	turn   uint64        // its last request
+	oldest format.Height // by its own word
+}
+
+func newPeers(g *genesis.Genesis, network mesh.Network, record *blame.Record, metrics *metrics) *peers {
+	return &peers{genesis: g, network: network, record: record, metrics: metrics, standings: make([]standing, len(g.Validators))}
+}
+
+// take returns the best peer to ask about a height, apart from those excluded.
+// The caller must release it.
+func (p *peers) take(height format.Height, excluded map[mesh.Peer]bool) (best mesh.Peer, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	self := p.network.Self()
+	var bestRank, sound int
+	for step := range p.standings {
+		peer := mesh.Peer((int(self) + 1 + step) % len(p.standings))
+		s := &p.standings[peer]
+		if peer == self || excluded[peer] || !p.network.Up(peer) {
+			continue
+		}
+		const pruned, distrusted = 1 << 20, 1 << 21
+		rank := s.busy
+		if p.record.Cost(int(peer)).Has(blame.AskedLast) {
+			rank += distrusted
+		} else if s.oldest > height {
+			rank += pruned
+		} else if sound++; sound > neighbours {
+			break
+		}
+		if !ok || rank < bestRank || rank == bestRank && s.turn < p.standings[best].turn {
+			best, bestRank, ok = peer, rank, true
+		}
+	}
+	if ok {
+		p.turn++
+		p.standings[best].busy++
+		p.standings[best].turn = p.turn
+	}
+	return best, ok
+}
+
+// release ends a request, with how it went.
+func (p *peers) release(peer mesh.Peer, err error) {
+	p.mu.Lock()
+	p.standings[peer].busy--
+	p.mu.Unlock()
+	p.blame(peer, err)
+}
+
+// blame charges a peer, if err says that it lied or stalled.
+func (p *peers) blame(peer mesh.Peer, err error) {
+	switch {
+	case errors.Is(err, errStalled), errors.Is(err, context.DeadlineExceeded):
+		p.record.Charge(int(peer), blame.Silence, "error", err)
+	case errors.Is(err, errLied):
+		p.record.Charge(int(peer), blame.Forgery, "error", err)
+	}
+}
+
+func (p *peers) patience(k kind) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(minPatience, patienceFactor*p.usual[k])
+}
+
+// observe notes how long it took until a request was served.
+func (p *peers) observe(k kind, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.usual[k] += (took - p.usual[k]) / 8
+}
+
+// credible reports whether some peers hold over a third of the peers' power, so
+// that their word is more than that of the faulty.
+func (p *peers) credible(some map[mesh.Peer]bool) bool {
+	var power, total int64
+	for i, v := range p.genesis.Validators {
+		if peer := mesh.Peer(i); peer != p.network.Self() {
+			if total += v.Power; some[peer] {
+				power += v.Power
+			}
+		}
+	}
+	return 3*power > total
+}
+
+// unreachable returns the names of the validators that cannot be asked at present.
+func (p *peers) unreachable() (names []string) {
+	for i, v := range p.genesis.Validators {
+		if !p.network.Up(mesh.Peer(i)) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// call fetches one page from one peer.
+func (p *peers) call(ctx context.Context, peer mesh.Peer, q request) (page, error) {
+	b, err := p.network.Call(ctx, peer, q.kind.topic(), q.encode())
+	if err != nil {
+		return page{}, err
+	}
+	reply, err := parsePage(b)
+	if err != nil {
+		return page{}, lied("%w", err)
+	}
+	p.pace.charge(len(reply.payload))
+	p.metrics.fetchedBytes.Add(float64(len(reply.payload)))
+	p.mu.Lock()
+	p.standings[peer].oldest = reply.oldest
+	p.mu.Unlock()
+	return reply, [...]error{served: nil, notYet: errNotYet, gone: errGone}[reply.verdict]
+}
+
+// pages fetches every page of something from one peer, maxBytes at most.
+func (p *peers) pages(ctx context.Context, peer mesh.Peer, q request, maxBytes int) (payloads [][]byte, err error) {
+	for {
+		reply, err := p.call(ctx, peer, q)
+		if err != nil {
+			return nil, err
+		}
+		if maxBytes -= len(reply.payload); maxBytes < 0 {
+			return nil, lied("too many bytes of %s", q.kind)
+		}
+		payloads = append(payloads, reply.payload)
+		if reply.next == 0 {
+			return payloads, nil
+		} else if len(reply.payload) < pageBytes/2 {
+			return nil, lied("a short page of %s that is not the last", q.kind)
+		}
+		q.cursor = reply.next
+	}
+}

@@ -1,0 +1,128 @@
+package catchup
+
+import (
+	"context"
+	"sync"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// A replay fetches as many heights ahead as should fit in aheadBytes, going by the
+// largest of the last few, and at most maxAhead. A height takes two or three round
+// trips, so at 80 ms that allows 300 small heights or 400 MB a second.
+const (
+	maxAhead   = 64
+	minAhead   = 2
+	aheadBytes = 96 << 20
+)
+
+// A task is one attempt to get a megablock.
+type task struct {
+	cancel   context.CancelFunc
+	finished chan struct{}
+	block    *order.Megablock
+	err      error
+}
+
+func newTask(cancel context.CancelFunc) *task {
+	return &task{cancel: cancel, finished: make(chan struct{})}
+}
+
+func (t *task) finish(block *order.Megablock, err error) {
+	t.block, t.err = block, err
+	close(t.finished)
+}
+
+// done is closed once the block or the error is set. A nil task is never done.
+func (t *task) done() <-chan struct{} {
+	if t == nil {
+		return nil
+	}
+	return t.finished
+}
+
+// A pipeline fetches the heights that the executor will ask for next. Its tasks
+// outlive the call that started them, so it has a context of its own.
+type pipeline struct {
+	fetch   func(context.Context, format.Height) (*order.Megablock, error)
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	tasks map[format.Height]*task
+	large int // the bytes of a large height, of late
+}
+
+func newPipeline(fetch func(context.Context, format.Height) (*order.Megablock, error)) *pipeline {
+	p := &pipeline{fetch: fetch, tasks: map[format.Height]*task{}, large: aheadBytes / 8}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// reach returns the task for a height, and starts those for the heights after
+// it, up to newest. After close it returns nil.
+func (p *pipeline) reach(height, newest format.Height) *task {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return nil
+	}
+	ahead := format.Height(max(minAhead, min(maxAhead, aheadBytes/max(p.large, 1))))
+	for next := height; next <= min(newest, height+ahead-1); next++ {
+		if p.tasks[next] == nil {
+			p.tasks[next] = p.start(next)
+		}
+	}
+	return p.tasks[height]
+}
+
+func (p *pipeline) start(height format.Height) *task {
+	ctx, cancel := context.WithCancel(p.ctx)
+	t := newTask(cancel)
+	p.running.Go(func() {
+		defer cancel()
+		block, err := p.fetch(ctx, height)
+		if err == nil {
+			p.measure(block)
+		}
+		t.finish(block, err)
+	})
+	return t
+}
+
+func (p *pipeline) measure(block *order.Megablock) {
+	bytes := len(block.Transcript)
+	for _, batch := range block.Batches {
+		bytes += len(batch.Bytes)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.large = max(bytes, p.large-p.large/8)
+}
+
+func (p *pipeline) has(height format.Height) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.tasks[height] != nil
+}
+
+// forget drops the tasks up to a height.
+func (p *pipeline) forget(through format.Height) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for height, t := range p.tasks {
+		if height <= through {
+			t.cancel()
+			delete(p.tasks, height)
+		}
+	}
+}
+
+func (p *pipeline) close() {
+	p.mu.Lock()
+	p.cancel()
+	p.mu.Unlock()
+	p.running.Wait()
+}

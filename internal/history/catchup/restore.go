@@ -1,0 +1,200 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// A snapshot is taken if a replay would last longer than snapshotTime. That is
+// well above what a snapshot takes, because a replay leaves no gap in history.
+// journal/replay-or-snapshot.md has the figures.
+const (
+	snapshotTime      = 20 * time.Second
+	replayHeightTime  = 2 * time.Millisecond
+	replayBytesPerSec = 50 << 20
+)
+
+const (
+	// surveyEvery is how often a long replay asks again whether a snapshot is faster.
+	surveyEvery = 5 * time.Second
+	// surveyPeers say how much there is to replay, and the median counts.
+	surveyPeers   = 3
+	surveyTimeout = 2 * time.Second
+	// infoTimeout bounds the wait for an application to state its abilities.
+	infoTimeout = time.Second
+	// restoreWorkers bounds the heights of a snapshot that are fetched at once.
+	restoreWorkers = 48
+)
+
+// replayTooSlow reports whether to prefer a snapshot to replaying so much.
+func replayTooSlow(heights format.Height, bytes int64) bool {
+	return float64(heights)*replayHeightTime.Seconds()+float64(bytes)/replayBytesPerSec > snapshotTime.Seconds()
+}
+
+// surveyDue reports whether it is time to ask if a snapshot is faster. It never
+// is within a window of the tip, since a snapshot brings a window of records.
+func (s *Source) surveyDue(height format.Height) bool {
+	return s.config.Snapshots && s.Newest() > height+s.config.Genesis.Window && !time.Now().Before(s.nextSurvey)
+}
+
+// wantSnapshot reports whether to restore the node's state instead of replaying from height.
+func (s *Source) wantSnapshot(ctx context.Context, height format.Height, pruned bool) bool {
+	due := s.surveyDue(height)
+	if due {
+		defer func() { s.nextSurvey = time.Now().Add(surveyEvery) }()
+	}
+	if pruned {
+		return s.config.Snapshots && s.canImport(ctx)
+	}
+	return due && replayTooSlow(s.Newest()-height, s.survey(ctx, height)) && s.canImport(ctx)
+}
+
+// survey returns how many bytes most of a few peers say that there are at least
+// to replay from height on. To one that has pruned the height they are endless.
+func (s *Source) survey(ctx context.Context, height format.Height) int64 {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var (
+		volumes [surveyPeers]int64
+		asked   = map[mesh.Peer]bool{}
+		calls   sync.WaitGroup
+	)
+	for i := range volumes {
+		peer, ok := s.peers.take(height, asked)
+		if !ok {
+			break
+		}
+		asked[peer] = true
+		calls.Go(func() {
+			reply, err := s.peers.call(ctx, peer, request{kind: kindVolume, height: height})
+			if s.peers.release(peer, err); errors.Is(err, errGone) {
+				volumes[i] = math.MaxInt64
+			} else if err == nil {
+				volumes[i] = int64(codec.NewReader(reply.payload).Int(math.MaxInt, "volume"))
+			}
+		})
+	}
+	calls.Wait()
+	slices.Sort(volumes[:len(asked)])
+	return volumes[max(len(asked)-1, 0)/2]
+}
+
+// canImport reports whether every application could follow the node's state to a
+// snapshot. One that does not answer is judged by the genesis.
+func (s *Source) canImport(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for i, app := range s.config.Applications {
+		group.Go(func() error {
+			info, err := app.Info(ctx)
+			if err == nil && !info.Snapshots || err != nil && s.config.Genesis.Applications[i].SinglesOnly {
+				return errors.ErrUnsupported
+			}
+			return nil
+		})
+	}
+	return group.Wait() == nil
+}
+
+// restore moves history to the node's own state at the newest height. That state
+// is small next to the applications', so an interrupted restore just starts again.
+func (s *Source) restore(ctx context.Context) error {
+	height, began := s.Newest(), time.Now()
+	s.replay.forget(height)
+	s.logger.Info("restoring the node's state from a snapshot", "height", height)
+	s.progress.begin(format.NodePart, "the node's state", began)
+	defer s.progress.end(format.NodePart)
+
+	top, waiting, err := s.past(ctx, height)
+	if err != nil {
+		return err
+	}
+	heights := slices.Clone(waiting)
+	for h := order.WindowStart(height, s.config.Genesis.Window); h <= height; h++ {
+		heights = append(heights, h)
+	}
+	slices.Sort(heights)
+	heights = slices.Compact(heights)
+
+	var mu sync.Mutex
+	snapshot := history.Snapshot{}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(restoreWorkers)
+	for _, h := range heights {
+		group.Go(func() (err error) {
+			past := top
+			if h != height {
+				past, _, err = s.past(groupCtx, h)
+			}
+			if _, needed := slices.BinarySearch(waiting, h); needed && err == nil {
+				past.Batches, _, err = s.digests(groupCtx, past.Certificate.Manifest)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			snapshot[h] = past
+			s.progress.step(format.NodePart, len(heights)-len(snapshot))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := s.config.Log.Sync(); err != nil {
+		return err
+	}
+	if err := s.config.History.Install(snapshot); err != nil {
+		return fmt.Errorf("restore height %d: %w", height, err)
+	}
+	s.metrics.snapshots.WithLabelValues("node").Inc()
+	s.logger.Info("restored the node's state", "height", height, "took", time.Since(began))
+	return nil
+}
+
+// past gets a height's certificate and record, and returns the heights whose
+// work still waits after it.
+func (f *fetcher) past(ctx context.Context, height format.Height) (history.Past, []format.Height, error) {
+	c, err := f.certificate(ctx, height)
+	if err != nil {
+		return history.Past{}, nil, err
+	}
+	if record, err := f.history.Record(height); err == nil {
+		waiting, err := record.Waiting(f.genesis)
+		return history.Past{Certificate: c, Record: record}, waiting, err
+	}
+	type verified struct {
+		record  *order.Record
+		waiting []format.Height
+	}
+	v, err := askWhole(ctx, f.peers, request{kind: kindRecord, height: height}, maxRecordBytes, func(b []byte) (v verified, err error) {
+		if v.record, err = order.ParseRecord(b); err == nil {
+			v.waiting, err = v.record.Verify(f.genesis, c.Manifest)
+		}
+		return v, err
+	})
+	return history.Past{Certificate: c, Record: v.record}, v.waiting, err
+}
+
+// digests brings a cut's batches into the log, and keeps only their digests and
+// their size in memory.
+func (f *fetcher) digests(ctx context.Context, m *format.Manifest) (digests []format.Hash, bytes int, err error) {
+	batches, err := f.batches(ctx, m)
+	for _, batch := range batches {
+		digests = append(digests, batch.Digest)
+		bytes += len(batch.Bytes)
+	}
+	return digests, bytes, err
+}

@@ -1,0 +1,190 @@
+package catchup
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/meshtest"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// outrun grows a chain whose start every peer has pruned. At its tip one
+// application has been stuck for more than a window.
+func (n *network) outrun() {
+	n.grow(90, 8)
+	n.grow(window+3, 8, 2)
+	n.prune(1, 2, 3)
+}
+
+func TestRestorePastABadPeer(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := start(t, Config{Snapshots: true})
+		n.nodes[1].face.behave(m)
+		n.outrun()
+		o := n.nodes[0]
+		if snapshots := n.follow(o); snapshots != 1 {
+			t.Fatalf("%d snapshots", snapshots)
+		}
+		n.expectNoneUnknown(o)
+
+		// The work that waited settles, and every later height can be started from.
+		waiting := n.heights[90].Record.Placement.Segments[2][0]
+		for range window + 1 {
+			n.grow(1, 8)
+			n.follow(o)
+			must.Get(o.history.Megablock(n.chain.Height(), true))
+			must.Get(order.Restore(n.genesis, n.heights[n.chain.Height()-1].Manifest, o.history))
+		}
+		if fate := must.Get(o.history.Lookup(waiting)); fate.State != history.Final {
+			t.Errorf("a transaction that waited across the snapshot is %v", fate.State)
+		}
+	})
+}
+
+func TestEveryByteOfARecordThatMattersIsChecked(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(window+2, 8, 2)
+	h := n.heights[window+1]
+	honest := h.Record.Encode()
+	for i := range honest {
+		forged := append([]byte(nil), honest...)
+		forged[i] ^= 1
+		record, err := order.ParseRecord(forged)
+		if err != nil {
+			continue
+		}
+		if _, err := record.Verify(n.genesis, h.Manifest); err != nil {
+			continue
+		}
+		if record.Settled = h.Record.Settled; string(record.Encode()) != string(honest) {
+			t.Errorf("byte %d of %d is not checked", i, len(honest))
+		}
+	}
+}
+
+func TestAnOldTransactionIsStillInTheWindowAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.grow(3, 8)
+	o := n.nodes[0]
+	n.follow(o)
+	n.outrun()
+	n.follow(o)
+
+	last := n.chain.Height()
+	state, old := must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history)), n.heights[last-3].Batches
+	ordering := state.Order(0, old)
+	if got, want := len(ordering.Queues[0]), len(state.Backlog().Queues[0]); got != want || !state.Has(old[0].Txs[0].ID) {
+		t.Error("a batch that had applied before the snapshot was queued again")
+	}
+	meshtest.Await(t, "the receipt of a transaction that had applied before the snapshot", func() bool {
+		fate := must.Get(o.history.Lookup(old[0].Txs[0].ID))
+		if fate.State != history.Pruned && fate.State != history.Final {
+			t.Fatalf("a transaction that had applied before the snapshot is %v", fate.State)
+		}
+		return fate.State == history.Final
+	})
+}
+
+func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
+	t.Parallel()
+	exaggerate := func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindVolume {
+			return page{payload: codec.AppendUint(nil, 1<<40)}
+		}
+		return honest(q)
+	}
+	for _, c := range []struct {
+		name            string
+		peers           []int
+		allowed, unable bool
+		want            int
+	}{
+		{"one peer", []int{1}, true, false, 0},
+		{"all peers", []int{1, 2, 3}, true, false, 1},
+		{"switched off", []int{1, 2, 3}, false, false, 0},
+		{"an application cannot import", []int{1, 2, 3}, true, true, 0},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			n := start(t, Config{})
+			n.grow(3*window, 8)
+			for _, i := range c.peers {
+				n.nodes[i].face.behave(exaggerate)
+			}
+			config := Config{Snapshots: c.allowed}
+			if c.unable {
+				config.Applications = []protocol.Application{unable{}}
+			}
+			if got := n.follow(n.restart(0, vfs.NewMem(), config)); got != c.want {
+				t.Errorf("%d snapshots, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+// A replay yields to a survey that is due. Were that never to end, no archive would be asked.
+func TestANodeThatCannotImportGoesOnAskingForAPrunedHeight(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.outrun()
+	o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{unable{}}})
+	must.Get(o.Recover(n.ctx, 1, errGone))
+	o.nextSurvey = time.Time{}
+	must.Get(o.Recover(n.ctx, 1, errFarBehind))
+	if o.nextSurvey.IsZero() {
+		t.Error("the survey is still due")
+	}
+}
+
+type unable struct{ protocol.Application }
+
+func (unable) Info(context.Context) (protocol.Info, error) { return protocol.Info{}, nil }
+
+func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
+	// Not in parallel: under the race detector, other tests slow it severalfold.
+	var (
+		random = rand.New(rand.NewPCG(1, 2))
+		armed  atomic.Bool
+		losses []*vfs.MemFS
+	)
+	disk := historytest.WatchedDisk(func(memory *vfs.MemFS) {
+		if armed.Load() {
+			losses = append(losses, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(losses) % 3), RNG: random}))
+		}
+	})
+	n := start(t, Config{})
+	n.grow(5, 8)
+	o := n.restart(0, disk, Config{Snapshots: true})
+	n.follow(o)
+	n.check(o.history.Sync())
+	n.outrun()
+	armed.Store(true)
+	n.follow(o)
+	o.stop()
+
+	seen := map[format.Height]int{}
+	for _, loss := range losses {
+		o := n.restart(0, loss, Config{Snapshots: true})
+		last, _ := o.history.Last()
+		seen[last]++
+		must.Get(order.Restore(n.genesis, n.heights[last-1].Manifest, o.history))
+		n.follow(o)
+		n.expectNoneUnknown(o)
+	}
+	if len(seen) != 2 || seen[5] == 0 || seen[n.chain.Height()] == 0 {
+		t.Errorf("power losses left history at %v, want the old height and the new", seen)
+	}
+}

@@ -1,0 +1,202 @@
+// Package catchup gets from peers the decided heights that a node has missed, and serves
+// this node's history to others. Live megablocks do not pass through it: see [feed].
+//
+// Behind the tip, megablocks are replayed: many heights are fetched at once,
+// from many peers. Far behind, the node's own state and then each application are
+// restored from a snapshot, and a backfill later fetches the history that this skipped.
+// A follower is a node that is always a height behind.
+//
+// No peer is trusted. Certificates are checked against the genesis, and all else
+// against a certificate. Transactions' signatures are not checked again: the
+// validators that certified their batch did that.
+package catchup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// stuckPause separates attempts at something that no peer had.
+const stuckPause = time.Second
+
+// An Engine is consensus, as catching up sees it.
+type Engine interface {
+	// Certificate returns a height's certificate, if the engine holds it.
+	Certificate(height format.Height) (*certificate.Certificate, error)
+	// Newest returns the highest height that it knows to be decided.
+	Newest() format.Height
+}
+
+// Config is what a [Source] works with.
+type Config struct {
+	Genesis *genesis.Genesis
+	Network mesh.Network
+	Blame   *blame.Record // nil gives the source one of its own
+	History *history.Store
+	Log     *batchlog.Log // the one that History and the lanes use
+	Engine  Engine        // may be nil if the source is only to mend
+	// Applications, in genesis order, export their snapshots to peers.
+	Applications []protocol.Application
+	// Snapshots lets this node skip heights. It serves snapshots either way.
+	Snapshots bool
+	// ServeRate bounds the bytes a second that all peers together may fetch from
+	// behind the tip, and again at the tip. Zero means [DefaultServeRate].
+	ServeRate int
+	// BackfillRate bounds the bytes a second of a backfill. Zero means [DefaultBackfillRate].
+	BackfillRate int
+
+	Logger  *slog.Logger          // may be nil
+	Metrics prometheus.Registerer // may be nil
+}
+
+// A Source implements [feed.Catchup], whose methods must not be called concurrently with
+// each other, and [replica.Catchup], whose methods may.
+type Source struct {
+	fetcher
+	config   Config
+	logger   *slog.Logger
+	metrics  *metrics
+	replay   *pipeline
+	backfill *backfill
+	progress progress
+	chunks   chan struct{} // a token for each chunk on its way to an application
+	mending  chan struct{} // a token for the one damaged height that is being fetched
+
+	// Only the methods of [feed.Catchup] use these.
+	nextSurvey time.Time     // when to ask again whether a snapshot is faster
+	pruned     format.Height // the last height that the peers were found to have pruned
+
+	mu         sync.Mutex
+	nextImport []time.Time // by application: when it may again try a snapshot by choice
+}
+
+var (
+	_ feed.Catchup    = (*Source)(nil)
+	_ replica.Catchup = (*Source)(nil)
+)
+
+// New returns a source, and registers its services with a network that is not
+// running yet.
+func New(config Config) *Source {
+	config.Blame = cmp.Or(config.Blame, blame.New(config.Genesis, config.Logger, nil))
+	s := &Source{
+		config:     config,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		mending:    make(chan struct{}, 1),
+		chunks:     make(chan struct{}, maxChunks),
+		nextImport: make([]time.Time, len(config.Genesis.Applications)),
+	}
+	s.metrics = newMetrics(config.Metrics, s.Status)
+	s.fetcher = fetcher{
+		genesis: config.Genesis, verifier: certificate.NewVerifier(config.Genesis), engine: config.Engine, history: config.History,
+		peers: newPeers(config.Genesis, config.Network, config.Blame, s.metrics), log: config.Log,
+	}
+	s.backfill = newBackfill(s)
+	s.replay = newPipeline(s.megablock)
+	server := newServer(config, s.metrics)
+	config.Network.Serve(topicPages, server.answer)
+	config.Network.Serve(topicChunks, server.answer)
+	return s
+}
+
+// Run fills the gaps in history. It returns nil when ctx ends, and an error if
+// history fails. Either way, all that was being fetched ahead has ended.
+func (s *Source) Run(ctx context.Context) error {
+	defer s.replay.close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.fillSkipped(ctx) })
+	group.Go(func() error { return s.backfill.run(ctx) })
+	return group.Wait()
+}
+
+// Newest returns the highest height known to be decided.
+func (s *Source) Newest() format.Height {
+	last, _ := s.config.History.Last()
+	return max(last, s.config.Engine.Newest())
+}
+
+// errFarBehind ends a replay when it is time to ask whether a snapshot is faster.
+var errFarBehind = errors.New("far behind")
+
+// Replay implements [feed.Catchup].
+func (s *Source) Replay(ctx context.Context, height format.Height) (*order.Megablock, error) {
+	poll := time.NewTicker(feed.PollEvery)
+	defer poll.Stop()
+	for {
+		if s.surveyDue(height) {
+			return nil, errFarBehind
+		}
+		t := s.replay.reach(height, s.Newest())
+		select {
+		case <-t.done():
+			s.replay.forget(height)
+			return t.block, t.err
+		case <-poll.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Recover implements [feed.Catchup].
+func (s *Source) Recover(ctx context.Context, height format.Height, failure error) (restored bool, err error) {
+	switch {
+	case errors.Is(failure, errFarBehind):
+	case !errors.Is(failure, errGone):
+		return false, failure
+	case s.pruned != height:
+		s.pruned = height
+	default: // The peers have said so before, and no snapshot has helped.
+		s.obstruct(format.NodePart, "the peers have pruned the next height: allow snapshots, or connect to an archive")
+		if !wait.Sleep(ctx, stuckPause) {
+			return false, ctx.Err()
+		}
+	}
+	if !s.wantSnapshot(ctx, height, s.pruned == height) {
+		return false, nil
+	}
+	err = s.restore(ctx)
+	if errors.Is(err, errGone) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Passed implements [feed.Catchup].
+func (s *Source) Passed(height format.Height) (fetchingNext bool) {
+	s.replay.forget(height)
+	s.progress.setObstacle(format.NodePart, "")
+	s.progress.advance(time.Now(), max(s.Newest(), height)-height)
+	return s.replay.has(height + 1)
+}
+
+func newMegablock(c *certificate.Certificate) *order.Megablock {
+	return &order.Megablock{Certificate: c.Bytes, HeaderTime: c.Time, Manifest: c.Manifest}
+}
+
+// obstruct reports, once, why a part cannot catch up.
+func (s *Source) obstruct(part format.Part, obstacle string) {
+	if s.progress.setObstacle(part, obstacle) {
+		s.logger.Error("cannot catch up", "reason", obstacle)
+	}
+}

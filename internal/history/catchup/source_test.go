@@ -1,0 +1,214 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+	"tidewater.example/megablock/internal/mesh/meshtest"
+)
+
+func TestTheTipNeedsNoPeer(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.cluster.Isolate(0)
+	for range 5 {
+		h := n.chain.Next(n.chain.Traffic(20))
+		h.Log(t, n.nodes[0].log)
+		n.heights = append(n.heights, h)
+		go n.nodes[0].engine.Learn(must.Get(certificate.Parse(h.Certificate)))
+		n.follow(n.nodes[0])
+	}
+	if status := n.nodes[0].Status(); status.Phase != Live || status.Lag() != 0 {
+		t.Errorf("%+v", status)
+	}
+}
+
+// After a crash of all validators, the last height may be in nobody's history.
+func TestAHeightThatNoHistoryHoldsComesFromTheLanes(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.chain.Signed = true
+	for range feed.LiveLag + 1 {
+		h := n.chain.Next(n.chain.Traffic(20))
+		for _, o := range n.nodes[1:validators] {
+			h.Log(t, o.log)
+		}
+		n.heights = append(n.heights, h)
+		n.nodes[0].engine.Learn(must.Get(certificate.Parse(h.Certificate)))
+	}
+	n.follow(n.nodes[0])
+}
+
+func TestReplayUsesEveryPeer(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.grow(100, 20)
+	if status := n.nodes[0].Status(); status.Phase != Replaying || status.Lag() != 100 {
+		t.Errorf("%+v", status)
+	}
+	if n.follow(n.nodes[0]) != 0 {
+		t.Error("a snapshot was taken for a short gap")
+	}
+	for i, o := range n.nodes[1:validators] {
+		if o.face.asked[kindCertificate].Load() == 0 {
+			t.Errorf("validator %d was not asked", i+1)
+		}
+	}
+}
+
+func TestReplayPastABadPeer(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := start(t, Config{Snapshots: true})
+		n.nodes[1].face.behave(m)
+		n.grow(100, 20)
+		if n.follow(n.nodes[0]) != 0 {
+			t.Error("one peer brought about a snapshot")
+		}
+		if n.blamed(2, blame.Forgery) || n.blamed(3, blame.Forgery) {
+			t.Error("an honest peer was taken for a liar")
+		}
+	})
+}
+
+// blamed reports whether validator 0 holds an offence against a peer.
+func (n *network) blamed(peer int, offence blame.Offence) bool {
+	return slices.ContainsFunc(n.nodes[0].config.Blame.List(), func(e blame.Entry) bool {
+		return e.Validator == peer && e.Offence == offence
+	})
+}
+
+func TestPeersThatLieOrStallAreBlamed(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(200, 4)
+	n.nodes[1].face.behave(misbehaviours["stalls"])
+	n.nodes[2].face.behave(func(_ context.Context, q request, _ func(request) page) page {
+		// Half of the power certifies another manifest.
+		m := *n.heights[min(int(q.height), len(n.heights))-1].Manifest
+		m.Time++
+		return page{payload: certificatetest.Sign(n.genesis, &m, m.Time, 1, 2)}
+	})
+	n.follow(n.nodes[0])
+	if !n.blamed(1, blame.Silence) || !n.blamed(2, blame.Forgery) {
+		t.Errorf("blamed: %+v", n.nodes[0].config.Blame.List())
+	}
+}
+
+func TestAPeerThatLiedElsewhereIsAskedLastButNotNever(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	o := n.nodes[0]
+	meshtest.Await(t, "every link", func() bool { return o.peers.unreachable() == nil })
+	o.config.Blame.Charge(1, blame.Forgery)
+	asked := map[mesh.Peer]bool{}
+	for range 3 {
+		peer, ok := o.peers.take(1, asked)
+		if !ok || (peer == 1) != (len(asked) == 2) {
+			t.Fatalf("after %v it asks %d, %t", asked, peer, ok)
+		}
+		asked[peer] = true
+	}
+}
+
+func TestAFollowerKeepsUpPastABadPeer(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := start(t, Config{Snapshots: true})
+		n.nodes[1].face.behave(m)
+		o := n.nodes[follower]
+		for _, heights := range []int{1, 1, 40, 1} {
+			n.grow(heights, 20)
+			n.announce(o)
+			n.follow(o)
+		}
+		meshtest.Await(t, "the follower to be live", func() bool { return o.Status().Phase == Live })
+		if o.Newest() != n.chain.Height() {
+			t.Errorf("the follower knows of height %d, not %d", o.Newest(), n.chain.Height())
+		}
+	})
+}
+
+func TestWithoutSnapshotsANodeWaitsForAnArchive(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(100, 4)
+	n.prune(1, 2)
+	n.nodes[3].face.behave(misbehaviours["is never ready"])
+	o := n.nodes[0]
+	go func() {
+		for !strings.Contains(o.Status().Detail, "pruned") && wait.Sleep(n.ctx, roundPause) {
+		}
+		n.nodes[3].face.manner.Store(nil)
+	}()
+	if n.follow(o) != 0 || o.history.Oldest() != 1 || o.Status().Detail != "" {
+		t.Errorf("history starts at %d: %+v", o.history.Oldest(), o.Status())
+	}
+}
+
+func TestResultsComeFromAPeerThatHasThem(t *testing.T) {
+	t.Parallel()
+	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
+		n := start(t, Config{})
+		n.nodes[1].face.behave(m)
+		n.grow(1, 20)
+		h := n.chain.Next(n.chain.Traffic(20))
+		h.Write(t, n.nodes[1].history)
+		h.Write(t, n.nodes[2].history, 0)
+		h.Write(t, n.nodes[3].history)
+		for _, part := range []format.Part{0, format.NodePart} {
+			want, _ := h.Manifest.SubBlock(part)
+			if must.Get(n.nodes[0].Results(n.ctx, h.Manifest, part)).Root() != want.Results {
+				t.Errorf("other results of part %d", part)
+			}
+		}
+	})
+}
+
+func TestALargeHeightComesInPages(t *testing.T) {
+	// Not in parallel: under the race detector, other tests slow it severalfold.
+	n := newNetwork(t, historytest.Genesis(validators, 1, window))
+	for i := range n.nodes {
+		n.open(i, vfs.NewMem(), Config{})
+	}
+	n.cluster.Start()
+	h := n.chain.Next(n.chain.Traffic(pageBytes / 29))
+	h.Log(t, n.nodes[2].log)
+	h.Write(t, n.nodes[2].history)
+	n.check(same(must.Get(n.nodes[0].megablock(n.ctx, 1)), h.Megablock))
+	must.Get(n.nodes[0].Results(n.ctx, h.Manifest, 0))
+	if _, _, err := n.nodes[0].past(n.ctx, 1); err != nil {
+		t.Fatal(err)
+	}
+	if asked := &n.nodes[2].face.asked; asked[kindResults].Load() < 2 || asked[kindRecord].Load() < 2 {
+		t.Error("one page was enough")
+	}
+}
+
+// expectNoneUnknown checks that a node takes nothing that was ordered for new.
+func (n *network) expectNoneUnknown(o *node) {
+	n.t.Helper()
+	for _, h := range n.heights {
+		for _, batch := range h.Batches {
+			for _, tx := range batch.Txs {
+				if must.Get(o.history.Lookup(tx.ID)).State == history.Unknown {
+					n.t.Fatalf("a transaction of height %d is unknown", h.Manifest.Height)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package signature_test
+
+import (
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/lane/signature"
+)
+
+func sign(t testing.TB, sender, salt int) *format.Tx {
+	t.Helper()
+	seed := format.Sum(fmt.Append(nil, sender))
+	draft := format.Draft{Salt: uint64(salt), Expiry: 1, Legs: []format.Leg{{App: "a", Call: make([]byte, 80)}}}
+	tx, err := draft.Sign(ed25519.PrivateKey(voi.NewKeyFromSeed(seed[:])))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+// rewrite returns tx with another sender and signature.
+func rewrite(t testing.TB, tx *format.Tx, sender format.Address, sig []byte) *format.Tx {
+	t.Helper()
+	b := slices.Concat(tx.Signed(), sig)
+	copy(b[1:], sender[:])
+	tx, err := format.ParseTx(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tx
+}
+
+func flip(t testing.TB, tx *format.Tx, bit int) *format.Tx {
+	sig := slices.Clone(tx.Signature())
+	sig[bit/8] ^= 1 << (bit % 8)
+	return rewrite(t, tx, tx.Sender(), sig)
+}
+
+// agree checks both methods against the definition.
+func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx) {
+	t.Helper()
+	all := true
+	for i, got := range v.Each(txs) {
+		want := txs[i].Verify()
+		if all = all && want; got != want {
+			t.Fatalf("Each says %v of transaction %d of %d: %x", got, i, len(txs), txs[i].Bytes)
+		}
+	}
+	if v.All(txs) != all {
+		t.Fatalf("All says %v of %d transactions", !all, len(txs))
+	}
+}
+
+func TestAgreesWithVerify(t *testing.T) {
+	random, v := rand.New(rand.NewPCG(1, 1)), signature.NewVerifier()
+	for _, badShare := range []float64{0, 0.002, 0.05, 1, 0} {
+		for _, n := range []int{0, 1, 2, 9, 100, signature.MaxGroup + 1} {
+			txs := make([]*format.Tx, n)
+			for i := range txs {
+				if txs[i] = sign(t, random.IntN(50), i); random.Float64() < badShare {
+					txs[i] = flip(t, txs[i], random.IntN(512))
+				}
+			}
+			agree(t, v, txs)
+		}
+	}
+}
+
+// smallOrder returns every encoding of a point of small order, canonical or not.
+func smallOrder() (points []format.Address) {
+	for _, point := range curve.EIGHT_TORSION {
+		var compressed curve.CompressedEdwardsY
+		points = append(points, format.Address(*compressed.SetEdwardsPoint(point)))
+	}
+	ones, zeros := strings.Repeat("ff", 30), strings.Repeat("00", 30)
+	for _, text := range []string{"01" + zeros + "80", "ec" + ones + "ff", "ed" + ones + "7f", "ed" + ones + "ff", "ee" + ones + "7f", "ee" + ones + "ff"} {
+		b, _ := hex.DecodeString(text)
+		points = append(points, format.Address(b))
+	}
+	return points
+}
+
+// ZIP-215 alone would accept all of these.
+func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
+	txs := []*format.Tx{rewrite(t, sign(t, 0, 0), format.Address{2}, make([]byte, 64))} // no point at all
+	for _, sender := range smallOrder() {
+		for _, r := range smallOrder() {
+			txs = append(txs, rewrite(t, sign(t, 0, 0), sender, append(r[:], make([]byte, 32)...)))
+		}
+	}
+	v := signature.NewVerifier()
+	for i, right := range v.Each(txs) {
+		if right || txs[i].Verify() || v.All(txs[i:i+1]) {
+			t.Fatalf("anyone can sign for %s", txs[i].Sender())
+		}
+	}
+}
+
+// The cases of "Taming the many EdDSAs": a part of small order in the key, in R or in
+// both is ignored, alone and in groups of any size, and R is hashed as it is written.
+func TestMixedOrders(t *testing.T) {
+	secret := scalar.NewFromUint64(7)
+	encode := func(n *scalar.Scalar, torsion *curve.EdwardsPoint) format.Address {
+		var point curve.EdwardsPoint
+		point.Add(point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, n), torsion)
+		return format.Address(*new(curve.CompressedEdwardsY).SetEdwardsPoint(&point))
+	}
+	forge := func(sender, written, hashed format.Address, nonce *scalar.Scalar) *format.Tx {
+		tx := rewrite(t, sign(t, 0, 0), sender, make([]byte, ed25519.SignatureSize))
+		digest := sha512.Sum512(slices.Concat(hashed[:], sender[:], tx.Signed()))
+		s, _ := scalar.NewFromBytesModOrderWide(digest[:])
+		sig := append(written[:], make([]byte, scalar.ScalarSize)...)
+		_ = s.Add(s.Mul(s, secret), nonce).ToBytes(sig[32:])
+		return rewrite(t, tx, sender, sig)
+	}
+	identity, negativeZero := format.Address{1}, format.Address{1, 31: 0x80}
+	var right, wrong []*format.Tx
+	for _, torsion := range curve.EIGHT_TORSION {
+		sender := encode(secret, torsion)
+		for _, torsion := range curve.EIGHT_TORSION {
+			for n := range uint64(4) {
+				nonce := scalar.NewFromUint64(n)
+				r := encode(nonce, torsion)
+				right = append(right, forge(sender, r, r, nonce))
+			}
+		}
+		for _, r := range smallOrder() {
+			right = append(right, forge(sender, r, r, scalar.New()))
+		}
+		wrong = append(wrong, forge(sender, negativeZero, identity, scalar.New()), addOrder(t, right[len(right)-2], 1), addOrder(t, right[len(right)-2], 8))
+	}
+	v := signature.NewVerifier()
+	for _, size := range []int{1, 2, 33, len(right)} { // the library changes its method at 190 points
+		for group := range slices.Chunk(right, size) {
+			if agree(t, v, group); !v.All(group) {
+				t.Fatalf("refused a group of %d that ZIP-215 accepts", size)
+			}
+		}
+	}
+	for _, tx := range wrong {
+		if agree(t, v, append(right[:9:9], tx)); v.All([]*format.Tx{tx}) {
+			t.Errorf("accepted %x", tx.Bytes)
+		}
+	}
+}
+
+// addOrder adds a multiple of the group's order to s, which leaves the equation true.
+func addOrder(t *testing.T, tx *format.Tx, times int) *format.Tx {
+	sig, order := slices.Clone(tx.Signature()), make([]byte, scalar.ScalarSize)
+	_ = scalar.BASEPOINT_ORDER.ToBytes(order)
+	carry := 0
+	for i, b := range order {
+		carry += int(sig[32+i]) + times*int(b)
+		sig[32+i], carry = byte(carry), carry>>8
+	}
+	return rewrite(t, tx, tx.Sender(), sig)
+}
+
+// Two errors that cancel pass an unweighted sum, most easily under one key.
+func TestErrorsDoNotCancel(t *testing.T) {
+	shift := func(tx *format.Tx, by *scalar.Scalar) *format.Tx {
+		sig := slices.Clone(tx.Signature())
+		s, _ := scalar.NewFromCanonicalBytes(sig[32:])
+		_ = s.Add(s, by).ToBytes(sig[32:])
+		return rewrite(t, tx, tx.Sender(), sig)
+	}
+	agree(t, signature.NewVerifier(), []*format.Tx{shift(sign(t, 1, 1), scalar.One()), shift(sign(t, 1, 2), scalar.New().Neg(scalar.One()))})
+}
+
+func FuzzAgreesWithVerify(f *testing.F) {
+	good, v := sign(f, 1, 1), signature.NewVerifier()
+	f.Add(good.Bytes)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if tx, err := format.ParseTx(b); err == nil {
+			agree(t, v, []*format.Tx{tx})
+			agree(t, v, []*format.Tx{good, tx, good})
+		}
+	})
+}
+
+// BenchmarkVerify reports the time for one signature. Skewed senders follow
+// Zipf's law over a million accounts, as Tidewater's do.
+func BenchmarkVerify(b *testing.B) {
+	const count = 1 << 17
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, senders := range []string{"distinct", "skewed"} {
+		txs, mixed := make([]*format.Tx, count), make([]*format.Tx, count)
+		for i := range txs {
+			sender := i
+			if senders == "skewed" {
+				sender = int(math.Pow(2e6, random.Float64())/2 + 0.5)
+			}
+			if txs[i] = sign(b, sender, i); random.IntN(20) == 0 {
+				mixed[i] = flip(b, txs[i], 256)
+			} else {
+				mixed[i] = txs[i]
+			}
+		}
+		run := func(name string, txs []*format.Tx, size int, verify func([]*format.Tx)) {
+			b.Run(fmt.Sprintf("%s/%s/%d", senders, name, size), func(b *testing.B) {
+				b.ReportAllocs()
+				for at := 0; at < b.N; at += size {
+					verify(txs[at%count:][:size])
+				}
+			})
+		}
+		library, v := voi.NewBatchVerifier(), signature.NewVerifier()
+		options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+		viaLibrary := func(txs []*format.Tx) {
+			library.Reset().ForceNoPublicKeyExpansion()
+			for _, tx := range txs {
+				sender := tx.Sender()
+				library.AddWithOptions(sender[:], tx.Signed(), tx.Signature(), options)
+			}
+			library.Verify(nil)
+		}
+		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
+		for _, size := range []int{16, 64, 128, 256, 1024} {
+			run("library", txs, size, viaLibrary)
+			run("ours", txs, size, func(txs []*format.Tx) { v.All(txs) })
+		}
+		run("library-5%-bad", mixed, 256, viaLibrary)
+		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(txs) })
+	}
+}

@@ -1,0 +1,130 @@
+package bundle_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/rules/bundle"
+)
+
+var network = &genesis.Genesis{Applications: []genesis.Application{
+	{Name: "a", Issues: []string{"X"}},
+	{Name: "b", Holdings: map[string]uint64{"X": 20}},
+	{Name: "c", Holdings: map[string]uint64{"X": 20}},
+}}
+
+// A toy is an application in which every leg turns on all those before. It holds its
+// state before each item that it has run, and after the last.
+type toy []uint64
+
+func (t *toy) run(rewind int, items []protocol.Item) (results []protocol.Result) {
+	*t = (*t)[:len(*t)-rewind]
+	for _, item := range items {
+		before := (*t)[len(*t)-1]
+		state, result := before, protocol.Result{}
+		for _, leg := range item.Legs {
+			state = (31*state + leg.Purse.Amount("X") + 1) % 1009
+			if state%11 == 0 {
+				result.Code = "unlucky"
+				break
+			}
+			result.Purses = append(result.Purses, format.Purse{}.WithAmount("X", state%7*uint64(leg.Call[0])))
+		}
+		if item.Undo || result.Code != "" {
+			state = before
+		}
+		*t = append(*t, state)
+		results = append(results, result)
+	}
+	return results
+}
+
+func newBundle(payer byte, index int, legs ...format.Leg) *bundle.Bundle {
+	unsigned := format.Draft{Salt: uint64(index), Legs: legs}.Unsigned(format.Address{payer})
+	tx := must.Get(format.ParseTx(append(unsigned, make([]byte, ed25519.SignatureSize)...)))
+	b, _ := bundle.New(network, format.Position{Index: index}, tx)
+	return b
+}
+
+func drawBundles(t *rapid.T) (bundles []*bundle.Bundle) {
+	for index := range rapid.IntRange(1, 80).Draw(t, "bundles") {
+		legs := make([]format.Leg, rapid.IntRange(2, 6).Draw(t, "legs"))
+		for i := range legs {
+			legs[i] = format.Leg{App: rapid.SampledFrom(network.Applications).Draw(t, "app").Name, Call: []byte{1}}
+		}
+		legs[len(legs)-1].Call[0] = 0 // It empties the purse.
+		bundles = append(bundles, newBundle(rapid.ByteRange(0, 8).Draw(t, "payer"), index, legs...))
+	}
+	return bundles
+}
+
+func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		bundles, holdings := drawBundles(t), bundle.NewHoldings(network)
+		usual := rapid.IntRange(0, len(bundles)).Draw(t, "usual")
+		r, toys := bundle.NewResolver(holdings, bundles[:usual], bundles[usual:]), []toy{{0}, {0}, {0}}
+		var abandoned bundle.Set
+		for !r.Done() {
+			calls := r.Pass()
+			results := make([][]protocol.Result, len(calls))
+			for i, call := range calls {
+				if abandoned.Has(call.Part) {
+					t.Fatal("an application that was abandoned is called again")
+				}
+				switch fate := rapid.IntRange(0, 200).Draw(t, "fate"); {
+				case fate == 100:
+					r.Abandon(call.Part)
+					abandoned = abandoned.With(call.Part)
+					continue
+				case fate > 150:
+					call.Items = call.Items[:rapid.IntRange(0, len(call.Items)).Draw(t, "finished")]
+				}
+				results[i] = toys[call.Part].run(call.Rewind, call.Items)
+			}
+			r.Observe(calls, results)
+			r.Fit(rapid.IntRange(0, 100).Draw(t, "passes left"))
+		}
+
+		transcript := r.Transcript()
+		var settled []*bundle.Bundle
+		for _, entry := range transcript {
+			settled = append(settled, bundles[entry.Bundle.Index])
+		}
+		for _, b := range bundles {
+			if !slices.Contains(settled, b) && !slices.Contains(r.Overruns(), b.Position) && b.Apps&abandoned == 0 {
+				t.Fatalf("bundle %d is lost", b.Position.Index)
+			}
+		}
+		if _, err := bundle.Check(holdings, settled, transcript); err != nil {
+			t.Fatal(err)
+		}
+		for part, share := range bundle.Split(len(toys), settled, transcript) {
+			if bundle.Digest((&toy{0}).run(0, share.Items)) != bundle.Digest(share.Claimed) {
+				t.Fatalf("application %d does not return what the transcript claims", part)
+			}
+		}
+	})
+}
+
+func TestAPassIsBoundedInBytes(t *testing.T) {
+	fat := format.Leg{App: "a", Call: make([]byte, format.MaxBundleCallBytes/2)}
+	var bundles []*bundle.Bundle
+	for index := range 1000 {
+		bundles = append(bundles, newBundle(0, index, fat, fat))
+	}
+	for r := bundle.NewResolver(bundle.NewHoldings(network), bundles, nil); !r.Done(); {
+		calls := r.Pass()
+		items := len(calls[0].Items)
+		if sent := items * format.MaxBundleCallBytes; sent > 9<<18 {
+			t.Fatalf("a pass sends %d bytes", sent)
+		}
+		r.Observe(calls, [][]protocol.Result{slices.Repeat([]protocol.Result{{Purses: make([]format.Purse, 2)}}, items)})
+	}
+}

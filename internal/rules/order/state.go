@@ -1,0 +1,248 @@
+// Package order is the node's own state machine: it turns cuts into queues,
+// keeps each transaction from being ordered twice, and takes from the queues
+// what a megablock settles.
+//
+// It is pure, and needs no result from any application: a validator can follow
+// the chain from manifests and their data alone. One height is three steps, of
+// which only the last changes the state:
+//
+//	ordering := state.Order(time, batches)
+//	settlement, err := ordering.Settle(segments, transcript)
+//	state.Advance(settlement)
+package order
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/rules/bundle"
+)
+
+// Ordering refuses new singles for a queue that stands at one of these
+// bounds, and admission at half of them. A cut is judged by the queues before
+// it, so each can be passed by at most [format.MaxCutBytes].
+const (
+	MaxQueueBytes    = 32 << 20 // one application's segments: about 160,000 transactions
+	MaxQueueSegments = 1024
+)
+
+// Bounds on the [weight] of waiting bundles.
+const (
+	// MaxPayerBytes is where ordering refuses a payer's new bundles. Admission
+	// does at half of it, which is about 7,000 small ones.
+	MaxPayerBytes = 8 << 20
+	// MaxWaitingBytes refuses no new bundle, or anyone could fill it against the
+	// others. Each has its turn at the height that orders it, and if too many are
+	// left then, the next height refuses those that have waited longest.
+	MaxWaitingBytes = 64 << 20
+)
+
+// weight is about what a waiting bundle costs in memory. Over 100,000 ordinary ones fit:
+// one that is refused comes back signed anew, so shedding them only adds to a backlog.
+func weight(b *bundle.Bundle) int { return len(b.Tx.Bytes) + 256 }
+
+// A Segment is one application's singles from one cut. It is never empty, and
+// never changes.
+type Segment struct {
+	Ordered format.Height
+	Time    int64 // of the megablock that ordered it
+	Txs     []*format.Tx
+	Bytes   int
+	Digest  format.Hash // covers the height, the time and the IDs
+}
+
+func newSegment(ordered format.Height, time int64, txs []*format.Tx) *Segment {
+	s := &Segment{Ordered: ordered, Time: time, Txs: txs}
+	b := make([]byte, 0, 16+len(txs)*len(format.ID{}))
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(ordered)), uint64(time))
+	for _, tx := range txs {
+		b = append(b, tx.ID[:]...)
+		s.Bytes += len(tx.Bytes)
+	}
+	s.Digest = format.Sum(b)
+	return s
+}
+
+// A Backlog is the work that is ordered and not settled, with the holdings that
+// it starts from. It never changes.
+type Backlog struct {
+	Queues   [][]*Segment     // by application, oldest first
+	Waiting  []*bundle.Bundle // oldest first
+	Holdings bundle.Holdings
+}
+
+// A State is the node's own state after a height. [State.Advance] must not run
+// beside any other method.
+type State struct {
+	genesis *genesis.Genesis
+	height  format.Height
+	backlog Backlog
+	load    load
+
+	window window
+	// recent is the part of the window that only a state from [State.After] has.
+	recent window
+	// chain hashes every placement so far, and so stands for the window in the root.
+	chain format.Hash
+}
+
+// New returns the state at genesis.
+func New(g *genesis.Genesis) *State {
+	backlog := Backlog{Queues: make([][]*Segment, len(g.Applications)), Holdings: bundle.NewHoldings(g)}
+	return &State{genesis: g, backlog: backlog, load: measure(backlog), window: window{}, chain: g.Hash()}
+}
+
+// Height returns the last height applied.
+func (s *State) Height() format.Height { return s.height }
+
+// Backlog returns the work that waits.
+func (s *State) Backlog() Backlog { return s.backlog }
+
+// Has reports whether a transaction that the next height could order has been
+// ordered already.
+func (s *State) Has(id format.ID) bool { return s.window.has(id) || s.recent.has(id) }
+
+// Timely reports whether the next height could order a transaction with this expiry.
+func (s *State) Timely(expiry format.Height) bool {
+	return expiry > s.height && expiry <= s.height+s.genesis.Window
+}
+
+// Admit returns a rejection if no application can run the transaction, and a
+// refusal if its queue is half full. It does not look at the ID.
+func (s *State) Admit(tx *format.Tx) format.Outcome {
+	_, _, outcome := s.route(format.Position{}, tx, nil, 2)
+	return outcome
+}
+
+// route finds a single's application, or makes a bundle. It refuses the
+// transaction if its queue stands at 1/fraction of a bound. A bundle's queue is its
+// payer's, to which the cut has added so much.
+func (s *State) route(at format.Position, tx *format.Tx, added map[format.Address]int, fraction int) (format.Part, *bundle.Bundle, format.Outcome) {
+	if part, ok := s.genesis.Part(tx.Legs[0].App); ok && !tx.IsBundle() {
+		if s.load.queues[part] >= MaxQueueBytes/fraction || len(s.backlog.Queues[part]) >= MaxQueueSegments/fraction {
+			return 0, nil, refusal(tx.Legs[0].App + " is too far behind")
+		}
+		return part, nil, format.Outcome{}
+	}
+	b, outcome := bundle.New(s.genesis, at, tx)
+	if b != nil && s.load.payers[b.Payer()]+added[b.Payer()] >= MaxPayerBytes/fraction {
+		return 0, nil, refusal("too many of the sender's bundles are waiting")
+	}
+	return format.NodePart, b, outcome
+}
+
+func refusal(reason string) format.Outcome {
+	return format.Outcome{Status: format.Refused, Code: format.CodeBacklog, Reason: reason}
+}
+
+// Advance applies the settlement of the next height.
+func (s *State) Advance(settlement *Settlement) {
+	s.settle(settlement)
+	s.window.add(settlement.placement, s.height)
+	delete(s.window, s.height)
+}
+
+// After returns the state that [State.Advance] would make of s, for ordering on
+// top of a megablock that is not decided yet. It shares the window of s, so it
+// may only be read, and only until s advances.
+func (s *State) After(settlement *Settlement) *State {
+	after := *s
+	after.settle(settlement)
+	after.recent = window{}
+	after.recent.add(settlement.placement, after.height)
+	return &after
+}
+
+// settle moves all but the window to the next height.
+func (s *State) settle(settlement *Settlement) {
+	if settlement.height != s.height+1 {
+		panic(fmt.Sprintf("order: settlement of height %d applied after height %d", settlement.height, s.height))
+	}
+	s.height, s.chain = settlement.height, settlement.chain
+	s.backlog = settlement.left.detach(s.height)
+	s.load = measure(s.backlog)
+}
+
+// detach copies the transactions ordered at height out of their batches. Were
+// they left there, a small application that hangs would keep every batch in memory.
+func (b Backlog) detach(height format.Height) Backlog {
+	b.Queues, b.Waiting = slices.Clone(b.Queues), slices.Clone(b.Waiting)
+	for part, queue := range b.Queues {
+		queue = slices.Clone(queue)
+		if last := len(queue) - 1; last >= 0 && queue[last].Ordered == height {
+			segment := *queue[last]
+			segment.Txs = make([]*format.Tx, len(segment.Txs))
+			for i, tx := range queue[last].Txs {
+				segment.Txs[i] = detach(tx)
+			}
+			queue[last] = &segment
+		}
+		b.Queues[part] = queue
+	}
+	for i, waiting := range b.Waiting {
+		if waiting.Position.Ordered == height {
+			detached := *waiting
+			detached.Tx = detach(waiting.Tx)
+			b.Waiting[i] = &detached
+		}
+	}
+	return b
+}
+
+func detach(tx *format.Tx) *format.Tx {
+	tx, err := format.ParseTx(bytes.Clone(tx.Bytes))
+	if err != nil {
+		panic(fmt.Sprintf("order: an ordered transaction does not parse: %v", err))
+	}
+	return tx
+}
+
+// load is the size of a backlog, in bytes.
+type load struct {
+	queues  []int
+	payers  map[format.Address]int
+	waiting int
+}
+
+func measure(b Backlog) load {
+	l := load{queues: make([]int, len(b.Queues)), payers: map[format.Address]int{}}
+	for part, queue := range b.Queues {
+		for _, segment := range queue {
+			l.queues[part] += segment.Bytes
+		}
+	}
+	for _, waiting := range b.Waiting {
+		l.payers[waiting.Payer()] += weight(waiting)
+		l.waiting += weight(waiting)
+	}
+	return l
+}
+
+// A window is the IDs that are ordered and have not expired, by expiry.
+type window map[format.Height]map[idHash]struct{}
+
+// An idHash is an ID without its expiry.
+type idHash [24]byte
+
+func (w window) has(id format.ID) bool {
+	_, ok := w[id.Expiry()][idHash(id[8:])]
+	return ok
+}
+
+// add adds the IDs of a placement that expire after height.
+func (w window) add(p Placement, height format.Height) {
+	for _, ids := range append([][]format.ID{p.Node}, p.Segments...) {
+		for _, id := range ids {
+			if expiry := id.Expiry(); expiry > height {
+				if w[expiry] == nil {
+					w[expiry] = map[idHash]struct{}{}
+				}
+				w[expiry][idHash(id[8:])] = struct{}{}
+			}
+		}
+	}
+}
