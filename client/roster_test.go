@@ -273,21 +273,31 @@ func (b *bench) tally(c choice, below int) (share float64) {
 
 // A third of the endpoints admit everything and order nothing, which no reply proves.
 func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
-	b := newBench(99)
-	for endpoint := range 99 {
-		for range maxDoubt { // as after a stall, however long
-			b.missed(endpoint, submitting)
-		}
-	}
-	b.now = b.now.Add(4 * time.Second)
-	b.choose(firstAttempt, b.now) // traffic goes on, and only that shows the roster the time
-	for endpoint := range 33 {
-		b.missed(endpoint, submitting)
-	}
-	route := Route{Entry: b.everyone, Retry: Retry{After: time.Second}}
-	first, again := b.tally(choice{route: route, previous: none}, 33), b.tally(choice{route: route, previous: 0}, 33)
-	if first < 1.0/4 || again > 1.0/40 {
-		t.Errorf("they got %v of first attempts and %v of retries; want a third and an 81st", first, again)
+	for name, stall := range map[string]struct {
+		misses int // of every endpoint
+		ago    time.Duration
+	}{
+		"just after a short stall":        {1, 0},
+		"a while after the longest stall": {maxDoubt, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(99)
+			for endpoint := range 99 {
+				for range stall.misses {
+					b.missed(endpoint, submitting)
+				}
+			}
+			b.now = b.now.Add(stall.ago)
+			b.choose(firstAttempt, b.now) // traffic goes on, and only that shows the roster the time
+			for endpoint := range 33 {
+				b.missed(endpoint, submitting)
+			}
+			route := Route{Entry: b.everyone, Retry: Retry{After: time.Second}}
+			first, again := b.tally(choice{route: route, previous: none}, 33), b.tally(choice{route: route, previous: 0}, 33)
+			if first < 1.0/4 || again > 1.0/40 {
+				t.Errorf("they got %v of first attempts and %v of retries; want a third and an 81st", first, again)
+			}
+		})
 	}
 }
 

@@ -227,6 +227,10 @@ func TestDoubtedLaneIsCutSparinglyUnlessMostAreDoubted(t *testing.T) {
 	p.addValid(newChain(3, 15, newTxs(1))...)
 	p.addValid(newChain(2, 20, newTxs(1))...)
 	p.limits.cut = 5 * suspectPart * p.lanes[3].unordered[0].weight
+	rs.note(1, complaintOf(p, rs), epoch)
+	if got := len(p.named(p.cut(0, nil, rs, epoch))); got != 20+15 {
+		t.Errorf("with a quarter complaining it cut %d batches", got)
+	}
 	for _, c := range []struct {
 		reported []bool
 		want     int
@@ -294,7 +298,7 @@ func TestRestrictedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
 	p.addValid(newChain(2, 100, txs)...)
 	honest := p.weight
 	p.addValid(newChain(3, 100, txs)...)
-	p.lanes[3].restricted = true
+	p.lanes[3].restricted = p.judge(p.extend(newChain(3, 1, txs)[0], epoch), false)
 	p.limits.cut = honest * 80 / 100
 	if cut := p.cut(0, nil, rs, epoch); len(cut) != 2 || cut[0].Count != 70 || cut[1].Count != 10 {
 		t.Errorf("cut %v", cut)
@@ -327,11 +331,11 @@ func TestGroups(t *testing.T) {
 		}
 	}
 	late := epoch.Add(p.limits.linger)
-	add(0, 1)
+	first := add(0, 1)
 	expect("a small group lingers", epoch)
 	expect("but not for long", late, 0)
 
-	p.lanes[0].restricted = true
+	p.lanes[0].restricted = p.judge(first[0], false)
 	add(0, 2)
 	add(1, 2)
 	expect("the restricted lane spoils no group", late, 1, 1)

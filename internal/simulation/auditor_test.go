@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -10,7 +12,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
-	"tidewater.example/megablock/internal/consensus/engine/rotation"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
@@ -25,7 +26,7 @@ import (
 //   - no node holds a certificate for anything else.
 type auditor struct {
 	*world
-	order    rotation.Order
+	order    rota
 	heights  map[format.Height]*signatures
 	decided  format.Height // the highest for which a quorum has signed
 	frontier wire.Turn     // the furthest in which an honest validator has signed
@@ -64,7 +65,7 @@ func newAuditor(w *world) *auditor {
 	for _, v := range w.genesis.Validators {
 		powers = append(powers, v.Power)
 	}
-	return &auditor{world: w, order: rotation.New(powers), heights: map[format.Height]*signatures{}, frontier: wire.Turn{Height: 1}}
+	return &auditor{world: w, order: powers, heights: map[format.Height]*signatures{}, frontier: wire.Turn{Height: 1}}
 }
 
 func (a *auditor) at(height format.Height) *signatures {
@@ -119,7 +120,7 @@ func (a *auditor) proposer(turn wire.Turn) *node {
 			return nil
 		}
 	}
-	return a.nodes[a.order.Proposer(a.order.Benched(below, turn.Height), turn.Height, turn.Round)]
+	return a.nodes[a.order.proposer(below, turn)]
 }
 
 // certified returns the manifest for which a height can have a certificate, or nil.
@@ -138,7 +139,7 @@ func (a *auditor) checkBench(height format.Height, b *block) {
 	if !a.couldBeQuorum(a.votes(built, b.id)) {
 		a.fail("bench: height %d claims to be built in round %d, where it had no polka", height, bench.Round)
 	}
-	if !bench.Equal(a.order.Next(a.certified(height-1), bench.Round)) {
+	if !bench.Equal(a.order.bench(a.certified(height-1), bench.Round)) {
 		a.fail("bench: that of height %d does not follow from the one below: %+v", height, bench)
 	}
 	if len(bench.Benched) > 0 {
@@ -264,4 +265,104 @@ func (a *auditor) checkCertificate(n *node, c *certificate.Certificate) {
 	if c.Height > a.decided || !slices.Equal(height.block(height.certifiable.Block).manifest(), c.Manifest.Encode()) {
 		a.fail("agreement: %v holds a certificate of height %d that no quorum has signed", n, c.Height)
 	}
+}
+
+// A rota is the validators' powers. It repeats the order of proposers and the rules of the
+// bench without the product's code, so that a mistake there is not the auditor's too.
+type rota []int64
+
+// power returns that of all but some validators.
+func (r rota) power(without ...int) (total int64) {
+	for validator, power := range r {
+		if !slices.Contains(without, validator) {
+			total += power
+		}
+	}
+	return total
+}
+
+// at returns who lies at an angle of the circle of all but some validators.
+func (r rota) at(angle uint64, without ...int) int {
+	point, _ := bits.Mul64(angle, uint64(r.power(without...)))
+	var end int64
+	for validator, power := range r {
+		if !slices.Contains(without, validator) {
+			end += power
+		}
+		if point < uint64(end) {
+			return validator
+		}
+	}
+	panic("a point beyond the total power")
+}
+
+// proposer takes the manifest of one of the two heights below the turn's, which is nil at the genesis.
+func (r rota) proposer(below *format.Manifest, turn wire.Turn) int {
+	height, roundAngle := uint64(turn.Height), uint64(turn.Round)*0x6a09e667f3bcc909
+	owner := r.at(height*0x61c8864680b583eb + roundAngle)
+	passed := r.benched(below, turn.Height)
+	if turn.Round > 1 || len(passed) == 0 {
+		return owner
+	}
+	if turn.Round == 1 && len(passed)+1 < len(r) {
+		passed = append(passed, r.proposer(below, wire.Turn{Height: turn.Height}))
+	}
+	if !slices.Contains(passed, owner) {
+		return owner
+	}
+	return r.at(height*0xbb67ae8584caa73b+roundAngle, passed...)
+}
+
+// after returns the height at which a failure's term and so many more turns have passed.
+func (r rota) after(f format.Failure, moreTurns int64) format.Height {
+	turns := int64(1)<<(2*f.Strikes) + moreTurns
+	turnHeights := min((r.power()-1)/r[f.Validator]+1, 1024)
+	return f.Height + 2 + format.Height(turns*turnHeights)
+}
+
+// benched returns a new list of who is benched at a height, one or two above a manifest's.
+func (r rota) benched(below *format.Manifest, height format.Height) (benched []int) {
+	if below == nil {
+		return nil
+	}
+	if height == below.Height+1 {
+		return slices.Clone(below.Bench.Benched)
+	}
+	worstFirst := slices.SortedFunc(slices.Values(below.Bench.Failures), func(a, b format.Failure) int {
+		return cmp.Or(b.Strikes-a.Strikes, cmp.Compare(b.Height, a.Height), a.Validator-b.Validator)
+	})
+	for _, f := range worstFirst {
+		left := r.power(benched...) - r[f.Validator]
+		if height < r.after(f, 0) && 3*left >= 2*r.power() {
+			benched = append(benched, f.Validator)
+		}
+	}
+	slices.Sort(benched)
+	return benched
+}
+
+// bench returns that of a manifest which is built in some round, directly above another.
+func (r rota) bench(below *format.Manifest, round int) format.Bench {
+	height, remembered := format.Height(1), map[int]format.Failure{}
+	if below != nil {
+		height = below.Height + 1
+		for _, f := range below.Bench.Failures {
+			if height < r.after(f, 16) {
+				remembered[f.Validator] = f
+			}
+		}
+	}
+	for failed := range min(round, 2) {
+		validator := r.proposer(below, wire.Turn{Height: height, Round: failed})
+		if f, known := remembered[validator]; !known || height > f.Height+1 {
+			remembered[validator] = format.Failure{Validator: validator, Height: height, Strikes: min(f.Strikes+1, 3)}
+		}
+	}
+	bench := format.Bench{Round: round, Benched: r.benched(below, height+1)}
+	for validator := range r {
+		if f, known := remembered[validator]; known {
+			bench.Failures = append(bench.Failures, f)
+		}
+	}
+	return bench
 }

@@ -331,7 +331,7 @@ func (b *byzantine) build(turn wire.Turn, flawed bool) *wire.Proposal {
 		return nil
 	}
 	m := must.Get(format.ParseManifest(manifest))
-	m.Bench = b.auditor.order.Next(b.auditor.certified(height-1), turn.Round)
+	m.Bench = b.auditor.order.bench(b.auditor.certified(height-1), turn.Round)
 	author := pick(b.dice, validators.Validators...).Address
 	block := must.Get(state.MakeBlock(int64(height), types.Txs{m.Encode()}, lastCommit, nil, author))
 	content := must.Get(must.Get(block.ToProto()).Marshal())

@@ -84,6 +84,9 @@ var consensusPlants = []plant{
 		swap("internal/consensus/engine/progress.go", "last := v.furthest()", "${0}; if BUG { last = v.latest(step); return last.Height != 0 && last.Round == round }")},
 	{"a manifest whose round is not checked", "bench",
 		swap("internal/consensus/engine/proposers.go", "bench.Round != round.Number", "${0} && !BUG")},
+	{"a substitute that is picked with the owners' stride", "protocol",
+		swap("internal/consensus/engine/rotation/rotation.go", "return o.pick(uint64(height)*substituteStride",
+			"if BUG { return o.pick(uint64(height)*heightStride+uint64(round)*roundStride, passed) }; ${0}")},
 	{"a lock that a restart forgets", "agreement",
 		swap("internal/consensus/signer/record.go", "want.Block = r.Lock.Block", "if !BUG { ${0} }")},
 }

@@ -141,10 +141,15 @@ func melee(t *testing.T, a *arena, wipes bool) {
 			}
 		}
 	}
-	for range 100 + rand.IntN(1200) {
+	// The traitor cannot propose from the bench, so its time there is added to the history.
+	const mostSteps = 5000
+	for step, steps := 0, 100+rand.IntN(1200); step < min(steps, mostSteps); step++ {
 		time.Sleep(rand.N(20 * time.Millisecond))
 		i := honest[rand.IntN(liar)]
 		seat := a.seats[i]
+		if slices.Contains(a.benched(i), liar) {
+			steps++
+		}
 		switch n := rand.IntN(200); {
 		case n < 3:
 			a.unplug(i)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
@@ -48,6 +49,28 @@ func TestAnEquivocatorIsBlamed(t *testing.T) {
 		s.pass(100 * time.Millisecond)
 		if list := s.blame.List(); len(list) != 1 || list[0].Validator != 3 || list[0].Offence != blame.Equivocation {
 			t.Errorf("blamed: %+v", list)
+		}
+	})
+}
+
+// Of six validators, validator 0 proposes at height 3 and not at height 2.
+func TestOnlyTheNextProposerAsksSeveralPeersAtOnce(t *testing.T) {
+	onStage(t, 6, func(t *testing.T, s *stage) {
+		mostAtOnce := func() (most int) {
+			for range time.Second / repairTick {
+				s.takeAsked()
+				s.pass(repairTick)
+				most = max(most, len(s.takeAsked()))
+			}
+			return most
+		}
+		if most := mostAtOnce(); most != 1 {
+			t.Errorf("about height 1 it asks %d at once", most)
+		}
+		s.vote(0, signer.Precommit, s.propose(0).Block, 1, 2, 3, 4, 5)
+		must.Get(s.Await(t.Context(), 1))
+		if most := mostAtOnce(); most != 3 {
+			t.Errorf("about height 2 it asks %d at once", most)
 		}
 	})
 }

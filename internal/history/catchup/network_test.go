@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +26,7 @@ import (
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -59,7 +62,25 @@ type node struct {
 	feed    *feed.Feed
 	engine  *engine
 	face    *face
+	charges *charges
 	stop    func()
+}
+
+// charges is the log of a node's record of blame. Unlike the record, it forgets nothing.
+type charges struct{ lines sync.Map }
+
+func (c *charges) Write(line []byte) (int, error) {
+	c.lines.Store(string(line), true)
+	return len(line), nil
+}
+
+func (c *charges) has(validator string, offence blame.Offence) bool {
+	for line := range c.lines.Range {
+		if strings.Contains(line.(string), fmt.Sprintf("validator=%s offence=%s ", validator, offence)) {
+			return true
+		}
+	}
+	return false
 }
 
 // newNetwork returns a network whose nodes have yet to be opened.
@@ -92,7 +113,7 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 	if old := n.nodes[i]; old != nil {
 		old.stop()
 	}
-	o := &node{face: &face{Network: n.cluster.Mesh(i)}, engine: newEngine()}
+	o := &node{face: &face{Network: n.cluster.Mesh(i)}, engine: newEngine(), charges: new(charges)}
 	o.log = must.Get(batchlog.Open(dir+"/batches", batchlog.Options{FS: disk}))
 	o.history = must.Get(history.Open(history.Config{
 		Genesis: n.genesis, Dir: dir + "/history", FS: disk, Log: o.log, Retention: n.retention,
@@ -102,6 +123,7 @@ func (n *network) open(i int, disk vfs.FS, config Config) *node {
 		o.lanes = lane.New(lane.Config{Genesis: n.genesis, Network: o.face, Log: o.log, Height: last})
 	}
 	config.Genesis, config.Network, config.History, config.Log, config.Engine = n.genesis, o.face, o.history, o.log, o.engine
+	config.Blame = blame.New(n.genesis, slog.New(slog.NewTextHandler(o.charges, &slog.HandlerOptions{Level: slog.LevelDebug})), nil)
 	o.Source = New(config)
 	feeding := feed.Config{Genesis: n.genesis, Network: o.face, Engine: o.engine, History: o.history, Catchup: o.Source}
 	if i != follower && o.lanes != nil {

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"testing"
 
@@ -85,11 +84,9 @@ func TestReplayPastABadPeer(t *testing.T) {
 	})
 }
 
-// blamed reports whether validator 0 holds an offence against a peer.
+// blamed reports whether validator 0 has ever charged a peer with an offence.
 func (n *network) blamed(peer int, offence blame.Offence) bool {
-	return slices.ContainsFunc(n.nodes[0].config.Blame.List(), func(e blame.Entry) bool {
-		return e.Validator == peer && e.Offence == offence
-	})
+	return n.nodes[0].charges.has(n.genesis.Validators[peer].Name, offence)
 }
 
 func TestPeersThatLieOrStallAreBlamed(t *testing.T) {
