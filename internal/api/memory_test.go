@@ -230,7 +230,7 @@ func TestASmallReplyHoldsNoLargeBuffer(t *testing.T) {
 
 // A megablock is quickly built, from what history holds anyway. Encoding copies it.
 func TestMegablocksAreEncodedInTurn(t *testing.T) {
-	const calls, turns = 800, 4
+	const bursts, calls, turns = 4, 800, 4
 	// With few threads, calls would take turns for want of one, and prove nothing.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(64))
 	chain, node := start(t)
@@ -242,11 +242,14 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 		}
 	}()
 	peak := peakMiB(func() {
-		m := newMiser(t, node)
-		for range calls {
-			m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
+		// Most of a burst is refused after a second, and one alone encodes too little to pass the limit.
+		for range bursts {
+			m := newMiser(t, node)
+			for range calls {
+				m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
+			}
+			m.awaitAnswers(t, calls)
 		}
-		m.awaitAnswers(t, calls)
 	})
 	if peak > 5*256/2 { // buffers are larger than their contents, and four are being filled
 		t.Errorf("the node took %d MiB, with room for 256 MiB of replies", peak)
