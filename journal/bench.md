@@ -76,10 +76,11 @@ A proposer that was left out could still lose its round by asking a silent peer 
 
 ## What is left
 
-- **Withholding for several heights makes an honest proposer look absent**, since it has then not voted lately, and its round is given up at once.
+- **Withholding makes an honest proposer look absent**, since it has then not voted lately, and its round is given up at once.
   Six of 19 that kept blocks and votes from the proposers of the next three heights failed 17 honest rounds in 60 heights, and built 38 of them.
   The victims change with each height, which the table above does not cover. With absence ignored they failed none, and 2 at most among 7 or 40.
   A word from the victim after each height that it had missed came too late: they still built 29.
+  Among 7 to 13 validators one height is enough: by withholding from the next proposers alone, 2 of 7 built up to 27 of 60 heights.
 - **A block that wins a polka and is decided a round later blames nobody.** A traitor that arranges this at each turn is never benched, and costs
   one more round each time: up to 0.69 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.
 - A round that fails for another reason, such as a hung application, benches its proposer too.
