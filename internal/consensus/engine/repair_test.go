@@ -74,3 +74,21 @@ func TestOnlyTheNextProposerAsksSeveralPeersAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Its votes for height 1 are still waiting when it hears that the height has been decided.
+func TestAValidatorSignsNothingAtTheHeightWhereItFoundTheNetwork(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.chain.unready.Store(true)
+		s.vote(0, signer.Precommit, s.propose(0).Block, 1, 2, 3)
+		must.Get(s.Await(t.Context(), 1))
+		s.greeting.reopen()
+		s.chain.unready.Store(false)
+		s.pass(5 * time.Second)
+		if len(s.said) == 0 {
+			t.Fatal("it does not go on to height 2")
+		}
+		if first := <-s.said; first.Height != 2 {
+			t.Errorf("it signed at %v", first.Position)
+		}
+	})
+}

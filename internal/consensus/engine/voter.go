@@ -108,6 +108,14 @@ func (v *voter) intend(i *intent) {
 	v.wake.Ring()
 }
 
+// outdated reports whether it is too late to sign at a height. A vote that the decision has
+// just overtaken still goes out, to show that this validator is present. But one that comes
+// back signs nothing at the height at which it found the network.
+func (v *voter) outdated(height format.Height) bool {
+	found, _ := v.engine.Current()
+	return height < v.engine.Newest() || height <= found
+}
+
 // objection returns why this validator may not sign at a height now, or "".
 func (v *voter) objection(height format.Height) string {
 	found, greeted := v.engine.Current()
@@ -120,7 +128,7 @@ func (v *voter) objection(height format.Height) string {
 		return "waiting to hear from validators with more than two thirds of the power"
 	case !v.signer.Connected():
 		return "the remote signer is not connected, or has just refused"
-	case height < v.engine.Newest():
+	case v.outdated(height):
 		return "consensus is catching up"
 	case chain == nil || !(*chain).MayVote(found, v.engine.Newest()):
 		return "execution is catching up, or disagrees with the chain"
@@ -187,7 +195,7 @@ func (v *voter) forget(i *intent) {
 // attempt reports whether it is done with an intent, signed or not. A proposal is
 // never kept for later, since the next proposer can do as well.
 func (v *voter) attempt(i *intent) (done bool, err error) {
-	if i.Height < v.engine.Newest() {
+	if v.outdated(i.Height) {
 		return true, nil
 	}
 	// What can never be signed must not hold up the first statement that can be.
