@@ -82,6 +82,8 @@ round, a block or an order of messages. The same halt then fell to 10 seeds of 5
 | A signature that leaves before its record is synced | a double signature | 431 |
 | A lock that a restart forgets | two possible certificates | 6,331 |
 
+The auditor has its own copy of the rules of the bench, and catches a wrong substitute within five seeds.
+
 The search has limits. Four more bugs were planted and not found in 2,100 to 2,800 seeds each: a recovery that takes no lock,
 an abstention that is one height short, a decided block held back with its polka, and a polka whose votes the pacer
 does not see. The first outlasted 19,250 seeds, so passing seeds say little of that lock. [The model](../spec) found the last two in the engine.
@@ -90,6 +92,9 @@ It found one flaw in the engine. A liar that showed a recovering validator a vot
 good, and the others had to walk to it a round at a time. A recovery now believes a lead of 64 rounds at most. Within that
 the walk is still slow, so after 30 s the simulated operator recovers further validators, until a third of the power is in
 the far round and the rest skip to it.
+
+**Tens of thousands of seeds were not enough.** After 46,000 had passed, a run of 200,000 with a stricter auditor failed 6. Each time a validator that had just restarted cast a vote
+that was waiting from before its greeting ended, at a height whose certificate it had just been shown. It now signs nothing at that height, and at `1902453` seeds 1 to 200,000 pass.
 
 Seeds 1 to 16,000 cost 95 ms of CPU each, at a load of 25 to 45 on 32 cores, which makes 5.3 hours for 200,000.
 Checking signatures took 28% of a bare seed, so engines skip that for those that the simulation's own keys have made.
