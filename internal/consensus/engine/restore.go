@@ -118,14 +118,14 @@ func (v *voter) relock(record *signer.Record) error {
 	return v.signer.Relock(lock)
 }
 
-// open sends a recovered key's opening for the open height, if there is one to send. It
+// open sends a recovered key's opening for the open height, unless that is too late. It
 // waits for no gate, since it claims nothing about any block.
 func (v *voter) open() (waiting bool, err error) {
 	e := v.engine
 	height := e.store.height() + 1
 	record := v.signer.Record()
 	opening, ok := record.Opening(height)
-	if !ok || record.Lost || e.inbox.voters(height)[v.self].passed(opening.Round, opening.Step) {
+	if !ok || record.Lost || v.outdated(height) || e.inbox.voters(height)[v.self].passed(opening.Round, opening.Step) {
 		return false, nil
 	}
 	i := &intent{Statement: opening}

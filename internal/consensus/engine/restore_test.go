@@ -239,3 +239,18 @@ func TestARestartResumesInTheRoundOfTheLastSignature(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveredKeyOpensNoHeightThatIsDecided(t *testing.T) {
+	c := newCluster(t, 0, 1)
+	check(t, signer.Recover(nil, c.nodes[0].signerDir(), nil))
+	e := must.Get(New(c.config(0)))
+	defer e.close()
+	e.voter.chain.Store(new(Chain(c.nodes[0].chain)))
+	check(t, e.voter.signer.Resume(1, [2]int{2, 1}))
+	check(t, e.adopt(certificateAt(1)))
+	e.Learn(certificateAt(5))
+	must.Get(e.voter.work())
+	for _, s := range c.signed {
+		t.Errorf("it knows of height 5, and signed at %v", s.Position)
+	}
+}
