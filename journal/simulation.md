@@ -94,7 +94,7 @@ the walk is still slow, so after 30 s the simulated operator recovers further va
 the far round and the rest skip to it.
 
 **Tens of thousands of seeds were not enough.** After 46,000 had passed, a run of 200,000 with a stricter auditor failed 6. Each time a validator that had just restarted cast a vote
-that was waiting from before its greeting ended, at a height whose certificate it had just been shown. It now signs nothing at that height, and at `1902453` seeds 1 to 200,000 pass.
+that was waiting from before its greeting ended, at a height whose certificate it had just been shown. It now signs nothing at that height, and at `3795988` seeds 1 to 200,000 pass.
 
 Seeds 1 to 16,000 cost 95 ms of CPU each, at a load of 25 to 45 on 32 cores, which makes 5.3 hours for 200,000.
 Checking signatures took 28% of a bare seed, so engines skip that for those that the simulation's own keys have made.
