@@ -37,7 +37,7 @@ validator rewrites only the Connect protocol, and would have stopped lying witho
 - **A cap for each host** must be low to help, and a gateway, or `trial`, is one host with all the load.
 - **Deadlines** alone only make the attacker come back every ten seconds.
 - **Take it back.** Anyone may use all of a pool. When it is full, the host with the most loses its oldest claim, and within a host the connection does. This was built,
-  as `internal/api/fair`, for places, request bytes and unread replies alike. The newcomer waits until the evicted call has really gone, so the bound is on memory and not on bookkeeping.
+  as `internal/base/fair`, for places, request bytes and unread replies alike. The newcomer waits until the evicted call has really gone, so the bound is on memory and not on bookkeeping.
 
 Ties go to the newcomer. With more honest connections than places, they therefore push each other out in turn. The other choice lets as many idle connections lock the door for good.
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/api/apicodec"
-	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/base/fair"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 

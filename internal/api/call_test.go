@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 // A deafWriter is a stream of HTTP/2 whose client reads nothing from the socket.

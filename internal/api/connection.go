@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 const maxConnections = 4096

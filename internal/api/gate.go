@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apicodec"
-	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 

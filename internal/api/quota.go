@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"tidewater.example/megablock/internal/api/fair"
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 // There are two kinds of bound. What a client can hold for as long as it likes

@@ -1,10 +1,3 @@
-// Package fair shares something scarce among clients that cannot be trusted to
-// give it back.
-//
-// While there is room, anyone may take any amount. When there is none, whoever
-// holds the most gives way to whoever holds less: first among hosts, and then among
-// the connections of one host. So a busy gateway may use the whole of a quiet
-// node, and nobody can keep others out by getting there first.
 package fair
 
 import (
@@ -27,7 +20,13 @@ type Holder struct {
 	Connection uint64
 }
 
-// A Pool has a capacity, in any unit. It is safe for concurrent use.
+// A Pool shares an amount among holders that cannot be trusted to give it back.
+// Its capacity is in any unit. It is safe for concurrent use.
+//
+// While there is room, anyone may take any amount. When there is none, whoever
+// holds the most gives way to whoever holds less: first among hosts, and then among
+// the connections of one host. So a busy gateway may use the whole of a quiet
+// node, and nobody can keep others out by getting there first.
 //
 // The accounts say who is entitled to what, and drop a claim the moment that it
 // is evicted. The semaphore says what is in use, and counts that claim until it
