@@ -153,6 +153,30 @@ func TestCopyRacingItsOriginalGetsOneReceipt(t *testing.T) {
 	}
 }
 
+// A follower's lane waits for the validator that it forwards to. Meanwhile another
+// validator may order the transaction, or its expiry may pass.
+func TestASubmissionThatEndsWhileTheLaneWaitsIsNotRefusedAsWell(t *testing.T) {
+	chain, node := start(t)
+	hang := make(chan struct{})
+	node.Set(apitest.Health{Hang: hang, Lane: &lane.OverloadedError{}})
+	settling, lapsing, waiting := chain.Sign(0, 5, sink), chain.Sign(1, 2, sink), chain.Sign(2, 5, sink)
+	s := openStream(t, chain, node)
+	s.send(settling.Bytes, lapsing.Bytes, waiting.Bytes, settling.Bytes)
+	apitest.Await(t, "the lane waits", func() bool { return node.Hanging.Load() > 0 })
+	chain.Offer(settling)
+	chain.Commit(apitest.Plan{})
+	s.until(func() bool { return len(s.receipts) == 2 && len(s.lapsed) == 1 })
+	close(hang)
+	s.finish()
+
+	if _, refused := s.refused[2]; !refused || len(s.refused) != 1 || s.answered != 4 {
+		t.Errorf("%d were answered, and %v refused; want only ordinal 2 refused", s.answered, s.refused)
+	}
+	if len(s.receipts) != 2 || len(s.lapsed) != 1 {
+		t.Errorf("got %d receipts and %d lapses, want 2 and 1", len(s.receipts), len(s.lapsed))
+	}
+}
+
 func TestPendingOutlivesItsExpiry(t *testing.T) {
 	chain, node := start(t)
 	tx, marker := chain.Sign(0, 2, sink), chain.Sign(1, 2, sink)

@@ -32,6 +32,8 @@ type Node struct {
 	Stop    func()
 	// Submitted counts the transactions that have reached its lane.
 	Submitted atomic.Int64
+	// Hanging counts the calls of its lane that [Health.Hang] has held up.
+	Hanging atomic.Int64
 
 	chain  *Chain
 	health atomic.Pointer[Health]
@@ -131,6 +133,7 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	defer x.Submitted.Add(int64(len(txs)))
 	errs, health := make([]error, len(txs)), x.health.Load()
 	if health.Hang != nil {
+		x.Hanging.Add(1)
 		select {
 		case <-health.Hang:
 		case <-ctx.Done():
