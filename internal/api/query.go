@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -53,14 +53,8 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {
 		return nil, err
 	}
-	if oldest := s.oldest(); request.Msg.GetHeight() != 0 && question.Height < oldest {
-		// The application may keep fewer heights still, and then names its own oldest.
-		question.Height = oldest
-		_, err := s.query(ctx, part, question)
-		return nil, cmp.Or[error](err, prunedBelow(oldest))
-	}
 	question.Prove = proofs.wanted
-	answer, err := s.query(ctx, part, question)
+	answer, err := s.query(ctx, part, question, request.Msg.GetHeight() != 0)
 	if err != nil {
 		return nil, err
 	}
@@ -106,21 +100,30 @@ func (s *Server) awaitApplication(ctx context.Context, part format.Part, least f
 	return newest, err
 }
 
-func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest) (answer protocol.QueryResponse, err error) {
+// query puts a question to an application, at the question's height and at no other.
+// The height is exact if the client chose it. Otherwise it was the application's newest
+// a moment ago, and if that is gone then the application is restarting: nothing was pruned.
+func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
 	release, err := s.take(ctx, queries(part), maxQueueWait)
 	if err != nil {
 		return answer, err
 	}
 	defer release()
+	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
+	defer cancel()
+	if oldest := s.oldest(); exact && question.Height < oldest {
+		return answer, prunedBelow(max(oldest, s.executor.OldestQueryHeight(ctx, part)))
+	}
 	c, err := s.history.Certificate(question.Height)
+	if _, pruned := errors.AsType[*history.PrunedError](err); pruned && !exact {
+		return answer, errUnavailable
+	}
 	if err != nil {
 		return answer, err
 	}
 	question.Time = c.Manifest.Time
-	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
-	defer cancel()
 	answer, err = s.executor.Query(ctx, part, question)
-	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok {
+	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok && exact {
 		return answer, prunedBelow(max(gone.Oldest, s.history.Oldest()))
 	}
 	return answer, s.applicationError(err)

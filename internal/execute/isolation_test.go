@@ -562,3 +562,28 @@ func TestLanesFollowASnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedApplicationHasNotCaughtUpBelowTheHeightOfItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		status := func() execute.ApplicationStatus { return n.Status().Applications[partOf("a")] }
+		n.process("a").stall(time.Minute)
+		for range 3 {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		time.Sleep(2 * time.Minute)
+
+		n.process("a").stall(time.Minute)
+		n.restart("a", vault)
+		time.Sleep(5 * time.Second)
+		if s := status(); !s.Running || s.Height >= c.Newest() || s.CaughtUp {
+			t.Errorf("while it replays the last few heights: %+v", s)
+		}
+		time.Sleep(2 * time.Minute)
+		if s := status(); !s.CaughtUp {
+			t.Errorf("after its replay: %+v", s)
+		}
+	})
+}

@@ -163,6 +163,10 @@ func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.H
 	return x.Height() - trail, err
 }
 
+func (x executor) OldestQueryHeight(context.Context, format.Part) format.Height {
+	return x.health.Load().Kept
+}
+
 func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
