@@ -84,6 +84,12 @@ without a time. And a recovery that a certificate overtook ended with no lock, w
 
 An attack found a fourth: that nil precommit and a traitor's vote together could draw a whole validator to a round that no quorum had reached, where it signed twice after a wipe of its own. The others now walk there round by round.
 
+Another found a fifth. Others know that nil precommit, the *opening*, by its time of 0, and we had let CometBFT date our votes. It dates a vote just after the block that it holds, even a refused one,
+and a block of the year 2554 made the nanoseconds wrap to 0. Honest precommits then hid their round from a recovery, which barred 2 rounds in place of 6, and the chain forked. The model could not see it,
+since there an opening is a kind of vote of its own. A flag in the signed bytes would say so openly, but those bytes are CometBFT's, and remote signers read them. So three things now hold, and the first alone
+is enough: the signer gives that form to nothing else, whoever asks and whatever a remote key returns; every vote but a precommit for a block has this node's own time; and every conversion of a time saturates.
+Looking for more of the kind, we found that an equivocator could spoil the proof against it, by a precommit in a commit whose time wrapped in the same way.
+
 One limit stays. A key that is wiped and recovered twice at one height may later precommit a block in the round of its first nil precommit, if nobody shows it that. It looks like equivocation, and cannot split a decision.
 
 ## Tests

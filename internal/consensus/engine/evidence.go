@@ -70,7 +70,7 @@ func (e *evidence) path(validator int) string {
 }
 
 // report takes two statements for one position, both with good signatures.
-func (e *evidence) report(validator int, first, second signer.Statement) {
+func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
 	e.metrics.equivocations.Inc()
 	e.blame.Charge(validator, blame.Equivocation)
 	e.mu.Lock()
@@ -78,13 +78,10 @@ func (e *evidence) report(validator int, first, second signer.Statement) {
 	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator }) {
 		return
 	}
-	offence := Equivocation{Validator: validator, Height: first.Height, Round: first.Round, Step: first.Step.String()}
-	for i, s := range []signer.Statement{first, second} {
-		offence.Proof[i] = Signed{Message: e.roster.signBytes(s), Signature: s.Signature[:]}
-	}
+	offence := Equivocation{Validator: validator, Height: at.Height, Round: at.Round, Step: at.Step.String(), Proof: proof}
 	e.caught = append(e.caught, offence)
 	e.log.Error("a validator has signed two different blocks: its key is stolen, or runs twice",
-		"validator", e.roster.genesis.Validators[validator].Name, "position", first.Position, "proof", e.path(validator))
+		"validator", e.roster.genesis.Validators[validator].Name, "position", at, "proof", e.path(validator))
 
 	data, err := json.MarshalIndent(offence, "", "  ")
 	if err == nil {

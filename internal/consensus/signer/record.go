@@ -100,6 +100,8 @@ func (r *Record) decide(want Statement, released bool) (say Statement, repeat bo
 	opens := ok && want.Position == opening.Position
 	if opens {
 		want = opening
+	} else if want.IsOpening() {
+		want.Time = 1
 	}
 	switch before := r.Signed[want.Step]; {
 	case r.Lost || r.Bars(want.Position):

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
@@ -86,15 +87,22 @@ type Statement struct {
 	// ValidRound is for proposals: an earlier round in which more than two thirds
 	// prevoted the block, or -1.
 	ValidRound int
-	Time       int64 // Unix nanoseconds
+	Time       int64 // Unix nanoseconds: see [TimeOf]
 	Signature  [ed25519.SignatureSize]byte
 }
 
 // HasSignature reports whether s has been signed. It checks nothing.
 func (s Statement) HasSignature() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
 
-// IsOpening reports whether s has the form of a [Record.Opening].
+// IsOpening reports whether s has the form of a [Record.Opening]. A [Signer] gives that form
+// to nothing else, whatever it is asked.
 func (s Statement) IsOpening() bool { return s.Step == Precommit && s.Block.IsNil() && s.Time == 0 }
+
+// TimeOf returns the time of a statement that is made at a moment. A moment before 1970 or
+// after 2262 gets the nearest time that there is, so that no clock or block can make it wrap.
+func TimeOf(moment time.Time) int64 {
+	return max(int64(moment.Sub(time.Unix(0, 0))), 1) // Sub saturates
+}
 
 // MaxStatementBytes bounds the encoding of a statement.
 const MaxStatementBytes = 176

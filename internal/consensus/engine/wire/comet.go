@@ -47,18 +47,21 @@ func ToVote(s signer.Statement) *types.Vote {
 	return vote
 }
 
-// FromVote translates one of CometBFT's votes.
-func FromVote(v *cmtproto.Vote) signer.Statement {
-	s := signer.Statement{
-		Position: signer.Position{Height: format.Height(v.Height), Round: int(v.Round), Step: signer.Prevote},
-		Block:    fromProtoBlockID(v.BlockID),
-		Time:     v.Timestamp.UnixNano(),
-	}
+// FromVote is the inverse of [ToVote]. A vote from a commit may have a time that no statement
+// can have. It is then not exact: the time is 0, and the signature is left out.
+func FromVote(v *cmtproto.Vote) (s signer.Statement, exact bool) {
+	s.Position = signer.Position{Height: format.Height(v.Height), Round: int(v.Round), Step: signer.Prevote}
 	if v.Type == cmtproto.PrecommitType {
 		s.Step = signer.Precommit
 	}
+	s.Block = fromProtoBlockID(v.BlockID)
+	sinceEpoch := v.Timestamp.Sub(time.Unix(0, 0)) // which saturates
+	if !time.Unix(0, int64(sinceEpoch)).Equal(v.Timestamp) {
+		return s, false
+	}
+	s.Time = int64(sinceEpoch)
 	copy(s.Signature[:], v.Signature)
-	return s
+	return s, true
 }
 
 // ToBlockID translates the name of a block for CometBFT.

@@ -49,7 +49,8 @@ func fuzz[T interface{ Append([]byte) []byte }](f *testing.F, seed T, parse func
 func checkVote(t *testing.T, s signer.Statement) {
 	translated := ToVote(s)
 	translated.ValidatorAddress = make([]byte, 20)
-	if err := translated.ValidateBasic(); err != nil || FromVote(translated.ToProto()) != s {
+	back, exact := FromVote(translated.ToProto())
+	if err := translated.ValidateBasic(); err != nil || back != s || !exact {
 		t.Fatalf("%+v does not translate: %v", s, err)
 	}
 	SignBytes("chain", s)
