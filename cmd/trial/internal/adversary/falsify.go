@@ -49,7 +49,8 @@ func (d deceiver) falsify(reply proto.Message) bool {
 		}
 		m.LapseSignature = d.signLapse(lapsed)
 	case *apiv1.GetStatusResponse:
-		m.Height, m.NetworkHeight = m.Height/2, 1<<40
+		// It gives its true height, since clients would avoid a node that seemed to be behind.
+		m.NetworkHeight = 1 << 40
 		m.Equivocations = append(m.Equivocations, &apiv1.Equivocation{Validator: d.genesis.Validators[0].Name, Height: 1, Kind: "prevote"})
 	}
 	if d.brazen() {

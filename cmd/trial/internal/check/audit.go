@@ -69,11 +69,41 @@ func (c *Checker) catchUp(ctx context.Context) (height format.Height, ok bool) {
 	c.inspect(func(r *replay) { height = r.model.Height() })
 	switch {
 	case errors.Is(err, errStalled) && height < committed:
-		c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator serves height %d", committed, height+1)
+		c.judgeUnserved(ctx, height+1)
 	case err != nil:
 		c.inspect(func(r *replay) { r.findings.lapse("the checker reached only height %d of %d: %v", height, target, err) })
 	}
 	return height, err == nil
+}
+
+// judgeUnserved fails the run for a committed height that the checker could not read.
+// It tells a slow height from a lost one by asking everyone once, with all its patience.
+func (c *Checker) judgeUnserved(ctx context.Context, height format.Height) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		served atomic.Bool
+	)
+	request := &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true}
+	for _, v := range c.validators.all {
+		asking.Go(func() {
+			reply, err := v.GetMegablock(ctx, connect.NewRequest(request))
+			if err != nil {
+				return
+			}
+			if _, err := c.open(reply.Msg.GetMegablock(), height); err == nil {
+				served.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	if served.Load() {
+		c.findings.violate(record.RuleService, "height %d is not lost, but no validator streams it within %v", height, mostSilence)
+		return
+	}
+	c.findings.violate(record.RuleFinality, "height %d was committed, and after the faults no validator serves it", height)
 }
 
 func (c *Checker) awaitReplay(ctx context.Context, target format.Height) error {

@@ -39,6 +39,14 @@ func (s streamer) StreamMegablocks(ctx context.Context, request *connect.Request
 	return nil
 }
 
+func (s streamer) GetMegablock(_ context.Context, request *connect.Request[apiv1.GetMegablockRequest]) (*connect.Response[apiv1.GetMegablockResponse], error) {
+	height := int(request.Msg.GetHeight())
+	if height > len(*s.blocks) {
+		return nil, errors.New("no such height")
+	}
+	return connect.NewResponse(&apiv1.GetMegablockResponse{Megablock: (*s.blocks)[height-1]}), nil
+}
+
 // followFrom runs a checker against four sources of ten megablocks, until it has them all.
 func followFrom(t *testing.T, honest []int, sources ...source) (*story, error) {
 	var blocks []*apiv1.Megablock

@@ -24,6 +24,7 @@ type book struct {
 type page struct {
 	sent, late uint64
 	setbacks   map[string]uint64
+	routes     record.Routes
 }
 
 func (b *book) open(phases int) {
@@ -49,9 +50,13 @@ func (b *book) sent(r *request, now time.Duration) {
 	}
 }
 
-func (b *book) attempt(r *request) {
+func (b *book) attempt(r *request, validator int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !r.attempted {
+		r.attempted = true
+		r.firstTried = validator
+	}
 	if !b.closed && r.cell != nil {
 		r.cell.Attempts++
 	}
@@ -73,7 +78,13 @@ func (b *book) setback(r *request, reason string, refusal bool) {
 	}
 }
 
-func (b *book) answered(r *request, outcome format.Outcome, now time.Duration) {
+// An answer is what ended a request. That of a read is empty.
+type answer struct {
+	outcome  format.Outcome
+	proposer int // of the megablock that settled it
+}
+
+func (b *book) answered(r *request, a answer, now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed || r.cell == nil {
@@ -86,11 +97,12 @@ func (b *book) answered(r *request, outcome format.Outcome, now time.Duration) {
 	if r.read == "" {
 		b.recent.Answered++
 		b.recent.Latency.Add(now - r.due)
+		b.phases[r.worker.phase].routes.Add(r.firstTried, a.proposer, now-r.due)
 	}
 	if r.builtToSucceed() {
-		if r.cell.Sound++; outcome.Status == format.Rejected {
+		if r.cell.Sound++; a.outcome.Status == format.Rejected {
 			r.cell.Rejected++
-			b.phases[r.worker.phase].setbacks[fmt.Sprintf("rejected by %s: %s", r.legs[int(outcome.Leg)%len(r.legs)].App, outcome.Code)]++
+			b.phases[r.worker.phase].setbacks[fmt.Sprintf("rejected by %s: %s", r.legs[int(a.outcome.Leg)%len(r.legs)].App, a.outcome.Code)]++
 		}
 	}
 	r.cell = nil // a late setback must not count against an answered request
@@ -135,6 +147,7 @@ func (g *Generator) closeBooks() record.Client {
 		for phase, page := range b.phases {
 			total.phases[phase].sent += page.sent
 			total.phases[phase].late += page.late
+			total.phases[phase].routes.Merge(page.routes)
 			for reason, count := range page.setbacks {
 				total.phases[phase].setbacks[reason] += count
 			}
@@ -144,6 +157,7 @@ func (g *Generator) closeBooks() record.Client {
 	result.NotRun = total.lapses
 	for phase, page := range total.phases {
 		result.Setbacks = append(result.Setbacks, page.setbacks)
+		result.Routes = append(result.Routes, page.routes)
 		if float64(page.late) > lateShare*float64(page.sent) {
 			detail := fmt.Sprintf("the generator sent %d of %d requests of phase %s over %v late: give it more cores",
 				page.late, page.sent, g.Workload.Phases[phase].Name, late)

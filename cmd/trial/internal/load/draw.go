@@ -115,13 +115,13 @@ type drawer struct {
 	bundleChance       float64 // of an arrival that is no race
 }
 
-func newDrawer(w *workload.Workload, s workload.Stream, accounts []format.Address, r *rand.Rand) *drawer {
+func newDrawer(w *workload.Workload, s workload.Stream, phase string, accounts []format.Address, r *rand.Rand) *drawer {
 	d := &drawer{
 		Stream: s, rand: r, maker: traffic.New(accounts, r), validators: w.Validators,
 		senders: w.Picker(s.Senders, "senders"), targets: w.Picker(s.Targets, "targets"),
 		mix: weigh(s.Mix), reads: weigh(s.Reads), arrivalsPerRequest: 1,
 	}
-	d.entry, _ = w.Members(s.Entry)
+	d.entry, _ = w.Members(s.Entry, phase)
 	for _, payload := range s.Payload {
 		d.payloads.add(int(payload[0]), payload[1])
 	}

@@ -36,7 +36,7 @@ func parse(t testing.TB) *workload.Workload {
 func TestRequestsComeInTheSharesThatTheStreamAsks(t *testing.T) {
 	const arrivals = 80_000
 	w := parse(t)
-	d := newDrawer(w, w.Streams["s"], NewAccounts(w).Addresses, w.Rand())
+	d := newDrawer(w, w.Streams["s"], "", NewAccounts(w).Addresses, w.Rand())
 	counts := map[string]float64{}
 	for range arrivals {
 		group, entries := d.arrival(nil, 0), map[int]bool{}

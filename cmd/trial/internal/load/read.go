@@ -30,7 +30,7 @@ func (r *request) startRead(ctx context.Context) {
 			w.book.setback(r, "ended without an answer", false)
 			return
 		}
-		w.book.answered(r, format.Outcome{}, w.Timeline.Now())
+		w.book.answered(r, answer{}, w.Timeline.Now())
 		w.Witness.Read(read)
 	})
 }

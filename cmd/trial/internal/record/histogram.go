@@ -50,6 +50,14 @@ func (h *Histogram) add(bin Bin) {
 	}
 }
 
+// Count returns how many latencies it holds.
+func (h Histogram) Count() (count uint64) {
+	for _, bin := range h {
+		count += uint64(bin.Count)
+	}
+	return count
+}
+
 // Quantile returns, in milliseconds, the least latency that a share q of total
 // requests kept to. Those of them that h does not hold took for ever.
 func (h Histogram) Quantile(q float64, total uint64) float64 {

@@ -64,6 +64,7 @@ const (
 	RuleOnce                      // nothing applies twice, and nothing invalid or unsent applies
 	RuleAgreement                 // honest validators report the same roots and never sign twice, and no read is stale
 	RuleSurvival                  // no process dies unless a fault caused it
+	RuleService                   // every committed megablock is served in good time
 )
 
 // A Violation is a breach of a standing rule.
@@ -88,8 +89,42 @@ type Client struct {
 	// Setbacks counts, for each phase and by reason, the attempts that brought no
 	// answer and the rejections that nobody intended. It explains, and judges nothing.
 	Setbacks []map[string]uint64
+	Routes   []Routes // by phase
 	Probes   []uint64 // that the clients sent of their own accord, by phase
 	Findings
+}
+
+// Routes holds the latencies of answered transactions by the validators that they
+// passed through. It shows whether a few validators are the whole tail.
+type Routes struct {
+	ByEntry    map[int]Histogram // who took the first attempt
+	ByProposer map[int]Histogram // who proposed the megablock that settled it
+}
+
+// Add counts one transaction.
+func (r *Routes) Add(entry, proposer int, latency time.Duration) {
+	one := Histogram{{roundUp(latency), 1}}
+	mergeAt(&r.ByEntry, entry, one)
+	mergeAt(&r.ByProposer, proposer, one)
+}
+
+// Merge adds the counts of other.
+func (r *Routes) Merge(other Routes) {
+	for validator, h := range other.ByEntry {
+		mergeAt(&r.ByEntry, validator, h)
+	}
+	for validator, h := range other.ByProposer {
+		mergeAt(&r.ByProposer, validator, h)
+	}
+}
+
+func mergeAt(byValidator *map[int]Histogram, validator int, h Histogram) {
+	if *byValidator == nil {
+		*byValidator = map[int]Histogram{}
+	}
+	sum := (*byValidator)[validator]
+	sum.Merge(h)
+	(*byValidator)[validator] = sum
 }
 
 // A Root is a short digest of all the roots of one height.

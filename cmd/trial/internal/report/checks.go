@@ -43,6 +43,7 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	selects := func(class record.Class) bool { return r.selects(c, class) }
 	cells := r.requests(p, c.Skip.Duration())
 	t := tally(cells, selects)
+	attempts := float64(ratio(float64(t.Attempts), float64(t.Sent)))
 	if c.Only == workload.OnlyAnswered {
 		t.Sent, t.Refused = t.Answered, 0
 	}
@@ -60,6 +61,9 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	}
 	if c.MaxSilent != nil {
 		results = append(results, atMost("max_silent", *c.MaxSilent, float64(t.Sent-t.Answered-t.Refused)/float64(t.Sent)))
+	}
+	if c.MaxAttempts != nil {
+		results = append(results, atMost("max_attempts", *c.MaxAttempts, attempts))
 	}
 	window := span{r.spans[p].from + c.Skip.Duration(), r.spans[p].to}
 	if c.MinGoodput != nil {

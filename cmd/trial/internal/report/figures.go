@@ -1,9 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -20,11 +22,13 @@ const (
 
 func isTransaction(c record.Class) bool { return !c.Read }
 
+func isBundle(c record.Class) bool { return c.Bundle }
+
 // phase works out one phase's figures, and notes if it did too little to count.
 func (r *run) phase(p int) Phase {
 	window, cells := r.spans[p], r.requests(p, 0)
 	all := tally(cells, isTransaction)
-	bundles := tally(cells, func(c record.Class) bool { return c.Bundle })
+	bundles := tally(cells, isBundle)
 	reads := tally(cells, func(c record.Class) bool { return c.Read })
 	receipts := arrivals(r.cells, isTransaction, window)
 	heights := uint64(r.newestAt(window.to) - r.newestAt(window.from))
@@ -55,6 +59,8 @@ func (r *run) phase(p int) Phase {
 	}
 	timing("bundles", bundles)
 	timing("reads", reads)
+	f.BundlesPerSecond = perSecond(arrivals(r.cells, isBundle, window), window)
+	f.ByEntry, f.ByProposer = r.routes(p)
 	for _, c := range r.rec.Clients {
 		for reason, n := range c.Setbacks[p] {
 			f.Setbacks[reason] += n
@@ -68,6 +74,28 @@ func (r *run) phase(p int) Phase {
 		r.lapse(r.planned[p], "phase %s: the chain stopped after %d of its %d heights", f.Name, heights, r.Phases[p].MinHeights)
 	}
 	return f
+}
+
+func (r *run) routes(p int) (byEntry, byProposer []Timing) {
+	var all record.Routes
+	for _, c := range r.rec.Clients {
+		if p < len(c.Routes) {
+			all.Merge(c.Routes[p])
+		}
+	}
+	return slowestFirst(all.ByEntry), slowestFirst(all.ByProposer)
+}
+
+func slowestFirst(byValidator map[int]record.Histogram) (timings []Timing) {
+	for _, validator := range slices.Sorted(maps.Keys(byValidator)) {
+		h := byValidator[validator]
+		count := h.Count()
+		timings = append(timings, Timing{
+			Name: strconv.Itoa(validator), Count: count, P50: Number(h.Quantile(0.5, count)), P99: Number(h.Quantile(0.99, count)),
+		})
+	}
+	slices.SortStableFunc(timings, func(a, b Timing) int { return cmp.Compare(b.P99, a.P99) })
+	return timings
 }
 
 func (r *run) probeRate(p int) Number {
@@ -133,7 +161,7 @@ func (r *run) faults() (faults []Fault) {
 				Phase: phase.Name, Fault: fault.String(), Began: seconds(real.from), Ended: seconds(real.to),
 				Heights: uint64(r.newestAt(max(real.from, real.to)) - r.newestAt(real.from)), Deeds: map[string]uint64{},
 			}
-			f.Validators, _ = r.Members(fault.Who)
+			f.Validators, _ = r.Members(fault.Who, phase.Name)
 			var total uint64
 			for _, v := range r.rec.Validators {
 				for _, s := range v.Strikes {

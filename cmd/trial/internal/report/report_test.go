@@ -271,3 +271,28 @@ func TestBandwidthAndTheTimeToRejoin(t *testing.T) {
 		t.Errorf("sent %+v bytes a second, and rejoined after %v s", sent, rejoined)
 	}
 }
+
+func TestTooManyAttemptsFailARun(t *testing.T) {
+	judge := func(limits string) *Report {
+		return scenario{change: func(rec *record.Record) {
+			rec.Run.Overrides = []byte(`{"max_attempts":` + limits + `}`)
+			for i := range rec.Clients[0].Cells {
+				cell := &rec.Clients[0].Cells[i]
+				cell.Attempts = cell.Sent
+				if cell.Slot >= 30*second && cell.Apps.Has(exchange) {
+					cell.Attempts *= 2
+				}
+			}
+		}}.judge(t)
+	}
+	for limits, want := range map[string]Verdict{
+		`{"*":1.5}`:       Passed,
+		`{"*":1.4}`:       Failed,
+		`{"*":1,"c":0}`:   Passed,
+		`{"*":2,"c":1.1}`: Failed,
+	} {
+		if got := judge(limits).Verdict; got != want {
+			t.Errorf("with 1.5 attempts in phase c, the limits %s give %v", limits, got)
+		}
+	}
+}

@@ -71,14 +71,14 @@ func (r *Report) WriteText(w io.Writer) error {
 			row(heads...)
 		}
 	}
-	table(len(r.Phases), "phase", "final/s", "p50 ms", "p99 ms", "bundle p99", "read p99", "block ms", "CPU µs/tx", "of it node", "peak MiB", "MB/s out (most)", "in (most)", "unanswered")
+	table(len(r.Phases), "phase", "final/s", "of them bundles", "p50 ms", "p99 ms", "bundle p99", "read p99", "block ms", "CPU µs/tx", "of it node", "peak MiB", "MB/s out (most)", "in (most)", "unanswered")
 	for _, p := range r.Phases {
-		row(p.Name, p.FinalPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory,
+		row(p.Name, p.FinalPerSecond, p.BundlesPerSecond, p.P50, p.P99, p.BundleP99, p.ReadP99, p.BlockInterval, p.CPU, p.NodeCPU, p.Memory,
 			p.BytesSent.Megabytes(), p.BytesReceived.Megabytes(), p.Sent-p.Answered)
 	}
-	table(len(r.Phases), "phase", "attempts a request", "a transaction", "a read", "probes/s")
+	table(len(r.Phases), "phase", "attempts a request", "a transaction", "a read", "probes/s", "p99 by entry validator", "by proposer")
 	for _, p := range r.Phases {
-		row(p.Name, p.Attempts.fine(), p.TxAttempts.fine(), p.ReadAttempts.fine(), p.ProbesPerSecond)
+		row(p.Name, p.Attempts.fine(), p.TxAttempts.fine(), p.ReadAttempts.fine(), p.ProbesPerSecond, tail(p.ByEntry), tail(p.ByProposer))
 	}
 	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {
@@ -110,12 +110,25 @@ func (r *Report) WriteText(w io.Writer) error {
 	return err
 }
 
-// Victims names the fault's validators, which are consecutive.
+// tail gives the p99 of the median validator and of the slowest.
+func tail(slowestFirst []Timing) string {
+	if len(slowestFirst) == 0 {
+		return "-"
+	}
+	worst := slowestFirst[0]
+	return fmt.Sprintf("median %v, most %v (validator %s)", slowestFirst[len(slowestFirst)/2].P99, worst.P99, worst.Name)
+}
+
+// Victims names the fault's validators.
 func (f Fault) Victims() string {
 	if len(f.Validators) == 1 {
 		return fmt.Sprint("validator ", f.Validators[0])
 	}
-	return fmt.Sprintf("validators %d to %d", f.Validators[0], f.Validators[len(f.Validators)-1])
+	first, last := f.Validators[0], f.Validators[len(f.Validators)-1]
+	if last-first >= len(f.Validators) {
+		return fmt.Sprintf("%d validators among %d to %d", len(f.Validators), first, last)
+	}
+	return fmt.Sprintf("validators %d to %d", first, last)
 }
 
 // Counts lists counts with their names, the greatest first.

@@ -59,7 +59,7 @@ func faultsOf(w *workload.Workload) faults {
 	var all faults
 	for p, phase := range w.Phases {
 		for i, f := range phase.Faults {
-			victims, _ := w.Members(f.Who)
+			victims, _ := w.Members(f.Who, w.Phases[p].Name)
 			all = append(all, &fault{f, schedule.Entry{Phase: p, Index: i}, victims})
 		}
 	}

@@ -17,10 +17,17 @@ type Overrides struct {
 	RTT        *float64 `json:"rtt_ms,omitempty"`
 	Shorten    *float64 `json:"shorten,omitempty"` // caps every long phase, and drops its min_heights
 	Only       []string `json:"only,omitempty"`    // keeps just these phases
+
+	// MaxAttempts adds limits on the attempts for each request, by the name of a phase.
+	// The name [OtherPhases] stands for all that are not named, and zero for no limit.
+	MaxAttempts map[string]float64 `json:"max_attempts,omitempty"`
 }
 
+// OtherPhases is a key of [Overrides.MaxAttempts].
+const OtherPhases = "*"
+
 // Override changes w, and reports whether it now asks less than its file does
-// because phases were shortened or left out. The limits never change.
+// because phases were shortened or left out. The file's limits never change.
 func (w *Workload) Override(o Overrides) (reduced bool, err error) {
 	assign(&w.Seed, o.Seed)
 	assign(&w.Rate, o.Rate)
@@ -29,6 +36,9 @@ func (w *Workload) Override(o Overrides) (reduced bool, err error) {
 	assign(&w.PowerZipf, o.PowerZipf)
 	assign(&w.Network.Regions, o.Regions)
 	assign((*float64)(&w.Network.RTT), o.RTT)
+	if err := w.limitAttempts(o.MaxAttempts); err != nil {
+		return false, err
+	}
 	if o.Shorten != nil {
 		reduced = w.shorten(Seconds(*o.Shorten))
 	}
@@ -47,6 +57,24 @@ func assign[T any](field, value *T) {
 	if value != nil {
 		*field = *value
 	}
+}
+
+func (w *Workload) limitAttempts(limits map[string]float64) error {
+	for name := range limits {
+		if name != OtherPhases && w.phaseIndex(name) < 0 {
+			return fmt.Errorf("workload %s has no phase %q", w.Name, name)
+		}
+	}
+	for _, phase := range w.Phases {
+		limit, named := limits[phase.Name]
+		if !named {
+			limit = limits[OtherPhases]
+		}
+		if limit != 0 {
+			w.Pass = append(w.Pass, Check{Phases: []string{phase.Name}, MaxAttempts: &limit})
+		}
+	}
+	return nil
 }
 
 // shorten caps the long phases. Their faults keep their relative places, so

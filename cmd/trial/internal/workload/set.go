@@ -1,6 +1,9 @@
 package workload
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// firstPower is validator 0's voting power under a skew, large enough that
@@ -10,12 +13,15 @@ const (
 	tolerance = 1e-9
 )
 
-// A Set picks validators by their share of the voting power. A nil Set is all
-// of them.
+// A Set picks validators in one of four ways: neighbours in the genesis, starting at
+// From, with UpTo or AtLeast a share of the voting power; those of one Region; or
+// a Scattered draw of up to a share of the power. A nil Set is all of them.
 type Set struct {
-	From    float64  `json:"from" must:"exist"`
-	UpTo    *float64 `json:"upto"`
-	AtLeast *float64 `json:"atleast"`
+	From      *float64 `json:"from"`
+	UpTo      *float64 `json:"upto"`
+	AtLeast   *float64 `json:"atleast"`
+	Region    *int     `json:"region"`
+	Scattered *float64 `json:"scattered"`
 }
 
 // Powers returns each validator's voting power.
@@ -30,28 +36,67 @@ func (w *Workload) Powers() []int64 {
 	return powers
 }
 
-// Members returns the validators of a set in ascending order, and whether the
-// set is whole: one that asks for at least some share may run out of validators.
-func (w *Workload) Members(s *Set) (members []int, whole bool) {
-	powers := w.Powers()
-	if s == nil {
-		s = &Set{UpTo: new(1.0)}
+// Members returns the validators of a set in the named phase, in ascending order. The
+// set is whole unless it is empty, or has less than the share that it asks for at least.
+func (w *Workload) Members(s *Set, phase string) (members []int, whole bool) {
+	switch {
+	case s == nil:
+		return w.neighbours(Set{From: new(0.0), UpTo: new(1.0)})
+	case s.Region != nil:
+		for i := *s.Region; i < w.Validators; i += w.Network.Regions {
+			members = append(members, i)
+		}
+	case s.Scattered != nil:
+		members = w.scattered(*s.Scattered, phase)
+	default:
+		return w.neighbours(*s)
 	}
-	var total, taken int64
+	return members, len(members) > 0
+}
+
+// shares returns each validator's share of the voting power.
+func (w *Workload) shares() []float64 {
+	powers := w.Powers()
+	var total int64
 	for _, power := range powers {
 		total += power
 	}
-	reached := func() bool { return float64(taken)/float64(total) >= *s.AtLeast-tolerance }
-	first := min(int(s.From*float64(len(powers))+tolerance), len(powers)-1)
-	for i := first; i < len(powers); i++ {
-		if i > first && s.UpTo != nil && float64(taken+powers[i])/float64(total) > *s.UpTo+tolerance {
+	shares := make([]float64, len(powers))
+	for i, power := range powers {
+		shares[i] = float64(power) / float64(total)
+	}
+	return shares
+}
+
+func (w *Workload) neighbours(s Set) (members []int, whole bool) {
+	shares := w.shares()
+	var taken float64
+	reached := func() bool { return taken >= *s.AtLeast-tolerance }
+	first := min(int(*s.From*float64(len(shares))+tolerance), len(shares)-1)
+	for i := first; i < len(shares); i++ {
+		if i > first && s.UpTo != nil && taken+shares[i] > *s.UpTo+tolerance {
 			break
 		}
 		if i > first && s.AtLeast != nil && reached() {
 			break
 		}
 		members = append(members, i)
-		taken += powers[i]
+		taken += shares[i]
 	}
 	return members, s.AtLeast == nil || reached()
+}
+
+// scattered goes through the validators in an order of the phase's own, and takes
+// each one with which the set stays within limit.
+func (w *Workload) scattered(limit float64, phase string) (members []int) {
+	shares := w.shares()
+	var taken float64
+	for _, i := range w.Rand("scattered", phase).Perm(len(shares)) {
+		if taken+shares[i] <= limit+tolerance {
+			members = append(members, i)
+			taken += shares[i]
+		}
+	}
+	slices.Sort(members)
+	return members
 }

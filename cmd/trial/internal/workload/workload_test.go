@@ -70,6 +70,10 @@ func TestBadFilesAreRejected(t *testing.T) {
 		{`"kill"`, `"slow_disk"`, `needs a delay_ms`},
 		{`"kill"`, `"wrong_clock"`, `needs a skew_s`},
 		{`"at_s":10`, `"who":{"from":0}`, `either upto or atleast`},
+		{`"at_s":10`, `"who":{"upto":0.5}`, `needs a from`},
+		{`"at_s":10`, `"who":{"region":0}`, `needs schema 2`},
+		{`"at_s":10`, `"who":{"region":1}`, `no region 1`},
+		{`"at_s":10`, `"who":{"scattered":0.3,"from":0}`, `no other field`},
 		{`"advisory":true`, `"faults":[{"action":"wipe","at_s":10}]`, `begins after`},
 		{`"kill"`, `"diverge"`, `needs an app`},
 		{`,"p99_ms":1`, ``, `needs a limit`},
@@ -111,16 +115,43 @@ func TestMembers(t *testing.T) {
 		whole      bool
 	}{
 		{4, 0, nil, []int{0, 1, 2, 3}, true},
-		{4, 0, &Set{From: 0.75, UpTo: new(0.01)}, []int{3}, true},
-		{4, 0, &Set{UpTo: new(0.5)}, []int{0, 1}, true},
-		{4, 0, &Set{From: 0.5, AtLeast: new(0.34)}, []int{2, 3}, true},
-		{4, 0, &Set{From: 0.75, AtLeast: new(0.5)}, []int{3}, false},
-		{100, 0, &Set{From: 0.29, UpTo: new(0.03)}, []int{29, 30, 31}, true},
-		{16, 0.5, &Set{UpTo: new(0.33)}, []int{0, 1}, true},
+		{4, 0, &Set{From: new(0.75), UpTo: new(0.01)}, []int{3}, true},
+		{4, 0, &Set{From: new(0.0), UpTo: new(0.5)}, []int{0, 1}, true},
+		{4, 0, &Set{From: new(0.5), AtLeast: new(0.34)}, []int{2, 3}, true},
+		{4, 0, &Set{From: new(0.75), AtLeast: new(0.5)}, []int{3}, false},
+		{100, 0, &Set{From: new(0.29), UpTo: new(0.03)}, []int{29, 30, 31}, true},
+		{16, 0.5, &Set{From: new(0.0), UpTo: new(0.33)}, []int{0, 1}, true},
+		{10, 0, &Set{Region: new(2)}, []int{2, 6}, true},
+		{4, 0, &Set{Scattered: new(0.2)}, nil, false},
 	} {
 		w := &Workload{Validators: c.validators, PowerZipf: c.zipf}
-		if got, whole := w.Members(c.set); !slices.Equal(got, c.want) || whole != c.whole {
+		w.Network.Regions = 4
+		if got, whole := w.Members(c.set, "a"); !slices.Equal(got, c.want) || whole != c.whole {
 			t.Errorf("%+v: got %v, %v", c, got, whole)
+		}
+	}
+}
+
+func TestAScatteredSetFillsItsShareAndChangesWithThePhase(t *testing.T) {
+	w := &Workload{Validators: 100}
+	third := &Set{Scattered: new(0.33)}
+	first, _ := w.Members(third, "a")
+	again, _ := w.Members(third, "a")
+	other, _ := w.Members(third, "b")
+	if len(first) != 33 || first[32]-first[0] < 50 || !slices.Equal(first, again) || slices.Equal(first, other) {
+		t.Errorf("phase a has %v, and then %v; phase b has %v", first, again, other)
+	}
+
+	w.PowerZipf = 1
+	members, _ := w.Members(third, "a")
+	shares := w.shares()
+	var taken float64
+	for _, i := range members {
+		taken += shares[i]
+	}
+	for i, share := range shares {
+		if taken > 0.33 || !slices.Contains(members, i) && taken+share <= 0.33 {
+			t.Fatalf("the set has %v of the power, and validator %d has %v", taken, i, share)
 		}
 	}
 }
