@@ -137,28 +137,36 @@ func (p *plot) end() {
 	p.advance(2, alice, victim, bob)
 }
 
-// The victim locks in round 0, and the others on another block in round 1. It is shown their
-// polka while still in round 0, and at once enough of round 2 to skip there.
+// Validator 0 locks in round 0, and two others on another block in round 1. It is shown their
+// polka while still in round 0, and in the same answer enough of round 3 to skip there. The
+// fourth validator is silent from then on, so the height needs validator 0's votes.
 func TestAPolkaOfASkippedRoundReleasesTheLock(t *testing.T) {
-	t.Parallel()
-	p, first := newPlot(t)
-	second := p.showProposal(1, alice)
-	p.playRound(1, second.Block)
-	p.vote(alice, 2, signer.Prevote)
-	p.showProposal(2, bob)
-	p.vote(bob, 2, signer.Prevote)
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.vote(0, signer.Prevote, x.Block, 1, 3)
+		s.expect(t, 0, signer.Precommit, x.Block)
 
-	p.push(victim, traitor, p.forge(0, signer.Prevote, first.Block))
-	p.vote(victim, 0, signer.Precommit)
-	last := []signer.Statement{p.forge(1, signer.Prevote, second.Block), p.forge(2, signer.Prevote, signer.Block{})}
-	for _, vote := range last {
-		p.show(victim, alice, vote.Round, signer.Prevote)
-		p.show(victim, bob, vote.Round, signer.Prevote)
-	}
-	for _, vote := range last {
-		p.push(victim, traitor, vote)
-	}
-	p.end()
+		y := s.proposal(wire.Turn{Height: 1, Round: 1}, nil)
+		polka := s.cast(1, signer.Prevote, y.Block, 1, 2, 3)
+		split := append(s.cast(3, signer.Prevote, y.Block, 1, 2), s.cast(3, signer.Prevote, none, 3)...)
+		var votes []wire.Vote
+		for i := range polka {
+			votes = append(votes, polka[i], split[i])
+		}
+		check(t, accept(s.Engine, wire.Answer{Votes: votes}))
+		s.pass(0)
+
+		again := &wire.Proposal{Statement: y.Statement, Content: y.Content, Polka: polka}
+		again.Round, again.ValidRound = 3, 1
+		again.Statement = s.sign(2, again.Statement)
+		s.deliver(2, wire.ProposalTopic, again.Append(nil))
+		s.expect(t, 3, signer.Precommit, y.Block)
+		s.vote(3, signer.Precommit, y.Block, 1, 2)
+		s.pass(0)
+		if s.store.height() != 1 {
+			t.Fatal("it has not decided")
+		}
+	})
 }
 
 // Only the victim has seen the polka that it is locked by, and then it restarts.
