@@ -26,14 +26,14 @@ covers, from peers.
 3. **Only the state machine** (`consensus.State` and `BlockExecutor`), with pushes, and repair
    on demand. This is the choice. Locking, counting and deciding are CometBFT's, unforked.
 4. **Our own Tendermint.** The least code to read, and the one part where years of other
-   people's outages are worth more than clarity.
+   people's outages are worth more than clarity. It was [tried later](#a-core-of-our-own).
 
 The plan was option 2. It was dropped before it was built, on that count of messages.
 
 ## What follows from the choice
 
 **Nothing is relayed.** An author sends its message once to everyone. A node whose height is
-250 ms overdue tells one peer after another what it holds, and gets the rest: votes, the
+overdue (then by 250 ms, now by the [budget](budget.md)) tells one peer after another what it holds, and gets the rest: votes, the
 proposal, the valid block, or certificates. In a test where half of all pushes vanish and every running
 validator is needed, heights still commit. With 100 validators and no faults, each sent 199.0
 messages a height, against a floor of 199 (198 votes and its share of the proposal).
@@ -81,6 +81,30 @@ instant, so their 301 ms says little about 100 machines.
   sent one validator such a twin of the block that the others decided, and CometBFT panicked at
   the first attempt. The inbox now admits only the canonical encoding, and verifies the commit.
   The table above is from before that, and before [the critical path](critical-path.md) was shortened.
+
+## A core of our own
+
+By c808963 a third of the engine did little but drive CometBFT, and all four halts in [termination.md](termination.md) had come from that seam. So option 4 was built as a trial,
+with the same messages, certificates, signer and timeouts. Its heart was a pure function of 251 lines, from what a validator knows to what it should do next. It was never on the main line.
+
+| | CometBFT's state machine | Our own core |
+|---|---|---|
+| The engine's lines | 4,291, and 4,849 of CometBFT's that a maintainer must know | 3,770, and the 251 |
+| Uses of CometBFT's internals | 18 | 3 |
+| Goroutines that move a round along | 3 | 1 |
+| Modules, and size of the program | 129, 71 MB | 63, 56 MB |
+| The engine's tests | 86 pass | 84 pass; two had no subject left |
+| Simulation | 200,000 seeds | 20,000 seeds, and all planted bugs caught |
+| `BenchmarkCriticalPath` at 100 validators, three alternate runs on a busy core | 18.1 to 19.2 ms | 11.4 to 14.7 ms |
+
+It was easier to read, since each rule is a condition on the present, and nothing must be held back or delivered twice. It would also make proposing ahead and changing validators simpler.
+It ran no workload and no model, and nobody attacked it.
+
+It lost for two reasons. This project builds on existing systems wherever they serve, and CometBFT serves: 270 lines and 5 ms are not a reason to own vote counting. And today two lock rules
+by different authors, CometBFT's and our signer's, must both fail before the chain forks. With our own core one mistaken idea could be in both. The price of staying is a rule: **no further use of
+CometBFT's internals**, even for speed.
+
+No other Go library fitted, judging by their sources. Gordian has no release and leaves locking to its caller, Juno's core has unsigned votes and recovers from a log, go-ibft saves nothing across a restart, and SmartBFT counts heads.
 
 ## The price
 
