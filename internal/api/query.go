@@ -111,7 +111,7 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
 	defer cancel()
-	if oldest := s.oldest(); exact && question.Height < oldest {
+	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) {
 		return answer, prunedBelow(max(oldest, s.executor.OldestQueryHeight(ctx, part)))
 	}
 	c, err := s.history.Certificate(question.Height)

@@ -115,7 +115,7 @@ func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *
 	if err != nil {
 		return nil, err
 	}
-	if oldest := s.oldest(); exact && height < oldest {
+	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) {
 		return nil, prunedBelow(oldest)
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), reads, func() (err error) {

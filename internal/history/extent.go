@@ -53,6 +53,11 @@ func (l layout) base() format.Height { return l.stretches[l.unbroken()].base }
 
 func (l layout) oldest() format.Height { return max(l.base(), l.abandoned) + 1 }
 
+// whole reports whether a height lies in a stretch, or will.
+func (l layout) whole(height format.Height) bool {
+	return slices.ContainsFunc(l.stretches, func(s stretch) bool { return s.base < height && height <= s.last })
+}
+
 // lacking counts the heights in gaps.
 func (l layout) lacking() (heights format.Height) {
 	if l.short {

@@ -33,7 +33,7 @@ type Segment struct {
 // Megablock returns what a height settled. It fails with [ErrNotYet] until the
 // results of every application are in.
 func (s *Store) Megablock(height format.Height, withTransactions bool) (*Megablock, error) {
-	if held := s.held(); height <= held.base() {
+	if held := s.held(); !held.whole(height) {
 		return nil, held.pruned(height)
 	}
 	c, err := s.Certificate(height)

@@ -71,7 +71,7 @@ type Admin struct {
 type History struct {
 	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts and certificates, and not the applications' state."`
 	Archive   bool      `toml:"archive" comment:"Keep everything, and answer queries at any height."`
-	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay."`
+	Snapshots bool      `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay. An archive does only when its peers have pruned its next height."`
 }
 
 // Signer configures the signer's record and any remote signer, which dials the node.

@@ -20,6 +20,9 @@ func (d Data) Batches() string { return d.path("batches") }
 // History returns the directory of results, receipts and certificates.
 func (d Data) History() string { return d.path("history") }
 
+// ArchiveMark returns the file that keeps an archive's history from being pruned.
+func (d Data) ArchiveMark() string { return d.path("history/ARCHIVE") }
+
 // Evidence returns the directory in which disagreements are written down.
 func (d Data) Evidence() string { return d.path("evidence") }
 
