@@ -44,8 +44,30 @@ proposer proposes its own with the polka attached. That polka releases each earl
 **Nor can the faulty keep making new ones.** They could complete a polka for one straggler just after the next proposer had chosen, in every round. So once a third has
 precommitted nil, everyone precommits at once. The next proposer waits for the precommits of those present, and fetches the block of any that has locked.
 
+**Everyone comes to accept the valid block.** Its proposer chose its size and shape, and the waits stop growing, so no wait can be trusted to be long enough for its data. A voter
+therefore seeks that data until the height is decided, whatever becomes of the round (`pursuit`), and what it has found stays pinned in memory. Over a third of the power are honest
+and have the data on disk. Each of their replies brings 2 MB of what is missing, or all of it, and a request may take as long as the whole search has lasted. So the search ends on any link.
+
 So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. All waits grow with the round, up to 20 s, also those that
 are skipped on a guess about who is present. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
+And a voter holds one megablock, so it drops its search when a later polka makes another block valid. Faulty proposers could keep that up against a voter that needs longer for a cut than
+the rounds between two of their turns: among four validators, a link under about 10 Mbit/s. That is by reasoning. Such a link cannot carry Tidewater's traffic, which is 50 Mbit/s.
+
+## A valid block that is slow to fetch
+
+The argument first lacked its last step, and one validator halted the chain for good with a valid cut of 21 MB that a third of the others had to fetch. Real processes were at the same height after 25 minutes.
+Three things met. A fetch ended with its round's wait for data. What it had found survived only in a cache that a cut can outweigh, and that evicted the tip, where every walk begins.
+And a request told the server to stop at the last batch that the asker held, so a lane's owner could make it take 341 round trips.
+
+| Option | The attack | A cut of 31 MB over a link of 2 MB/s, which needs 16 s |
+|---|---|---|
+| Requests no longer say where to stop | Decided in 2 s | Never decided |
+| A larger cache | Not built. Any other traffic can still flush it, and a reply that outlasts the wait is still lost. | |
+| Log each batch as it is fetched | Not built. It would outlast a restart, but a transcript is one reply of up to 8 MB, and each round would read the cut again. | |
+| **The first, and a search that belongs to the height** | Decided in 2 s | Decided in 30 s; at 100 kB/s in 16 minutes, where the link needs 5 |
+
+Times are fake. The search follows the *latest* polka only. Were it to follow any, a faulty proposer could cancel it at each of its turns with an old one.
+Pinning also keeps each batch's verdict. Before, a cut that outweighed the cache evicted its own batches, and their signatures were checked again in every round.
 
 ## What the first version got wrong
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
@@ -105,7 +106,15 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []
 	case manner == emptyHanded:
 		return encodeOffers(nil, 0), nil
 	}
-	return encodeOffers(s.source.collect(must.Get(parseWants(request)))), nil
+	reply, _ := s.source.collect(must.Get(parseWants(request)))
+	return reply, nil
+}
+
+// share lets a node serve a batch that is in no lane.
+func (l *Lanes) share(b *format.Batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pool.keep(b)
 }
 
 // withheld returns a new chain that only the other validators hold, and a cut of it.
@@ -368,6 +377,58 @@ func TestLaneIsSentAgainAfterAReconnectionTooQuickToSee(t *testing.T) {
 		time.Sleep(time.Second)
 		if sent := s.sent.Load(); sent != 1 {
 			t.Errorf("it was sent %d times", sent)
+		}
+	})
+}
+
+// Such a cut evicts its own batches, and must not take their verdicts with them.
+func TestCutThatOutweighsTheCacheIsVerifiedOnce(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		tx := newTxsFor(s.genesisHash, 1)
+		txs := slices.Repeat(tx, 1000)
+		chain := newChain(3, cacheWeight/weighAll(txs)+5, txs)
+		cut := format.Cut{{Lane: 3, Tip: chain[len(chain)-1].Digest, Count: len(chain)}}
+		for _, b := range chain {
+			if err := s.source.log.Put(batchlog.Entry{Digest: b.Digest, Bytes: b.Bytes, Until: 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.vote(t, cut, time.Minute)
+		groups := func() uint64 {
+			var metric dto.Metric
+			_ = s.metrics.verifySeconds.Write(&metric)
+			return metric.GetHistogram().GetSampleCount()
+		}
+		before := groups()
+		if _, asked := s.vote(t, cut, budget); len(asked) > 0 || groups() != before {
+			t.Errorf("in the next round it asked %v, and verified %d groups", asked, groups()-before)
+		}
+	})
+}
+
+func TestNoPeerWaitsForWhatOthersHaveCostTheServer(t *testing.T) {
+	onStage(t, 100, func(t *testing.T, s *stage) {
+		serve := s.source.newServer()
+		ctx, cancel := context.WithCancel(t.Context())
+		var hogs sync.WaitGroup
+		defer hogs.Wait()
+		defer cancel()
+		nothing := encodeWants(slices.Repeat([]want{{count: 1}}, maxWants))
+		for hog := range mesh.Peer(66) {
+			hogs.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = serve(ctx, 2+hog/2, nothing)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		_, cut := s.withheld(3, 1)
+		began := time.Now()
+		for range 4 {
+			must.Get(serve(ctx, 1, encodeWants([]want{{digest: cut[0].Tip, count: 1}})))
+		}
+		if took := time.Since(began); took > 5*time.Millisecond {
+			t.Errorf("four small requests took %v", took)
 		}
 	})
 }

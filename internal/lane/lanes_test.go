@@ -347,23 +347,33 @@ func TestInvalidCuts(t *testing.T) {
 	n.nodes[0].receiveBatch(1, b.Bytes)
 	run := format.Run{Lane: 1, Tip: b.Digest, Count: 1}
 	txs := n.newTxs(1000)
-	long := newChain(1, format.MaxCutBytes/maxRuns/(len(txs)*len(txs[0].Bytes))+1, txs)
+	long := newChain(1, format.MaxCutBytes/(len(txs)*len(txs[0].Bytes))+1, txs)
 	for _, b := range long {
 		n.nodes[0].receiveBatch(1, b.Bytes)
+	}
+	empty := newChain(1, 1, nil)[0]
+	n.nodes[1].share(empty)
+	var apart format.Cut
+	for range maxRuns + 1 {
+		b := newChain(1, 1, txs[:1])[0]
+		n.nodes[0].receiveBatch(1, b.Bytes)
+		apart = append(apart, format.Run{Lane: 1, Tip: b.Digest, Count: 1})
 	}
 	longRun := format.Run{Lane: 1, Tip: long[len(long)-1].Digest, Count: len(long)}
 	// Each must fail for its own reason, and not for that of another.
 	for reason, cut := range map[string]format.Cut{
 		"there is no lane": {{Lane: 2, Count: 1}},
 		"is not of lane":   {{Lane: 0, Tip: b.Digest, Count: 1}},
-		"the cut is over":  slices.Repeat(format.Cut{longRun}, maxRuns),
-		"lane 1 has over":  slices.Repeat(format.Cut{run}, maxRuns+1),
+		"the cut is over":  {longRun},
+		"lane 1 has over":  apart,
+		"is named twice":   {run, run},
+		"is empty":         {{Lane: 1, Tip: empty.Digest, Count: 1}},
 	} {
 		if _, err := n.nodes[0].Batches(t.Context(), cut, 1); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got %v", reason, err)
 		}
 	}
-	if _, err := n.nodes[0].Batches(t.Context(), slices.Repeat(format.Cut{run}, maxRuns), 1); err != nil {
+	if _, err := n.nodes[0].Batches(t.Context(), apart[:maxRuns], 1); err != nil {
 		t.Errorf("a small cut of as many runs as are allowed: %v", err)
 	}
 }

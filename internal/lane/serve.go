@@ -2,12 +2,12 @@ package lane
 
 import (
 	"context"
+	"errors"
 	"slices"
-
-	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -18,36 +18,41 @@ const (
 	maxWants = 256
 	// A reply ends with the batch that takes it past replyBytes. A transcript can be larger.
 	replyBytes    = 2 << 20
-	maxReplyBytes = format.MaxTranscriptBytes + 16
-	// lookupBytes is charged for looking, so that asking for what nobody has is not free.
+	maxReplyBytes = format.MaxTranscriptBytes
+	// lookupBytes is charged for each request and each look in the log, so that neither
+	// tiny batches nor those that nobody has are free.
 	lookupBytes = 4 << 10
 )
 
-// A want asks for count batches back from digest, or as far as stop, which the
-// asker has. With a count of zero it asks for a transcript.
+// A want asks for count batches back from digest. With a count of zero it asks for a transcript.
+//
+// It does not say which of them the asker holds. A lane's owner chooses that, and could
+// make every reply stop short.
 type want struct {
 	digest format.Hash
 	count  int
-	stop   format.Hash
 	lane   int // not sent
 }
 
 func encodeWants(wants []want) []byte {
 	return codec.AppendList(nil, wants, func(w want, b []byte) []byte {
-		return append(codec.AppendUint(append(b, w.digest[:]...), w.count), w.stop[:]...)
+		return codec.AppendUint(append(b, w.digest[:]...), w.count)
 	})
 }
 
 func parseWants(b []byte) ([]want, error) {
 	return codec.Parse(b, func(r *codec.Reader) []want {
-		return codec.List(r, maxWants, 1+2*len(format.Hash{}), "wants", func(r *codec.Reader) (w want) {
+		return codec.List(r, maxWants, 1+len(format.Hash{}), "wants", func(r *codec.Reader) (w want) {
 			r.Fill(w.digest[:])
 			w.count = r.Int(format.MaxCutBatches, "batches")
-			r.Fill(w.stop[:])
 			return w
 		})
 	})
 }
+
+// isForTranscript reports whether the reply to wants is a transcript's own bytes, or none,
+// so that serving one takes no copy. Any other reply is a list of batches.
+func isForTranscript(wants []want) bool { return len(wants) == 1 && wants[0].count == 0 }
 
 func encodeOffers(offers [][]byte, size int) []byte {
 	b := make([]byte, 0, size+4*len(offers)+4)
@@ -57,73 +62,68 @@ func encodeOffers(offers [][]byte, size int) []byte {
 func parseOffers(b []byte) ([][]byte, error) {
 	return codec.Parse(b, func(r *codec.Reader) [][]byte {
 		return codec.List(r, format.MaxCutBatches, 1, "offers", func(r *codec.Reader) []byte {
-			return r.Bytes(format.MaxTranscriptBytes, "offer")
+			return r.Bytes(format.MaxBatchBytes, "offer")
 		})
 	})
 }
 
-// answers reports whether offers begin as an honest reply to wants would.
-func answers(offers [][]byte, wants []want) bool {
-	if len(offers) == 0 {
-		return true
+// parseReply returns what a reply offers. It fails unless that begins as an honest reply would.
+func parseReply(reply []byte, wants []want) (offers [][]byte, err error) {
+	if !isForTranscript(wants) {
+		offers, err = parseOffers(reply)
+	} else if len(reply) > 0 {
+		offers = [][]byte{reply}
+	}
+	if err != nil || len(offers) == 0 {
+		return nil, err
 	}
 	first := format.Sum(offers[0])
-	return slices.ContainsFunc(wants, func(w want) bool { return w.digest == first })
+	if !slices.ContainsFunc(wants, func(w want) bool { return w.digest == first }) {
+		return nil, errors.New("it offers what was not wanted")
+	}
+	return offers, nil
 }
 
-// A server answers fetches, at a bounded rate. Each peer has one request at a
-// time in the queue for that rate, so peers get equal shares.
-type server struct {
-	lanes  *Lanes
-	budget *rate.Limiter
-	turns  []chan struct{} // by validator; each holds one
-}
-
-func (l *Lanes) newServer() *server {
-	s := &server{lanes: l, budget: rate.NewLimiter(servedBytesPerSecond, 2*maxReplyBytes)}
-	for range l.genesis.Validators {
-		s.turns = append(s.turns, make(chan struct{}, 1))
-	}
-	return s
-}
-
-func (s *server) answer(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
-	wants, err := parseWants(request)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case s.turns[from] <- struct{}{}:
-		defer func() { <-s.turns[from] }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	offers, size := s.lanes.collect(wants)
-	// The work is done, so the caller pays even if it has left.
-	cost := min(size+lookupBytes*(len(wants)+1), s.budget.Burst())
-	if err := s.budget.WaitN(context.WithoutCancel(ctx), cost); err != nil {
-		return nil, err
-	}
-	s.lanes.metrics.servedBytes.Add(float64(size))
-	return encodeOffers(offers, size), nil
-}
-
-// collect returns as much of what is wanted as this node has and one reply holds.
-func (l *Lanes) collect(wants []want) (offers [][]byte, size int) {
-	if len(wants) == 1 && wants[0].count == 0 {
-		s := search{lanes: l, digest: wants[0].digest}
-		if missing, _ := s.advance(nil); len(missing) == 0 {
-			return [][]byte{s.found.Bytes}, len(s.found.Bytes)
+// newServer returns the function that answers fetches. The peers share its rate, and
+// none waits for what another has cost.
+func (l *Lanes) newServer() func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+	rate := fair.NewRate[mesh.Peer](servedBytesPerSecond, 2*maxReplyBytes)
+	return func(ctx context.Context, from mesh.Peer, request []byte) (reply []byte, _ error) {
+		wants, err := parseWants(request)
+		if err != nil {
+			return nil, err
 		}
+		err = rate.Do(ctx, from, 1, func() int {
+			var lookups int
+			reply, lookups = l.collect(wants)
+			l.metrics.servedBytes.Add(float64(len(reply)))
+			return len(reply) + lookupBytes*(1+lookups)
+		})
+		return reply, err
 	}
+}
+
+// collect returns a reply with as much of what is wanted as this node has and one reply
+// holds, and how often it has looked in the log.
+func (l *Lanes) collect(wants []want) (reply []byte, lookups int) {
+	if isForTranscript(wants) {
+		s := search{lanes: l, digest: wants[0].digest}
+		_, _ = s.advance(nil)
+		return s.found.Bytes, 1
+	}
+	var offers [][]byte
+	size := 0
 	for _, w := range wants {
-		for ; w.count > 0 && w.digest != w.stop && size < replyBytes && len(offers) < format.MaxCutBatches; w.count-- {
-			b := l.find(w.digest, true).batch
+		for ; w.count > 0 && size < replyBytes && len(offers) < format.MaxCutBatches; w.count-- {
+			b, until := l.find(w.digest, true)
+			if b == nil || until > 0 {
+				lookups++
+			}
 			if b == nil {
 				break
 			}
 			offers, size, w.digest = append(offers, b.Bytes), size+len(b.Bytes), b.Prev
 		}
 	}
-	return offers, size
+	return encodeOffers(offers, size), lookups
 }

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -20,27 +19,23 @@ type quest interface {
 	size() int
 }
 
-// A walk is the quest for a cut's batches. It follows each run back from its tip.
+// A walk is the quest for a cut's batches. It follows each run back from its tip. What it
+// has found is pinned in the pool until it ends, where other walks find it too.
 type walk struct {
 	lanes *Lanes
 	runs  []trail
+	found map[*held]bool // true if it was fetched
 	bytes int
 }
 
 type trail struct {
-	format.Run        // what is left: Tip is the next batch to find
-	steps      []step // newest first
-	notInLog   bool   // the log was asked for Tip
-}
-
-type step struct {
-	batch   *format.Batch
-	until   format.Height // nonzero if it came from the log
-	fetched bool
+	format.Run         // what is left: Tip is the next batch to find
+	batches    []*held // newest first
+	notInLog   bool    // the log was asked for Tip
 }
 
 func (l *Lanes) newWalk(cut format.Cut) (*walk, error) {
-	w := &walk{lanes: l, runs: make([]trail, len(cut))}
+	w := &walk{lanes: l, runs: make([]trail, len(cut)), found: make(map[*held]bool)}
 	runs := make([]int, len(l.genesis.Validators)) // by lane
 	for i, run := range cut {
 		if run.Lane >= len(l.genesis.Validators) {
@@ -66,100 +61,99 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 		t := &w.runs[i]
 		for t.Count > 0 {
 			offer := offers[t.Tip]
-			s := w.lanes.find(t.Tip, offer == nil && !t.notInLog)
-			if s.batch == nil {
-				s = step{batch: offer, fetched: true}
-			}
-			if t.notInLog = s.batch == nil; t.notInLog {
-				wants = append(wants, w.want(t))
+			h, fetched := w.lanes.pin(t.Tip, offer, !t.notInLog)
+			if t.notInLog = h == nil; t.notInLog {
+				wants = append(wants, want{lane: t.Lane, digest: t.Tip, count: t.Count})
 				break
 			}
-			if s.batch.Lane != t.Lane {
-				return nil, fmt.Errorf("%w: batch %v is not of lane %d", ErrInvalid, t.Tip, t.Lane)
+			t.batches = append(t.batches, h)
+			if err := w.add(h, t.Lane, fetched); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 			}
-			if w.bytes += len(s.batch.Bytes); w.bytes > format.MaxCutBytes {
-				return nil, fmt.Errorf("%w: the cut is over %d bytes", ErrInvalid, format.MaxCutBytes)
-			}
-			if s.fetched {
-				w.lanes.share(s.batch)
-			}
-			t.steps, t.Tip, t.Count = append(t.steps, s), s.batch.Prev, t.Count-1
+			t.Tip, t.Count = h.Prev, t.Count-1
 		}
 	}
 	return wants, nil
 }
 
+// add counts the next batch of a run, and fails if the cut cannot have it.
+func (w *walk) add(h *held, lane int, fetched bool) error {
+	_, twice := w.found[h]
+	w.found[h] = fetched
+	w.bytes += len(h.Bytes)
+	switch {
+	case h.Lane != lane:
+		return fmt.Errorf("batch %v is not of lane %d", h.Digest, lane)
+	case twice:
+		return fmt.Errorf("batch %v is named twice", h.Digest)
+	case len(h.Txs) == 0:
+		return fmt.Errorf("batch %v is empty", h.Digest)
+	case w.bytes > format.MaxCutBytes:
+		return fmt.Errorf("the cut is over %d bytes", format.MaxCutBytes)
+	}
+	return nil
+}
+
 func (w *walk) size() int { return w.bytes }
 
-// share shows a fetched batch to other walks at once, and saves it for the next
-// round if this one runs out of time.
-func (l *Lanes) share(b *format.Batch) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.pool.keep(b)
-	l.changed.Fire()
-}
-
-func (w *walk) want(t *trail) want {
-	seq := uint64(math.MaxUint64)
-	if len(t.steps) > 0 {
-		seq = t.steps[len(t.steps)-1].batch.Seq
-	}
-	w.lanes.mu.Lock()
-	defer w.lanes.mu.Unlock()
-	return want{lane: t.Lane, digest: t.Tip, count: t.Count, stop: w.lanes.pool.stopBefore(t.Lane, seq)}
-}
-
-// steps yields a finished walk's steps in the cut's order.
-func (w *walk) steps(yield func(step) bool) {
+// batches returns what a walk has found, in the cut's order.
+func (w *walk) batches() (batches []*held) {
 	for _, t := range w.runs {
-		for _, s := range slices.Backward(t.steps) {
-			if !yield(s) {
-				return
-			}
+		for _, h := range slices.Backward(t.batches) {
+			batches = append(batches, h)
 		}
-	}
-}
-
-func (w *walk) batches() (batches []*format.Batch) {
-	for s := range w.steps {
-		batches = append(batches, s.batch)
 	}
 	return batches
 }
 
-// find looks for a batch in memory, and then perhaps in the log.
-func (l *Lanes) find(digest format.Hash, inLog bool) step {
+// pin returns a batch that is in memory, or offered, or else perhaps in the log, or nil.
+// It reports whether it took the offer. The caller must unpin the batch.
+func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, fetched bool) {
+	b, until := l.find(digest, inLog && offer == nil)
+	if b == nil {
+		b, fetched = offer, true
+	}
+	if b == nil {
+		return nil, false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.pool.pin(b)
+	// What is in the log was verified or decided before it got there.
+	if until > 0 {
+		h.status, h.until = valid, max(h.until, until)
+	}
+	if fetched || until > 0 {
+		l.changed.Fire()
+	}
+	return h, fetched
+}
+
+func (l *Lanes) unpin(batches []*held) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range batches {
+		l.pool.unpin(h)
+	}
+}
+
+// find looks for a batch in memory, and then perhaps in the log. If it came from there,
+// until says how long the log keeps it.
+func (l *Lanes) find(digest format.Hash, inLog bool) (_ *format.Batch, until format.Height) {
 	l.mu.Lock()
 	h := l.pool.all[digest]
 	l.mu.Unlock()
 	if h != nil {
-		return step{batch: h.Batch}
+		return h.Batch, 0
 	}
 	if inLog {
 		if entry, err := l.log.Get(digest); err == nil {
 			if b, err := format.ParseBatch(entry.Bytes); err == nil && b.Digest == digest {
-				return step{batch: b, until: entry.Until}
+				return b, entry.Until
 			}
 		}
 	}
-	return step{}
-}
-
-// adopt takes a finished walk's batches into the pool. Those from the log were
-// verified or decided before they got there.
-func (l *Lanes) adopt(w *walk) (batches []*held) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for s := range w.steps {
-		h := l.pool.keep(s.batch)
-		if h.until = max(h.until, s.until); h.until > 0 {
-			h.status = valid
-		}
-		batches = append(batches, h)
-	}
-	l.changed.Fire()
-	return batches
+	return nil, 0
 }
 
 // complain blames the lanes whose batches a walk lacked and still lacks from their
@@ -169,10 +163,10 @@ func (l *Lanes) complain(w *walk) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	undelivered := func(s step) bool { return s.fetched && l.pool.isNew(s.batch.Digest) }
+	undelivered := func(h *held) bool { return w.found[h] && l.pool.isNew(h.Digest) }
 	missing := make([]bool, len(l.pool.lanes))
 	for _, t := range w.runs {
-		if t.Lane != l.self && (t.notInLog || slices.ContainsFunc(t.steps, undelivered)) {
+		if t.Lane != l.self && (t.notInLog || slices.ContainsFunc(t.batches, undelivered)) {
 			missing[t.Lane] = true
 		}
 	}
