@@ -26,11 +26,19 @@ const (
 	AdminPort = 26660
 )
 
+// The bounds on [Config.Capacity] catch a slip of the pen. At the second, the lanes
+// can hold half a gigabyte.
+const (
+	minCapacity = 10_000
+	maxCapacity = 1_000_000
+)
+
 // A Config holds what an operator may choose without the other validators'
 // agreement. Everything else is in the genesis. Relative paths start at the home.
 type Config struct {
 	Data       string        `toml:"data" comment:"History and the applications' state. If it is lost, the node fetches it again."`
 	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
+	Capacity   int           `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
@@ -175,6 +183,8 @@ func (c Config) check() error {
 		}
 	}
 	require(c.Data != "", "data must name a directory")
+	require(c.Capacity == 0 || c.Capacity >= minCapacity && c.Capacity <= maxCapacity,
+		fmt.Sprintf("capacity must be 0, or from %d to %d", minCapacity, maxCapacity))
 	require(c.Signer.Record != "", "signer.record must name a directory")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")
