@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"io/fs"
 	"os"
@@ -14,9 +15,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -104,7 +107,8 @@ func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {
 	wantText(t, v.logs(), "the disk has lost data of a height")
 }
 
-func TestADamagedBatchOfWorkThatWaitsIsFetchedAgainAtTheStart(t *testing.T) {
+// History has a copy of the work that waits, so the node needs neither the batch nor a peer that has it.
+func TestADamagedBatchOfWorkThatWaitsCostsNothing(t *testing.T) {
 	n := startNetwork(t, 1, 1, 1, 1)
 	v, others, b := n.nodes[3], n.nodes[:3], &books{network: n}
 	signalLedgers := func(s syscall.Signal) {
@@ -136,7 +140,12 @@ func TestADamagedBatchOfWorkThatWaitsIsFetchedAgainAtTheStart(t *testing.T) {
 	awaitReady(v)
 	b.checkNewest(v)
 	b.checkReceipts(v)
-	wantText(t, v.logs(), "the disk has lost data of a height")
+	paid := b.entries[0]
+	block, err := ask(v.raw.GetMegablock, &apiv1.GetMegablockRequest{Height: uint64(paid.Height), WithTransactions: true})
+	check(t, err)
+	if sender := format.AddressOf(alice); !bytes.Contains(must.Get(proto.Marshal(block)), sender[:]) {
+		t.Error("its megablock lacks the transaction that waited")
+	}
 }
 
 // damageBatches spoils every batch of a stopped node that has a transaction of Alice's.
@@ -144,9 +153,15 @@ func (v *node) damageBatches() {
 	files, err := filepath.Glob(filepath.Join(v.home.Data(config.Default()).Batches(), "*.log"))
 	check(v.t, err)
 	sender := format.AddressOf(alice)
+	hits := 0
 	for _, file := range files {
-		damaged := strings.ReplaceAll(readFile(v.t, file), string(sender[:]), string(make([]byte, len(sender))))
+		sound := readFile(v.t, file)
+		hits += strings.Count(sound, string(sender[:]))
+		damaged := strings.ReplaceAll(sound, string(sender[:]), string(make([]byte, len(sender))))
 		check(v.t, os.WriteFile(file, []byte(damaged), 0o600))
+	}
+	if hits == 0 {
+		v.t.Fatal("no batch has a transaction of Alice's")
 	}
 }
 

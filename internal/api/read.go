@@ -225,7 +225,7 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 // awaitMegablock builds a megablock, in a turn that lasts until it is encoded.
 func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withTransactions bool) (block *apiv1.Megablock, err error) {
 	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
-		block, err = s.megablock(height, withTransactions)
+		block, err = s.megablock(ctx, height, withTransactions)
 		return err
 	})
 	if err != nil {
@@ -235,8 +235,8 @@ func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withT
 	return block, nil
 }
 
-func (s *Server) megablock(height format.Height, withTransactions bool) (*apiv1.Megablock, error) {
-	block, err := s.history.Megablock(height, withTransactions)
+func (s *Server) megablock(ctx context.Context, height format.Height, withTransactions bool) (*apiv1.Megablock, error) {
+	block, err := s.history.Megablock(ctx, height, withTransactions)
 	if err != nil {
 		return nil, err
 	}

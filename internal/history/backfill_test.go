@@ -127,7 +127,7 @@ func (m *model) compare(f *fixture) {
 	}
 	var volume int64
 	for height := m.chain.Height(); height >= oldest; height-- {
-		must.Get(f.Megablock(height, true))
+		must.Get(f.Megablock(f.t.Context(), height, true))
 		volume += must.Get(f.summary(height)).bytes
 	}
 	if got := must.Get(f.Volume(oldest - 1)); got != volume {

@@ -132,7 +132,7 @@ func (f *fixture) checkRecovered(heights []*historytest.Height, synced format.He
 		must.Get(order.Restore(f.genesis, heights[last-1].Manifest, f))
 	}
 	for height := f.Oldest(); height <= synced; height++ {
-		must.Get(f.Megablock(height, true))
+		must.Get(f.Megablock(f.t.Context(), height, true))
 	}
 	for _, h := range heights[max(last, 25)-25 : last] {
 		for _, tx := range h.Batches[0].Txs {

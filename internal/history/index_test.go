@@ -81,7 +81,7 @@ func TestResultsThatWerePassedOverAreMissingUntilAddedOrAbandoned(t *testing.T) 
 	expectMissing(0, 4)
 	f.expect(lost, Pruned)
 	f.expect(fetched, Final)
-	_, err := f.Megablock(2, false)
+	_, err := f.Megablock(t.Context(), 2, false)
 	if wantPruned(t, err, 3); f.Oldest() != 3 || f.Base() != 0 {
 		t.Errorf("the oldest height is %d, and the base %d", f.Oldest(), f.Base())
 	}

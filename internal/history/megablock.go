@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 
 	"tidewater.example/megablock/format"
@@ -32,7 +33,10 @@ type Segment struct {
 
 // Megablock returns what a height settled. It fails with [ErrNotYet] until the
 // results of every application are in.
-func (s *Store) Megablock(height format.Height, withTransactions bool) (*Megablock, error) {
+//
+// It reads the height's own data and what that settles of earlier heights, and no
+// more. It stops between two reads once ctx has ended.
+func (s *Store) Megablock(ctx context.Context, height format.Height, withTransactions bool) (*Megablock, error) {
 	if held := s.held(); !held.whole(height) {
 		return nil, held.pruned(height)
 	}
@@ -46,6 +50,9 @@ func (s *Store) Megablock(height format.Height, withTransactions bool) (*Megablo
 		if sub.Part = format.Part(i); i == len(c.Manifest.Apps) {
 			sub.Part = format.NodePart
 		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		if sub.Results, err = s.Results(height, sub.Part); err != nil {
 			return nil, err
 		}
@@ -54,14 +61,34 @@ func (s *Store) Megablock(height format.Height, withTransactions bool) (*Megablo
 		return nil, err
 	}
 	if withTransactions {
-		if err := s.addTransactions(m); err != nil {
+		if err := s.addTransactions(ctx, m); err != nil {
 			return nil, err
 		}
 	}
 	return m, nil
 }
 
-func (s *Store) addTransactions(m *Megablock) (err error) {
+// attended is an [order.Archive] that fails once its reader has gone.
+type attended struct {
+	*Store
+	gone func() error
+}
+
+func (a attended) Batches(height format.Height) ([]*format.Batch, error) {
+	if err := a.gone(); err != nil {
+		return nil, err
+	}
+	return a.Store.Batches(height)
+}
+
+func (a attended) Leftover(height format.Height, slot order.Slot) ([]byte, error) {
+	if err := a.gone(); err != nil {
+		return nil, err
+	}
+	return a.Store.Leftover(height, slot)
+}
+
+func (s *Store) addTransactions(ctx context.Context, m *Megablock) (err error) {
 	manifest := m.Certificate.Manifest
 	var transcript format.Transcript
 	if m.Transcript != nil {
@@ -69,7 +96,7 @@ func (s *Store) addTransactions(m *Megablock) (err error) {
 			return fmt.Errorf("the transcript of height %d: %w", manifest.Height, err)
 		}
 	}
-	work, bundles, err := order.Recall(s.genesis, s, manifest.Height, transcript)
+	work, bundles, err := order.Recall(s.genesis, attended{s, ctx.Err}, manifest.Height, transcript)
 	if err != nil {
 		return err
 	}

@@ -28,9 +28,9 @@ func TestPruningByAge(t *testing.T) {
 		if want := step.durable < 300; (f.overdue > 0) != want {
 			t.Errorf("with applications durable at %d, %d heights are overdue", step.durable, f.overdue)
 		}
-		must.Get(f.Megablock(step.oldest, true))
+		must.Get(f.Megablock(t.Context(), step.oldest, true))
 	}
-	_, err := f.Megablock(199, false)
+	_, err := f.Megablock(t.Context(), 199, false)
 	wantPruned(t, err, 200)
 	_, err = f.Certificate(1)
 	wantPruned(t, err, 200)
@@ -62,7 +62,7 @@ func TestPruningSparesWorkThatWaits(t *testing.T) {
 	must.Get(order.Restore(g, must.Get(f.Certificate(200)).Manifest, f))
 	f.add(chain.Next(nil))
 	f.expect(stuck.ID, Final)
-	must.Get(f.Megablock(201, true))
+	must.Get(f.Megablock(t.Context(), 201, true))
 }
 
 func TestDiskStaysWithinItsRetention(t *testing.T) {

@@ -31,10 +31,10 @@ func (p Past) summary() *summary {
 	return &summary{time: p.Certificate.Time, oldest: p.Record.Oldest, batches: p.Batches}
 }
 
-// staged is an [order.Archive] of a snapshot that is not installed yet.
+// staged is an [order.Archive] of a snapshot that is not installed yet, but for its leftovers.
 type staged struct {
 	snapshot Snapshot
-	logs     Logs
+	store    *Store
 }
 
 func (s staged) Record(height format.Height) (*order.Record, error) {
@@ -45,7 +45,14 @@ func (s staged) Record(height format.Height) (*order.Record, error) {
 }
 
 func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
-	return loadBatches(s.logs, s.snapshot[height].Batches)
+	return loadBatches(s.store.logs, s.snapshot[height].Batches)
+}
+
+func (s staged) Leftover(height format.Height, slot order.Slot) ([]byte, error) {
+	if len(s.snapshot[height].Batches) == 0 {
+		return nil, fmt.Errorf("it lacks the batches of height %d", height)
+	}
+	return s.store.db.get(leftoverKey(height, slot))
 }
 
 // Install moves history to a snapshot that is ahead of it, once that has been
@@ -59,7 +66,10 @@ func (s *Store) Install(snapshot Snapshot) error {
 		return fmt.Errorf("install a snapshot that is not ahead of history, which ends at %d", held.last)
 	}
 	top := snapshot[heights[len(heights)-1]]
-	if _, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s.logs}); err != nil {
+	if err := s.keepAllLeftovers(snapshot); err != nil {
+		return fmt.Errorf("install a snapshot: %w", err)
+	}
+	if _, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s}); err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 

@@ -104,12 +104,12 @@ func TestMegablockListsWhatAHeightSettled(t *testing.T) {
 	early, late, both, stray := chain.Tx(5, 1), chain.Tx(5, 1), chain.Tx(5, 0, 1), chain.Tx(5, 9)
 	f.add(chain.Next([]*format.Tx{early, both}, 1))
 	second := f.add(chain.Next([]*format.Tx{stray, late, early}), 1)
-	if _, err := f.Megablock(2, false); !errors.Is(err, ErrNotYet) {
+	if _, err := f.Megablock(t.Context(), 2, false); !errors.Is(err, ErrNotYet) {
 		t.Fatalf("without an application's results: %v", err)
 	}
 	f.check(f.AddResults(2, 1, second.Results[1]))
 
-	m := must.Get(f.Megablock(2, true))
+	m := must.Get(f.Megablock(t.Context(), 2, true))
 	var got [][]byte
 	for _, sub := range m.Parts {
 		for i, segment := range sub.Segments {
@@ -125,7 +125,7 @@ func TestMegablockListsWhatAHeightSettled(t *testing.T) {
 	if !bytes.Equal(m.Transcript, second.Transcript) {
 		t.Error("another transcript")
 	}
-	if _, err := f.Megablock(3, false); !errors.Is(err, ErrNotYet) {
+	if _, err := f.Megablock(t.Context(), 3, false); !errors.Is(err, ErrNotYet) {
 		t.Errorf("a future height: %v", err)
 	}
 }

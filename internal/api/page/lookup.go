@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/rules/order"
 )
 
 const (
@@ -152,12 +153,19 @@ func (p *page) listing(r *http.Request) (l listing, err error) {
 
 type subBlock struct {
 	height     format.Height
+	part       format.Part
 	results    format.Results
-	transcript format.Transcript // in the node's own part, that of the last results
+	transcript format.Transcript       // in the node's own part, that of the last results
+	read       map[source][]*format.Tx // by [page.ordered]
+}
+
+type source struct {
+	ordered format.Height
+	slot    order.Slot
 }
 
 func (p *page) subBlock(height format.Height, part format.Part) (sub subBlock, err error) {
-	sub.height = height
+	sub = subBlock{height: height, part: part, read: map[source][]*format.Tx{}}
 	if sub.results, err = p.History.Results(height, part); err == nil && part == format.NodePart {
 		sub.transcript, err = p.transcript(height)
 	}
@@ -175,24 +183,44 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 		return t, nil
 	}
 	var purses []format.Purse
+	slot := order.Slot{Part: sub.part}
 	t.Ordered = segment
 	if at := index - (count(sub.results) - len(sub.transcript)); len(sub.transcript) > 0 && at >= 0 {
-		t.Ordered, purses = sub.transcript[at].Bundle.Ordered, sub.transcript[at].Purses
+		entry := sub.transcript[at]
+		t.Ordered, slot.Index, purses = entry.Bundle.Ordered, entry.Bundle.Index, entry.Purses
 	}
-	cut, err := p.History.Batches(t.Ordered)
-	if err != nil {
-		return t, err
-	}
-	for _, batch := range cut {
-		if at := slices.IndexFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
-			t.Sender, t.Legs = batch.Txs[at].Sender(), describeLegs(batch.Txs[at].Legs, purses)
-			if memo := batch.Txs[at].Memo(); len(memo) > 0 {
-				t.Memo = readableMemo(memo)
-			}
-			break
+	txs, err := p.ordered(sub, t.Ordered, slot)
+	if at := slices.IndexFunc(txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
+		t.Sender, t.Legs = txs[at].Sender(), describeLegs(txs[at].Legs, purses)
+		if memo := txs[at].Memo(); len(memo) > 0 {
+			t.Memo = readableMemo(memo)
 		}
 	}
-	return t, nil
+	return t, err
+}
+
+// ordered returns transactions that a height ordered, among which are those that a
+// sub-block settles of it. Of an earlier height it reads only the slot.
+func (p *page) ordered(sub subBlock, height format.Height, slot order.Slot) (txs []*format.Tx, err error) {
+	if height == sub.height {
+		slot = order.Slot{}
+	}
+	if txs, ok := sub.read[source{height, slot}]; ok {
+		return txs, nil
+	}
+	if height < sub.height {
+		var left order.Leftover
+		left, err = order.ReadLeftover(p.History, height, slot)
+		txs = left.Txs
+	} else {
+		var cut []*format.Batch
+		cut, err = p.History.Batches(height)
+		for _, batch := range cut {
+			txs = append(txs, batch.Txs...)
+		}
+	}
+	sub.read[source{height, slot}] = txs
+	return txs, err
 }
 
 func describeLegs(legs []format.Leg, purses []format.Purse) []leg {

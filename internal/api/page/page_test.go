@@ -261,7 +261,7 @@ func BenchmarkViews(b *testing.B) {
 	measure("bundle", func() []byte { return must.Get(json.Marshal(must.Get(p.transaction(r)))) })
 	measure("listing", func() []byte { return must.Get(json.Marshal(must.Get(p.listing(r)))) })
 	measure("whole megablock", func() (whole []byte) {
-		for _, part := range must.Get(f.config.History.Megablock(1, true)).Parts {
+		for _, part := range must.Get(f.config.History.Megablock(context.Background(), 1, true)).Parts {
 			whole = part.Results.Append(whole)
 			for _, segment := range part.Segments {
 				whole = append(whole, slices.Concat(segment.Txs...)...)

@@ -112,7 +112,7 @@ func TestHistoryStartsAfterResultsThatNoPeerHas(t *testing.T) {
 		t.Errorf("history starts at %d, and a peer's at %d", oldest, n.nodes[1].history.Oldest())
 	}
 	for height := o.history.Oldest(); height <= 100; height++ {
-		must.Get(o.history.Megablock(height, true))
+		must.Get(o.history.Megablock(n.ctx, height, true))
 	}
 }
 

@@ -37,5 +37,5 @@ func TestAnArchiveKeepsWhatItHadBelowAGap(t *testing.T) {
 	if n.follow(o) != 1 || o.history.Oldest() <= 11 {
 		t.Fatalf("history starts at %d", o.history.Oldest())
 	}
-	must.Get(o.history.Megablock(10, true))
+	must.Get(o.history.Megablock(n.ctx, 10, true))
 }

@@ -63,7 +63,7 @@ func (n *network) expectKept(o *node, from, to format.Height) {
 		height := h.Manifest.Height
 		n.expectReceipts(o, h)
 		must.Get(order.Restore(n.genesis, h.Manifest, o.history))
-		must.Get(o.history.Megablock(height, true))
+		must.Get(o.history.Megablock(n.ctx, height, true))
 		if !bytes.Equal(must.Get(o.history.Record(height)).Encode(), h.Record.Encode()) {
 			n.t.Fatalf("another record of height %d", height)
 		}
@@ -290,11 +290,11 @@ func TestDamagedDataIsFetchedAgainIfAnyPeerHasIt(t *testing.T) {
 	}
 	n.prune(1, 2, 3)
 
-	if _, err := o.history.Megablock(40, true); !errors.As(err, new(*order.DamagedError)) {
+	if _, err := o.history.Megablock(n.ctx, 40, true); !errors.As(err, new(*order.DamagedError)) {
 		t.Fatalf("a height without its data: %v", err)
 	}
 	n.check(o.Mend(n.ctx, 40))
-	must.Get(o.history.Megablock(40, true))
+	must.Get(o.history.Megablock(n.ctx, 40, true))
 	if err := o.Mend(n.ctx, 1); !errors.Is(err, errGone) {
 		t.Errorf("a height that the peers have pruned: %v", err)
 	}

@@ -44,7 +44,7 @@ func TestRestorePastABadPeer(t *testing.T) {
 		for range window + 1 {
 			n.grow(1, 8)
 			n.follow(o)
-			must.Get(o.history.Megablock(n.chain.Height(), true))
+			must.Get(o.history.Megablock(n.ctx, n.chain.Height(), true))
 			must.Get(order.Restore(n.genesis, n.heights[n.chain.Height()-1].Manifest, o.history))
 		}
 		if fate := must.Get(o.history.Lookup(waiting)); fate.State != history.Final {

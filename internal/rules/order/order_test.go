@@ -67,6 +67,8 @@ type chain struct {
 	records [][]byte
 	batches [][]*format.Batch
 	last    *format.Manifest
+	// leftovers has those of the height that was last asked for.
+	leftovers map[format.Height]map[order.Slot][]byte
 	// beforeAdvance, unless nil, sees each settlement while it is undecided.
 	beforeAdvance func(*order.Settlement)
 }
@@ -79,6 +81,21 @@ func (c *chain) Record(h format.Height) (*order.Record, error) {
 }
 
 func (c *chain) Batches(h format.Height) ([]*format.Batch, error) { return c.batches[h-1], nil }
+
+func (c *chain) Leftover(h format.Height, slot order.Slot) ([]byte, error) {
+	if c.leftovers[h] == nil {
+		record, err := c.Record(h)
+		if err != nil {
+			return nil, err
+		}
+		left, err := record.Leftovers(network, func() ([]*format.Batch, error) { return c.Batches(h) })
+		if err != nil {
+			return nil, err
+		}
+		c.leftovers = map[format.Height]map[order.Slot][]byte{h: left}
+	}
+	return c.leftovers[h][slot], nil
+}
 
 func (c *chain) commit(o *order.Ordering, batches []*format.Batch, segments []int, transcript format.Transcript) *order.Settlement {
 	s, err := o.Settle(segments, transcript)

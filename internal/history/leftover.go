@@ -1,0 +1,70 @@
+package history
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// Whenever the store holds the batches of a height, it also holds a copy of what that
+// height left waiting. So whoever reads that work later need not load the whole cut.
+
+func leftoverKey(height format.Height, slot order.Slot) []byte {
+	return binary.BigEndian.AppendUint32(key(height, kindLeftover, byte(slot.Part)), uint32(slot.Index))
+}
+
+// Leftover implements [order.Archive].
+func (s *Store) Leftover(height format.Height, slot order.Slot) ([]byte, error) {
+	if err := s.held().check(height); err != nil {
+		return nil, err
+	}
+	encoded, err := s.db.get(leftoverKey(height, slot))
+	if err != nil {
+		return nil, s.explain(height, err)
+	}
+	return encoded, nil
+}
+
+// leftovers are those of one height.
+type leftovers map[order.Slot][]byte
+
+func (l leftovers) size() (bytes int) {
+	for _, encoded := range l {
+		bytes += len(encoded)
+	}
+	return bytes
+}
+
+func (l leftovers) write(b *pebble.Batch, height format.Height) {
+	for slot, encoded := range l {
+		set(b, leftoverKey(height, slot), encoded)
+	}
+}
+
+// keepLeftovers writes the leftovers of a height that is about to be added with its
+// batches, and returns their size. Each height has a write of its own, so that only one
+// cut is in memory. If the height is not added after all, they are pruned in their turn.
+func (s *Store) keepLeftovers(past Past) (bytes int, err error) {
+	if len(past.Batches) == 0 {
+		return 0, nil
+	}
+	var left leftovers
+	left, err = past.Record.Leftovers(s.genesis, func() ([]*format.Batch, error) { return loadBatches(s.logs, past.Batches) })
+	if err != nil || len(left) == 0 {
+		return 0, err
+	}
+	return left.size(), s.db.commit(func(b *pebble.Batch) { left.write(b, past.Certificate.Height) })
+}
+
+// keepAllLeftovers is [Store.keepLeftovers] for every height of a snapshot.
+func (s *Store) keepAllLeftovers(snapshot Snapshot) error {
+	for _, past := range snapshot {
+		if _, err := s.keepLeftovers(past); err != nil {
+			return err
+		}
+	}
+	return nil
+}
