@@ -22,6 +22,7 @@ import (
 // nothing and runs nothing takes no memory.
 type Rate[K comparable] struct {
 	perSecond, burst float64
+	turns            Turns[K] // of the calls of Do
 
 	mu      sync.Mutex
 	updated time.Time
@@ -30,7 +31,6 @@ type Rate[K comparable] struct {
 	debts   map[K]*debt[K]
 	soonest soonestFirst[K] // the same debts
 	timer   *time.Timer     // fires when the first of them is cleared
-	turns   map[K]*turns
 }
 
 // NewRate returns a rate that saves up to burst while it is not used.
@@ -41,7 +41,6 @@ func NewRate[K comparable](perSecond, burst int) *Rate[K] {
 		updated:   time.Now(),
 		saved:     float64(burst),
 		debts:     map[K]*debt[K]{},
-		turns:     map[K]*turns{},
 	}
 }
 
@@ -104,46 +103,16 @@ func (r *Rate[K]) Charge(key K, cost int) {
 // All calls on one Rate must give the same number. Every party can overdraw that
 // much, so Do suits a bounded set of parties, such as peers.
 func (r *Rate[K]) Do(ctx context.Context, key K, atOnce int, work func() (cost int)) error {
-	t := r.join(key, atOnce)
-	defer r.leave(key, t)
-	select {
-	case t.running <- struct{}{}:
-		defer func() { <-t.running }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	done, err := r.turns.Take(ctx, key, atOnce)
+	if err != nil {
+		return err
 	}
+	defer done()
 	if err := r.Take(ctx, key, 0); err != nil {
 		return err
 	}
 	r.Charge(key, work())
 	return nil
-}
-
-// turns counts one party's calls of Do.
-type turns struct {
-	running chan struct{} // a token for each call that runs
-	calls   int           // running or waiting
-}
-
-func (r *Rate[K]) join(key K, atOnce int) *turns {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t := r.turns[key]
-	if t == nil {
-		t = &turns{running: make(chan struct{}, atOnce)}
-		r.turns[key] = t
-	}
-	t.calls++
-	return t
-}
-
-func (r *Rate[K]) leave(key K, t *turns) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t.calls--
-	if t.calls == 0 {
-		delete(r.turns, key)
-	}
 }
 
 // update brings the debts up to the present, makes a change, and sets the timer.

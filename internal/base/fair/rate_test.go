@@ -138,7 +138,7 @@ func TestSharesHoldWhateverTheOthersDo(t *testing.T) {
 			if share := int64(perSecond*seconds/parties - 20); honest.Load() < share {
 				t.Errorf("seed %d: the patient party got %d, and its share is %d", seed, honest.Load(), share)
 			}
-			if len(r.debts) > 0 || len(r.turns) > 0 {
+			if len(r.debts) > 0 || len(r.turns.parties) > 0 {
 				t.Errorf("seed %d: parties that have left are remembered", seed)
 			}
 		})
