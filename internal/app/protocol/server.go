@@ -80,7 +80,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
-		RulesFrom: uint64(info.RulesFrom),
+		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks,
 	}, err
 }
 

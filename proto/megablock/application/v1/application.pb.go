@@ -82,9 +82,12 @@ type InfoResponse struct {
 	OldestHeight uint64 `protobuf:"varint,10,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
 	// The first height that this program computes as the network did, or zero if
 	// it computes all of them. The node never has it run an earlier one.
-	RulesFrom     uint64 `protobuf:"varint,11,opt,name=rules_from,json=rulesFrom,proto3" json:"rules_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RulesFrom uint64 `protobuf:"varint,11,opt,name=rules_from,json=rulesFrom,proto3" json:"rules_from,omitempty"`
+	// Import cannot check a chunk against the root. The node then gives it only
+	// chunks that validators with over a third of the power export alike.
+	UncheckedChunks bool `protobuf:"varint,12,opt,name=unchecked_chunks,json=uncheckedChunks,proto3" json:"unchecked_chunks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -192,6 +195,13 @@ func (x *InfoResponse) GetRulesFrom() uint64 {
 		return x.RulesFrom
 	}
 	return 0
+}
+
+func (x *InfoResponse) GetUncheckedChunks() bool {
+	if x != nil {
+		return x.UncheckedChunks
+	}
+	return false
 }
 
 type ExecuteRequest struct {
@@ -1468,7 +1478,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xbd\x02\n" +
+	"\vInfoRequest\"\xe8\x02\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1482,7 +1492,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\roldest_height\x18\n" +
 	" \x01(\x04R\foldestHeight\x12\x1d\n" +
 	"\n" +
-	"rules_from\x18\v \x01(\x04R\trulesFrom\"\x95\x02\n" +
+	"rules_from\x18\v \x01(\x04R\trulesFrom\x12)\n" +
+	"\x10unchecked_chunks\x18\f \x01(\bR\x0funcheckedChunks\"\x95\x02\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
