@@ -32,6 +32,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [client-routing](client-routing.md) | Where does a client send a request, and when does it send it again? |
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
+| [catchup-sharing](catchup-sharing.md) | How does neither a peer nor an application keep a node from catching up? |
 | [backfill](backfill.md) | How do receipts survive when every disk is replaced in turn? |
 | [replay-speed](replay-speed.md) | How fast is a replay with all twelve applications, and where does the time go? |
 | **Applications** | |

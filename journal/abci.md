@@ -51,7 +51,8 @@ A receipt carries only the code. The log would help more, but ABCI lets it diffe
 
 The node asks for the state at a height that it picks, and the application has snapshots at blocks that it picks. Teaching the node to negotiate
 would put ABCI into catch-up. Instead an export is the newest snapshot followed by the blocks since, from the journal. The price is that no chunk
-can be checked alone. The app hash is checked before anything is served, so a liar cannot plant a state, but it can spoil an import without being named.
+can be checked alone. The app hash is checked before anything is served, so a liar cannot plant a state. At first it could spoil every import without being named;
+[sharing in catch-up](catchup-sharing.md#chunks-that-cannot-be-checked) has the cure.
 
 ## The remote signer
 

@@ -57,7 +57,7 @@ will take some snapshots that a replay would have beaten.
   a forged link would have stopped the node at a later restart. Each record now comes with its own certificate.
 - **A timeout does not find a staller.** On a slow link of our own it would drop every honest peer. A slow request also
   goes to a second peer, and the first has stalled only if the second wins.
-- **"Pruned" is believed from over a third of the peers' power.** If it took all of them, one that always says "not
+- **"Pruned" is believed from over a third of the power.** If it took all of them, one that always says "not
   yet" would keep a node from its snapshot for ever.
 - **The three peers of the survey must differ.** As first written, a quick liar could be asked twice and make the median.
 - **A lease is its importer's.** An application keeps four heights for exports. At first the least recently used gave way, so one peer

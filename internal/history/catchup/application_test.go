@@ -177,9 +177,9 @@ func TestALiarCannotKeepUpAnImportThatNoHonestPeerServes(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
 	defer cancel()
-	i := importer{n.nodes[0].Source, n.host("", false), 0, n.chain.Height(), n.chain.Roots[0]}
+	i := importer{source: n.nodes[0].Source, app: n.host("", false), height: n.chain.Height(), root: n.chain.Roots[0]}
 	must.Get(i.app.Import(ctx, i.height, i.root, nil))
-	if _, err := i.chunk(ctx, 0); !errors.Is(err, errGone) {
+	if _, err := i.chunk(ctx, 0, chunkTimeout); !errors.Is(err, errGone) {
 		t.Errorf("after %d requests to the liar: %v", n.nodes[1].face.asked[kindChunk].Load(), err)
 	}
 }

@@ -19,8 +19,9 @@ const (
 )
 
 // A pace holds back requests that are not urgent, to a rate in bytes. A reply's size
-// is known only afterwards, so it delays the requests that follow. A nil pace lets
-// every request enter, and charges nothing.
+// is known only afterwards, so it delays the requests that follow. Only true replies
+// are charged, or one liar could spend it all. A nil pace lets every request enter,
+// and charges nothing.
 type pace struct {
 	bytes    *rate.Limiter
 	requests chan struct{} // a token for each in progress
@@ -58,5 +59,11 @@ func (p *pace) await(ctx context.Context) error {
 func (p *pace) charge(bytes int) {
 	for ; p != nil && bytes > 0; bytes -= pacedBurst {
 		p.bytes.ReserveN(time.Now(), min(bytes, pacedBurst))
+	}
+}
+
+func (p *pace) chargeAll(payloads [][]byte) {
+	for _, payload := range payloads {
+		p.charge(len(payload))
 	}
 }

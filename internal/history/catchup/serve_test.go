@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history"
@@ -20,57 +22,101 @@ import (
 	"tidewater.example/megablock/internal/rules/order"
 )
 
-func TestThrottleKeepsItsRateAndSharesIt(t *testing.T) {
+// storeOf returns a history of some heights, each with so many transactions.
+func storeOf(t testing.TB, txs ...int) *history.Store {
+	g, disk := historytest.Genesis(validators, 3, window), vfs.NewMem()
+	chain, log := historytest.NewChain(g), must.Get(batchlog.Open("batches", batchlog.Options{FS: disk}))
+	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
+	t.Cleanup(func() { _, _ = store.Close(), log.Close() })
+	for _, count := range txs {
+		h := chain.Next(chain.Traffic(count))
+		h.Log(t, log)
+		h.Write(t, store)
+	}
+	return store
+}
+
+// The second peer calls eight times as often as the first, hangs up at once, and asks for
+// the empty page behind an object that is many times larger.
+func TestPeersShareTheServingRateByBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const limit, cost, seconds = 8 << 20, 1<<20 - requestCost, 100
-		throttle := newThrottle(limit)
+		const limit, seconds = 8 << 20, 20
+		store := storeOf(t, 20, 10_000)
+		server := newServer(Config{History: store, ServeRate: limit}, newMetrics(nil, nil))
 		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 		defer cancel()
 		var (
-			mu      sync.Mutex
-			served  [2]int
+			spent   [2]atomic.Int64
 			callers sync.WaitGroup
 		)
-		// The second peer calls eight times as often, and hangs up at once.
-		for peer, calls := range []int{turnsEach, 8 * turnsEach} {
-			for range calls {
-				callers.Go(func() {
-					for ctx.Err() == nil {
-						call, hangUp := context.WithCancel(ctx)
-						_ = throttle.do(call, mesh.Peer(peer), func() (int, error) {
-							mu.Lock()
-							defer mu.Unlock()
-							if served[peer]++; peer == 1 {
-								hangUp()
-							}
-							return cost, nil
-						})
-						hangUp()
-					}
-				})
+		call := func(peer mesh.Peer, q request, patience time.Duration) {
+			cost := int64(len(must.Get(store.Record(q.height)).Encode()) + requestCost)
+			for ctx.Err() == nil {
+				call, hangUp := context.WithTimeout(ctx, patience)
+				if _, err := server.answer(call, peer, q.encode()); err == nil {
+					spent[peer].Add(cost)
+				}
+				hangUp()
+			}
+		}
+		for range turnsEach {
+			callers.Go(func() { call(0, request{kind: kindRecord, height: 1}, time.Hour) })
+			for range 8 {
+				callers.Go(func() { call(1, request{kind: kindRecord, height: 2, cursor: 1 << 30}, 20*time.Millisecond) })
 			}
 		}
 		callers.Wait()
-		if total := served[0] + served[1]; total > 8*seconds+burstBytes>>20+2*turnsEach || served[0] < total*45/100 {
-			t.Errorf("served %v MiB in %d s", served, seconds)
+		modest, greedy := spent[0].Load(), spent[1].Load()
+		if modest+greedy > limit*seconds+burstBytes+2*turnsEach<<20 || modest < limit*seconds*45/100 {
+			t.Errorf("the peers spent %d and %d MiB in %d s", modest>>20, greedy>>20, seconds)
+		}
+	})
+}
+
+// An exporter has a snapshot of one chunk, unless it hangs.
+type exporter struct {
+	protocol.Application
+	hangs bool
+}
+
+func (e exporter) Export(ctx context.Context, _ format.Height, _, _ int) (protocol.Chunk, error) {
+	if e.hangs {
+		<-ctx.Done()
+		return protocol.Chunk{}, ctx.Err()
+	}
+	return protocol.Chunk{Data: []byte("chunk"), Count: 1}, nil
+}
+
+func TestAnApplicationThatHangsInAnExportHoldsUpNothingElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := storeOf(t, make([]int, 2*freshHeights)...)
+		server := newServer(Config{History: store, Applications: []protocol.Application{exporter{hangs: true}, exporter{}}}, newMetrics(nil, nil))
+		expect := func(q request, want verdict) {
+			if got := must.Get(parsePage(must.Get(server.answer(t.Context(), 0, q.encode())))).verdict; got != want {
+				t.Errorf("%+v has the verdict %d", q, got)
+			}
+		}
+		var hung sync.WaitGroup
+		defer hung.Wait()
+		for range 2 * turnsEach {
+			hung.Go(func() { expect(request{kind: kindChunk, height: 1}, notYet) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		expect(request{kind: kindChunk, height: 1, part: 1}, served)
+		expect(request{kind: kindRecord, height: 1}, served)
+		if took := time.Since(began); took > 0 {
+			t.Errorf("the peer's other requests waited %v", took)
 		}
 	})
 }
 
 func FuzzAnswer(f *testing.F) {
-	g, disk := historytest.Genesis(validators, 3, window), vfs.NewMem()
-	chain, log := historytest.NewChain(g), must.Get(batchlog.Open("batches", batchlog.Options{FS: disk}))
-	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
-	f.Cleanup(func() { _, _ = store.Close(), log.Close() })
-	for range 3 {
-		h := chain.Next(chain.Traffic(20))
-		h.Log(f, log)
-		h.Write(f, store)
-	}
+	store := storeOf(f, 20, 20, 20)
 	for k := range kinds {
 		f.Add(request{kind: k, height: 2}.encode())
 	}
-	server := newServer(Config{History: store, Log: log, ServeRate: 1 << 40}, newMetrics(nil, nil))
+	server := newServer(Config{History: store, ServeRate: 1 << 40}, newMetrics(nil, nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()

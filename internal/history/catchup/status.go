@@ -45,8 +45,12 @@ func (s *Source) Status() Status {
 	return status
 }
 
-// sampleEvery is over how long the pace of a replay is measured.
-const sampleEvery = time.Second
+const (
+	// sampleEvery is over how long the pace of a replay is measured.
+	sampleEvery = time.Second
+	// stillAfter is how long a restore may go without a piece, and still hold up the backfill.
+	stillAfter = 10 * time.Second
+)
 
 // progress turns events into a [Status].
 type progress struct {
@@ -62,7 +66,8 @@ type progress struct {
 type restore struct {
 	name       string
 	began      time.Time
-	done, left int // pieces
+	moved      time.Time // when it began, or the last piece came
+	done, left int       // pieces
 }
 
 // advance notes a height that leaves the node lag heights behind.
@@ -89,7 +94,7 @@ func (p *progress) begin(part format.Part, name string, now time.Time) {
 	if p.restores == nil {
 		p.restores = map[format.Part]*restore{}
 	}
-	p.restores[part] = &restore{name: name, began: now}
+	p.restores[part] = &restore{name: name, began: now, moved: now}
 }
 
 // step notes that one more piece of a restore is in, and how many are left.
@@ -98,6 +103,20 @@ func (p *progress) step(part format.Part, left int) {
 	defer p.mu.Unlock()
 	p.restores[part].done++
 	p.restores[part].left = left
+	p.restores[part].moved = time.Now()
+}
+
+// isRestoring reports whether the pieces of some snapshot are arriving. An import that
+// hangs, or that no peer serves, does not count.
+func (p *progress) isRestoring(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.restores {
+		if now.Sub(r.moved) < stillAfter {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *progress) end(part format.Part) {

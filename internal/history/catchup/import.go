@@ -1,0 +1,147 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+const (
+	// chunksEach bounds the chunks on their way to one application. Imports share
+	// nothing, so an application that hangs in one holds up no other.
+	chunksEach = 4
+	// chunkTimeout is how long a chunk is sought before a newer height is tried.
+	chunkTimeout = 2 * attemptTimeout
+)
+
+// An importer brings one application to its certified state at a height. The application
+// remembers the chunks that it has. It also checks each, unless unchecked is set:
+// then [peers.confirm] says what each must be.
+type importer struct {
+	source    *Source
+	app       protocol.Application
+	part      format.Part
+	height    format.Height
+	unchecked bool
+
+	root format.Hash // from the height's certificate
+}
+
+// run fails with [errGone] if peers do not serve the snapshot. They have patience for its
+// first chunk. Until that has come the import leaves no trace, and holds up nothing else.
+func (i importer) run(ctx context.Context, patience time.Duration) error {
+	s, began := i.source, time.Now()
+	c, err := s.certificate(ctx, i.height)
+	if err != nil {
+		return err
+	}
+	i.root = c.Manifest.Apps[i.part].Root
+	progress, err := i.app.Import(ctx, i.height, i.root, nil)
+	if err == nil && len(progress.Missing) > 0 {
+		progress, err = i.chunk(ctx, progress.Missing[0], patience)
+	}
+	name := s.config.Genesis.Applications[i.part].Name
+	if err == nil {
+		s.logger.Info("restoring an application from a snapshot", "application", name, "height", i.height)
+		s.progress.begin(i.part, name, began)
+		defer s.progress.end(i.part)
+		s.progress.setObstacle(i.part, "")
+		err = s.config.History.Skip(i.part, i.height)
+	}
+	for err == nil && !progress.Done {
+		progress, err = i.round(ctx, progress.Missing)
+	}
+	if err != nil {
+		return fmt.Errorf("import %s at height %d: %w", name, i.height, err)
+	}
+	s.metrics.snapshots.WithLabelValues("application").Inc()
+	s.logger.Info("restored an application", "application", name, "height", i.height, "took", time.Since(began))
+	return nil
+}
+
+// round imports the given chunks, and returns the progress after them.
+func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProgress, error) {
+	if len(missing) == 0 {
+		return protocol.ImportProgress{}, errors.New("the application needs no chunk, and yet has not finished")
+	}
+	var done atomic.Bool
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksEach)
+	for _, index := range missing {
+		if groupCtx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			progress, err := i.chunk(groupCtx, index, chunkTimeout)
+			if err != nil {
+				return err
+			}
+			i.source.progress.step(i.part, len(progress.Missing))
+			if progress.Done {
+				done.Store(true)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || done.Load() {
+		return protocol.ImportProgress{Done: err == nil}, err
+	}
+	return i.app.Import(ctx, i.height, i.root, nil)
+}
+
+// chunk imports one chunk, which it seeks for as long as patience lasts.
+func (i importer) chunk(ctx context.Context, index int, patience time.Duration) (protocol.ImportProgress, error) {
+	seeking, cancel := context.WithTimeoutCause(ctx, patience, errGone)
+	defer cancel()
+	peers, q := i.source.peers, request{kind: kindChunk, height: i.height, part: i.part, cursor: index}
+	var (
+		none      protocol.ImportProgress
+		confirmed format.Hash
+		// Were a liar asked again, it could keep up an import that no honest peer can serve.
+		tried []mesh.Peer
+		err   error
+	)
+	if i.unchecked {
+		if confirmed, err = peers.confirm(seeking, q); err != nil {
+			return none, err
+		}
+	}
+	for {
+		data, peer, err := ask(seeking, peers, q, protocol.MaxChunkBytes, onePage, tried...)
+		if err != nil {
+			return none, err
+		}
+		tried = append(tried, peer)
+		if i.unchecked && format.Sum(data) != confirmed {
+			// That need not be a lie: an honest application may offer another snapshot.
+			peers.blame(peer, errStalled)
+			continue
+		}
+		switch progress, err := i.app.Import(ctx, i.height, i.root, data); {
+		case err == nil && !slices.Contains(progress.Missing, index):
+			return progress, nil
+		case err != nil && !errors.Is(err, protocol.ErrBadChunk):
+			return none, err
+		case i.unchecked: // The peers have turned to another snapshot since the import began.
+			return none, errGone
+		default:
+			peers.blame(peer, lied("it is not chunk %d of the snapshot", index))
+		}
+	}
+}
+
+func onePage(payloads [][]byte) ([]byte, error) {
+	if len(payloads) > 1 {
+		return nil, errors.New("it has several pages")
+	}
+	return payloads[0], nil
+}

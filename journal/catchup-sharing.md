@@ -1,0 +1,52 @@
+# Sharing in catch-up
+
+## The problem
+
+An attack on c808963 found five ways in which one party spent what all of them shared, each with a test:
+
+| Shared | Spent by | Effect |
+|---|---|---|
+| One queue for the serving rate | A peer with 12 tiny requests a second, each charged 16 MB | A validator that came back 976 heights behind was 1,720 behind five minutes later. |
+| 16 tokens for chunks | An application that hung in an import | No other application was restored. |
+| The backfill's pace | A liar's endless results | 1,087 heights in 60 s, where 1,500 take 14 s. |
+| The status "restoring" | An import that nobody could serve | The backfill stood still, and a replay of 3 s began after 2 min 3 s. |
+| The node's own pace | A slow application | The node never voted again. |
+
+## Serving
+
+Peers now share each rate equally by bytes (`fair.Rate`). The validator above votes after 5.5 s, and after 5.4 s without the attack.
+A fixed bucket for each peer would do as well against one liar, but would give a lone importer a hundredth of the rate.
+
+Pages are copied out of the stored bytes. Before, each request parsed and encoded the whole object, and pushed the node's own out of the caches.
+**A request still costs the size of the stored object, not of the page**, because Pebble reads a value whole. The asker alone pays for that.
+Storing results in pieces would close the gap, and was not worth a second layout for objects that honest traffic keeps under one page.
+
+An export takes none of the peer's turns at the rate. It has turns by application and a timeout, or one application that hung would end all service to that peer.
+
+## Fetching
+
+- **Each import has four chunks of its own.** A shared pool that evicts would cancel honest work whenever twelve applications are restored together.
+- **The pace is charged only for replies that verify.** Junk is then bounded by blame and by two long replies at once from each peer.
+- **An import by choice gets 2 s for its first chunk**, and until then leaves no trace. After a failure the replay has at least nine tenths of the time.
+  The ledger that was down everywhere is ready after 5 s. Asking peers for their application's height first would need a new request, and two liars among three would defeat it.
+- **The backfill yields only while pieces arrive.**
+- **"Over a third" is now of all the power.** With powers 4, 3, 2, 1 the first validator believed the second alone. A node also believes all that it can ask,
+  or a follower with one link would never end its backfill.
+
+## Chunks that cannot be checked
+
+ABCI checks a snapshot only at the end. One liar spoiled 42 imports in a minute, and one false plan could ask for 1 TiB.
+
+| Option | Against it |
+|---|---|
+| Take everything from one peer, and move on after a failure | Each of 33 liars costs a whole download and a restart of the application, which has lost its state by then. A liar may trickle, or name any size. The node must remember across restarts whom it has tried. |
+| The same, with a plan that over a third of the power confirm | It bounds the size, and nothing else. |
+| **Over a third of the power confirm each chunk's digest** | Every validator reads the whole snapshot once, within the importer's share of the rate. One honest copy is no longer enough. |
+
+The last was built, and the others only reasoned about. A chunk can then be checked alone, so the rest of catch-up needs no second way: any peer may send it, and a slow one is overtaken.
+No false byte reaches the application, which also ends the lie of empty blocks. Equal snapshots were required already, since chunks came from several peers.
+Needing a third made it necessary that a restored copy serves its snapshot again, which CometBFT's test application does not do.
+
+## Not closed
+
+Four hostile peers can still hold all four leases of an application. A fair pool does not help, since each holds as much as an honest importer asks for.
