@@ -47,6 +47,19 @@ The last was built, and the others only reasoned about. A chunk can then be chec
 No false byte reaches the application, which also ends the lie of empty blocks. Equal snapshots were required already, since chunks came from several peers.
 Needing a third made it necessary that a restored copy serves its snapshot again, which CometBFT's test application does not do.
 
+## The node no longer waits for its applications
+
+A node that caught up stayed within six heights of each application, waiting up to 1 s a height, so that they shared its one reading of each megablock.
+Nobody had measured what that saved. `BenchmarkReplay`, on four cores of a busy machine, in turns:
+
+| Transactions a second | With the wait (c808963's) | Without |
+|---|---|---|
+| 720 heights of 3,750 | 194,000, 269,000, 249,000 | 219,000, 252,000, 270,000 |
+| 200 heights of 30,000, of which memory holds 13 | 422,000, 411,000, 422,000 | 406,000, 384,000, 412,000 |
+
+So it saved at most 4%, and it is gone. A validator with a slow application now votes 0.6 s after its start. A wait of a quarter of the block interval gave 2.2 s in the same test,
+and would let one stalled application add 31 ms to each of over a hundred heights. I expected to need some rule, such as waiting for the median application, and was wrong.
+
 ## Not closed
 
 Four hostile peers can still hold all four leases of an application. A fair pool does not help, since each holds as much as an honest importer asks for.

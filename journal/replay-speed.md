@@ -60,7 +60,7 @@ The peers' gain is the benchmark's own: it keeps their files open. The product o
 
 ## What failed
 
-- **Overlapping the driver's checks with the next call.** The node waits for its drivers over half the time, so this
+- **Overlapping the driver's checks with the next call.** The node then waited for its drivers over half the time, so this
   looked like the cure. It won one pair and lost the other. The drivers spend that time inside `Execute`.
 - **`GOGC=400` everywhere**: 228,000 against 216,000, but the slower run was being profiled. Not worth the memory.
 - **The disk.** With all the node's data in memory it made 206,000, against 208,000 and 194,000.

@@ -229,7 +229,7 @@ func TestApplicationThatLostItsDataIsReplayed(t *testing.T) {
 }
 
 // More heights arrive at once than the node holds in memory for its applications.
-func TestCatchingUpWaitsForASlowApplicationRatherThanReadHistoryAgain(t *testing.T) {
+func TestANodeCatchesUpAheadOfASlowApplicationWhichReadsEachHeightOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const heights = 200
 		c := newCluster(t, vaultGenesis(1))
@@ -248,8 +248,12 @@ func TestCatchingUpWaitsForASlowApplicationRatherThanReadHistoryAgain(t *testing
 		close(c.grown)
 		c.grown = make(chan struct{})
 		c.mu.Unlock()
+		synctest.Wait()
+		if height := n.Height(); height != heights {
+			t.Errorf("the node waits for its application at height %d", height)
+		}
 		time.Sleep(time.Minute)
-		if s := n.Status().Applications[partOf("a")]; s.Height != heights || n.reads.Load() > 0 {
+		if s := n.Status().Applications[partOf("a")]; s.Height != heights || n.reads.Load() > heights {
 			t.Errorf("it is at height %d, after %d reads from history", s.Height, n.reads.Load())
 		}
 	})
