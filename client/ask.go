@@ -8,64 +8,104 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-// maxHops bounds how many endpoints in a row a read on a fixed timetable tries, without
-// waiting, when they lack a height or an application.
-const maxHops = 3
+// A call is one attempt at a read.
+type call[T any] func(context.Context, *link) (T, error)
 
-// A reply is what came of one attempt at a read.
+// A reply is what came of a call.
 type reply[T any] struct {
 	endpoint int
 	result   T
 	err      error
 }
 
-// ask makes attempts until call succeeds, as [Retry] describes. Several calls may run at
-// once. A refusal that blames the request is returned once enough power, or every
-// endpoint, or the last try has repeated it.
-func ask[T any](ctx context.Context, c *Client, o ReadOptions, call func(context.Context, *link) (T, error)) (T, error) {
-	var zero T
+// ask makes attempts until a call succeeds, as [Retry] describes.
+//
+// A refusal that blames the request proves nothing, so it is believed only from more
+// than a third of the power. That a height is pruned is true of one node alone, so
+// no number of nodes can say it for the others.
+func ask[T any](ctx context.Context, c *Client, o ReadOptions, do call[T]) (T, error) {
+	var (
+		best     reply[T]
+		accusers testimony
+	)
+	err := gather(ctx, c, o, do, func(r reply[T]) (enough bool) {
+		pruned := hasCode(r.err, apiv1.ErrorCode_ERROR_CODE_PRUNED)
+		if !pruned {
+			accusers.add(c.roster, r.endpoint)
+		}
+		enough = r.err == nil || accusers.convincing(c.roster)
+		if enough || pruned || best.err == nil {
+			best = r
+		}
+		return enough
+	})
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	return best.result, best.err
+}
+
+// gather calls endpoints until hear has had enough. It shows hear each endpoint's
+// result, or its refusal if that blames the request, and retries all else. Each reply
+// that is not enough makes it ask two more endpoints, which uses up no tries.
+//
+// It also returns nil once nobody is left to ask, if those that it has heard are all
+// the endpoints or more than a third of the power.
+func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], hear func(reply[T]) (enough bool)) error {
 	calls, cancel := context.WithCancel(ctx)
 	defer cancel()
 	e := c.newErrand(o, time.Now())
 	replies := make(chan reply[T])
+	send := func(endpoint int) {
+		if endpoint != none {
+			go deliver(calls, c.links[endpoint], e.timeout(), do, replies)
+		}
+	}
 	next := time.NewTimer(0)
 	defer next.Stop()
 	for {
 		select {
 		case <-c.life.Done():
-			return zero, ErrClosed
+			return ErrClosed
 		case <-ctx.Done():
-			return zero, errors.Join(context.Cause(ctx), e.lastErr)
+			return errors.Join(context.Cause(ctx), e.lastErr)
 		case <-next.C:
 			endpoint, pause := e.attempt(time.Now())
+			send(endpoint)
 			next.Reset(pause)
-			if endpoint != none {
-				go deliver(calls, c.links[endpoint], e.Route.Retry.timeout(), call, replies)
-			}
 		case r := <-replies:
-			if r.err == nil {
-				e.succeed(r.endpoint, time.Now())
-				return r.result, nil
-			}
-			if ctx.Err() != nil {
+			if r.err != nil && ctx.Err() != nil {
 				continue
 			}
-			pause, err := e.setBack(r.endpoint, r.err, time.Now())
-			if err != nil {
-				return zero, err
+			now := time.Now()
+			switch {
+			case !e.receive(r.endpoint, r.err, now):
+				next.Reset(e.pause(now))
+			case hear(r):
+				e.succeed(r.endpoint, r.err == nil, now)
+				return nil
+			default:
+				send(e.widen(now))
+				send(e.widen(now))
+				next.Reset(e.patience())
 			}
-			next.Reset(pause)
+			if over, err := e.over(now); over {
+				return err
+			}
 		}
 	}
 }
 
 // deliver makes one call, and sends what came of it unless ctx ends first.
-func deliver[T any](ctx context.Context, l *link, timeout time.Duration, call func(context.Context, *link) (T, error), replies chan<- reply[T]) {
+func deliver[T any](ctx context.Context, l *link, timeout time.Duration, do call[T], replies chan<- reply[T]) {
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result, err := call(limited, l)
+	result, err := do(limited, l)
 	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		err = ErrSilent
 	}
@@ -81,11 +121,11 @@ type errand struct {
 	ReadOptions
 	began    time.Time
 	tries    int
-	hops     int
-	latest   outing   // the latest attempt
-	open     []outing // the attempts that await a reply
+	silences int      // the calls that ran out of time
+	latest   outing   // the latest call
+	open     []outing // the calls that await a reply
 	refusers []int
-	accusers testimony
+	heard    testimony // those that have had their say
 	lastErr  error
 }
 
@@ -100,23 +140,25 @@ func (c *Client) newErrand(o ReadOptions, now time.Time) *errand {
 	return &errand{Client: c, ReadOptions: o, began: now, latest: outing{endpoint: none}}
 }
 
-func (e *errand) awaits(endpoint int) bool {
-	return slices.ContainsFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
+func (e *errand) choice() choice {
+	c := choice{duty: answering, route: e.Route, previous: e.latest.endpoint, tries: e.tries}
+	c.barred = func(endpoint int) bool {
+		return e.heard.includes(endpoint) || slices.ContainsFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
+	}
+	c.spent = func(endpoint int) bool { return slices.Contains(e.refusers, endpoint) }
+	return c
 }
 
-// attempt returns the endpoint to call now, or none, and how long to wait for a reply
-// before asking again.
+// attempt returns the endpoint to call now, or none, and how long to wait before the next.
 func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 	retry := e.Route.Retry
-	c := choice{duty: answering, route: e.Route, previous: e.latest.endpoint, tries: e.tries}
-	c.spent = func(other int) bool {
-		return e.awaits(other) || e.accusers.includes(other) || slices.Contains(e.refusers, other)
-	}
 	switch {
+	case e.tries >= retry.Tries:
+		endpoint = none
 	case len(e.open) == 0:
-		endpoint = e.roster.choose(c, now)
-	case !retry.fixed() && e.tries < retry.Tries && e.hedger.allow(answering, unheard, e.tries, now):
-		endpoint = e.roster.another(c, now)
+		endpoint = e.roster.choose(e.choice(), now)
+	case !retry.fixed() && !e.large && e.hedger.allow(answering, unheard, e.tries, now):
+		endpoint = e.roster.another(e.choice(), now)
 	default:
 		endpoint = none
 	}
@@ -124,85 +166,120 @@ func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 		return none, retry.rest(now.Sub(e.began))
 	}
 	e.tries++
+	e.start(endpoint, now)
+	return endpoint, e.patience()
+}
+
+// widen returns one more endpoint whose word is wanted, or none.
+func (e *errand) widen(now time.Time) int {
+	if e.large && len(e.open) > 0 {
+		return none
+	}
+	endpoint := e.roster.another(e.choice(), now)
+	if endpoint != none {
+		e.start(endpoint, now)
+	}
+	return endpoint
+}
+
+func (e *errand) start(endpoint int, now time.Time) {
 	e.latest = outing{endpoint, now}
 	e.open = append(e.open, e.latest)
-	e.noteAttempt(endpoint)
-	if retry.fixed() {
-		return endpoint, retry.After
+	if e.Attempt != nil {
+		e.Attempt(endpoint)
 	}
-	return endpoint, readPatience(e.roster.trip(endpoint), e.tries)
 }
 
-// setBack handles a failed attempt. It returns how long to wait before the next, or the
-// error with which the read ends.
-func (e *errand) setBack(endpoint int, err error, now time.Time) (time.Duration, error) {
-	retry := e.Route.Retry
-	e.open = slices.DeleteFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
-	e.lastErr = err
-	if !slices.Contains(e.refusers, endpoint) {
-		e.refusers = append(e.refusers, endpoint)
+// patience returns how long the latest call is waited for before the next is made.
+func (e *errand) patience() time.Duration {
+	if e.Route.Retry.fixed() {
+		return e.Route.Retry.After
 	}
-	exhausted := e.tries >= retry.Tries && len(e.open) == 0
-	blame := e.noteSetback(e.ReadOptions, endpoint, err, now)
-	if blame == blameRequest {
-		e.accusers.add(e.roster, endpoint)
-		if e.accusers.convincing(e.roster) || e.accusers.unanimous(e.roster) || exhausted {
-			return 0, err
+	return readPatience(e.roster.trip(e.latest.endpoint), e.tries)
+}
+
+// timeout returns when a call is given up. No fixed time suits a reply of any size,
+// so for a large one it doubles each time that it has run out.
+func (e *errand) timeout() time.Duration {
+	if e.large {
+		return max(e.Route.Retry.timeout(), e.expected) << min(e.silences, maxDoublings)
+	}
+	return e.Route.Retry.timeout()
+}
+
+// receive ends a call. It reports whether the endpoint has had its say: a result, or a
+// refusal that blames the request.
+func (e *errand) receive(endpoint int, err error, now time.Time) (said bool) {
+	e.open = slices.DeleteFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
+	if err != nil {
+		e.lastErr = err
+		e.refusers = append(e.refusers, endpoint)
+		if e.Setback != nil {
+			e.Setback(Setback{Endpoint: endpoint, Err: err})
 		}
 	}
-	if exhausted {
-		return 0, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, e.tries, err)
-	}
-	return e.pauseFor(blame, now), nil
-}
-
-func (e *errand) pauseFor(b blame, now time.Time) time.Duration {
-	retry := e.Route.Retry
-	rest := e.latest.sent.Add(retry.timeout()).Sub(now)
 	switch {
-	case b == blameEndpoint || b == blameRequest || len(e.open) > 0:
-		return 0
-	case !retry.fixed() && e.hedger.allow(answering, dropped, e.tries, now):
-		return e.latest.sent.Add(pauseAfter(e.tries)).Sub(now)
-	case retry.fixed() && b == blameData && e.hops+1 < maxHops:
-		e.hops++
-		return 0
+	case err == nil || blameFor(err) == blameRequest:
+		e.heard.add(e.roster, endpoint)
+		return true
+	case blameFor(err) == blameEndpoint:
+		e.roster.failed(endpoint, errors.Is(err, ErrUnverifiable), now)
 	}
-	e.hops = 0
-	return rest
+	if errors.Is(err, ErrSilent) {
+		e.silences++
+	}
+	return false
 }
 
-// succeed credits the endpoint that answered. Only now is it known that those asked
-// before it could have done better.
-func (e *errand) succeed(endpoint int, now time.Time) {
+// pause returns how long to wait after a failed call.
+func (e *errand) pause(now time.Time) time.Duration {
+	retry, blame := e.Route.Retry, blameFor(e.lastErr)
+	pause := retry.timeout()
+	switch {
+	case blame == blameEndpoint || len(e.open) > 0:
+		return 0
+	case retry.fixed() && blame == blameData, !retry.fixed() && e.hedger.allow(answering, dropped, e.tries, now):
+		pause = min(pause, pauseAfter(e.tries))
+	}
+	return e.latest.sent.Add(pause).Sub(now)
+}
+
+// over reports whether the read ends without having had enough, and with what error.
+func (e *errand) over(now time.Time) (bool, error) {
+	if len(e.open) > 0 {
+		return false, nil
+	}
+	exhausted := e.tries >= e.Route.Retry.Tries
+	unheard := func(endpoint int) bool { return !e.heard.includes(endpoint) }
+	switch {
+	case e.heard.unanimous(e.roster):
+		return true, nil
+	case e.heard.convincing(e.roster) && (exhausted || !slices.ContainsFunc(e.roster.unavoided(now), unheard)):
+		return true, nil
+	case exhausted && e.lastErr == nil:
+		return true, fmt.Errorf("%w: too few validators can be reached", ErrGaveUp)
+	case exhausted:
+		return true, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, e.tries, e.lastErr)
+	}
+	return false, nil
+}
+
+// succeed credits the endpoint whose reply was enough, unless that was a refusal. Only
+// now is it known that those asked before it could have done better.
+func (e *errand) succeed(endpoint int, answered bool, now time.Time) {
+	if !answered {
+		return
+	}
 	for _, refuser := range e.refusers {
 		if refuser != endpoint {
 			e.roster.missed(refuser, answering)
 		}
 	}
 	for _, o := range e.open {
-		if o.endpoint == endpoint {
-			break
+		if now.Sub(o.sent) >= readPatience(e.roster.trip(o.endpoint), 1) {
+			e.roster.missed(o.endpoint, answering)
+			e.roster.unheard(o.endpoint, o.sent, now)
 		}
-		e.roster.missed(o.endpoint, answering)
-		e.roster.unheard(o.endpoint, o.sent, now)
 	}
 	e.roster.served(endpoint, answering)
-}
-
-func (o ReadOptions) noteAttempt(endpoint int) {
-	if o.Attempt != nil {
-		o.Attempt(endpoint)
-	}
-}
-
-func (c *Client) noteSetback(o ReadOptions, endpoint int, err error, now time.Time) blame {
-	if o.Setback != nil {
-		o.Setback(Setback{Endpoint: endpoint, Err: err})
-	}
-	blame := blameFor(err)
-	if blame == blameEndpoint {
-		c.roster.failed(endpoint, errors.Is(err, ErrUnverifiable), now)
-	}
-	return blame
 }

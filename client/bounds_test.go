@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,4 +135,25 @@ func TestALiarCannotSendTheClientElsewhere(t *testing.T) {
 	if _, err := c.Sync(t.Context()); err == nil {
 		t.Error("the client called an address that it was not given")
 	}
+}
+
+// One connection serves an endpoint, and a node takes 1,024 calls on it.
+func TestMoreReadsAtOnceThanAConnectionCarries(t *testing.T) {
+	n := newNetwork(t, 1)
+	c := n.client()
+	var (
+		reads sync.WaitGroup
+		sent  atomic.Int64
+	)
+	o := client.ReadOptions{MinHeight: n.Height() + 1, Attempt: func(int) { sent.Add(1) }}
+	for range 2500 {
+		reads.Go(func() {
+			if _, err := c.Roots(t.Context(), o); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	apitest.Await(t, "all are sent", func() bool { return sent.Load() >= 2500 })
+	n.Commit(apitest.Plan{})
+	reads.Wait()
 }

@@ -370,7 +370,6 @@ func (t *turn) lapse(f *flight, s *session) {
 	switch {
 	case t.Height() < f.id.Expiry():
 		// The endpoint lies, or a new signing would be as stale as this one.
-		t.suspectStale()
 	case f.unordered.convincing(t.roster):
 		t.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
 	case f.unordered.unanimous(t.roster):

@@ -36,6 +36,8 @@ const (
 	guessBlocks = 4
 	// leastPause doubles with each try that ends in a refusal.
 	leastPause = 25 * time.Millisecond
+	// maxDoublings bounds how often a wait doubles.
+	maxDoublings = 6
 	// leastReview is the shortest time between two looks at one attempt.
 	leastReview = 40 * time.Millisecond
 )

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -29,6 +30,11 @@ type ReadOptions struct {
 	// that fails.
 	Attempt func(endpoint int)
 	Setback func(Setback)
+
+	// large marks a read whose reply may be slow merely because of its size. Only one
+	// call runs at a time, and the first has at least the time that is expected.
+	large    bool
+	expected time.Duration
 }
 
 // A reading is the heights that one read may be answered from.

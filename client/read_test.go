@@ -3,7 +3,9 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -272,5 +274,66 @@ func TestANamedQueryIsNeverCertified(t *testing.T) {
 				t.Errorf("got %+v, %v; want the liar's word, and no certificate", a, err)
 			}
 		})
+	}
+}
+
+// keepers returns a network of which only the last node keeps anything.
+func keepers(t *testing.T, validators int) (n *network, settled *format.Tx) {
+	n = newNetwork(t, slices.Repeat([]int64{1}, validators)...)
+	settled = n.Sign(0, 5, apitest.Write("a", "old"))
+	n.Offer(settled)
+	n.Commit(apitest.Plan{})
+	n.Commit(apitest.Plan{})
+	for i, node := range n.nodes[:validators-1] {
+		node.Set(apitest.Health{Kept: 3})
+		_, n.Genesis.Validators[i].API = serveLiar(t, node.Service, lie(func(r *apiv1.GetReceiptsResponse) {
+			r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_PRUNED, Height: r.Height}
+		}))
+	}
+	return n, settled
+}
+
+// There are more endpoints than a read has tries.
+func TestWhatOneEndpointKeepsIsNeverCalledPruned(t *testing.T) {
+	n, settled := keepers(t, 30)
+	for _, c := range []*client.Client{n.client(), n.defaultClient()} {
+		for range 5 {
+			if a, err := c.Query(t.Context(), note("a"), client.ReadOptions{Height: 2}); err != nil {
+				t.Errorf("the query gives %+v, %v", a, err)
+			}
+			if fate, err := c.Lookup(t.Context(), settled.ID, client.ReadOptions{}); err != nil || fate.State != client.Final {
+				t.Errorf("the lookup gives %+v, %v", fate, err)
+			}
+		}
+	}
+}
+
+func TestPrunedIsTheAnswerOnceNobodyElseCanBeReached(t *testing.T) {
+	n, settled := keepers(t, 4)
+	c := n.client()
+	n.nodes[3].Stop()
+	if _, err := c.Query(t.Context(), note("a"), client.ReadOptions{Height: 2}); !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_PRUNED) {
+		t.Errorf("the query gives %v", err)
+	}
+	if fate, err := c.Lookup(t.Context(), settled.ID, client.ReadOptions{}); err != nil || fate.State != client.Pruned || fate.Certain {
+		t.Errorf("the lookup gives %+v, %v", fate, err)
+	}
+}
+
+// Every node takes several times as long over a megablock as a reply is given.
+func TestASlowMegablockArrivesInTheEnd(t *testing.T) {
+	const after = 20 * time.Millisecond
+	n, _ := written(t)
+	for i, node := range n.nodes {
+		_, n.Genesis.Validators[i].API = serveLiar(t, node.Service, lie(func(*apiv1.GetMegablockResponse) { time.Sleep(5 * after) }))
+	}
+	o := client.ReadOptions{Height: 1, Route: client.Route{Retry: client.Retry{After: after}}}
+	for m, err := range n.client().Megablocks(t.Context(), false, o) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m.Height == 4 {
+			return
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"time"
 
@@ -35,9 +36,10 @@ type submitStream = connect.BidiStreamForClient[apiv1.SubmitStreamRequest, apiv1
 
 // A link is the way to one endpoint.
 type link struct {
-	index   int
-	service apiv1connect.NodeServiceClient
-	bulk    apiv1connect.NodeServiceClient // the same, with room for megablocks
+	index     int
+	transport *http.Transport
+	service   apiv1connect.NodeServiceClient
+	bulk      apiv1connect.NodeServiceClient // the same, with room for megablocks
 
 	// mu guards session and its queues. A shard's lock may be held already.
 	mu      sync.Mutex
@@ -159,7 +161,12 @@ func (c *Client) read(s *session, stream *submitStream) error {
 			return fmt.Errorf("the node closed the stream: %w", io.ErrUnexpectedEOF)
 		}
 		if err != nil {
-			return callError(err)
+			// The end of a stream says nothing about any one transaction. A caller who
+			// was shown it as a refusal of his might sign anew.
+			if err = callError(err); blameFor(err) == blameRequest {
+				return unverifiable("a sound stream was ended as %s", err.Error())
+			}
+			return err
 		}
 		if err := c.handle(s, reply); err != nil {
 			return err
