@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
@@ -152,6 +153,18 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	}
 	x.chain.Offer(admitted...)
 	return errs
+}
+
+func (x executor) Orderable(id format.ID) bool {
+	x.chain.mu.RLock()
+	defer x.chain.mu.RUnlock()
+	return id.Expiry() > x.chain.state.Height() && !x.chain.state.Has(id)
+}
+
+func (x executor) Holds(id format.ID) bool {
+	x.chain.poolMu.Lock()
+	defer x.chain.poolMu.Unlock()
+	return slices.ContainsFunc(x.chain.pool, func(tx *format.Tx) bool { return tx.ID == id })
 }
 
 func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.Height) (format.Height, error) {

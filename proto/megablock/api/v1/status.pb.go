@@ -203,7 +203,9 @@ func (Disagreement_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs of at most 64 transactions that other nodes have admitted.
+	Samples       [][]byte `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetStatusRequest) GetSamples() [][]byte {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
 }
 
 // GetStatusResponse is a node's account of itself. Nothing in it is proven.
@@ -278,7 +287,11 @@ type GetStatusResponse struct {
 	// an application is down, though it is not ready then.
 	Admitting bool `protobuf:"varint,20,opt,name=admitting,proto3" json:"admitting,omitempty"`
 	// Set while it has seen nothing commit for too long, whatever its phase.
-	Stall         *Stall `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`
+	Stall *Stall `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`
+	// The places, among the request's samples, of those that it has not seen ordered
+	// or expire, and holds in no lane that it trusts. It is empty while the node is
+	// not current. A follower holds no lanes.
+	Missing       []uint32 `protobuf:"varint,25,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +476,13 @@ func (x *GetStatusResponse) GetAdmitting() bool {
 func (x *GetStatusResponse) GetStall() *Stall {
 	if x != nil {
 		return x.Stall
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMissing() []uint32 {
+	if x != nil {
+		return x.Missing
 	}
 	return nil
 }
@@ -1052,8 +1072,9 @@ var File_megablock_api_v1_status_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xe1\x06\n" +
+	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
+	"\x10GetStatusRequest\x12\x18\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xfb\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1078,7 +1099,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\boffences\x18\x17 \x03(\v2\x19.megablock.api.v1.OffenceR\boffences\x120\n" +
 	"\x05bench\x18\x18 \x03(\v2\x1a.megablock.api.v1.BenchingR\x05bench\x12\x1c\n" +
 	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
-	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\"\x83\x01\n" +
+	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\x12\x18\n" +
+	"\amissing\x18\x19 \x03(\rR\amissing\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +

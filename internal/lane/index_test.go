@@ -1,0 +1,45 @@
+package lane
+
+import (
+	"testing"
+
+	"tidewater.example/megablock/format"
+)
+
+func TestATransactionIsHeldWhileASoundLaneHasItUnordered(t *testing.T) {
+	p, txs := newPool(newLimits(4, 1e9, DefaultCapacity), 4, 0), newTxs(2)
+	l := &Lanes{pool: p}
+	expect := func(when string, shared, alone bool) {
+		t.Helper()
+		if l.Holds(txs[0].ID) != shared || l.Holds(txs[1].ID) != alone {
+			t.Errorf("%s: want %v and %v", when, shared, alone)
+		}
+	}
+	honest, replay, restricted := newChain(0, 1, txs[:1]), newChain(1, 1, txs[:1]), newChain(2, 1, txs)
+	p.lanes[2].restricted = true
+	p.addValid(restricted...)
+	expect("in a restricted lane", false, false)
+	p.addValid(honest[0], replay[0])
+	expect("in two more", true, false)
+	p.lanes[2].restricted = false
+	p.order(1, []*format.Batch{restricted[0], replay[0]})
+	expect("in the honest one alone", true, false)
+	p.order(1000, nil)
+	if len(p.index) > 0 {
+		t.Errorf("%d entries outlive their batches", len(p.index))
+	}
+}
+
+// BenchmarkIndex times what the index adds to each transaction.
+func BenchmarkIndex(b *testing.B) {
+	x, batches := index{}, make([]*held, 100)
+	for i := range batches {
+		batches[i] = &held{Batch: newChain(0, 1, newTxs(100))[0]}
+		x.add(batches[i])
+	}
+	for i := 0; b.Loop(); i++ {
+		x.remove(batches[i%100])
+		x.add(batches[i%100])
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(100*b.N), "ns/tx")
+}
