@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,17 +28,6 @@ type connection struct {
 type host struct {
 	quotas      *quotas
 	connections int // guarded by the lock of the table
-}
-
-// hostOf names the host behind an address. Anyone with one IPv6 address has a
-// whole /64 of them.
-func hostOf(address net.Addr) string {
-	parsed, _ := netip.ParseAddrPort(address.String())
-	ip := parsed.Addr().Unmap()
-	if ip.Is6() {
-		return netip.PrefixFrom(ip, 64).Masked().String()
-	}
-	return ip.String()
 }
 
 // count notes that a call has begun, with 1, or ended, with -1.
@@ -87,7 +75,7 @@ func (t *connectionTable) add(socket net.Conn) *connection {
 		t.remove(victim)
 		victim.close()
 	}
-	name := hostOf(socket.RemoteAddr())
+	name := fair.HostOf(socket.RemoteAddr().String())
 	if t.hosts[name] == nil {
 		t.hosts[name] = &host{quotas: t.node.below(nodeLimits)}
 	}

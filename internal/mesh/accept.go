@@ -6,33 +6,51 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 const (
-	// maxStrangers bounds connections that have yet to authenticate. All of 250
-	// validators can dial every class at once.
-	maxStrangers = 1024
-	// handshakesPerSecond bounds the cryptography that strangers can make us do.
-	handshakesPerSecond = 500
+	// maxGuests bounds the connections in a lobby. All of 250 validators can dial
+	// every class at once.
+	maxGuests = 1024
+	// handshakesPerSecond bounds the cryptography that a lobby's guests can make us do.
+	handshakesPerSecond = 250
 	// acceptPause follows a failed accept, such as for want of file descriptors.
 	acceptPause = 50 * time.Millisecond
 )
+
+// A lobby holds connections that have yet to authenticate. Its places and its
+// handshakes are shared by host, so a flood waits behind itself. When it is full, the
+// host with the most loses its oldest. Turning newcomers away instead would let a
+// stranger lock everyone out with idle sockets.
+type lobby struct {
+	places     *fair.Pool
+	handshakes *fair.Rate[string]
+}
+
+func newLobby() lobby {
+	return lobby{fair.NewPool(maxGuests, 1), fair.NewRate[string](handshakesPerSecond, maxGuests)}
+}
+
+// lobbyFor keeps the hosts at which peers are known apart from all others, since
+// strangers with enough addresses can crowd a lobby however it is shared.
+func (m *Mesh) lobbyFor(host string) lobby {
+	if slices.ContainsFunc(m.peers, func(p *peer) bool { return p != nil && p.isAt(host) }) {
+		return m.familiar
+	}
+	return m.strangers
+}
 
 // accept serves the connections that arrive on listener, until ctx ends.
 func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 	defer func() { _ = listener.Close() }()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	handshakes := rate.NewLimiter(handshakesPerSecond, maxStrangers)
-	config := m.identity.acceptConfig(func(hello *tls.ClientHelloInfo) error {
-		return handshakes.Wait(hello.Context())
-	})
-	strangers := lobby{hosts: make(map[string]int)}
 	complaints := rate.Sometimes{Interval: complaintPeriod}
-	for ctx.Err() == nil {
+	for serial := uint64(1); ctx.Err() == nil; serial++ {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -42,16 +60,23 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		handshake, guest := strangers.enter(ctx, socket.RemoteAddr())
+		guest := fair.Holder{Host: fair.HostOf(socket.RemoteAddr().String()), Connection: serial}
+		lobby := m.lobbyFor(guest.Host)
+		handshake, evict := context.WithTimeout(ctx, handshakeTimeout)
+		place, err := lobby.places.Take(handshake, guest, 1, evict)
+		if err != nil {
+			evict()
+			_ = socket.Close()
+			continue
+		}
 		m.tasks.Go(func() {
-			c, err := m.authenticate(handshake, socket, config)
-			strangers.leave(guest)
+			c, err := m.authenticate(handshake, socket, func() error { return lobby.handshakes.Take(handshake, guest.Host, 1) })
+			evict()
+			place.Release()
 			if err != nil {
 				m.metrics.refused.Inc()
-			} else if m.isValidator(c.link.peer.id) {
-				err = c.link.listen(ctx, c)
 			} else {
-				err = c.link.carry(ctx, c)
+				err = m.welcome(ctx, c, guest.Host)
 			}
 			if isRefusal(err) {
 				complaints.Do(func() { m.log.Warn("closed a connection", "from", socket.RemoteAddr(), "error", err) })
@@ -61,8 +86,8 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 }
 
 // authenticate turns a socket into a connection, or closes it.
-func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, config *tls.Config) (*conn, error) {
-	stream := tls.Server(socket, config)
+func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func() error) (*conn, error) {
+	stream := tls.Server(socket, m.identity.acceptConfig(awaitTurn))
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
@@ -74,49 +99,12 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, config *tls.Co
 	return &conn{link: l, socket: socket, stream: stream}, nil
 }
 
-// A lobby holds the connections that have yet to authenticate. When it is full,
-// the host with the most loses its oldest. Turning newcomers away instead would
-// let a stranger lock every validator out with idle sockets.
-type lobby struct {
-	mu     sync.Mutex
-	guests []*guest // oldest first
-	hosts  map[string]int
-}
-
-type guest struct {
-	host  string
-	evict context.CancelFunc
-}
-
-// enter returns a context that ends when the guest has outstayed its welcome.
-func (l *lobby) enter(ctx context.Context, from net.Addr) (context.Context, *guest) {
-	host, _, _ := net.SplitHostPort(from.String())
-	ctx, evict := context.WithTimeout(ctx, handshakeTimeout)
-	g := &guest{host: host, evict: evict}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.guests) == maxStrangers {
-		l.remove(slices.MaxFunc(l.guests, func(a, b *guest) int { return l.hosts[a.host] - l.hosts[b.host] }))
+// welcome serves a connection that a peer has dialled from a host, until it fails.
+func (m *Mesh) welcome(ctx context.Context, c *conn, host string) error {
+	p := c.link.peer
+	p.cameFrom.Store(host)
+	if m.isValidator(p.id) {
+		return c.link.listen(ctx, c)
 	}
-	l.guests = append(l.guests, g)
-	l.hosts[host]++
-	return ctx, g
-}
-
-func (l *lobby) leave(g *guest) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.remove(g)
-}
-
-func (l *lobby) remove(g *guest) {
-	i := slices.Index(l.guests, g)
-	if i < 0 {
-		return
-	}
-	g.evict()
-	l.guests = slices.Delete(l.guests, i, i+1)
-	if l.hosts[g.host]--; l.hosts[g.host] == 0 {
-		delete(l.hosts, g.host)
-	}
+	return c.link.carry(ctx, c)
 }

@@ -9,9 +9,6 @@ import (
 const (
 	// maxCalls bounds our calls in progress to one peer in one class. More wait.
 	maxCalls = 16
-	// maxAnswers bounds a peer's calls in progress here in one class. More are
-	// refused. It exceeds maxCalls because cancelled calls take a while to end.
-	maxAnswers = 2 * maxCalls
 	// maxFailureBytes bounds the text of a remote error.
 	maxFailureBytes = 512
 )
@@ -26,11 +23,6 @@ type RemoteError string
 
 func (e RemoteError) Error() string { return fmt.Sprintf("the peer answered %q", string(e)) }
 
-type service struct {
-	topic  Topic
-	answer func(context.Context, Peer, []byte) ([]byte, error)
-}
-
 // A call is a request of ours that waits for its reply.
 type call struct {
 	maxBytes int
@@ -40,11 +32,6 @@ type call struct {
 type callResult struct {
 	reply []byte
 	err   error
-}
-
-// Serve implements [Network].
-func (m *Mesh) Serve(topic Topic, answer func(ctx context.Context, from Peer, request []byte) ([]byte, error)) {
-	m.services[topic.ID].Store(&service{topic, answer})
 }
 
 // Call implements [Network]. A peer may never answer, so ctx should have a deadline.
@@ -123,54 +110,4 @@ func (c *conn) readReply(h header) error {
 		waiting.done <- callResult{reply: body}
 	}
 	return err
-}
-
-func (c *conn) readRequest(ctx context.Context, h header) error {
-	m := c.link.peer.mesh
-	service := m.services[h.topic].Load()
-	if service == nil || !c.offers(service.topic) {
-		return c.refuse(h, "the topic is not served to this peer")
-	}
-	select {
-	case c.link.answering <- struct{}{}:
-	default:
-		return c.refuse(h, "too many calls in progress")
-	}
-	request, err := h.readBody(c.stream, service.topic.MaxBytes)
-	if err != nil {
-		<-c.link.answering
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	c.answers.Store(h.call, cancel)
-	m.tasks.Go(func() {
-		// The token is held until the reply is written, which bounds what a
-		// caller that never reads can make us keep.
-		defer func() { <-c.link.answering }()
-		defer c.answers.Delete(h.call)
-		defer cancel()
-		reply, err := service.answer(ctx, c.link.peer.id, request)
-		switch {
-		case err != nil:
-			c.fail(h, err.Error())
-		case !m.fits(service.topic, reply):
-			c.fail(h, "the reply is too large")
-		default:
-			c.write(frame{kind: kindReply, topic: h.topic, call: h.call, body: reply})
-		}
-	})
-	return nil
-}
-
-func (c *conn) refuse(request header, reason string) error {
-	if err := request.skipBody(c.stream); err != nil {
-		return err
-	}
-	c.fail(request, reason)
-	return nil
-}
-
-func (c *conn) fail(request header, reason string) {
-	text := []byte(reason[:min(len(reason), maxFailureBytes)])
-	c.write(frame{kind: kindFailure, topic: request.topic, call: request.call, body: text})
 }

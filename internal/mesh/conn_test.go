@@ -105,20 +105,3 @@ func TestQueueIsBounded(t *testing.T) {
 		}
 	}
 }
-
-func TestFullLobbyEvictsTheBusiestHostsOldest(t *testing.T) {
-	l := lobby{hosts: map[string]int{}}
-	enter := func(host byte) context.Context {
-		ctx, g := l.enter(t.Context(), &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)})
-		t.Cleanup(func() { l.leave(g) })
-		return ctx
-	}
-	enter(1)
-	validator, first := l.guests[0], enter(2)
-	for range 2 * maxStrangers {
-		enter(2)
-	}
-	if l.guests[0] != validator || first.Err() == nil || len(l.guests) != maxStrangers {
-		t.Errorf("the wrong %d guests are left", len(l.guests))
-	}
-}

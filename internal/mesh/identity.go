@@ -101,9 +101,9 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 	return config
 }
 
-// acceptConfig calls pace before it spends any cryptography on a dialler, and
+// acceptConfig calls awaitTurn before it spends any cryptography on a dialler, and
 // spends none on one that cannot even name the network.
-func (id *identity) acceptConfig(pace func(*tls.ClientHelloInfo) error) *tls.Config {
+func (id *identity) acceptConfig(awaitTurn func() error) *tls.Config {
 	config := id.baseConfig()
 	config.NextProtos = id.protocols
 	config.ClientAuth = tls.RequireAnyClientCert
@@ -111,7 +111,7 @@ func (id *identity) acceptConfig(pace func(*tls.ClientHelloInfo) error) *tls.Con
 		if len(hello.SupportedProtos) != 1 || !slices.Contains(id.protocols, hello.SupportedProtos[0]) {
 			return nil, errOtherNetwork
 		}
-		return nil, pace(hello)
+		return nil, awaitTurn()
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		_, err := id.identify(state)

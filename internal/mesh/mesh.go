@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/megablock/internal/base/fair"
 )
 
 // The mesh counts time in ticks of its own clock, which stands still while the
@@ -66,6 +68,9 @@ type Mesh struct {
 	log        *slog.Logger
 	metrics    *metrics
 
+	familiar, strangers lobby
+	held                *fair.Pool // see [maxHeldBytes]
+
 	handlers [256]atomic.Pointer[handler]
 	services [256]atomic.Pointer[service]
 	now      atomic.Int64 // ticks
@@ -86,6 +91,9 @@ func New(config Config) (*Mesh, error) {
 		validators: len(config.Validators),
 		log:        config.Logger,
 		metrics:    newMetrics(config.Metrics),
+		familiar:   newLobby(),
+		strangers:  newLobby(),
+		held:       fair.NewPool(maxHeldBytes, maxHeldBytes),
 	}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)

@@ -72,6 +72,8 @@ type Network interface {
 	Call(ctx context.Context, to Peer, topic Topic, request []byte) ([]byte, error)
 
 	// Serve sets the function that answers a topic's calls, before the network
-	// runs. It may block; each peer has a bounded number of calls in progress.
+	// runs. It is called only once the peer has room for the topic's largest reply,
+	// so a peer that leaves replies unread has no more built. It may block, and
+	// should use [Idle] to wait for long.
 	Serve(topic Topic, answer func(ctx context.Context, from Peer, request []byte) ([]byte, error))
 }

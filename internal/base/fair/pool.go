@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"container/heap"
 	"container/list"
 	"context"
@@ -38,6 +39,7 @@ type Pool struct {
 
 	mu       sync.Mutex
 	all      account
+	opened   uint64              // how many accounts have been
 	accounts map[Holder]*account // a host's own has no Connection; none is without a claim
 }
 
@@ -140,7 +142,8 @@ func (p *Pool) held(h Holder) int64 {
 func (p *Pool) open(parent *account, h Holder) *account {
 	a := p.accounts[h]
 	if a == nil {
-		a = &account{holder: h, parent: parent}
+		p.opened++
+		a = &account{holder: h, serial: p.opened, parent: parent}
 		p.accounts[h] = a
 		heap.Push(&parent.members, a)
 	}
@@ -164,6 +167,7 @@ func (p *Pool) adjust(a *account, change int64) {
 // An account is what the whole pool, a host or a connection holds.
 type account struct {
 	holder Holder
+	serial uint64
 	held   int64
 	parent *account
 	index  int // among its parent's members
@@ -174,11 +178,15 @@ type account struct {
 
 func (a *account) oldest() *Claim { return a.claims.Front().Value.(*Claim) }
 
-// largestFirst is a [heap.Interface].
+// largestFirst is a [heap.Interface]. Among equals the oldest is first, so that a
+// newcomer has time to do what it came for.
 type largestFirst []*account
 
-func (h largestFirst) Len() int           { return len(h) }
-func (h largestFirst) Less(i, j int) bool { return h[i].held > h[j].held }
+func (h largestFirst) Len() int { return len(h) }
+
+func (h largestFirst) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[j].held, h[i].held), cmp.Compare(h[i].serial, h[j].serial)) < 0
+}
 
 func (h largestFirst) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

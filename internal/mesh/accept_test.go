@@ -1,0 +1,93 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A port is a listener in memory, which can be dialled from any address.
+type port struct {
+	net.Listener
+	arrivals chan net.Conn
+	closed   <-chan struct{}
+}
+
+type arrival struct {
+	net.Conn
+	from netip.Addr
+}
+
+func (a arrival) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(netip.AddrPortFrom(a.from, 1)) }
+
+func (port) Close() error { return nil }
+
+func (p port) Accept() (net.Conn, error) {
+	select {
+	case socket := <-p.arrivals:
+		return socket, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p port) dial(from netip.Addr) net.Conn {
+	near, far := net.Pipe()
+	p.arrivals <- arrival{far, from}
+	return near
+}
+
+// hello returns the first bytes of a handshake.
+func hello(config *tls.Config) []byte {
+	near, far := net.Pipe()
+	defer func() { _ = far.Close() }()
+	go func() { _ = tls.Client(near, config).HandshakeContext(context.Background()) }()
+	b := make([]byte, 4096)
+	n, _ := far.Read(b)
+	return b[:n]
+}
+
+// The flood fills a lobby several times over, and asks for all its handshakes, both before
+// the newcomer connects and during the round trip until its first bytes arrive.
+func TestAFloodOfHandshakesDelaysOnlyItself(t *testing.T) {
+	flooder, unknown, known := netip.MustParseAddr("198.51.0.1"), netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("192.0.2.1")
+	for name, c := range map[string]struct {
+		flooders int
+		newcomer netip.Addr
+	}{
+		"one host, and a newcomer that is unknown": {1, unknown},
+		"many hosts, and a validator's":            {4 * maxGuests, known},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m, p := hundred(), port{arrivals: make(chan net.Conn), closed: t.Context().Done()}
+				go m.accept(t.Context(), p)
+				config := m.identity.dialConfig(m.peers[0].links[Votes])
+				config.CurvePreferences = []tls.CurveID{tls.X25519}
+				greeting := hello(config)
+				flood := func() {
+					from := flooder
+					for i := range 2 * maxGuests {
+						if i < c.flooders-1 {
+							from = from.Next()
+						}
+						_, _ = p.dial(from).Write(greeting)
+					}
+					synctest.Wait()
+				}
+				flood()
+				socket, began := p.dial(c.newcomer), time.Now()
+				flood()
+				_, _ = socket.Write(greeting)
+				if _, err := io.ReadFull(socket, make([]byte, 1)); err != nil || time.Since(began) > 4*time.Second/handshakesPerSecond {
+					t.Errorf("the newcomer waited %v, and ended with %v", time.Since(began), err)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,139 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// hundred returns a mesh that is not running, of the last of a hundred validators.
+func hundred() *Mesh {
+	var config Config
+	for i := range byte(100) {
+		config.Key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{i}, ed25519.SeedSize))
+		config.Validators = append(config.Validators, Validator{config.Key.Public().(ed25519.PublicKey), "192.0.2.1:1"})
+	}
+	return must.Get(New(config))
+}
+
+// ask connects a peer, which makes calls and has read nothing so far. Their requests are body.
+func ask(t *testing.T, p *peer, topic Topic, calls int, body []byte) (far net.Conn, closed *atomic.Bool) {
+	near, far := net.Pipe()
+	closed = new(atomic.Bool)
+	go func() {
+		_ = (&conn{link: p.links[topic.Class], socket: near, stream: near}).read(t.Context())
+		closed.Store(true)
+	}()
+	for call := range uint32(calls) {
+		_, _ = far.Write(frame{kind: kindRequest, topic: topic.ID, call: call, body: body}.appendHeader(nil, 0))
+		if len(body) > 0 {
+			_, _ = far.Write(body)
+		}
+	}
+	synctest.Wait()
+	return far, closed
+}
+
+func TestAPeerThatDoesNotReadHasNoMoreRepliesBuilt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Batches, MaxBytes: 8 << 20}
+		reply := make([]byte, topic.MaxBytes)
+		var built atomic.Int64
+		m.Serve(topic, func(context.Context, Peer, []byte) ([]byte, error) {
+			built.Add(1)
+			return reply, nil
+		})
+		// Honest peers may all want the largest transcript at once, and none may lose it.
+		var (
+			far    net.Conn
+			closed [99]*atomic.Bool
+		)
+		for i := range closed {
+			far, closed[i] = ask(t, m.peers[i], topic, maxAnswers, nil)
+		}
+		for i := range closed {
+			if closed[i].Load() {
+				t.Errorf("peer %d lost its connection", i)
+			}
+		}
+		if built.Load() != 99 {
+			t.Errorf("%d replies were built for 99 peers", built.Load())
+		}
+		must.Get(io.CopyN(io.Discard, far, int64(maxAnswers*(headerBytes+len(reply)))))
+	})
+}
+
+func TestThePeerThatHoldsTheMostGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Sync, MaxBytes: 4 << 20}
+		reply := make([]byte, topic.MaxBytes)
+		m.Serve(topic, func(context.Context, Peer, []byte) ([]byte, error) { return reply, nil })
+		_, early := ask(t, m.peers[0], topic, 2, nil)
+		var hoarders []*atomic.Bool
+		for _, p := range m.peers[2:35] {
+			_, closed := ask(t, p, topic, maxAnswers, nil)
+			hoarders = append(hoarders, closed)
+		}
+		late, _ := ask(t, m.peers[1], topic, 1, nil)
+		var raw [headerBytes]byte
+		must.Get(io.ReadFull(late, raw[:]))
+		if h := parseHeader(&raw); h.kind != kindReply || early.Load() {
+			t.Errorf("a modest peer got a frame of kind %d, and another's connection is closed: %t", h.kind, early.Load())
+		}
+		if !slices.ContainsFunc(hoarders, (*atomic.Bool).Load) {
+			t.Errorf("33 peers hold %d MiB each, and none gave way", roomBytes[Sync]>>20)
+		}
+	})
+}
+
+func TestRequestsCountWhileTheyAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Sync, MaxBytes: 1 << 20}
+		m.held = fair.NewPool(4<<20, 4<<20)
+		var answering atomic.Int64
+		m.Serve(topic, func(ctx context.Context, _ Peer, _ []byte) ([]byte, error) {
+			answering.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		far, _ := ask(t, m.peers[0], topic, 5, make([]byte, topic.MaxBytes))
+		var raw [headerBytes]byte
+		must.Get(io.ReadFull(far, raw[:]))
+		if h := parseHeader(&raw); h.kind != kindFailure || answering.Load() != 4 {
+			t.Errorf("with room for 4 requests, %d are being answered", answering.Load())
+		}
+	})
+}
+
+func TestIdleCallsHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Votes, MaxBytes: 8 << 20}
+		var (
+			waiting, built atomic.Int64
+			news           = make(chan struct{})
+			reply          = make([]byte, topic.MaxBytes)
+		)
+		m.Serve(topic, func(ctx context.Context, _ Peer, _ []byte) ([]byte, error) {
+			if err := Idle(ctx, func() { waiting.Add(1); <-news }); err != nil {
+				return nil, err
+			}
+			built.Add(1)
+			return reply, nil
+		})
+		ask(t, m.peers[0], topic, maxAnswers, nil)
+		close(news)
+		synctest.Wait()
+		if waiting.Load() != maxAnswers || built.Load() != 1 {
+			t.Errorf("%d calls waited at once, and then %d replies were built", waiting.Load(), built.Load())
+		}
+	})
+}
