@@ -66,5 +66,19 @@ No message was lost, and no peer was taken for down while they broadcast.
   period. A link was up for most of a second while its batches sat in a queue. A lanes test that took 12 s showed it.
 - No socket option turns off slow start after idle. The node warns at start if the kernel has it on and does not
   use BBR. The effect was not measured again here.
-- Someone who knows the genesis hash can use up the 500 handshakes a second that a node allows, and so delay
-  reconnection. Established links are not affected.
+- The 500 handshakes a second were one queue, and we thought that a stranger could only delay reconnection. A guest that was evicted did not give its turn back, so 1,000 hellos a second
+  made the queue as long as the handshake's timeout: two validators had no link after 60 s. Handshakes are now shared by host, and the link takes 0.25 s, as without the flood.
+  Sharing alone would fail against a thousand addresses, so the hosts of known peers have a lobby of their own.
+
+## Replies that nobody reads
+
+A peer could have 32 replies unwritten in a class, whatever their size. Four slow readers held 1,019 MB of a node, and 33 held 8,458 MB.
+
+| Option | Verdict |
+|---|---|
+| One pool for the node, and the largest holder loses its connection, as at the API | When 99 honest peers want one transcript of 8 MB over a slow link, they all hold the same. Each newcomer would cut off a reply that is half written. |
+| Count a reply once it is built, and start no call while too much is unwritten | All 32 calls pass that check before the first is built. |
+| **Each peer has its own room. A call reserves the largest reply of its topic, and waits if that does not fit.** | Chosen. Four slow readers hold 36 MB, and nothing that was built is lost. |
+
+The rooms of a faulty third of 100 still add up to 2 GiB, and waiting calls keep their requests. So the node has a pool as well, which is too large for honest peers to fill.
+Reserving made calls that wait for the next height hold up the peer's others, so those give their room back meanwhile (`Idle`).

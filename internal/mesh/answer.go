@@ -27,6 +27,15 @@ const (
 // wait for room, so a slow reader delays only itself, and loses nothing that was built.
 var roomBytes = [classCount]int64{Votes: 12 << 20, Batches: 12 << 20, Sync: 40 << 20}
 
+// roomFor returns the room that a call needs. A topic with brief replies needs none,
+// so that it never waits behind a large one.
+func roomFor(topic Topic) int64 {
+	if topic.MaxBytes <= chunkBytes {
+		return 0
+	}
+	return min(int64(topic.MaxBytes), roomBytes[topic.Class])
+}
+
 var errReplyTooLarge = errors.New("the reply is too large")
 
 type service struct {
@@ -49,6 +58,9 @@ type reservationKey struct{}
 
 // take waits for room. The reservation must be empty.
 func (r *reservation) take(ctx context.Context, bytes int64) error {
+	if bytes == 0 {
+		return nil // the semaphore would queue even this
+	}
 	if err := r.room.Acquire(ctx, bytes); err != nil {
 		return err
 	}
@@ -134,7 +146,7 @@ func (c *conn) reply(ctx context.Context, h header, service *service, request []
 	l := c.link
 	reserved := &reservation{room: l.room}
 	defer reserved.shrink(0)
-	if err := reserved.take(ctx, min(int64(service.topic.MaxBytes), roomBytes[l.class])); err != nil {
+	if err := reserved.take(ctx, roomFor(service.topic)); err != nil {
 		return err
 	}
 	reply, err := service.answer(context.WithValue(ctx, reservationKey{}, reserved), l.peer.id, request)

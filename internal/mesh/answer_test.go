@@ -72,16 +72,32 @@ func TestAPeerThatDoesNotReadHasNoMoreRepliesBuilt(t *testing.T) {
 	})
 }
 
+func TestBriefCallsDoNotWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, large, brief := hundred(), Topic{ID: 1, Class: Batches, MaxBytes: 8 << 20}, Topic{ID: 2, Class: Batches, MaxBytes: 32 << 10}
+		m.Serve(large, func(context.Context, Peer, []byte) ([]byte, error) { return make([]byte, large.MaxBytes), nil })
+		var answered atomic.Bool
+		m.Serve(brief, func(context.Context, Peer, []byte) ([]byte, error) { answered.Store(true); return nil, nil })
+		ask(t, m.peers[0], large, 2, nil)
+		ask(t, m.peers[0], brief, 1, nil)
+		if !answered.Load() {
+			t.Error("a brief call waits behind a large one")
+		}
+	})
+}
+
 func TestThePeerThatHoldsTheMostGivesWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, topic := hundred(), Topic{ID: 1, Class: Sync, MaxBytes: 4 << 20}
 		reply := make([]byte, topic.MaxBytes)
 		m.Serve(topic, func(context.Context, Peer, []byte) ([]byte, error) { return reply, nil })
-		_, early := ask(t, m.peers[0], topic, 2, nil)
+		_, early := ask(t, m.peers[0], topic, 1, nil)
 		var hoarders []*atomic.Bool
 		for _, p := range m.peers[2:35] {
-			_, closed := ask(t, p, topic, maxAnswers, nil)
-			hoarders = append(hoarders, closed)
+			for range maxAnswers { // each on its own pipe, since a wait for a mutex would stop the fake clock
+				_, closed := ask(t, p, topic, 1, nil)
+				hoarders = append(hoarders, closed)
+			}
 		}
 		late, _ := ask(t, m.peers[1], topic, 1, nil)
 		var raw [headerBytes]byte
