@@ -78,8 +78,8 @@ func TestAValidatorThatMissesOneTranscriptGoesOnVoting(t *testing.T) {
 				first := w.nodes[1].Height() + 1
 				m.armed.Store(true)
 				for w.nodes[1].Height() < first+20 {
-					if !w.seats[0].Status().Voting {
-						t.Fatalf("it does not vote at height %d", w.nodes[1].Height())
+					if status := w.seats[0].Status(); !status.Voting {
+						t.Fatalf("it does not vote at height %d: %s", status.Height, status.Reason)
 					}
 					time.Sleep(5 * time.Millisecond)
 				}
