@@ -19,6 +19,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -89,6 +90,40 @@ func TestAFullDiskStopsANodeClearlyAndLosesNothing(t *testing.T) {
 	awaitReady(n.nodes...)
 	b.checkReceipts(n.nodes...)
 	b.checkNewest(n.nodes...)
+}
+
+// Validators with equal disks fill together, and then none can be emptied.
+func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
+	const room, retention = 300 << 20, 32 << 20
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1)
+	n.setPace(40)
+	v := n.nodes[0]
+	v.configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"counter": {Command: []string{self(t)}}}
+	})
+	v.smallDisk()
+	check(t, os.WriteFile(filepath.Join(v.dataDir(), "ballast"), make([]byte, 1<<30-room), 0o600))
+	start(v)
+	awaitReady(v)
+	v.process.doomed.Store(true)
+	large := signedBy(alice, client.Leg("counter", "nothing", format.Bytes(make([]byte, largeBytes))))
+	await(t, "a full disk", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var senders sync.WaitGroup
+		for range roundTxs {
+			senders.Go(func() { _, _ = n.client.Submit(ctx, large) })
+		}
+		senders.Wait()
+		return v.process.ended()
+	})
+	wantText(t, v.logs(), "no space left on device", "lower history.retention")
+
+	full := v.dataMiB()
+	v.configure(func(c *config.Config) { c.History.Retention = config.Retention{Bytes: retention} })
+	start(v)
+	awaitReady(v)
+	await(t, "pruning", func() bool { return v.dataMiB() < full-room/4>>20 })
 }
 
 func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {

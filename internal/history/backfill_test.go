@@ -295,3 +295,52 @@ func TestABackfillFetchesAgainWhatWasPrunedAMomentAgo(t *testing.T) {
 		t.Fatalf("the backfill ended at height %d", base)
 	}
 }
+
+// A step leaves out what an older stretch still holds. If that is pruned meanwhile, the
+// step is incomplete: it must be taken again, and neither fail the node nor be added.
+func TestAStepIsTakenAgainIfPruningRemovesWhatItCountedOn(t *testing.T) {
+	const old, tip, stuck = 20, 200, format.Part(1)
+	g := historytest.Genesis(2, 2, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: 100 * time.Second})
+	var heights []*historytest.Height
+	for chain.Height() < tip-1 {
+		txs := []*format.Tx{chain.Tx(chain.Height()+1, 0)}
+		if chain.Height() == 0 {
+			txs = append(txs, chain.Tx(1, stuck))
+		}
+		heights = append(heights, chain.Next(txs, stuck))
+	}
+	heights = append(heights, chain.Next(nil))
+	for _, h := range heights[:old] {
+		f.add(h)
+	}
+	f.check(f.Install(f.stage(heights)))
+
+	gap := must.Get(f.Gap())
+	add := f.prepare(heights, gap, 5)
+	f.Retain(tip)
+	f.check(f.Prune())
+	if held := f.held(); held.base() != gap.Top || held.floor <= 1 {
+		t.Fatalf("pruning was to move the floor alone: %+v", held.layout)
+	}
+	if err := add(); !errors.Is(err, ErrMoved) {
+		t.Fatalf("the step ended with %v", err)
+	}
+	for f.backfill(heights, 20) {
+	}
+	must.Get(f.Megablock(t.Context(), tip, true))
+}
+
+func TestARestartLeavesNothingToBackfill(t *testing.T) {
+	chain, f := start(t)
+	for chain.Height() < 50 {
+		f.add(chain.Next(chain.Traffic(6)))
+	}
+	if f.check(f.Skip(0, 50)); f.Unchecked() != 0 {
+		t.Errorf("%d heights are said to be skipped, and none is", f.Unchecked())
+	}
+	f.add(chain.Next(chain.Traffic(6)), 0)
+	if f.check(f.Skip(0, 51)); f.Unchecked() != 1 {
+		t.Errorf("%d heights are said to be skipped, and one is", f.Unchecked())
+	}
+}

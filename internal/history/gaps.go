@@ -36,7 +36,13 @@ func (s *Store) mark(part format.Part, change func(*marks)) error {
 }
 
 // Skip durably notes that an application is at height, or is about to jump to it.
+//
+// It first looks for the results up to there. After a plain restart they are all
+// present, and must not count as [Store.Unchecked] even for a moment.
 func (s *Store) Skip(part format.Part, height format.Height) error {
+	if _, err := s.missing(part, height, 1); err != nil {
+		return err
+	}
 	if err := s.mark(part, func(m *marks) { m.skipped = max(m.skipped, height) }); err != nil {
 		return err
 	}
@@ -53,14 +59,22 @@ func (s *Store) Skipped(part format.Part) format.Height {
 
 // Missing returns the oldest heights, limit at most, whose results an application
 // has passed over. The caller should add them or abandon the height.
-func (s *Store) Missing(part format.Part, limit int) (missing []format.Height, err error) {
+func (s *Store) Missing(part format.Part, limit int) ([]format.Height, error) {
 	s.mu.RLock()
-	m := s.marks[part]
-	from, passed := max(m.checked, s.base(), s.abandoned), min(s.last, max(s.retained, m.skipped))
+	passed := max(s.retained, s.marks[part].skipped)
+	s.mu.RUnlock()
+	return s.missing(part, passed, limit)
+}
+
+// missing is [Store.Missing] for the heights up to passed. It notes how far none is missing.
+func (s *Store) missing(part format.Part, passed format.Height, limit int) (missing []format.Height, err error) {
+	s.mu.RLock()
+	from := max(s.marks[part].checked, s.base(), s.abandoned)
+	through := min(s.last, passed, from+maxScan)
 	s.mu.RUnlock()
 
 	checked := from
-	for height := from + 1; height <= min(passed, from+maxScan) && len(missing) < limit; height++ {
+	for height := from + 1; height <= through && len(missing) < limit; height++ {
 		c, err := s.Certificate(height)
 		if err == nil && c.Manifest.Apps[part].Results != (format.Hash{}) {
 			err = s.db.view(key(height, kindResults, byte(part)), func([]byte) {})

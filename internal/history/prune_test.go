@@ -87,3 +87,24 @@ func TestDiskStaysWithinItsRetention(t *testing.T) {
 		t.Errorf("only %d heights are kept in %d MiB", kept, f.Size()>>20)
 	}
 }
+
+// The window below the base stays on the disk, so the base must go a window past a burst.
+func TestABurstIsPrunedWithoutTheLightHeightsAfterIt(t *testing.T) {
+	const retention, burst, window = 64 << 20, 30, 40
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.Default, Retention{Bytes: retention}, 1<<20)
+	for chain.Height() < burst {
+		f.add(chain.Next(chain.Traffic(10_000)))
+	}
+	for chain.Height() < 400 {
+		f.add(chain.Next(chain.Traffic(1)))
+		if f.Retain(chain.Height()); chain.Height()%10 == 0 {
+			f.check(f.db.pebble.Flush())
+			f.check(f.Prune())
+			f.db.pebble.TestOnlyWaitForCleaning()
+		}
+	}
+	if size := f.Size(); size > retention || f.Oldest() > burst+window+1 {
+		t.Errorf("%d MiB are kept, from height %d", size>>20, f.Oldest())
+	}
+}

@@ -32,9 +32,10 @@ func hangs(ctx context.Context) error {
 // A node is all that a feed works with. It records the calls to the lanes and to catch-up.
 type node struct {
 	mesh.Network
-	newest        format.Height
-	lanes, replay way
-	last          format.Height
+	newest             format.Height
+	lanes, replay      way
+	last               format.Height
+	unsynced, released format.Height // how many heights history has yet to sync, and what the engine was last told
 
 	mu    sync.Mutex
 	calls []string
@@ -48,9 +49,9 @@ func (n *node) record(call string) {
 
 func (n *node) Self() mesh.Peer              { return 0 }
 func (n *node) Newest() format.Height        { return n.newest }
-func (n *node) Release(format.Height)        {}
+func (n *node) Release(h format.Height)      { n.released = h }
 func (n *node) Last() (format.Height, int64) { return n.last, 0 }
-func (n *node) Durable() format.Height       { return n.last }
+func (n *node) Durable() format.Height       { return n.last - n.unsynced }
 
 func (n *node) Await(_ context.Context, height format.Height) (*certificate.Certificate, error) {
 	return &certificate.Certificate{Manifest: &format.Manifest{Height: height}}, nil
@@ -129,4 +130,17 @@ func TestAReplayRunsToTheTipAndIsThenLeftAlone(t *testing.T) {
 			t.Errorf("the calls were %q", n.calls)
 		}
 	})
+}
+
+// After a power loss of every validator, the engine's copy is the only one of a
+// certificate that history had not synced.
+func TestTheEngineKeepsEveryCertificateThatHistoryHasNotSynced(t *testing.T) {
+	const last, unsynced = 1000, 900
+	n := &node{newest: last + 1, last: last, unsynced: unsynced, lanes: works, replay: works}
+	if _, err := n.feed().Next(t.Context(), last+1); err != nil {
+		t.Fatal(err)
+	}
+	if n.released != last-unsynced {
+		t.Errorf("it may forget the certificates below %d, and history is synced up to %d", n.released, last-unsynced)
+	}
 }

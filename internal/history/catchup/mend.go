@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 
 	"tidewater.example/megablock/format"
 )
@@ -9,7 +10,8 @@ import (
 // mendTimeout bounds the search for a damaged height, for which applications wait.
 const mendTimeout = 2 * attemptTimeout
 
-// Mend implements [replica.Catchup].
+// Mend implements [replica.Catchup]. If the peers have pruned the height, and the
+// applications can import a snapshot, then they are left to pass it by one.
 func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
 	defer cancel()
@@ -20,10 +22,20 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if s.readData(height) == nil {
+	if uint64(height) <= s.lost.Load() || s.readData(height) == nil {
 		return nil
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
+	err := s.fetchAgain(ctx, height)
+	if errors.Is(err, errGone) && s.config.Snapshots && !s.config.Archive && s.canImport(ctx) {
+		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
+		s.lost.Store(uint64(height))
+		return nil
+	}
+	return err
+}
+
+func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
 	c, err := s.history.Certificate(height)
 	if err != nil {
 		return err
