@@ -13,8 +13,9 @@ import (
 )
 
 // Bounds on the decided megablocks held in memory for drivers that lag.
-// A transaction takes about 400 bytes there.
+// An ordinary transaction takes about itemBytes there, and a large one counts as several.
 const (
+	itemBytes     = 400
 	maxHeldBlocks = 128
 	maxHeldItems  = 400_000
 )
@@ -23,6 +24,17 @@ const (
 type decidedBlock struct {
 	manifest *format.Manifest
 	tasks    [][]*replica.Task // by application
+	bytes    int               // of the transactions that the tasks keep in memory
+}
+
+// segmentBytes returns the size of the singles that a megablock settles.
+func segmentBytes(work []order.Work) (bytes int) {
+	for _, w := range work {
+		for _, segment := range w.Segments {
+			bytes += segment.Bytes
+		}
+	}
+	return bytes
 }
 
 func (b *decidedBlock) items() (n int) {
@@ -31,7 +43,7 @@ func (b *decidedBlock) items() (n int) {
 			n += t.Size()
 		}
 	}
-	return n
+	return max(n, b.bytes/itemBytes)
 }
 
 // nodeView implements [replica.Node]. It is all that a replica sees of the executor.
@@ -125,11 +137,15 @@ func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	work, _, err := order.Recall(d.genesis, d.history, height, transcript)
+	work, bundles, err := order.Recall(d.genesis, d.history, height, transcript)
 	if err != nil {
 		return nil, err
 	}
-	return &decidedBlock{record.Manifest, replica.SubBlockTasks(record.Manifest, work)}, nil
+	bytes := segmentBytes(work)
+	for _, b := range bundles {
+		bytes += len(b.Tx.Bytes)
+	}
+	return &decidedBlock{record.Manifest, replica.SubBlockTasks(record.Manifest, work), bytes}, nil
 }
 
 // parseTranscript decodes a transcript, which is nil if it is empty.
