@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,32 +98,5 @@ func TestAHostQueuesBehindItself(t *testing.T) {
 			t.Errorf("another host's read took %v, and ended with %v", time.Since(start), err)
 		}
 		time.Sleep(3 * maxQueueWait) // lets the flood end
-	})
-}
-
-// A call that is given up while it waits must not use up the turn of another.
-func TestAbandonedCallsDelayNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := newQuotas(nodeLimits, 0)
-		var flood sync.WaitGroup
-		for range 8 {
-			host := node.below(nodeLimits).below(connectionLimits)
-			flood.Go(func() {
-				for range 400 { // each host keeps within its own pace
-					for range 100 {
-						ctx, abandon := context.WithCancel(t.Context())
-						flood.Go(func() { _ = host.keepPace(ctx) })
-						time.AfterFunc(10*time.Millisecond, abandon)
-					}
-					time.Sleep(10 * time.Millisecond)
-				}
-			})
-		}
-		time.Sleep(3 * time.Second)
-		start := time.Now()
-		if err := node.below(nodeLimits).keepPace(t.Context()); err != nil || time.Since(start) > maxQueueWait {
-			t.Errorf("another host's call waited %v, and ended with %v", time.Since(start), err)
-		}
-		flood.Wait()
 	})
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -36,13 +35,10 @@ func (c *connection) count(change int32) {
 	c.lastUsed.Store(time.Now().UnixNano())
 }
 
-// close never waits for the client, as closing TLS in good order would.
+// close never waits for the client.
 func (c *connection) close() {
-	switch socket := c.socket.(type) {
-	case *tls.Conn:
-		socket.NetConn().Close()
-	case net.Conn:
-		socket.Close()
+	if c.socket != nil {
+		c.socket.Close()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/door"
 	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -44,8 +45,7 @@ type terms struct {
 	places   *fair.Pool
 	maxBytes int64
 	// duplex marks a submit stream, which reads its own messages and bounds its replies.
-	duplex  bool
-	unpaced bool
+	duplex bool
 }
 
 func (p *pools) termsFor(path string) terms {
@@ -63,30 +63,32 @@ func (p *pools) termsFor(path string) terms {
 	case apiv1connect.NodeServiceGetReceiptsProcedure:
 		return terms{places: p.reads, maxBytes: maxLookupRequestBytes}
 	case "/livez", "/readyz":
-		return terms{places: p.probes, unpaced: true}
+		return terms{places: p.probes}
 	default:
 		return terms{places: p.reads, maxBytes: maxPlainRequestBytes}
 	}
 }
 
-// gate lets a call through to next once it has a place, its request has arrived
-// within its bounds, and its turn has come.
+// gate lets a call through to next once it has a place, and its request has
+// arrived within its bounds.
 func (s *Server) gate(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// From here on each write has a bound of its own, in place of strayTimeout.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if a decorator hides the connection
+		end, err := door.Begin(r.Context())
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer end()
 		why := s.serve(w, r, next)
 		if why == nil {
 			return
 		}
-		// A client can leave even a refusal unread, so that needs a place too.
+		// A client can leave even a refusal unread, so that wait needs a bound too.
 		c := s.newCall(context.WithoutCancel(r.Context()), w, r, terms{})
 		defer c.end()
 		c.ignoreBody()
-		if c.move(s.pools.refusals) != nil {
-			panic(http.ErrAbortHandler)
-		}
 		_ = errorWriter.Write(c, r, why) // finish knows if it failed
 		c.finish()
 	})
@@ -114,13 +116,8 @@ func (c *call) enter() error {
 	if err := c.move(c.terms.places); err != nil {
 		return err
 	}
-	if !c.terms.duplex {
-		if err := c.readRequest(); err != nil {
-			return err
-		}
-	}
-	if c.terms.unpaced {
+	if c.terms.duplex {
 		return nil
 	}
-	return c.connection.quotas.keepPace(c.ctx)
+	return c.readRequest()
 }

@@ -5,25 +5,20 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/internal/base/fair"
 )
 
-// There are two kinds of bound. What a client can hold for as long as it likes
-// is in [pools], which take it back when others need it. What the node itself
-// soon finishes with is in [quotas], at which calls wait their turn.
+// Behind the door there are two kinds of bound. What a client can hold for as long
+// as it likes is in [pools], which take it back when others need it. What the node
+// itself soon finishes with is in [quotas], at which calls wait their turn.
 
 const (
 	maxConnectionCalls = 1024
-	maxSubmitStreams   = 1024
 	maxUnreadBytes     = 256 << 20
 
 	// maxQueueWait is how long a call waits for its turn before it is refused.
 	maxQueueWait = time.Second
-	// maxPacing is how many calls may have been promised a turn by one limiter. The
-	// others queue for that. It is a few milliseconds' worth, more than a timer's grain.
-	maxPacing = 128
 )
 
 // pools bound the calls under way, each kind apart, and the bytes that they hold.
@@ -33,12 +28,13 @@ type pools struct {
 	submitStreams, megablockStreams *fair.Pool
 	reads                           *fair.Pool // the web page's too
 	probes                          *fair.Pool // of health
-	refusals                        *fair.Pool // being told to calls that got no other place
 
 	// These count encoded bytes. With its copies and its decoded form, a message
 	// takes about four times as many.
 	requestBytes *fair.Pool // from before a request is read until its call ends
 	batchBytes   *fair.Pool // of submit streams, from before a message is read until it is in the inbox
+	inboxBytes   *fair.Pool // of those, until they are answered
+	refusalBytes *fair.Pool // of their refusals, until those are sent
 	unreadBytes  *fair.Pool // of replies that are growing, or that the client has yet to take
 }
 
@@ -47,23 +43,21 @@ func newPools() pools {
 	return pools{
 		submissions:      shared(2048),
 		receiptWaits:     shared(8192),
-		submitStreams:    fair.NewPool(maxSubmitStreams, 8),
+		submitStreams:    fair.NewPool(1024, 8),
 		megablockStreams: fair.NewPool(512, 16),
 		reads:            shared(4096),
 		probes:           shared(256),
-		refusals:         shared(2048),
 		requestBytes:     shared(64 << 20),
 		batchBytes:       shared(128 << 20),
+		inboxBytes:       shared(256 << 20),
+		refusalBytes:     shared(64 << 20),
 		unreadBytes:      shared(maxUnreadBytes),
 	}
 }
 
 // limits bound the work that clients may ask for.
 type limits struct {
-	// pace is in calls a second. Calls beyond it, and beyond a burst, are delayed,
-	// which keeps polling from taking the cores that consensus needs.
-	pace, burst int
-	reads       int64 // of history, each of which uses a core while it lasts
+	reads int64 // of history, each of which uses a core while it lasts
 	// queries counts dry runs too, and applies to each application, so that one
 	// which hangs holds up no other.
 	queries int64
@@ -74,23 +68,19 @@ type limits struct {
 // A host has the node's limits. It may use everything, but however many connections
 // it opens, it has few places in the queues that all share.
 var (
-	nodeLimits       = limits{pace: 20_000, burst: 8192, reads: 8, queries: 32, megablocks: 8}
-	connectionLimits = limits{pace: 10_000, burst: maxConnectionCalls, reads: 4, queries: 16, megablocks: 4}
+	nodeLimits       = limits{reads: 8, queries: 32, megablocks: 8}
+	connectionLimits = limits{reads: 4, queries: 16, megablocks: 4}
 )
 
 // quotas enforce the limits of the node, of a host or of a connection.
 type quotas struct {
 	above             *quotas // a connection's host's, or a host's node's
-	pace              *rate.Limiter
-	pacing            *semaphore.Weighted
 	reads, megablocks *semaphore.Weighted
 	queries           []*semaphore.Weighted // by application
 }
 
 func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
-		pace:       rate.NewLimiter(rate.Limit(l.pace), l.burst),
-		pacing:     semaphore.NewWeighted(maxPacing),
 		reads:      semaphore.NewWeighted(l.reads),
 		megablocks: semaphore.NewWeighted(l.megablocks),
 	}
@@ -105,22 +95,6 @@ func (q *quotas) below(l limits) *quotas {
 	own := newQuotas(l, len(q.queries))
 	own.above = q
 	return own
-}
-
-// keepPace delays a call until its connection, its host and the node allow another.
-//
-// A limiter cannot take back a turn that it has promised, so calls that are abandoned
-// would push everyone's turns ever further off. Therefore a call waits in a queue,
-// which it may leave, and is promised a turn only when that is near.
-func (q *quotas) keepPace(ctx context.Context) error {
-	for ; q != nil; q = q.above {
-		if q.pacing.Acquire(ctx, 1) != nil {
-			return errBusy
-		}
-		time.Sleep(q.pace.Reserve().Delay())
-		q.pacing.Release(1)
-	}
-	return nil
 }
 
 // A resource picks one semaphore out of quotas.

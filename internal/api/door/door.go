@@ -1,0 +1,128 @@
+// Package door stands between the API's sockets and net/http, which makes a request
+// and a goroutine of every 14 bytes that it reads, and has no hook before that.
+//
+// The door decides when net/http may read. What it holds back stays in the kernel,
+// where TCP pushes back on the sender. However clients behave:
+//
+//  1. at most [MaxCalls] requests exist at once;
+//  2. reading takes about one core at most, which hosts share equally;
+//  3. no connection has more than [maxUnreadBytes] of bodies that await their handlers,
+//     or more than a few answers to control frames that await the socket.
+//
+// It follows HTTP/2 by the nine bytes that begin each frame, and changes nothing.
+package door
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+
+	"tidewater.example/megablock/internal/base/fair"
+)
+
+const (
+	// MaxCalls bounds the requests of all connections, from before their headers are
+	// decoded until both their handler and their stream have ended. Beyond it, the host
+	// with the most loses its busiest connection.
+	MaxCalls = 20 << 10
+	// ReceiveWindow is the window of a connection, which the server must be given. It lets
+	// one stream carry 50 MB/s over a round trip of 80 ms.
+	ReceiveWindow = 4<<20 - 1
+)
+
+// Costs are about the microseconds that reading something takes, up to its handler.
+const (
+	costPerSecond = 1_250_000 // 20,000 small calls
+	costBurst     = costPerSecond / 2
+
+	callCost      = 50
+	handshakeCost = 1000
+	// MessageCost is that of a frame, a read from the socket, or a message of a stream.
+	MessageCost = 4
+	// settingCost is high because a setting may change the window of every stream.
+	settingCost = 16
+	// So many bytes of a body, or of compressed headers, cost one.
+	bodyBytesPerCost, headerBytesPerCost = 128, 8
+)
+
+// A listener hands out connections that share one pool and one rate.
+type listener struct {
+	net.Listener
+	tls    *tls.Config
+	calls  *fair.Pool
+	work   *fair.Rate[string] // by host
+	serial atomic.Uint64
+}
+
+// Listen returns a listener for a server of plain HTTP/1.1 and HTTP/2, whose
+// ConnContext must call [WithConn] and whose handler must call [Begin]. The door has
+// to see the frames, so it speaks TLS itself, unless config is nil.
+func Listen(inner net.Listener, config *tls.Config) net.Listener {
+	if config != nil {
+		config = config.Clone()
+		config.NextProtos = []string{"h2", "http/1.1"}
+	}
+	return &listener{
+		Listener: inner,
+		tls:      config,
+		calls:    fair.NewPool(MaxCalls, MaxCalls),
+		work:     fair.NewRate[string](costPerSecond, costBurst),
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.newConn(socket), nil
+}
+
+type connKey struct{}
+
+// WithConn returns the context for the requests on a connection that [Listen] gave.
+func WithConn(ctx context.Context, socket net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, socket)
+}
+
+// Begin notes that a request has reached its handler, which must call end when it
+// returns. A request that did not come through a door costs nothing.
+func Begin(ctx context.Context) (end func(), err error) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return func() {}, nil
+	}
+	r := c.takeNewest()
+	if r == nil { // HTTP/1.1 has no frame that announces a request
+		if err := Spend(ctx, callCost); err != nil {
+			return nil, err
+		}
+		if r, err = c.newRequest(); err != nil {
+			return nil, err
+		}
+	}
+	return r.release, nil
+}
+
+// Spend waits until a request's host has paid for more work, such as another
+// message of its stream.
+func Spend(ctx context.Context, cost int) error {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return nil
+	}
+	return c.spend(ctx, cost)
+}
+
+// A request is a place among the [MaxCalls]. Its stream and its handler each hold it.
+type request struct {
+	place   *fair.Claim
+	holders atomic.Int32
+}
+
+func (r *request) release() {
+	if r.holders.Add(-1) == 0 {
+		r.place.Release()
+	}
+}
