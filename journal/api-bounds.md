@@ -81,9 +81,49 @@ history's writer needs: with 200 streams of 4,096 copies, refusing one batch hel
 A codec's error goes to the client past every interceptor, and so had no code. The codec now marks the message, and an interceptor refuses it. Decoding at the gate as well would
 have cost every request twice.
 
+## The third attack: before the gate
+
+Every bound so far began in a handler. But net/http makes a request and a goroutine of every 14 bytes, far quicker than a handler can refuse them. One host took a validator past 9 GiB with 21 MB of
+well-formed requests. We had mended the scripts that we knew, and left the class open: whatever net/http holds before a handler runs, or after it.
+
+| Option | Verdict |
+|---|---|
+| Small limits: connections times streams | 20,000 requests would be 512 connections of 40 streams. A gateway on HTTP/1.1 needs thousands of connections, and each would still buffer its window of 4 MiB. |
+| A limit on the bytes read each second | 14 bytes a request and 50 MB/s for an honest stream leave no rate that suits both. |
+| The API in a process with a memory limit | The node would live, but every receipt would cross a process, and anyone could still end the API. |
+| **A door before net/http that reads the frames' headers** | Built, as `api/door`. It needs nine bytes of each frame, in both directions, and TLS moves into it. |
+
+The door gives a request its place before its headers are decoded, and takes it back when the handler has returned *and* the stream has ended. Either alone is too early: a reset leaves a handler running,
+and a handler that has returned leaves a goroutine waiting to write. It lets one request at a time through each connection, which is how a handler finds its place, since net/http tells it no stream's number.
+That also covers the requests that net/http refuses by itself, for which we had said that there was no hook. The window updates that net/http writes say how much of the bodies it has handed on, so the door keeps
+the rest in the kernel: the window stays at 4 MiB, and a connection buffers 48 KiB.
+
+Peak resident memory of a network of one validator on four threads, over loopback, in one run each of 14 s. The attacker dials again whenever it is hung up on. The chain made at least 7 heights a second in each.
+
+| Connections, and what each sends | Before | After |
+|---|---|---|
+| 200: 1,000 whole calls | 1.0 GiB | 0.95 GiB |
+| 1,500: the same | over 9.3 GiB | 0.97 GiB |
+| 4,000: 1,000 calls whose bodies never come | over 9.4 GiB | 1.7 GiB |
+| 1,000: 200 calls with 440 empty headers | 8.2 GiB | 0.3 GiB |
+| 4,000: 300 calls with as many headers as fit, and no window for replies | not run | 1.6 GiB |
+| 4,000: 1,000 calls, each reset at once | not run | 0.4 GiB |
+| 4,000: a header that HTTP/2 forbids, and 4 MB of body | not run | 0.35 GiB |
+| 4,000: pings, and it reads nothing | 0.8 GiB | 0.4 GiB |
+| 4,000: 2,000 unfinished headers of HTTP/1.1 | not run | 2.3 GiB |
+
+Those runs had a rate of 20,000 calls a second, as before, and that took all four cores: a call costs 150 to 200 µs on that machine, and we had guessed 50. A refusal costs as much. The rate is now half that.
+
+The door replaced the pace of calls, which had been three limiters in a row with a queue before each, and the pool of refusals. A stream's inbox and its refusals had a rule of their own for sharing, and now use pools.
+
+Dry runs leaked in the same way, around a call and not in it. A cancelled call lost the list of versions to release, and a cancelled reply the name of a new one: a quiet application grew by 14 MiB a second.
+The list is now put back, and a dry run's call is never cancelled by its client. A reply that comes late is still heard, and its version released.
+
 ## Still weak
 
-- Requests that net/http refuses by itself are bounded in time, and so by the rate at which the node can take them, but by no pool. It has no hook for them.
+- A header of HTTP/1.1 takes 25 times its bytes, so 4,096 connections can hold about 1 GiB of them for 10 s. The door does not parse that protocol.
+- When the door is full, the busiest host loses a whole connection, and not a call. An attacker with a few addresses can do that to a gateway that has many thousands of calls waiting.
+- A dry run's reply that comes over 10 s late, or is refused for its size, leaves its version until the application's state changes.
 - A flood of duplicates of a pending transaction can still hold seven eighths of the receipts that may be owed. Each other stream then has only its share of the rest, 128 at worst.
 - A liar can still make a client receive 256 MiB for a megablock, which takes about 1 GiB. A manifest counts batches and segments but not bytes, and a late segment's cut is in an older
   manifest, so nothing certified gives a close bound. The client does refuse more segments than are certified, and more results than a sub-block can have, before it allocates them.

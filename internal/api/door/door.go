@@ -5,7 +5,7 @@
 // where TCP pushes back on the sender. However clients behave:
 //
 //  1. at most [MaxCalls] requests exist at once;
-//  2. reading takes about one core at most, which hosts share equally;
+//  2. reading them, and answering the simplest, takes a core or two, which hosts share equally;
 //  3. no connection has more than [maxUnreadBytes] of bodies that await their handlers,
 //     or more than a few answers to control frames that await the socket.
 //
@@ -31,12 +31,12 @@ const (
 	ReceiveWindow = 4<<20 - 1
 )
 
-// Costs are about the microseconds that reading something takes, up to its handler.
+// Costs are about the microseconds that something takes. A call costs as much when it is refused.
 const (
-	costPerSecond = 1_250_000 // 20,000 small calls
+	costPerSecond = 1_250_000 // nearly 10,000 small calls
 	costBurst     = costPerSecond / 2
 
-	callCost      = 50
+	callCost      = 125
 	handshakeCost = 1000
 	// MessageCost is that of a frame, a read from the socket, or a message of a stream.
 	MessageCost = 4

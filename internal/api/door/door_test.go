@@ -178,13 +178,13 @@ func TestHostsShareTheWorkOfReading(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		other := visitFrom(t, l, 2, requests(100, true), handle)
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(40 * time.Millisecond)
 		var calls int64
 		for _, v := range flood {
 			calls += v.read.Load() / 2
 		}
 		if calls > 2*costPerSecond/callCost || other.read.Load() != 200 {
-			t.Errorf("the flood made %d calls in a second, and another host %d of 100 in 20 ms", calls, other.read.Load()/2)
+			t.Errorf("the flood made %d calls in a second, and another host %d of 100 in 40 ms", calls, other.read.Load()/2)
 		}
 	})
 }
