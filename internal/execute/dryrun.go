@@ -79,7 +79,8 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 	p := newPasses(height+1, h.time, bundle.NewResolver(holdings, []*bundle.Bundle{b}, nil), branches)
 	p.trace = true
 	defer p.release()
-	p.resolve(ctx, allowance{usual: dryRunTime, extra: grace, call: dryRunBudget})
+	// A caller that leaves still waits for the applications, so that it cannot pile up calls in them.
+	p.resolve(context.WithoutCancel(ctx), allowance{usual: dryRunTime, extra: grace, call: dryRunBudget})
 	transcript := p.resolver.Transcript()
 	if len(transcript) == 0 {
 		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))

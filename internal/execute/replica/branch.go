@@ -2,9 +2,13 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
 )
+
+// lateReplyWait is how long after its budget a dry run's reply is still listened for.
+const lateReplyWait = 10 * time.Second
 
 // A Branch is a line of versions outside the session's tree, which nobody commits or
 // reports: a proposer tries bundles out on it. It is not safe for concurrent use.
@@ -42,7 +46,11 @@ func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) (
 	if b.owned {
 		request.Release = []protocol.Version{b.version}
 	}
-	response, err := b.session.execute(ctx, request)
+	execute := b.session.execute
+	if request.Trace {
+		execute = b.session.executeToTheEnd
+	}
+	response, err := execute(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -53,11 +61,36 @@ func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) (
 
 // Release lets the application forget the branch, which must not be used again.
 func (b *Branch) Release() {
-	if !b.owned {
-		return
+	if b.owned {
+		b.session.releaseLater(b.version)
 	}
-	s := b.session
-	s.replica.mu.Lock()
-	defer s.replica.mu.Unlock()
-	s.release = append(s.release, b.version)
+}
+
+// executeToTheEnd is execute for a dry run, which anyone may ask for. If ctx ends first
+// it returns, but leaves the call running and releases what that makes. Cancelling the
+// call could lose a reply on its way, and with it the only name of a new version.
+func (s *session) executeToTheEnd(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
+	type reply struct {
+		response protocol.ExecuteResponse
+		err      error
+	}
+	replied := make(chan reply)
+	go func() {
+		call, cancel := context.WithTimeout(s.ctx, request.Budget+lateReplyWait)
+		defer cancel()
+		response, err := s.execute(call, request)
+		select {
+		case replied <- reply{response, err}:
+		case <-ctx.Done():
+			if err == nil {
+				s.releaseLater(response.Version)
+			}
+		}
+	}()
+	select {
+	case r := <-replied:
+		return r.response, r.err
+	case <-ctx.Done():
+		return protocol.ExecuteResponse{}, ctx.Err()
+	}
 }
