@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/protoweight"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -24,12 +25,12 @@ func TestDenseMessagesAreRefused(t *testing.T) {
 		want    error
 	}{
 		"IDs":            {&apiv1.GetReceiptsRequest{Ids: slices.Repeat([]string{id}, many)}, nil},
-		"empty IDs":      {&apiv1.GetReceiptsRequest{Ids: make([]string, many)}, errTooDense},
-		"packed numbers": {&apiv1.GetRootsRequest{Proof: &apiv1.Proof{HeldHeights: make([]uint64, many)}}, errTooDense},
-		"messages":       {&apiv1.QueryResponse{Reads: slices.Repeat([]*apiv1.Read{{}}, many)}, errTooDense},
+		"empty IDs":      {&apiv1.GetReceiptsRequest{Ids: make([]string, many)}, protoweight.ErrTooDense},
+		"packed numbers": {&apiv1.GetRootsRequest{Proof: &apiv1.Proof{HeldHeights: make([]uint64, many)}}, protoweight.ErrTooDense},
+		"messages":       {&apiv1.QueryResponse{Reads: slices.Repeat([]*apiv1.Read{{}}, many)}, protoweight.ErrTooDense},
 		"a deep list": {&apiv1.Megablock{Parts: []*apiv1.SubBlock{
 			{Segments: []*apiv1.Segment{{Transactions: make([][]byte, many)}}},
-		}}, errTooDense},
+		}}, protoweight.ErrTooDense},
 	} {
 		for encoding, decode := range map[string]func(proto.Message) error{
 			"binary": func(into proto.Message) error {
@@ -61,17 +62,17 @@ func FuzzScale(f *testing.F) {
 		err := binaryCodec{slack: slack}.Unmarshal(b, &got)
 		plainErr := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, &want)
 		if err != nil {
-			if plainErr == nil && !errors.Is(err, errTooDense) && !errors.Is(err, errGroup) {
+			if plainErr == nil && !errors.Is(err, protoweight.ErrTooDense) && !errors.Is(err, protoweight.ErrGroup) {
 				t.Fatalf("refused a sound message: %v", err)
 			}
 			return
 		}
-		weight := bytesWeight * (len(got.Lapsed) + len(got.Pruned))
+		weight := protoweight.BytesWeight * (len(got.Lapsed) + len(got.Pruned))
 		for _, refusal := range got.Refusals {
-			weight += messageWeight + numberWeight*len(refusal.Ordinals)
+			weight += protoweight.MessageWeight + protoweight.NumberWeight*len(refusal.Ordinals)
 		}
 		for _, settlement := range got.Settlements {
-			weight += messageWeight + bytesWeight*len(settlement.Receipts)
+			weight += protoweight.MessageWeight + protoweight.BytesWeight*len(settlement.Receipts)
 		}
 		if weight > len(b)+slack {
 			t.Fatalf("%d bytes passed with a weight of %d", len(b), weight)

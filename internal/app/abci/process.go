@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"os"
 	"strings"
@@ -25,7 +24,7 @@ const (
 	vacateTimeout = 10 * time.Second
 	dialEvery     = 20 * time.Millisecond
 	// maxReplyBytes allows for the events of a large block.
-	maxReplyBytes = math.MaxInt32
+	maxReplyBytes = 256 << 20
 )
 
 // A process is one run of the application, with a connection for each purpose,
@@ -105,7 +104,7 @@ func (p *process) connect(dial dialer, useGRPC bool) error {
 		conn, err := grpc.NewClient("passthrough:///abci",
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }),
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes), grpc.ForceCodec(replyCodec{})),
 			grpc.WithDisableRetry())
 		if err != nil {
 			return err
