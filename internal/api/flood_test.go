@@ -68,11 +68,17 @@ func TestFloodsOfEveryKindAreBounded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			node, config := serveTLS(t)
 			config.NextProtos = []string{"h2"}
+			config.ServerName = "example.com"
 			before := runtime.NumGoroutine()
 			peak := watch(10*time.Millisecond, runtime.NumGoroutine)
-			var clients sync.WaitGroup
+			var (
+				conns   []*tls.Conn
+				clients sync.WaitGroup
+			)
 			for range connections {
-				conn := tls.Client(must.Get(net.Dial("tcp", strings.TrimPrefix(node.URL, "https://"))), config)
+				conns = append(conns, must.Get(tls.Dial("tcp", strings.TrimPrefix(node.URL, "https://"), config)))
+			}
+			for _, conn := range conns {
 				_ = conn.SetDeadline(time.Now().Add(3 * time.Second))
 				clients.Go(func() { _, _ = conn.Write(flood) })
 				clients.Go(func() {
@@ -82,8 +88,10 @@ func TestFloodsOfEveryKindAreBounded(t *testing.T) {
 			}
 			clients.Wait()
 			// A request may have a second goroutine for a moment, to interrupt it.
-			if grown := peak() - before; grown > 2*door.MaxCalls {
-				t.Errorf("the flood made %d goroutines at once", grown)
+			grown := peak() - before
+			t.Logf("the flood made %d goroutines at once", grown)
+			if grown > 2*door.MaxCalls {
+				t.Fail()
 			}
 		})
 	}
