@@ -121,6 +121,8 @@ The list is now put back, and a dry run's call is never cancelled by its client.
 
 ## Still weak
 
+- The rate goes by the clock, and not by the cores that are free. When other processes left the node about one core, floods of whole calls held it to 2 or 3 heights a second, and some floods kept another
+  host's status waiting for over a second. In those runs the flood without windows took 2.3 GiB, and the others on HTTP/2 under 1 GiB.
 - A header of HTTP/1.1 takes 25 times its bytes, so 4,096 connections can hold about 1 GiB of them for 10 s. The door does not parse that protocol.
 - When the door is full, the busiest host loses a whole connection, and not a call. An attacker with a few addresses can do that to a gateway that has many thousands of calls waiting.
 - A dry run's reply that comes over 10 s late, or is refused for its size, leaves its version until the application's state changes.
