@@ -12,6 +12,8 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
@@ -33,11 +35,15 @@ const (
 	lies
 	babbles
 	censors
+	hoards
+	authors
+	pesters
+	abstains
 )
 
 var viceNames = []string{
 	"withheld lane", "forked lane", "bad signature", "replay", "forged transcript", "split bundle",
-	"wrong root", "false report", "lie", "junk", "censorship",
+	"wrong root", "false report", "lie", "junk", "censorship", "hoard", "authored megablock", "siege", "abstention",
 }
 
 func (v vice) String() string {
@@ -60,6 +66,18 @@ type adversary struct {
 	vices vice
 	// proposing is the height that it is building a proposal for, or zero.
 	proposing format.Height
+	// mute says, by step, which of its node's votes it keeps to itself if it abstains.
+	mute [signer.Precommit + 1]bool
+
+	pest pest
+}
+
+func newAdversary(n *node, vices vice) *adversary {
+	a := &adversary{node: n, vices: vices, pest: newPest(n.dice)}
+	if vices&abstains != 0 {
+		a.mute[signer.Prevote], a.mute[signer.Precommit] = n.oneIn(3), !n.oneIn(4)
+	}
+	return a
 }
 
 func (a *adversary) String() string { return a.vices.String() }
@@ -85,6 +103,9 @@ func (a *adversary) run() {
 		e := a.life.endpoint
 		if b := a.crookedBatch(); b != nil {
 			e.Broadcast(lane.TopicBatch, b.Bytes)
+		}
+		if a.stock.bytes < stockBytes/4 && a.does(hoards, 3) {
+			a.restock()
 		}
 		if a.does(babbles, 1) {
 			topics := slices.SortedFunc(maps.Keys(e.handlers), func(a, b mesh.Topic) int { return int(a.ID) - int(b.ID) })
@@ -134,9 +155,11 @@ func (a *adversary) garble(message []byte) []byte {
 // alter returns what to send in place of a message, or nil.
 func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
 	switch {
+	case topic == wire.VoteTopic && a.mute[must.Get(wire.ParseVote(message)).Step] && a.does(abstains, 1):
+		return nil
 	case (topic == lane.TopicBatch || topic == lane.TopicTranscript) && a.does(withholds, 2):
 		return nil
-	case topic == lane.TopicBatch && len(a.clients.sent) > 0 && a.does(forks, 3):
+	case topic == lane.TopicBatch && len(a.clients.sent) > 0 && len(message) < format.MaxBatchBytes-format.MaxTxBytes && a.does(forks, 3):
 		b := must.Get(format.ParseBatch(message))
 		fork := format.NewBatch(b.Lane, b.Seq, b.Prev, append(b.Txs[1:], a.clients.recent()))
 		a.oracle.overhear(topic, fork.Bytes)
@@ -159,7 +182,7 @@ func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
 // answer returns what to reply in place of the truth.
 func (a *adversary) answer(ctx context.Context, topic mesh.Topic, reply []byte) ([]byte, error) {
 	switch {
-	case a.does(withholds, 2):
+	case a.does(withholds, 2), topic == wire.AskTopic && a.vices&abstains != 0: // an answer would show its votes
 		<-ctx.Done()
 		return nil, errLink
 	case topic != lane.TopicSubmit && a.does(lies, 2):
@@ -189,13 +212,11 @@ func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, 
 	if !a.executor.Ready() || round.Below != (format.Hash{}) {
 		return nil, errNoProposal
 	}
-	a.proposing = round.Height
-	defer func() { a.proposing = 0 }()
-	encoded, err := a.executor.Propose(ctx, round)
+	m, err := a.draft(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	m := must.Get(format.ParseManifest(encoded))
+	a.charge(m.Cut)
 	part := a.IntN(len(m.Apps))
 	switch sub := &m.Apps[part]; {
 	case sub.Legs > 0 && a.does(splitsBundles, 2):
@@ -203,6 +224,8 @@ func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, 
 	case a.does(twistsRoots, 2):
 		wrong := pick(a.dice, &sub.Root, &sub.Root, &sub.Results, &m.Node.Root, &m.Node.Results)
 		*wrong = twist(*wrong)
+	case a.does(twistsRoots, 2):
+		a.alterManifest(m)
 	case a.does(withholds, 8):
 		m.Cut = append(m.Cut, format.Run{Lane: int(a.peer), Tip: twist(m.Root), Count: 1})
 	case a.does(censors, 2):
@@ -212,6 +235,20 @@ func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, 
 	}
 	m.Root = m.CombinedRoot()
 	return m.Encode(), nil
+}
+
+// draft returns a megablock of its own writing, or its executor's.
+func (a crookedChain) draft(ctx context.Context, round engine.Round) (*format.Manifest, error) {
+	if !a.oneIn(4) && a.does(authors, 1) {
+		return a.author(round)
+	}
+	a.proposing = round.Height
+	defer func() { a.proposing = 0 }()
+	encoded, err := a.executor.Propose(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	return format.ParseManifest(encoded)
 }
 
 // forgeResult is what an application tells the adversary's executor, while that
@@ -242,7 +279,7 @@ func (l crookedLanes) Cut(round int, below []*format.Batch) format.Cut {
 	if a.does(censors, 2) {
 		cut = slices.DeleteFunc(cut, func(run format.Run) bool { return run.Lane != int(a.peer) })
 	}
-	if old := pick(a.dice, a.oracle.chain...); old.Manifest != nil && a.does(replays, 3) {
+	if old := pick(a.dice, a.oracle.chain...); old.Manifest != nil && a.does(replays, 3) && a.affords(slices.Concat(cut, old.Cut)) {
 		cut = append(cut, old.Cut...)
 	}
 	if b := a.crookedBatch(); b != nil {
@@ -253,19 +290,9 @@ func (l crookedLanes) Cut(round int, below []*format.Batch) format.Cut {
 }
 
 // Batches checks nothing in the adversary's own proposals.
-func (l crookedLanes) Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) (batches []*format.Batch, _ error) {
+func (l crookedLanes) Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
 	if proposer != l.adversary.peer {
 		return l.Lanes.Batches(ctx, cut, proposer)
 	}
-	for _, run := range cut {
-		start := len(batches)
-		for digest, left := run.Tip, run.Count; left > 0; left-- {
-			b := l.adversary.oracle.batches[digest]
-			if b == nil {
-				return nil, lane.ErrInvalid
-			}
-			batches, digest = slices.Insert(batches, start, b), b.Prev
-		}
-	}
-	return batches, nil
+	return l.adversary.oracle.walk(cut)
 }

@@ -86,15 +86,17 @@ func replaceDir(fs, from *vfs.MemFS, dir string) {
 	}
 }
 
-// survives reports whether all the entries would be in a batch log's files after
-// a power loss now.
-func survives(fs *vfs.MemFS, entries [][]byte) bool {
+// lostIn returns the entries that would not be in a batch log's files after a power loss now.
+func lostIn(fs *vfs.MemFS, dir string, entries [][]byte) [][]byte {
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
-	names, _ := fs.List(logDir)
+	names, _ := fs.List(dir)
 	entries = slices.Clone(entries)
-	for _, name := range names {
-		data := must.Get(io.ReadAll(must.Get(fs.Open(fs.PathJoin(logDir, name)))))
+	for _, name := range slices.Backward(slices.Sorted(slices.Values(names))) {
+		if len(entries) == 0 {
+			break
+		}
+		data := must.Get(io.ReadAll(must.Get(fs.Open(fs.PathJoin(dir, name)))))
 		entries = slices.DeleteFunc(entries, func(entry []byte) bool { return bytes.Contains(data, entry) })
 	}
-	return len(entries) == 0
+	return entries
 }

@@ -1,7 +1,7 @@
 // Package simulation runs networks from one seed, in fake time, and checks the
 // promises at every step. It is tests only.
 //
-// Every eighth seed is a network of whole nodes: the product's own engine, signer,
+// Every fourth seed is a network of whole nodes: the product's own engine, signer,
 // lanes, batch log, history, catch-up and executor. The others are bare: engines and
 // signers alone, so that consensus meets many more faults for the same time. The
 // network, the disks and the applications are scripted. The seed decides the validators
@@ -12,7 +12,8 @@
 //	go test ./internal/simulation -run Seeds -seeds 1-5000 -timeout 0  a range, on all cores
 //	go test ./internal/simulation -run Seeds -seeds 17 -story -v       one seed, told event by event
 //	go test ./internal/simulation -run Seeds -keep /tmp/sim            keeps the binary, which needs no Go:
-//	/tmp/sim -test.run Seeds -test.v -seeds 1-200000
+//	/tmp/sim -test.run Seeds -test.v -seeds 1-200000 -shard 3/8        one machine's share of a range
+//	/tmp/sim -test.run Seeds -test.v -seeds 1-200000 -worlds whole     only whole nodes; or bare, or a theme
 //
 // A seed names one history for one commit: any change to the product may alter it.
 //
@@ -22,7 +23,11 @@
 //	scheduler  loses, holds and reorders consensus messages until the calm
 //	byzantine  proposes, votes and answers with the adversaries' keys
 //	adversary  lies to lanes and executors, among whole nodes
+//	author     makes its batches and megablocks, of any valid shape and size
+//	pest       asks honest nodes for whatever costs them most
 //	auditor    checks agreement, and that no honest key signs twice
+//	lemmas     check the steps of the arguments for the promises, each as it is taken
+//	retention  checks what a node prunes, and what it regains
 //	oracle     checks every vote, commit, receipt and read against a serial run
 //	clients    write and read, and demand progress of whole nodes in the calm
 //	bare       demands a decision within a bound on rounds in each calm

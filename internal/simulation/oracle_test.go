@@ -32,10 +32,11 @@ type oracle struct {
 // A proposal is a manifest, as judged.
 type proposal struct {
 	*format.Manifest
-	encoded []byte
-	data    [][]byte // its batches and transcript
-	after   *serial
-	flaw    error // the promise that deciding it would break
+	batches    []*format.Batch
+	transcript format.Transcript
+	data       [][]byte // its batches and transcript
+	after      *serial
+	flaw       error // the promise that deciding it would break
 }
 
 func (p *proposal) String() string {
@@ -44,6 +45,15 @@ func (p *proposal) String() string {
 		text += fmt.Sprintf(" %d+%d", sub.Segments, sub.Legs)
 	}
 	return fmt.Sprintf("%s, root %.8s, flaw %v", text, p.Root, p.flaw)
+}
+
+// weight is about what a decided megablock adds to history, beside a fixed part for its certificate.
+func (p *proposal) weight() int {
+	bytes := 2 << 10
+	for _, entry := range p.data {
+		bytes += len(entry)
+	}
+	return bytes
 }
 
 func newOracle(w *world) *oracle {
@@ -76,32 +86,60 @@ func (o *oracle) judge(encoded []byte) *proposal {
 	return o.judged[digest]
 }
 
-func (o *oracle) runSerially(encoded []byte) *proposal {
-	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded)), encoded: encoded}
-	var (
-		txs        []*format.Tx
-		transcript format.Transcript
-	)
-	for _, run := range p.Cut {
-		start := len(txs)
+// walk returns the batches of a cut, in order.
+func (o *oracle) walk(cut format.Cut) (batches []*format.Batch, _ error) {
+	for _, run := range cut {
+		start := len(batches)
 		for digest, left := run.Tip, run.Count; left > 0; left-- {
 			b := o.batches[digest]
 			if b == nil {
-				p.flaw = errors.New("promise 1: it names a batch that does not exist")
-				return p
+				return nil, errors.New("promise 1: it names a batch that does not exist")
 			}
-			p.data, txs, digest = append(p.data, b.Bytes), slices.Insert(txs, start, b.Txs...), b.Prev
+			batches, digest = append(batches, b), b.Prev
 		}
+		slices.Reverse(batches[start:])
 	}
-	if slices.ContainsFunc(txs, func(tx *format.Tx) bool { return !o.clients.genuine[string(tx.Bytes)] }) {
-		p.flaw = errors.New("signatures: it orders a transaction that no client signed for this network")
-		return p
+	return batches, nil
+}
+
+func weigh(batches []*format.Batch) (bytes int) {
+	for _, b := range batches {
+		bytes += len(b.Bytes)
 	}
-	if encoded := o.transcripts[p.Transcript]; encoded != nil {
-		p.data, transcript = append(p.data, encoded), must.Get(format.ParseTranscript(encoded))
+	return bytes
+}
+
+func (o *oracle) runSerially(encoded []byte) *proposal {
+	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded))}
+	if p.flaw = o.gather(p); p.flaw == nil {
+		p.after, p.flaw = o.chain[p.Height-1].after.next(p.Manifest, p.batches, p.transcript)
 	}
-	p.after, p.flaw = o.chain[p.Height-1].after.next(p.Manifest, txs, transcript)
 	return p
+}
+
+// gather finds the data of a proposal, and checks what needs no state.
+func (o *oracle) gather(p *proposal) (err error) {
+	if p.batches, err = o.walk(p.Cut); err != nil {
+		return err
+	}
+	if weigh(p.batches) > format.MaxCutBytes {
+		return errors.New("limits: its cut is too large")
+	}
+	for _, b := range p.batches {
+		if slices.ContainsFunc(b.Txs, func(tx *format.Tx) bool { return !o.clients.genuine[string(tx.Bytes)] }) {
+			return errors.New("signatures: it orders a transaction that no client signed for this network")
+		}
+		p.data = append(p.data, b.Bytes)
+	}
+	if p.Transcript == (format.Hash{}) {
+		return nil
+	}
+	encoded := o.transcripts[p.Transcript]
+	if p.transcript, err = format.ParseTranscript(encoded); err != nil {
+		return fmt.Errorf("promise 1: it names no transcript: %w", err)
+	}
+	p.data = append(p.data, encoded)
+	return nil
 }
 
 // checkVote is told that an honest validator accepts a proposal.
@@ -111,7 +149,7 @@ func (o *oracle) checkVote(n *node, p *proposal) {
 		o.fail("%v, and %v votes for it at height %d", p.flaw, n, p.Height)
 	}
 	// A vote that comes after the decision counts for nothing, and the data may be pruned by then.
-	if p.Height > o.now().height && len(p.data) > 0 && !survives(n.logDisk, p.data) {
+	if p.Height > o.now().height && len(p.data) > 0 && len(lostIn(n.logDisk, logDir, p.data)) > 0 {
 		o.fail("promise 1: %v votes at height %d for data that a power loss would take from it", n, p.Height)
 	}
 }
@@ -123,6 +161,9 @@ func (o *oracle) decide(p *proposal) {
 	}
 	o.chain = append(o.chain, p)
 	o.count("heights")
+	if weigh(p.batches) > format.MaxCutBytes/2 {
+		o.count("heights whose cut has over half the most bytes")
+	}
 	for _, f := range p.after.fates {
 		if f.settled == p.Height {
 			o.count("transactions " + f.outcome.Status.String())
@@ -186,7 +227,7 @@ func (o *oracle) checkLookup(l *life, id format.ID) history.State {
 		if o.checkOutcome(l.node, format.Result{ID: id, Outcome: receipt.Outcome}, receipt.Height); receipt.Verify(o.chain[receipt.Height].Manifest) != nil {
 			o.fail("promise 3: the receipt of %v from %v does not verify", id, l.node)
 		}
-	case got.State == history.Unknown && ordered, got.State == history.Pending && !ordered, got.State == history.Pruned && !o.pruning:
+	case got.State == history.Unknown && ordered, got.State == history.Pending && !ordered, got.State == history.Pruned && !o.prunes():
 		o.fail("promise 1: %v says that %v is %v as of height %d, and serially it is %+v", l.node, id, got.State, got.AsOf, want)
 	case got.State == history.Pruned && want.settled != 0 && want.settled <= got.AsOf && want.settled >= l.store.Oldest():
 		o.fail("promise 1: %v keeps the heights from %d, and has pruned %v of height %d", l.node, l.store.Oldest(), id, want.settled)
@@ -239,7 +280,7 @@ func (o *oracle) hasReceipt(l *life, id format.ID, deadline time.Time) bool {
 	}
 	o.count("receipts awaited after an import")
 	if !slices.ContainsFunc(o.nodes, func(n *node) bool { return n.adversary != nil }) {
-		deadline = time.Now().Add(backfillTime)
+		deadline = time.Now().Add(backfillTime + o.network.allowance())
 	}
 	return o.await(deadline, answered)
 }

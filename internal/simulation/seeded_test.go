@@ -84,8 +84,10 @@ func byBirth(children map[canceler]int) []canceler {
 // heights reaches what they guard, and a node starts without clearing 14 MB.
 // Their files are relative to the module.
 var scaleEdits = []edit{
+	constant("internal/lane/group.go", "groupTxs", "4"),
+	constant("internal/lane/intake.go", "handOffWeight", "4 * txWeight"),
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
-	constant("internal/lane/pool.go", "cacheWeight", "4 << 10"),
+	constant("internal/lane/pool.go", "cacheWeight", "4096"),
 	constant("internal/lane/signature/signature.go", "cachedKeys", "1 << 2"),
 	constant("internal/execute/replica/drive.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
@@ -93,6 +95,35 @@ var scaleEdits = []edit{
 	constant("internal/execute/replica/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/history/prune.go", "minHeights", "8"),
+}
+
+// scale divides every size and rate that the packages in scaledDirs state as a constant such
+// as 32 << 20. They all keep their proportions, and the largest cut has some 400 transactions.
+const scale = 512
+
+var (
+	scaledDirs = []string{"format", "internal/lane", "internal/history", "internal/history/catchup"}
+	size       = regexp.MustCompile(`(?m)^(?:const |\t)(\w*(?:Bytes|Weight|Rate|Cost|Burst)\w*) += \d+ << [12]0`)
+	// These bound what does not shrink with the transactions.
+	unscaled = []string{"MaxManifestBytes", "memTableBytes", "blockCacheBytes"}
+)
+
+// scaleSizes applies [scale] to the sources under root.
+func scaleSizes(root string, sources map[string]string) {
+	for _, dir := range scaledDirs {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(root, dir, "*.go"))) {
+			source, edited := sources[path]
+			if !edited {
+				source = string(must.Get(os.ReadFile(path)))
+			}
+			sources[path] = size.ReplaceAllStringFunc(source, func(declaration string) string {
+				if slices.Contains(unscaled, size.FindStringSubmatch(declaration)[1]) {
+					return declaration
+				}
+				return fmt.Sprint(declaration, " / ", scale)
+			})
+		}
+	}
 }
 
 func constant(file, name, value string) edit {
@@ -133,11 +164,11 @@ func seededBinary(t *testing.T, edits ...edit) string {
 		}
 		return must.Get(os.Executable())
 	}
-	sources := map[string]string{}
+	sources, module := map[string]string{}, must.Get(filepath.Abs("../.."))
 	library := filepath.Join(strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOROOT").Output()))), "src")
 	for root, edits := range map[string][]edit{
-		library:                         runtimeEdits,
-		must.Get(filepath.Abs("../..")): slices.Concat(edits, scaleEdits, seededBuild),
+		library: runtimeEdits,
+		module:  slices.Concat(edits, scaleEdits, seededBuild),
 	} {
 		for _, e := range edits {
 			if err := e.apply(root, sources); err != nil {
@@ -145,6 +176,7 @@ func seededBinary(t *testing.T, edits ...edit) string {
 			}
 		}
 	}
+	scaleSizes(module, sources)
 
 	dir, replace := t.TempDir(), map[string]string{}
 	write := func(name string, content []byte) string {

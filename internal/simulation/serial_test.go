@@ -49,26 +49,45 @@ func newSerial(g *genesis.Genesis) *serial {
 	return s
 }
 
-// next returns the state after a megablock, or the promise that it would break.
-func (s *serial) next(m *format.Manifest, txs []*format.Tx, transcript format.Transcript) (*serial, error) {
+// begin returns the state in which the next height has ordered some batches, and run nothing.
+func (s *serial) begin(time int64, batches []*format.Batch) *serial {
 	s = &serial{
 		s.genesis, s.height + 1, slices.Clone(s.vaults), slices.Clone(s.holdings), slices.Clone(s.queues),
 		maps.Clone(s.waiting), maps.Clone(s.fates),
 	}
-	s.order(m.Time, txs)
+	var txs []*format.Tx
+	for _, b := range batches {
+		txs = append(txs, b.Txs...)
+	}
+	s.order(time, txs)
+	return s
+}
+
+// next returns the state after a megablock, or the promise that it would break.
+func (s *serial) next(m *format.Manifest, batches []*format.Batch, transcript format.Transcript) (*serial, error) {
+	s = s.begin(m.Time, batches)
 	for part, sub := range m.Apps {
-		if err := s.runSegments(part, sub); err != nil {
-			return nil, fmt.Errorf("promise 3: app%d: %w", part, err)
+		if sub.Segments > s.runnable(part) {
+			return nil, fmt.Errorf("promise 3: app%d settles more segments than it may", part)
+		}
+		if s.runSegments(part, sub.Segments) != sub.Results {
+			return nil, fmt.Errorf("promise 3: the results of app%d are not those of a serial run", part)
 		}
 	}
+	legs := make([]int, len(m.Apps))
 	for _, entry := range transcript {
-		if err := s.runBundle(m.Time, entry); err != nil {
+		run, err := s.checkBundle(m.Time, entry)
+		if err != nil {
 			return nil, fmt.Errorf("promise 2: the bundle at %v: %w", entry.Bundle, err)
 		}
+		s.commitBundle(run)
+		for _, part := range run.visited {
+			legs[part]++
+		}
 	}
 	for part, sub := range m.Apps {
-		if sub.Root != s.vaults[part].root() {
-			return nil, fmt.Errorf("promise 3: the root of app%d is not that of a serial run", part)
+		if sub.Root != s.vaults[part].root() || sub.Legs != legs[part] {
+			return nil, fmt.Errorf("promise 3: the root or the legs of app%d are not those of a serial run", part)
 		}
 	}
 	return s, nil
@@ -117,15 +136,20 @@ func (s *serial) route(tx *format.Tx) format.Outcome {
 	return format.Outcome{}
 }
 
-func (s *serial) runSegments(part int, sub format.SubBlock) error {
-	if sub.Segments > len(s.queues[part]) {
-		return errors.New("it settles more segments than wait")
+// runnable counts the segments that an application may settle. One that cannot undo work
+// runs none whose order is not committed.
+func (s *serial) runnable(part int) int {
+	queue := s.queues[part]
+	if last := len(queue) - 1; last >= 0 && queue[last].at.height == s.height && s.genesis.Applications[part].SinglesOnly {
+		return last
 	}
+	return len(queue)
+}
+
+// runSegments settles an application's first segments, and returns the root of their results.
+func (s *serial) runSegments(part, count int) format.Hash {
 	var results format.Results
-	for _, segment := range s.queues[part][:sub.Segments] {
-		if segment.at.height == s.height && s.genesis.Applications[part].SinglesOnly {
-			return errors.New("it cannot undo work, and runs a segment whose order is not committed")
-		}
+	for _, segment := range s.queues[part][:count] {
 		list := make([]format.Result, len(segment.txs))
 		for i, tx := range segment.txs {
 			after, purse, code := s.vaults[part].run(segment.at, tx.Legs[0].Call, format.Purse{})
@@ -141,49 +165,69 @@ func (s *serial) runSegments(part int, sub format.SubBlock) error {
 		}
 		results = append(results, &format.SegmentResults{Ordered: segment.at.height, List: list})
 	}
-	if s.queues[part] = s.queues[part][sub.Segments:]; results.Root() != sub.Results {
-		return errors.New("its results are not those of a serial run")
-	}
-	return nil
+	s.queues[part] = s.queues[part][count:]
+	return results.Root()
 }
 
-func (s *serial) runBundle(time int64, entry format.Entry) error {
-	tx := s.waiting[entry.Bundle]
-	if delete(s.waiting, entry.Bundle); tx == nil {
-		return errors.New("none waits there")
-	}
-	var (
-		vaults, holdings = slices.Clone(s.vaults), slices.Clone(s.holdings)
-		purse            format.Purse
-		purses           []format.Purse
-		outcome          format.Outcome
-	)
-	for i, leg := range tx.Legs {
+// A bundleRun is what a bundle would do.
+type bundleRun struct {
+	format.Entry
+	visited  []format.Part // by each leg that runs
+	vaults   []vault
+	holdings []uint64
+}
+
+// behind reports whether some application of a bundle has segments to run first.
+func (s *serial) behind(tx *format.Tx) bool {
+	return slices.ContainsFunc(tx.Legs, func(leg format.Leg) bool {
 		part, _ := s.genesis.Part(leg.App)
-		if len(s.queues[part]) > 0 {
-			return fmt.Errorf("it runs ahead of a segment of %s", leg.App)
-		}
-		available, code := holdings[part]+purse.Amount(asset), ""
-		if vaults[part], purse, code = vaults[part].run(visit{leg.App, s.height, time}, leg.Call, purse); code == "" {
-			purses, holdings[part] = append(purses, purse), available-purse.Amount(asset)
+		return len(s.queues[part]) > 0
+	})
+}
+
+func (s *serial) checkBundle(time int64, entry format.Entry) (run bundleRun, _ error) {
+	if tx := s.waiting[entry.Bundle]; tx == nil {
+		return run, errors.New("none waits there")
+	} else if s.behind(tx) {
+		return run, errors.New("it runs ahead of a segment")
+	}
+	run = s.tryBundle(time, entry.Bundle)
+	if run.Outcome != withoutReason(entry.Outcome) || !slices.EqualFunc(run.Purses, entry.Purses, format.Purse.Equal) {
+		return run, fmt.Errorf("it is %v with %v, and the transcript says %v with %v", run.Outcome, run.Purses, entry.Outcome, entry.Purses)
+	}
+	return run, nil
+}
+
+// tryBundle runs a waiting bundle, and changes nothing.
+func (s *serial) tryBundle(time int64, at format.Position) bundleRun {
+	run := bundleRun{Entry: format.Entry{Bundle: at}, vaults: slices.Clone(s.vaults), holdings: slices.Clone(s.holdings)}
+	legs, purse := s.waiting[at].Legs, format.Purse{}
+	for i, leg := range legs {
+		part, _ := s.genesis.Part(leg.App)
+		run.visited = append(run.visited, part)
+		available, code := run.holdings[part]+purse.Amount(asset), ""
+		if run.vaults[part], purse, code = run.vaults[part].run(visit{leg.App, s.height, time}, leg.Call, purse); code == "" {
+			run.Purses, run.holdings[part] = append(run.Purses, purse), available-purse.Amount(asset)
 			if part > 0 && purse.Amount(asset) > available {
 				code = format.CodeOverdrawn
-			} else if i == len(tx.Legs)-1 {
+			} else if i == len(legs)-1 {
 				code = leftover(purse)
 			}
 		}
 		if code != "" {
-			outcome = format.Reject(i, code, "")
+			run.Outcome = format.Reject(i, code, "")
 			break
 		}
 	}
-	if outcome != withoutReason(entry.Outcome) || !slices.EqualFunc(purses, entry.Purses, format.Purse.Equal) {
-		return fmt.Errorf("it is %v with %v, and the transcript says %v with %v", outcome, purses, entry.Outcome, entry.Purses)
+	return run
+}
+
+func (s *serial) commitBundle(run bundleRun) {
+	s.settle(s.waiting[run.Bundle], run.Outcome)
+	delete(s.waiting, run.Bundle)
+	if run.Outcome.Status == format.Applied {
+		s.vaults, s.holdings = run.vaults, run.holdings
 	}
-	if s.settle(tx, outcome); outcome.Status == format.Applied {
-		s.vaults, s.holdings = vaults, holdings
-	}
-	return nil
 }
 
 // pending counts the transactions that are ordered and not settled.

@@ -24,9 +24,11 @@ import (
 )
 
 var (
-	seedsFlag = flag.String("seeds", "1-400", "a seed, or a `range` of them")
-	storyFlag = flag.Bool("story", false, "print every event, and the nodes' logs")
-	keepFlag  = flag.String("keep", "", "copy the seeded binary to this `path`")
+	seedsFlag  = flag.String("seeds", "1-400", "a seed, or a `range` of them")
+	worldsFlag = flag.String("worlds", "all", "which of the seeds to run: `all`, bare, whole, or the whole ones of a theme")
+	shardFlag  = flag.String("shard", "1/1", "`i/n` runs the i-th of n equal shares of the seeds")
+	storyFlag  = flag.Bool("story", false, "print every event, and the nodes' logs")
+	keepFlag   = flag.String("keep", "", "copy the seeded binary to this `path`")
 )
 
 const (
@@ -51,21 +53,24 @@ type report struct {
 
 func TestSeeds(t *testing.T) {
 	binary := seededBinary(t)
-	seeds := parseSeeds(t, *seedsFlag)
-	passed, failed, counts := 0, 0, map[string]int{}
+	seeds := chosenSeeds(t)
+	passed, failed, whole, counts := 0, 0, 0, map[string]int{}
 	runSeeds(binary, seeds, nil, func(r report) bool {
 		for name, n := range r.Counts {
 			counts[name] += n
 		}
 		if r.Failure == "" {
 			passed++
+			if !isBare(r.Seed) {
+				whole++
+			}
 		} else {
 			failed++
 			t.Errorf("seed %d: %s\nreplay it: go test ./internal/simulation -run Seeds -seeds %[1]d -story", r.Seed, r.Failure)
 		}
 		return failed < maxFailures
 	})
-	t.Logf("%d of %d seeds passed", passed, len(seeds))
+	t.Logf("%d of %d seeds passed, %d of them with whole nodes", passed, len(seeds), whole)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[name], name)
 	}
@@ -73,7 +78,7 @@ func TestSeeds(t *testing.T) {
 
 // The second run has other processes, and in each a seed follows other seeds.
 func TestOneSeedGivesOneHistory(t *testing.T) {
-	binary, seeds := seededBinary(t), parseSeeds(t, *seedsFlag)
+	binary, seeds := seededBinary(t), chosenSeeds(t)
 	histories := map[uint64]string{}
 	runSeeds(binary, seeds, nil, func(r report) bool {
 		histories[r.Seed] = r.History
@@ -89,6 +94,28 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// chosenSeeds returns those that the flags name.
+func chosenSeeds(t *testing.T) []uint64 {
+	t.Helper()
+	var shard, shards int
+	if _, err := fmt.Sscanf(*shardFlag, "%d/%d", &shard, &shards); err != nil || shard < 1 || shard > shards {
+		t.Fatalf("%q is no shard such as 3/8", *shardFlag)
+	}
+	seeds := slices.DeleteFunc(parseSeeds(t, *seedsFlag), func(seed uint64) bool { return !isAmong(seed, *worldsFlag) })
+	if len(seeds) == 0 {
+		t.Fatalf("none of the seeds %s has a world that is %q", *seedsFlag, *worldsFlag)
+	}
+	return seeds[len(seeds)*(shard-1)/shards : len(seeds)*shard/shards]
+}
+
+// isAmong reports whether a seed's world is of a kind that [worldsFlag] can name.
+func isAmong(seed uint64, worlds string) bool {
+	if isBare(seed) {
+		return worlds == "all" || worlds == "bare"
+	}
+	return worlds == "all" || worlds == "whole" || themeOf(seed) == theme(worlds)
 }
 
 func parseSeeds(t *testing.T, text string) (seeds []uint64) {

@@ -13,14 +13,25 @@ func (w *world) storm() {
 		w.crash, w.blackout, w.failDisk, w.slowDisk, w.wipe,
 		w.restart, w.loseEngineDir, w.partition, w.isolate, w.degradeLinks, w.meddle,
 		w.stallApplication, w.stallEverywhere, w.crashApplication, w.corruptApplication, w.corruptWidely,
+		w.troubleApplication, w.troubleEverywhere,
 	}
 	kinds := make([]func(*node), 1+w.IntN(6))
 	for i := range kinds {
 		kinds[i] = pick(w.dice, all...)
 	}
 	gap, length := pick(w.dice, 500*ms, 1500*ms, 3000*ms), time.Second+w.upTo(24*w.genesis.BlockInterval.Duration+4*time.Second)
-	if w.pruning {
+	switch w.theme {
+	case aging:
 		kinds, gap, length = append(kinds, w.wipe, w.leave), 3000*ms, length+5*time.Second
+	case filling: // it takes many heights to fill a disk, so there are fewer kinds to hold them up
+		kinds, gap, length = append(kinds[:1], w.wipe, w.leave, w.troubleEverywhere), 3000*ms, length+10*time.Second
+	case crowd:
+		kinds, gap, length = append(kinds[:1], w.leave), 3000*ms, length+2*time.Second
+	case starve: // the adversaries need some turns to propose, and heights are slow
+		kinds, gap, length = kinds[:1], 8*time.Second, length+8*time.Second
+	case forge:
+		kinds, length = kinds[:1], length+2*time.Second
+	default:
 	}
 	for end := time.Now().Add(length); time.Now().Before(end); {
 		if !sleep(w.ctx, w.upTo(gap)) {
@@ -30,7 +41,8 @@ func (w *world) storm() {
 	}
 }
 
-// heal ends every fault but the adversaries, who may stop meddling with consensus.
+// heal ends every fault but those that only keep an application from answering, and the
+// adversaries, who may stop meddling with consensus.
 func (w *world) heal() {
 	w.calm = true
 	w.tell("all heals")
@@ -44,9 +56,17 @@ func (w *world) heal() {
 		n.syncTime, n.failLog, n.failEngine = usualSyncTime, false, false
 		n.workTime, n.unready, n.doubting = usualWorkTime, false, false
 		for _, p := range n.processes {
-			p.mend()
+			p.correct()
 		}
 		n.start()
+	}
+}
+
+func (w *world) reviveApplications() {
+	for _, n := range w.nodes {
+		for _, p := range n.processes {
+			p.revive()
+		}
 	}
 }
 
@@ -263,6 +283,32 @@ func (w *world) stallEverywhere(n *node) {
 	w.strike("application slow everywhere", part)
 	for _, n := range w.nodes {
 		n.processes[part].stall(d/2 + w.upTo(d))
+	}
+}
+
+func (w *world) troubleApplication(n *node) { w.trouble("on one node", w.IntN(len(n.processes)), n) }
+
+func (w *world) troubleEverywhere(n *node) {
+	w.trouble("everywhere", w.IntN(len(n.processes)), w.nodes...)
+}
+
+// trouble has one application down, hung or slow on some nodes, for a while or into the calm.
+func (w *world) trouble(where string, part int, nodes ...*node) {
+	how := pick(w.dice, "down", "hung in its work", "frozen", "sluggish")
+	lasts, sluggishness := pick(w.dice, w.upTo(10*time.Second), time.Hour), w.upTo(4*w.genesis.BlockInterval.Duration)
+	w.strike("application "+how+" "+where, []any{part, nodes, lasts})
+	for _, n := range nodes {
+		switch p := n.processes[part]; how {
+		case "down":
+			p.crash(lasts)
+		case "hung in its work":
+			p.stall(lasts)
+		case "frozen":
+			p.frozenUntil = time.Now().Add(lasts)
+		default:
+			p.sluggishness = sluggishness
+			time.AfterFunc(min(lasts, time.Hour/2), func() { p.sluggishness = 0 })
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // Every application is a vault. The first issues the only asset.
@@ -85,4 +86,24 @@ func leftover(purse format.Purse) string {
 		return format.CodePurseNotEmpty
 	}
 	return ""
+}
+
+// runItem returns the vault after an item, and the item's result. A wrong copy adds a flaw to the state.
+func (v vault) runItem(at visit, item protocol.Item, flaw uint64) (vault, protocol.Result) {
+	after, result := v+vault(flaw), protocol.Result{}
+	for _, leg := range item.Legs {
+		var purse format.Purse
+		if after, purse, result.Code = after.run(at, leg.Call, leg.Purse); result.Code == "" && item.Single {
+			result.Code = leftover(purse)
+		}
+		if result.Code != "" {
+			return v, result
+		} else if !item.Single {
+			result.Purses = append(result.Purses, purse)
+		}
+	}
+	if item.Undo {
+		return v, result
+	}
+	return after, result
 }

@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/history"
+)
+
+// drawRetention returns one node's, which covers some tens of heights.
+func (w *world) drawRetention() history.Retention {
+	switch w.theme {
+	case aging:
+		return history.Retention{Age: pick(w.dice, time.Second, time.Second, time.Second, 3*time.Second)}
+	case filling:
+		return history.Retention{Bytes: pick[int64](w.dice, 96<<10, 128<<10, 192<<10)}
+	default:
+		return history.Retention{}
+	}
+}
+
+// hurryPruning prunes as often as the product would in a retention of thousands of heights.
+func (l *life) hurryPruning() {
+	for sleep(l.ctx, l.upTo(time.Second)) {
+		if err := l.store.Prune(); err != nil {
+			l.stopped("pruning", err)
+		}
+	}
+}
+
+// A holding is what a node's history had at some moment.
+type holding struct {
+	base, last format.Height
+	// bytesPerWeight is the disk's size for each byte of the megablocks on it.
+	bytesPerWeight float64
+}
+
+// auditHistory checks each move of a node's oldest height.
+func (l *life) auditHistory() {
+	for before := l.holding(); ; {
+		select {
+		case <-l.store.Grown():
+		case <-l.ctx.Done():
+		}
+		if l.ctx.Err() != nil {
+			return
+		}
+		if last, _ := l.store.Last(); last == before.last && l.store.Base() == before.base {
+			continue
+		}
+		now := l.holding()
+		switch {
+		case l.ctx.Err() != nil:
+		case now.base < before.base:
+			l.checkBackfill(now.base, before.base)
+		case now.base > before.base && now.base < before.last: // or else it was a snapshot
+			l.checkPruning(before, now)
+		}
+		before = now
+	}
+}
+
+func (l *life) holding() (h holding) {
+	h.base = l.store.Base()
+	h.last, _ = l.store.Last()
+	if l.theme != filling {
+		return h
+	}
+	weight := 1
+	for height := h.last; height > 0; height-- {
+		if _, err := l.store.Digests(height); err == nil {
+			weight += l.oracle.chain[height].weight()
+		}
+	}
+	h.bytesPerWeight = float64(l.store.Size()) / float64(weight)
+	return h
+}
+
+// checkPruning sees that no receipt within the retention is given up. A retention in bytes
+// is met by an estimate, so the heights that are kept need to fill only half of it.
+func (l *life) checkPruning(before, now holding) {
+	l.count("prunings checked")
+	chain := l.oracle.chain
+	if l.theme == aging {
+		// A manifest has the time of the header below it. The newest header's is not known yet.
+		_, newest := l.store.Last()
+		if age := time.Duration(newest-chain[now.base+1].Time) * ms; age < l.retention.Age {
+			l.complain("retention: %v has pruned height %d at an age of %v, and should keep %v", l.node, now.base, age, l.retention.Age)
+		}
+		return
+	}
+	weight := 0
+	for _, p := range chain[now.base : now.last+1] {
+		weight += p.weight()
+	}
+	if bytes := int64(float64(weight) * max(before.bytesPerWeight, now.bytesPerWeight)); bytes < l.retention.Bytes/2 {
+		l.complain("retention: %v has pruned height %d, though it and all up to %d take only %d bytes of %d",
+			l.node, now.base, now.last, bytes, l.retention.Bytes)
+	}
+}
+
+// checkBackfill sees that the heights which a node has regained are whole, also after a power loss.
+func (l *life) checkBackfill(base, top format.Height) {
+	l.count("backfills checked")
+	var data [][]byte
+	for _, p := range l.oracle.chain[base+1 : top+1] {
+		data = append(data, p.data...)
+	}
+	if len(lostIn(l.historyDisk, lateLogDir, lostIn(l.logDisk, logDir, data))) > 0 && l.store.Base() == base {
+		l.complain("promise 1: %v has regained the heights %d to %d, and a power loss would take some of their data", l.node, base+1, top)
+	}
+}
+
+// An auditedEngine is what a node's feed takes for its engine.
+type auditedEngine struct {
+	feed.Engine
+	life *life
+}
+
+// Release sees that a certificate is on the disk in history before the engine may forget it.
+func (e auditedEngine) Release(height format.Height) {
+	if durable := e.life.store.Durable(); height > durable {
+		e.life.complain("lemma: %v releases the certificates below height %d, and its history is durable only at %d", e.life.node, height, durable)
+	}
+	e.Engine.Release(height)
+}
