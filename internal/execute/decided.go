@@ -52,6 +52,8 @@ type nodeView struct{ x *Executor }
 func (v nodeView) Height() format.Height { return v.x.Height() }
 func (v nodeView) Newest() format.Height { return v.x.source.Newest() }
 
+func (v nodeView) Retain() { v.x.retain() }
+
 func (v nodeView) Await(ctx context.Context, height format.Height) error {
 	return v.x.Await(ctx, height)
 }
