@@ -14,7 +14,7 @@ func (w *world) drawRetention() history.Retention {
 	case aging:
 		return history.Retention{Age: pick(w.dice, time.Second, time.Second, time.Second, 3*time.Second)}
 	case filling:
-		return history.Retention{Bytes: pick[int64](w.dice, 96<<10, 128<<10, 192<<10)}
+		return history.Retention{Bytes: pick[int64](w.dice, 160<<10, 192<<10, 256<<10)}
 	default:
 		return history.Retention{}
 	}
@@ -90,12 +90,12 @@ func (l *life) checkPruning(before, now holding) {
 		}
 		return
 	}
-	weight := 0
-	for _, p := range chain[now.base : now.last+1] {
+	weight := 0 // with the window below, which stays on the disk
+	for _, p := range chain[max(now.base, l.genesis.Window)-l.genesis.Window+1 : now.last+1] {
 		weight += p.weight()
 	}
 	if bytes := int64(float64(weight) * max(before.bytesPerWeight, now.bytesPerWeight)); bytes < l.retention.Bytes/2 {
-		l.complain("retention: %v has pruned height %d, though it and all up to %d take only %d bytes of %d",
+		l.complain("retention: %v has pruned height %d, though all up to %d would take only %d bytes of %d",
 			l.node, now.base, now.last, bytes, l.retention.Bytes)
 	}
 }
