@@ -51,6 +51,7 @@ type nodeView struct{ x *Executor }
 
 func (v nodeView) Height() format.Height { return v.x.Height() }
 func (v nodeView) Newest() format.Height { return v.x.source.Newest() }
+func (v nodeView) Missed() format.Height { return format.Height(v.x.missed.Load()) }
 
 func (v nodeView) Retain() { v.x.retain() }
 

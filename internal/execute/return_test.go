@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/report"
@@ -32,6 +34,34 @@ func TestACopyThatStillReplaysIsCalledLate(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); late.Load() {
 			t.Error("it is still called late once it has caught up")
+		}
+	})
+}
+
+// A validator has missed fewer heights than reads reach, so by that rule it would hash them all.
+func TestAReturningNodeHashesOnlyTheHeightsThatArePromised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.BlockInterval.Duration = genesis.DefaultBlockInterval
+		c := newCluster(t, g)
+		n, missed := c.nodes[3], g.ReadHeights()-1
+		n.stop()
+		for range missed {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		seals := &n.process("a").seals
+		seals.Store(0)
+		n.start()
+		time.Sleep(time.Second)
+		c.audit(n)
+		if got := seals.Load(); got > int64(missed/2) {
+			t.Errorf("it hashed %d times for %d heights", got, missed)
+		}
+		for height := missed - g.PromisedHeights(); height <= missed; height++ {
+			if _, err := n.Query(t.Context(), partOf("a"), protocol.QueryRequest{Height: height, Key: []byte{1}}); err != nil {
+				t.Fatalf("height %d of %d: %v", height, missed, err)
+			}
 		}
 	})
 }
