@@ -252,6 +252,7 @@ func TestANodeCatchesUpAheadOfASlowApplicationWhichReadsEachHeightOnce(t *testin
 		if height := n.Height(); height != heights {
 			t.Errorf("the node waits for its application at height %d", height)
 		}
+		n.reads.Store(0) // The quick applications have finished, and may have read too.
 		time.Sleep(time.Minute)
 		if s := n.Status().Applications[partOf("a")]; s.Height != heights || n.reads.Load() > heights {
 			t.Errorf("it is at height %d, after %d reads from history", s.Height, n.reads.Load())

@@ -11,11 +11,13 @@ import (
 const lateReplyWait = 10 * time.Second
 
 // A Branch is a line of versions outside the session's tree, which nobody commits or
-// reports: a proposer tries bundles out on it. It is not safe for concurrent use.
+// reports: a proposer tries bundles out on it. Neither it nor its forks are safe for
+// concurrent use.
 type Branch struct {
 	session *session
 	version protocol.Version
-	owned   bool // the version is the branch's own, and not the one it grew from
+	owned   bool  // the version is the branch's own, and not the one it grew from
+	stalled *bool // shared with its forks
 }
 
 // Branch returns a branch from the copy's own state after tasks are run on the base, or
@@ -30,14 +32,20 @@ func (r *Replica) Branch(ctx context.Context, b Base, tasks []*Task) (branch *Br
 		if end.version == 0 {
 			return false
 		}
-		branch = &Branch{session: r.session, version: end.version}
+		branch = &Branch{session: r.session, version: end.version, stalled: new(bool)}
 		return true
 	})
 	return branch
 }
 
 // Fork returns a new branch that grows from where b is now.
-func (b *Branch) Fork() *Branch { return &Branch{session: b.session, version: b.version} }
+func (b *Branch) Fork() *Branch {
+	return &Branch{session: b.session, version: b.version, stalled: b.stalled}
+}
+
+// Stalled reports whether a call on the branch, or on a fork of it, has ended before its
+// first item. A nil branch has had no calls.
+func (b *Branch) Stalled() bool { return b != nil && *b.stalled }
 
 // Execute runs a request at the end of the branch, and moves the end to the version that
 // results. It sets the request's Parent and Release itself.
@@ -51,6 +59,9 @@ func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) (
 		execute = b.session.executeToTheEnd
 	}
 	response, err := execute(ctx, request)
+	if len(response.Results) == 0 && len(request.Items) > 0 {
+		*b.stalled = true
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ type Standing struct {
 	Dissenting bool
 	// Late says that the copy should not be counted on to run new work in time.
 	Late bool
-	// Missed is the last height at which the validator refused a proposal because
+	// Missed is the last height at which the validator was overdue with a proposal because
 	// it had neither its own result nor a quorum's, or zero.
 	Missed  format.Height
 	Reports []Report

@@ -132,10 +132,22 @@ func (t *Tally) QuorumOnTime(present func(validator int) bool) bool {
 	return power >= t.quorum
 }
 
-// Missed reports whether any validator, honest or not, says that it refused a
-// proposal at height for want of the application's result.
+// Missed reports whether any validator, honest or not, says that it has waited in vain
+// for the application's result in a proposal at height.
 func (t *Tally) Missed(height format.Height) bool {
 	return slices.ContainsFunc(t.senders, func(s sender) bool { return s.missed == height })
+}
+
+// Stuck reports whether so many validators still lack the application's result for a proposal
+// at height that the rest are no quorum. Liars alone cannot bring that about.
+func (t *Tally) Stuck(height format.Height) bool {
+	var rest int64
+	for _, s := range t.senders {
+		if !s.late || s.missed != height {
+			rest += s.power
+		}
+	}
+	return rest < t.quorum
 }
 
 // Disputed returns, sorted, the inputs on which no result could reach a quorum
