@@ -47,9 +47,25 @@ round trips may hold it below its rate.
 
 ## A damaged batch
 
-A batch or transcript that a replay cannot read is fetched again, checked against its certificate, and put in the log of late batches. If no peer supplies
-it within two minutes the node stops, as it did before. The batches of work that waits are read at the start, before there are peers. If one is damaged, the node first
-fetches it over a mesh that runs for that alone. The alternative was an executor that exists without its state, which every one of its callers would have had to expect.
+A batch or transcript that a replay cannot read is fetched again, checked against its certificate, and put in the log of late batches. If the peers have pruned
+it, an application that needs it takes a snapshot. If that is not possible, or no peer answers within two minutes, the node stops. A start needs no old batch, since it reads
+[copies of the work that waits](late-work.md). Before there were copies, it fetched a damaged one over a mesh that ran for that alone.
+
+## An application that is down everywhere
+
+A node that came back during such an outage took a snapshot, and its backfill stopped at the retention, above the heights that the application had yet to run.
+Had each validator done so in turn, none could have replayed it. The gap now reaches down to the lowest durable height of any application, as pruning does. A node cannot tell
+that outage from one of its own copy alone, so in that case too it fetches more than its retention, and raises the same alert.
+
+## Archives
+
+An archive never took a snapshot, so one that was away for longer than the validators' retention was stuck for good. Its status said to allow snapshots, the only way to do
+that was `archive = false`, and that pruned the only copy of the old receipts within seconds. It now takes a snapshot when it must, and keeps its older stretch. A file marks its history against pruning.
+
+The first version believed a third of the power that the next height was gone, like any node. An existing test then failed: an archive that had just started heard the one validator
+that prunes before the one that does not, and lost states that it could have had. So an archive skips only after every validator has been in reach for a whole attempt, or after ten minutes.
+
+A validator asks its followers only for heights that some validator has pruned. All that they send is verified, so no list of trusted archives is needed.
 
 ## What an attack found
 

@@ -13,6 +13,28 @@ hangs stopped all pruning, and nothing said so. At 30,000 transactions a second 
 3. **Keep everything, and say so.** This is the choice: a full disk stops a node, and loses nothing. The node logs a warning, and
    `megablock_history_overdue_heights` raises a critical alert.
 
+## Pruning while work waits
+
+That choice lost nearly all receipts. Pruning kept the share `bound/size` of the volume above the base, but the size was of all above the floor. Waiting work holds the floor, so a pruning freed nothing,
+and two seconds later took the same share of what was left. With a retention that covered 467 heights, 138 were left after the repair, and four real validators all lost the same ones.
+
+| Way | |
+|---|---|
+| Move the base only when that frees something | With two outages that overlap, the base must pass the first to free it, and the second is again not measured. |
+| Keep only the heights whose work waits | It would stop the growth while an application hangs, though not while it is down. But the batch log frees whole files, and peers ask for those cuts in a snapshot, so they would have to be written again. Not built. |
+| **Measure all that is on the disk** | Chosen. The heights between the floor and the base count as what they are. |
+
+The price is that the disk goes on growing after the repair, until the retention has passed the height that settled the waiting work.
+
+The first version had a fault of its own, which a test of a full disk found. The window below the base now counted as spared, so a burst that lay in it was never freed. The old, wrong
+repetition had hidden that. A base is now chosen by what would stay with it, its window included. One error remains: the lanes log a batch for some 80 s of heights beyond its own, so a bound of
+less than a few minutes of traffic keeps fewer heights than it has room for.
+
+## A disk that is full
+
+Validators with equal disks fill together, and a lower retention did not help: a start writes, and nothing is pruned before a new height is applied. A reserve file would cost every test network its size for each
+node, and pruning at the start would need every application's durable height first. So a node stops by itself, while it still has 1 GiB or half of what it started with. If another program takes the rest, the operator must free that.
+
 ## Memory that crept
 
 Over 33 minutes at 30,000 transactions a second, a validator with its applications had grown by 0.2 GiB. That would be 21 kB a height, or under 4 bytes
