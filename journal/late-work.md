@@ -43,6 +43,8 @@ transactions are stored twice.** The copies count against the retention. Sparing
 One bundle from each of 24 cuts first took 3 ms, a hundred times too long. Pebble adds a value to a block that is under nine tenths full, however large the value, so the bundle shared its
 block with its height's record: 1 MB here, and up to 8. The cost of a cut had come back by another door, where no count of allocations showed it. A large value now starts a block of its own.
 
+One iterator for all of a megablock's copies halved the time, to 3 µs a bundle. But a seek loads the next value of every table, which may again be a record, and with bounds to prevent that little of the gain was left.
+
 ## What is still bounded only by a cut
 
 - A height's own cut is loaded whole if it settles anything from it.
