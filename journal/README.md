@@ -55,6 +55,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [critical-path](critical-path.md) | What does the engine add to the three trips of a height, and what could go? |
 | [kit-speed](kit-speed.md) | Where does the time to execute and seal go, and what shortened it? |
 | [early-build](early-build.md) | Can a megablock be built while the one below is voted on, and when should that begin? |
+| [own-less](own-less.md) | Which code of our own gains enough over a library to stay? |
 | **Testing** | |
 | [disks-and-clocks](disks-and-clocks.md) | Does a slow disk or a wrong clock slow the rest, and what does a full or damaged disk do? |
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |

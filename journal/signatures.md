@@ -1,5 +1,7 @@
 # Verifying signatures
 
+The equation of our own that this entry chose [has since been deleted](own-less.md) for the library's. The rest stands.
+
 ## The problem
 
 Every validator verifies every transaction, and that is the node's largest cost. It is also on the path to a

@@ -9,12 +9,8 @@ import (
 
 // eachWay runs once for each way of hashing that this processor has.
 func eachWay(run func(way string)) {
-	sixteen, two := hasSixteen, hasTwo
-	defer func() { hasSixteen, hasTwo = sixteen, two }()
-	if hasSixteen {
-		run("sixteen")
-	}
-	if hasSixteen = false; hasTwo {
+	defer func(had bool) { hasTwo = had }(hasTwo)
+	if hasTwo {
 		run("two")
 	}
 	hasTwo = false
