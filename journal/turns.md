@@ -1,8 +1,10 @@
 # Whose bundle goes next
 
+[scheduler.md](scheduler.md) has since replaced the debts, the earned time and the order of turns. This is the record of them.
+
 ## The problem
 
-A proposer has about 150 ms for its passes, and the first unsettled bundle holds up all behind it. An audit found two ways to use that.
+A proposer has little time for its passes, and the first unsettled bundle holds up all behind it. An audit found two ways to use that.
 
 - **A chain.** A bundle collects what the one before paid into the sender's own invoice, carries it through 14 free legs, and pays it back in.
   It costs 16 passes, where independent ones share theirs. The queues of different *sets* of applications took turns, and the sender chooses the set.
@@ -16,7 +18,8 @@ A proposer has about 150 ms for its passes, and the first unsettled bundle holds
 2. **Each pass is charged** to the payer and the applications of the bundle that it leaves at the front, and each settled bundle pays off an eighth of a pass. A call that
    runs out of time is charged too. Whoever owes too much goes to the back, and once only such bundles are left the passes end at a quarter of the block interval.
 3. **Finished work stands.** A call that is cut short ends the window where it got to, and one that fails gives up only its application's unsettled bundles.
-   No window opens after 150 ms, no pass begins after 350, and a window that would not finish by then is halved.
+   Behind a backlog no window opens after 150 ms, no pass begins after 350, and a window that would not finish by then is halved.
+   In a calm first round on the target rig the deadline cuts those times to 66 and 99 ms, and at most 49 more can be earned.
    Work earns more: 8 µs for each transaction of the cut and 400 µs for each bundle settled, up to two thirds of what is left of the round.
 4. **No bound refuses a bundle for what others sent.** A payer has 8 MiB of its own. Past 64 MiB in all, those that have waited longest are refused, so a new one always has its turn.
 

@@ -148,8 +148,9 @@ func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Writ
 
 // runBundle finds the transcript as a proposer does, and applies it as a verifier.
 func (n *Network) runBundle(b *bundle.Bundle) (format.Outcome, []Write) {
-	resolver := bundle.NewResolver(n.holdings, []*bundle.Bundle{b}, nil)
-	for passes := 0; !resolver.Done(); passes++ {
+	resolver := bundle.NewResolver(n.holdings)
+	resolver.Open(&bundle.Attempt{Bundle: b})
+	for passes := 0; len(resolver.Window()) > 0; passes++ {
 		if passes > 4*format.MaxLegs {
 			panic("appkittest: the bundle's legs are not deterministic")
 		}

@@ -120,7 +120,9 @@ func (s *Server) refusalFor(err error) refusal {
 	}
 	if turned, ok := errors.AsType[*execute.TurnedAwayError](err); ok {
 		if turned.Outcome.Status == format.Refused {
-			return refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)
+			r := refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)
+			r.retryAfter = turned.RetryAfter.Round(retryGrain)
+			return r
 		}
 		if turned.Outcome.Code == format.CodeTooLarge {
 			return refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "%s", turned.Outcome.Reason)

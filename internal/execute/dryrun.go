@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
 )
 
@@ -42,7 +43,7 @@ func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err 
 		return Trace{Height: x.Height(), Outcome: outcome}, nil
 	}
 	if a := x.apps[b.Parts[0]]; a.SinglesOnly {
-		return Trace{}, &TurnedAwayError{format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
+		return Trace{}, &TurnedAwayError{Outcome: format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
 	}
 	for range dryRunTries {
 		if trace, err = x.dryRun(ctx, b); err == nil || ctx.Err() != nil {
@@ -76,16 +77,32 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 		}
 	}
 
-	p := newPasses(height+1, h.time, bundle.NewResolver(holdings, []*bundle.Bundle{b}, nil), branches)
+	p := newPasses(height+1, h.time, branches)
 	p.trace = true
 	defer p.release()
 	// A caller that leaves still waits for the applications, so that it cannot pile up calls in them.
-	p.resolve(context.WithoutCancel(ctx), allowance{usual: dryRunTime, extra: grace, call: dryRunBudget})
-	transcript := p.resolver.Transcript()
+	return p.traceAlone(context.WithoutCancel(ctx), holdings, b)
+}
+
+// traceAlone runs passes on one bundle until it has settled.
+func (p *passes) traceAlone(ctx context.Context, holdings bundle.Holdings, b *bundle.Bundle) (Trace, error) {
+	resolver := bundle.NewResolver(holdings)
+	resolver.Open(&bundle.Attempt{Bundle: b})
+	last := make([][]protocol.Result, len(p.branches)) // by application
+	for began := time.Now(); len(resolver.Window()) > 0 && time.Since(began) < dryRunTime; {
+		pass := schedule.Pass{Calls: resolver.Pass(), Budget: dryRunBudget, Timeout: dryRunBudget + grace}
+		var results [][]protocol.Result
+		for i, reply := range p.run(ctx, pass) {
+			last[pass.Calls[i].Part] = reply.Results
+			results = append(results, reply.Results)
+		}
+		resolver.Observe(pass.Calls, results)
+	}
+	transcript := resolver.Transcript()
 	if len(transcript) == 0 {
 		return Trace{}, errors.Join(ErrUnavailable, errors.New("a leg did not finish in time"))
 	}
-	return traceOf(height, b, transcript[0], p.results), nil
+	return traceOf(p.height-1, b, transcript[0], last), nil
 }
 
 func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, results [][]protocol.Result) Trace {

@@ -181,14 +181,14 @@ func TestApplicationThatStallsInThePassesHoldsUpOnlyItsOwnBundles(t *testing.T) 
 	}
 }
 
-// A backlog must drain faster than it grows, and a long height brings more bundles.
-func TestPassesTakeTheTimeThatHonestBundlesNeed(t *testing.T) {
-	// Ordinary bundles on a slow machine: three passes, and about 200 µs in all.
+// A backlog must drain at the speed of the passes, and no height may be long for it.
+func TestABacklogDrainsWhileHeightsKeepTheirPace(t *testing.T) {
+	// Ordinary bundles on a slow machine: 140 µs in the passes, and 70 to confirm.
 	ordinary := []format.Leg{leg("mint", "lend", 0, 1), leg("a", "toil", 0, 70), leg("mint", "repay", 0, 0)}
-	for name, backlog := range map[string]struct{ payers, each, settled int }{
-		"of many payers":                    {100, 35, 3500},
-		"of one payer":                      {1, 3500, 3500},
-		"but not at the price of the round": {10, 1000, 3500},
+	for name, backlog := range map[string]struct{ payers, each int }{
+		"of many payers": {100, 35},
+		"of one payer":   {1, 3500},
+		"a deep one":     {10, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -197,10 +197,13 @@ func TestPassesTakeTheTimeThatHonestBundlesNeed(t *testing.T) {
 				for payer := range backlog.payers {
 					c.submitAs(keyOf(payer), copies(backlog.each, ordinary...)...)
 				}
-				c.decideWithin(1400 * time.Millisecond)
-				transcript := must.Get(format.ParseTranscript(c.blocks[0].Transcript))
-				if len(transcript) < backlog.settled {
-					t.Errorf("the height settled %d bundles, want %d", len(transcript), backlog.settled)
+				began := time.Now()
+				for range 3 {
+					c.decideWithin(400 * time.Millisecond)
+				}
+				left := c.nodes[0].Status().Applications[partOf("a")].Bundles
+				if settled, took := backlog.payers*backlog.each-left, time.Since(began); settled < 3500 || took > 1545*time.Millisecond {
+					t.Errorf("three heights took %v and settled %d bundles, want 3,500", took, settled)
 				}
 			})
 		})

@@ -193,7 +193,7 @@ func (c *Chain) Commit(plan Plan) format.Height {
 		for part := range segments {
 			segments[part] = len(ordering.Queues[part])
 		}
-		for _, b := range ordering.Waiting {
+		for b := range ordering.Waiting.All() {
 			transcript = append(transcript, format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))})
 		}
 	}

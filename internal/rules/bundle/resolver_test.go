@@ -68,20 +68,27 @@ func drawBundles(t *rapid.T) (bundles []*bundle.Bundle) {
 func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		bundles, holdings := drawBundles(t), bundle.NewHoldings(network)
-		usual := rapid.IntRange(0, len(bundles)).Draw(t, "usual")
-		r, toys := bundle.NewResolver(holdings, bundles[:usual], bundles[usual:]), []toy{{0}, {0}, {0}}
-		var abandoned bundle.Set
-		for !r.Done() {
+		r, toys := bundle.NewResolver(holdings), []toy{{0}, {0}, {0}}
+		var (
+			left   []*bundle.Attempt
+			failed bundle.Set
+			reopen bool
+		)
+		for _, b := range bundles {
+			left = append(left, &bundle.Attempt{Bundle: b})
+		}
+		for len(left) > 0 {
+			if reopen || len(r.Window()) == 0 || rapid.IntRange(0, 20).Draw(t, "interruption") == 20 {
+				reopen = false
+				left = rapid.Permutation(left).Draw(t, "order")
+				r.Open(slices.Clone(left[:rapid.IntRange(1, len(left)).Draw(t, "window")])...)
+			}
 			calls := r.Pass()
 			results := make([][]protocol.Result, len(calls))
 			for i, call := range calls {
-				if abandoned.Has(call.Part) {
-					t.Fatal("an application that was abandoned is called again")
-				}
 				switch fate := rapid.IntRange(0, 200).Draw(t, "fate"); {
 				case fate == 100:
-					r.Abandon(call.Part)
-					abandoned = abandoned.With(call.Part)
+					failed, reopen = failed.With(call.Part), true
 					continue
 				case fate > 150:
 					call.Items = call.Items[:rapid.IntRange(0, len(call.Items)).Draw(t, "finished")]
@@ -89,7 +96,7 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 				results[i] = toys[call.Part].run(call.Rewind, call.Items)
 			}
 			r.Observe(calls, results)
-			r.Fit(rapid.IntRange(0, 100).Draw(t, "passes left"))
+			left = slices.DeleteFunc(left, func(a *bundle.Attempt) bool { return a.Settled() || a.Apps&failed != 0 })
 		}
 
 		transcript := r.Transcript()
@@ -98,7 +105,7 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 			settled = append(settled, bundles[entry.Bundle.Index])
 		}
 		for _, b := range bundles {
-			if !slices.Contains(settled, b) && !slices.Contains(r.Overruns(), b.Position) && b.Apps&abandoned == 0 {
+			if !slices.Contains(settled, b) && b.Apps&failed == 0 {
 				t.Fatalf("bundle %d is lost", b.Position.Index)
 			}
 		}
@@ -111,20 +118,4 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAPassIsBoundedInBytes(t *testing.T) {
-	fat := format.Leg{App: "a", Call: make([]byte, format.MaxBundleCallBytes/2)}
-	var bundles []*bundle.Bundle
-	for index := range 1000 {
-		bundles = append(bundles, newBundle(0, index, fat, fat))
-	}
-	for r := bundle.NewResolver(bundle.NewHoldings(network), bundles, nil); !r.Done(); {
-		calls := r.Pass()
-		items := len(calls[0].Items)
-		if sent := items * format.MaxBundleCallBytes; sent > 9<<18 {
-			t.Fatalf("a pass sends %d bytes", sent)
-		}
-		r.Observe(calls, [][]protocol.Result{slices.Repeat([]protocol.Result{{Purses: make([]format.Purse, 2)}}, items)})
-	}
 }

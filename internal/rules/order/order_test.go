@@ -126,8 +126,9 @@ func (c *chain) step(t *rapid.T, txs []*format.Tx) (*order.Settlement, format.Tr
 			caughtUp = caughtUp.With(format.Part(part))
 		}
 	}
-	turns := o.Turns(caughtUp)
-	transcript := succeed(turns[:rapid.IntRange(0, len(turns)).Draw(t, "bundles")]...)
+	ready := slices.DeleteFunc(slices.Collect(o.Waiting.All()), func(b *bundle.Bundle) bool { return !b.Apps.Within(caughtUp) })
+	ready = rapid.Permutation(ready).Draw(t, "turns")
+	transcript := succeed(ready[:rapid.IntRange(0, len(ready)).Draw(t, "bundles")]...)
 	return c.commit(o, batches, segments, transcript), transcript
 }
 
@@ -174,7 +175,7 @@ func TestEveryTimelyTransactionEndsOnce(t *testing.T) {
 		}
 		o := c.Order(0, nil)
 		all := []int{len(o.Queues[0]), len(o.Queues[1]), len(o.Queues[2])}
-		for _, id := range ids(c.commit(o, nil, all, succeed(o.Waiting...))) {
+		for _, id := range ids(c.commit(o, nil, all, succeed(slices.Collect(o.Waiting.All())...))) {
 			got[id]++
 		}
 		for _, tx := range pool {
@@ -252,7 +253,7 @@ func TestRestoreRefusesAForgedArchive(t *testing.T) {
 
 func TestInvalidSettlements(t *testing.T) {
 	o := order.New(network).Order(0, batchesOf(newTx(0, 1, 0, "a"), newTx(0, 1, 0, "old"), newTx(0, 1, 0, "a", "b")))
-	once := succeed(o.Waiting...)
+	once := succeed(slices.Collect(o.Waiting.All())...)
 	if _, err := o.Settle([]int{1, 0, 0}, once); err != nil {
 		t.Fatal(err)
 	}
@@ -297,23 +298,6 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
-func TestPayersTakeTurnsByCost(t *testing.T) {
-	o := order.New(network).Order(0, batchesOf(
-		// One payer gains nothing by naming three sets of applications, nor another by coming early.
-		signTx(keyOf(1), 0, 1, 0, "a", "a"), signTx(keyOf(1), 1, 1, 0, "a", "b"), signTx(keyOf(1), 2, 1, 0, "b", "b"),
-		signTx(keyOf(2), 0, 1, 0, "a", "b", "a", "b"),
-		signTx(keyOf(3), 0, 1, 0, "a", "b", "a"),
-		signTx(keyOf(4), 0, 1, 0, "a", "b"), signTx(keyOf(5), 0, 1, 0, "b", "a"), // In a tie the older goes first.
-	))
-	var got []int
-	for _, b := range o.Turns(bundle.Set(0).With(0).With(1)) {
-		got = append(got, b.Position.Index)
-	}
-	if want := []int{5, 6, 0, 4, 1, 2, 3}; !slices.Equal(got, want) {
-		t.Errorf("turns %v, want %v", got, want)
-	}
-}
-
 // fatBundles returns bundles of one payer that weigh a little more than so many bytes.
 func fatBundles(payer byte, bytes int) (txs []*format.Tx) {
 	const memoBytes = format.MaxTxBytes - 256
@@ -352,11 +336,11 @@ func TestManyPayersCannotKeepANewBundleOut(t *testing.T) {
 		t.Errorf("admission says %s", got)
 	}
 	o := c.Order(0, batchesOf(other))
-	if turns := o.Turns(bundle.Set(0).With(0).With(1)); !slices.ContainsFunc(turns, func(b *bundle.Bundle) bool { return b.Tx.ID == other.ID }) {
+	if !slices.ContainsFunc(slices.Collect(o.Waiting.All()), func(b *bundle.Bundle) bool { return b.Tx.ID == other.ID }) {
 		t.Error("the new bundle gets no turn")
 	}
 	waiting := 0
-	for _, b := range o.Waiting {
+	for b := range o.Waiting.All() {
 		waiting += len(b.Tx.Bytes)
 	}
 	if waiting > order.MaxWaitingBytes {
@@ -397,7 +381,7 @@ func TestABacklogOfOrdinaryBundlesIsNotRefused(t *testing.T) {
 	}
 	c := &chain{State: order.New(network)}
 	c.commit(c.Order(0, batchesOf(txs...)), nil, make([]int, 3), nil)
-	if waiting := len(c.Order(0, nil).Waiting); waiting != bundles {
+	if waiting := c.Order(0, nil).Waiting.Len(); waiting != bundles {
 		t.Errorf("%d of %d bundles still wait", waiting, bundles)
 	}
 	if outcome := c.Admit(txs[0]); outcome.Status != format.Applied {
@@ -420,4 +404,75 @@ func TestARestoredStateRefusesTheSameBundles(t *testing.T) {
 	if refused := len(ids(want)); refused < 2 || got.Node != want.Node {
 		t.Errorf("with %d refused, the node's sub-block is %v after a restore, and %v without", refused, got.Node, want.Node)
 	}
+}
+
+// The honest bundle is the oldest, and a flood on its own application would push it out first.
+func TestAFloodOnOneApplicationCrowdsOutOnlyItsOwnBundles(t *testing.T) {
+	c := &chain{State: order.New(network)}
+	txs := []*format.Tx{newTx(0, window, 0, "a", "a")}
+	for i := range order.MaxWaitingBytes/format.MaxTxBytes + 20 {
+		draft := format.Draft{Expiry: window, Legs: []format.Leg{{App: "b"}, {App: "b"}}, Memo: make([]byte, format.MaxTxBytes-256)}
+		txs = append(txs, unsigned(draft, format.Address{byte(i), byte(i >> 8)}))
+	}
+	c.commit(c.Order(0, batchesOf(txs...)), nil, make([]int, 3), nil)
+	o := c.Order(0, nil)
+	if o.Waiting.Len() == len(txs) || o.Waiting.Touching(0) != 1 {
+		t.Errorf("%d of %d bundles still wait, and %d of them in the quiet application", o.Waiting.Len(), len(txs), o.Waiting.Touching(0))
+	}
+}
+
+func TestBundlesThatPileUpBehindAStalledApplicationAreNotAdmitted(t *testing.T) {
+	c := &chain{State: order.New(network)}
+	txs := []*format.Tx{newTx(0, window, 0, "b")}
+	for payer := range byte(order.MaxWaitingBytes / order.MaxPayerBytes) {
+		txs = append(txs, fatBundles(payer+1, order.MaxPayerBytes/2)...)
+	}
+	c.commit(c.Order(0, batchesOf(txs...)), nil, make([]int, 3), nil)
+	if got := c.Admit(newTx(1, window, 0, "a", "b")).Status; got != format.Refused {
+		t.Errorf("one more for the stalled application is %s", got)
+	}
+	for _, tx := range []*format.Tx{newTx(1, window, 0, "a", "a"), newTx(1, window, 0, "b")} {
+		if got := c.Admit(tx).Status; got != format.Applied {
+			t.Errorf("%v is %s", tx.Legs, got)
+		}
+	}
+}
+
+func unsigned(draft format.Draft, sender format.Address) *format.Tx {
+	return must.Get(format.ParseTx(append(draft.Unsigned(sender), make([]byte, ed25519.SignatureSize)...)))
+}
+
+// Cuts here span several pages, of which heights take and expire scattered bundles.
+func TestPagesHoldWhatAPlainListWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, want := &chain{State: order.New(network)}, []format.ID(nil)
+		for height := format.Height(1); height <= 5; height++ {
+			txs := make([]*format.Tx, rapid.SampledFrom([]int{0, 3, 1024, 1100}).Draw(t, "cut"))
+			for i := range txs {
+				draft := format.Draft{Salt: uint64(height)<<16 | uint64(i), Expiry: height + format.Height(i%window), Legs: []format.Leg{{App: "a"}, {App: "b"}}}
+				txs[i] = unsigned(draft, format.Address{byte(i % 3)})
+				want = append(want, txs[i].ID)
+			}
+			o := c.Order(0, batchesOf(txs...))
+			var run []*bundle.Bundle
+			every, isRun := rapid.IntRange(1, 5).Draw(t, "every"), map[format.ID]bool{}
+			for b := range o.Waiting.All() {
+				if b.Position.Index%every == 0 {
+					run, isRun[b.Tx.ID] = append(run, b), true
+				}
+			}
+			want = slices.DeleteFunc(want, func(id format.ID) bool { return id.Expiry() < height || isRun[id] })
+			left := c.commit(o, batchesOf(txs...), make([]int, 3), succeed(run...)).Waiting()
+			var got []format.ID
+			for b := range left.All() {
+				got = append(got, b.Tx.ID)
+			}
+			if !slices.Equal(got, want) || left.Len() != len(want) || left.Touching(1) != len(want) {
+				t.Fatalf("height %d leaves %d bundles and counts %d, want %d", height, len(got), left.Len(), len(want))
+			}
+		}
+		if _, err := order.Restore(network, c.last, c); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -62,7 +62,7 @@ func ReadLeftover(archive Archive, height format.Height, slot Slot) (Leftover, e
 // Leftovers returns the encodings of all that the record's height ordered and left
 // waiting. It calls batches, for those of the height's cut, only if there is any.
 func (r *Record) Leftovers(g *genesis.Genesis, batches func() ([]*format.Batch, error)) (map[Slot][]byte, error) {
-	head, err := readHead(g, r.head)
+	head, err := readHeadFrom(g, r.head, r.Manifest.Height)
 	if err != nil {
 		return nil, err
 	}

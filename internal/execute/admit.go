@@ -1,0 +1,77 @@
+package execute
+
+import (
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/bundle"
+)
+
+// A TurnedAwayError is a rejection that ordering would give a transaction, or a refusal
+// that may pass.
+type TurnedAwayError struct {
+	Outcome format.Outcome
+	// RetryAfter is when to send it again, if there is a better guess than the next height.
+	RetryAfter time.Duration
+}
+
+func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
+
+// Admit says for each transaction why it should not go into the lane, or nil.
+// It checks no signature.
+func (x *Executor) Admit(txs []*format.Tx) []error {
+	errs := make([]error, len(txs))
+	unready := x.unready(x.source.Newest())
+	x.stateMu.RLock()
+	defer x.stateMu.RUnlock()
+	for i, tx := range txs {
+		switch expiry := tx.ID.Expiry(); {
+		case tx.Genesis() != x.genesisHash:
+			errs[i] = ErrWrongNetwork
+		case unready != nil:
+			errs[i] = unready
+		case expiry <= x.state.Height():
+			errs[i] = ErrExpired
+		case !x.state.Timely(expiry):
+			errs[i] = ErrTooEarly
+		case x.state.Has(tx.ID):
+			errs[i] = ErrOrdered
+		default:
+			errs[i] = x.findRoom(tx)
+		}
+	}
+	return errs
+}
+
+// Orderable reports whether a transaction has neither been ordered nor expired.
+func (x *Executor) Orderable(id format.ID) bool {
+	x.stateMu.RLock()
+	defer x.stateMu.RUnlock()
+	return id.Expiry() > x.state.Height() && !x.state.Has(id)
+}
+
+// findRoom fails if a transaction's queue is too long, or if it is a bundle of which more
+// arrive than settle. The state's lock is held.
+func (x *Executor) findRoom(tx *format.Tx) error {
+	if outcome := x.state.Admit(tx); outcome.Status != format.Applied {
+		return &TurnedAwayError{Outcome: outcome}
+	}
+	if !tx.IsBundle() {
+		return nil
+	}
+	b, _ := bundle.New(x.genesis, format.Position{}, tx)
+	// A lot that followed from the transaction would let its sender try salts until one wins.
+	retryAfter, ok := x.door.Admit(b.Apps, b.Payer(), rand.Float64())
+	if ok {
+		return nil
+	}
+	x.metrics.surplus.Inc()
+	var names []string
+	for part := range b.Apps.All() {
+		names = append(names, x.apps[part].Name)
+	}
+	reason := "more bundles for " + strings.Join(names, " and ") + " are arriving than the network can settle"
+	return &TurnedAwayError{Outcome: format.Outcome{Status: format.Refused, Code: format.CodeBacklog, Reason: reason}, RetryAfter: retryAfter}
+}

@@ -1,0 +1,142 @@
+package schedule_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/schedule"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// A doorway is a world whose bundles come through a door. A height runs up to capacity of
+// them, the lightest first, and what is admitted takes lag heights more to be ordered.
+type doorway struct {
+	*world
+	door     *schedule.Door
+	lots     *rand.Rand
+	capacity int
+	inLanes  [][]*format.Tx
+}
+
+func newDoorway(capacity, lag int) *doorway {
+	return &doorway{newWorld(), schedule.NewDoor(interval, new(order.Waiting)), rand.New(rand.NewPCG(1, 2)), capacity, make([][]*format.Tx, lag)}
+}
+
+// offer returns how many bundles are refused. A negative payer is a new key for each.
+func (d *doorway) offer(payer, count int, text string) (refused int) {
+	var apps bundle.Set
+	for _, leg := range legs(text) {
+		part, _ := network.Part(leg.App)
+		apps = apps.With(part)
+	}
+	for range count {
+		sender := payer
+		if payer < 0 {
+			sender = 1000 + int(d.salt)
+		}
+		if retryAfter, ok := d.door.Admit(apps, address(sender), d.lots.Float64()); ok {
+			d.send(sender, 1, text)
+		} else if refused++; retryAfter < interval {
+			panic("a refusal does not say when to retry")
+		}
+	}
+	return refused
+}
+
+// height returns how many bundles it ran. It is full if it leaves some, unless the proposer lies.
+func (d *doorway) height(lie func(full bool) bool) int {
+	d.inLanes = append(d.inLanes, d.cut)
+	d.cut, d.inLanes = d.inLanes[0], d.inLanes[1:]
+	o := d.order()
+	ready := slices.DeleteFunc(slices.Collect(o.Waiting.All()), func(b *bundle.Bundle) bool { return b.Apps&d.stalled != 0 })
+	slices.SortStableFunc(ready, func(a, b *bundle.Bundle) int { return a.Load - b.Load })
+	var transcript format.Transcript
+	for _, b := range ready[:min(len(ready), d.capacity)] {
+		transcript = append(transcript, format.Entry{Bundle: b.Position, Purses: make([]format.Purse, len(b.Parts))})
+	}
+	full := len(ready) > d.capacity
+	if lie != nil {
+		full = lie(full)
+	}
+	d.door.Advance(d.commit(o, new(format.Manifest), transcript), full)
+	return len(transcript)
+}
+
+func (d *doorway) waiting() int { return d.below.Settlement.Waiting().Len() }
+
+func TestTheDoorAdmitsWhatTheChainSettles(t *testing.T) {
+	const capacity = 400
+	for _, offered := range []int{500, 1200, 4000} {
+		for lag := range 3 {
+			t.Run(fmt.Sprint(offered, " offered with a lag of ", lag), func(t *testing.T) {
+				d, run, mostWaiting := newDoorway(capacity, lag), 0, 0
+				for height := range 110 {
+					d.offer(-1, offered, "a b")
+					if refused := d.offer(1, 1, "a b c"); refused > 0 {
+						t.Fatal("a bundle for other applications is refused")
+					}
+					if n := d.height(nil); height >= 60 {
+						run, mostWaiting = run+n, max(mostWaiting, d.waiting())
+					}
+				}
+				t.Logf("%d ran a height, and at most %d waited", run/50, mostWaiting)
+				if run/50 < capacity*9/10 || mostWaiting > 3*capacity {
+					t.Error("the door wastes the chain's time, or lets too many wait")
+				}
+				for height := range 20 {
+					if refused := d.offer(-1, capacity/4, "a b"); refused > 0 && height >= 12 {
+						t.Fatalf("%d heights after the surge, %d are refused", height, refused)
+					}
+					d.height(nil)
+				}
+			})
+		}
+	}
+}
+
+func TestAFewHeavyPayersNarrowTheDoorOnlyForThemselves(t *testing.T) {
+	d, refused := newDoorway(1000, 1), 0
+	for range 60 {
+		for payer := range 20 {
+			refused += d.offer(payer, 300, "a b")
+		}
+		if n := d.offer(-1, 200, "a b"); n > 0 {
+			t.Fatalf("%d light payers are refused at height %d", n, d.state.Height())
+		}
+		d.height(nil)
+	}
+	if refused == 0 || d.waiting() > 3000 {
+		t.Errorf("%d were refused, and %d wait", refused, d.waiting())
+	}
+}
+
+func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
+	always := func(bool) bool { return true }
+	for name, height := range map[string]func(*doorway){
+		"an application is behind, while others fill the heights": func(d *doorway) {
+			d.stalled = d.stalled.With(1)
+			d.send(1, 1, "b")
+			d.height(always)
+		},
+		"a chain is left, and there is time to spare": func(d *doorway) {
+			d.capacity = 250
+			d.height(func(bool) bool { return false })
+		},
+		"one proposer in three runs nothing, and says that it had no time": func(d *doorway) {
+			d.capacity = 1000 * int(min((d.state.Height()+1)%3, 1))
+			d.height(nil)
+		},
+	} {
+		d := newDoorway(1000, 0)
+		for range 30 {
+			if refused := d.offer(-1, 300, "a b"); refused > 0 {
+				t.Fatalf("%s: %d are refused at height %d", name, refused, d.state.Height())
+			}
+			height(d)
+		}
+	}
+}

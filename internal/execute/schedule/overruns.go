@@ -1,0 +1,56 @@
+package schedule
+
+import (
+	"math/bits"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// Below is the megablock below the one that is being built. Either field may be nil.
+//
+// A bundle overruns when it takes a whole call's budget by itself. Each proposer copies the
+// manifest's list of them and adds its own, or every one would pay to find them again.
+type Below struct {
+	Manifest   *format.Manifest
+	Settlement *order.Settlement
+}
+
+// needsTime reports whether the megablock has left bundles that can run, and that are known to
+// need the passes' time.
+func (b Below) needsTime() bool {
+	if b.Settlement == nil {
+		return false
+	}
+	return b.Manifest.Full || slices.ContainsFunc(b.overruns(b.Settlement.Waiting()), func(o *bundle.Bundle) bool {
+		return o.Apps.Within(b.Settlement.CaughtUp) && isDue(o.Position, b.Manifest.Height+1)
+	})
+}
+
+// overruns returns the bundles that the manifest lists, and that still wait. A proposer
+// cannot name those that were yet to come.
+func (b Below) overruns(waiting *order.Waiting) (bundles []*bundle.Bundle) {
+	if b.Manifest == nil {
+		return nil
+	}
+	for _, at := range b.Manifest.Overruns {
+		if o := waiting.At(at); o != nil && at.Ordered <= b.Manifest.Height && !slices.Contains(bundles, o) {
+			bundles = append(bundles, o)
+		}
+	}
+	return bundles
+}
+
+// isDue reports whether a bundle that has overrun is tried again at a height. That is so at
+// the next three, and then once or twice each time that its age doubles. One that was only
+// unlucky runs soon, and a costly one takes the time of few proposers.
+//
+// The index spreads a cut's bundles over the heights. The period is odd, so that it does
+// not keep to one proposer of four.
+func isDue(at format.Position, height format.Height) bool {
+	doubling := format.Height(1) << bits.Len64(uint64(height-at.Ordered)) / 2
+	period := max(doubling, 2) - 1
+	return (height+format.Height(at.Index))%period == 0
+}

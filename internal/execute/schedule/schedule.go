@@ -1,0 +1,375 @@
+// Package schedule decides how a height's time is shared among bundles: which of them a
+// proposer runs, and which a node turns away so that they never wait. It is pure. Its
+// user makes the calls, reads the clock and draws the lots.
+//
+// No result depends on it, since a voter accepts any true transcript. docs/scheduling.md
+// gives the rules on one page.
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/rules/bundle"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// The size of a window is the [bundle.Bundle.Cost] of its bundles. A pass costs a round trip
+// plus its legs, and a round trip is worth about 50 legs, so a window below the least saves
+// nothing and one above the most gains nothing.
+const (
+	leastWindow = 8 * 2 * 2
+	firstWindow = 512 * 3 * 3
+	mostWindow  = 4096 * 3 * 3 // with at most 2.25 MiB of calls
+)
+
+const (
+	// A lap is the most passes of a turn. Ordinary bundles need one for each leg, and
+	// lapSlack more for the effects of their aborts.
+	leastLap = 8
+	lapSlack = 2
+	// leastYield is the bundles that a pass must settle to be worth its time. Ordinary
+	// traffic through one pool settles 45 or more, and a chain at most one.
+	leastYield = 8
+	// horizon is how many bundles that stand back a line looks past.
+	horizon = 8192
+	// maxBundles ends the passes, and so bounds a transcript.
+	maxBundles = 20_000
+)
+
+// A rank says how far back a bundle stands. No line runs one while any has a lower. Within a
+// height a bundle's rank never falls.
+type rank int
+
+const (
+	usual       rank = iota
+	ofSlowApp        // it touches an application whose calls have taken [Limits.Call]
+	ofSlowPayer      // its payer has held up a turn
+	overrun          // it is a retry
+	done             // it has settled, or cannot run at this height
+)
+
+// A job is a bundle that some line has reached.
+type job struct {
+	bundle.Attempt
+	least rank
+}
+
+// A Scheduler runs the passes of one height, in turns.
+//
+// Each application has two lines of the bundles that touch it. One has the lightest payers
+// first, so that a flood holds up no one else, and the other the oldest bundles, so that
+// nobody starves. The line that has used the least time has the next turn: one window of its
+// bundles, for one lap of passes.
+//
+// What a bundle will cost cannot be read from it, since any one may turn on the one before.
+// So lines are charged the time that they take, and whoever proves slow stands back.
+type Scheduler struct {
+	limits   Limits
+	resolver *bundle.Resolver
+	jobs     map[*bundle.Bundle]*job
+	lines    []*line
+	common   *line // it has the first turn, which on a calm day is the only one
+	retries  *line
+	turn     turn
+
+	elapsed, wasted time.Duration
+	size            int        // of a window, where its line allows
+	owed            bundle.Set // the applications that have had neither a whole turn nor a bundle settled
+	ready           bundle.Set // those that can run legs
+	slowApps        bundle.Set
+	callTime        [format.MaxApps]time.Duration
+	slowPayers      map[format.Address]bool
+	overruns        []*job
+}
+
+// A turn is one window of one line.
+type turn struct {
+	line     *line // nil between turns
+	window   []*bundle.Attempt
+	sifted   bool // the window is what a wasted turn left of its own
+	longest  int  // the most legs of any bundle
+	passes   int
+	took     time.Duration
+	lastPass time.Duration
+}
+
+// New returns the scheduler for the bundles of an ordering that touch only ready applications.
+func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Scheduler {
+	s := &Scheduler{
+		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready,
+		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
+		common:  &line{source: newSource(&o.Waiting, ready, ready, true), most: mostWindow},
+		retries: &line{most: mostWindow},
+	}
+	for _, b := range below.overruns(&o.Waiting) {
+		j := s.job(b)
+		j.least = overrun
+		s.overruns = append(s.overruns, j)
+		if isDue(b.Position, o.Height) {
+			s.retries.drawn = append(s.retries.drawn, j)
+		}
+	}
+	// In a tie the earlier line goes first, so the order moves on with each height.
+	var lines []*line
+	for part := range ready.All() {
+		for _, lightest := range []bool{true, false} {
+			if o.Waiting.Touching(part) > 0 {
+				app := bundle.Set(0).With(part)
+				lines = append(lines, &line{app: app, source: newSource(&o.Waiting, app, ready, lightest), most: mostWindow})
+			}
+		}
+	}
+	first := int(o.Height % format.Height(max(len(lines), 1)))
+	s.lines = slices.Concat([]*line{s.common}, lines[first:], lines[:first], []*line{s.retries})
+	return s
+}
+
+func (s *Scheduler) job(b *bundle.Bundle) *job {
+	j := s.jobs[b]
+	if j == nil {
+		j = &job{Attempt: bundle.Attempt{Bundle: b}}
+		s.jobs[b] = j
+	}
+	return j
+}
+
+func (s *Scheduler) rank(j *job) rank {
+	switch {
+	case j.Settled() || !j.Apps.Within(s.ready):
+		return done
+	case j.least != usual:
+		return j.least
+	case len(s.slowPayers) > 0 && s.slowPayers[j.Payer()]:
+		return ofSlowPayer
+	case j.Apps&s.slowApps != 0:
+		return ofSlowApp
+	}
+	return usual
+}
+
+// A Pass is calls that may run in parallel.
+type Pass struct {
+	Calls []bundle.Call
+	// Budget is the application's to keep. Timeout is for one that cannot.
+	Budget, Timeout time.Duration
+}
+
+// A Reply is what came of one call.
+type Reply struct {
+	Results []protocol.Result // of its first items
+	Failed  bool
+	Took    time.Duration
+}
+
+// Next returns the next pass, or false once the height has had them all. Its replies must
+// go to [Scheduler.Observe] before the next.
+func (s *Scheduler) Next() (Pass, bool) {
+	left := s.limits.Most - s.elapsed
+	if left <= 0 || s.turn.line == nil && !s.beginTurn() {
+		return Pass{}, false
+	}
+	budget := s.limits.Call
+	if s.turn.line == s.retries {
+		budget = min(s.limits.Retry, left)
+	}
+	return Pass{Calls: s.resolver.Pass(), Budget: budget, Timeout: min(budget+s.limits.Grace, left+s.limits.Call)}, true
+}
+
+// beginTurn reports whether any line has bundles and the time to run them.
+func (s *Scheduler) beginTurn() bool {
+	for len(s.Transcript()) < maxBundles {
+		var next *line
+		for _, l := range s.lines {
+			if s.mayGo(l) && (next == nil || cmp.Or(cmp.Compare(l.rank, next.rank), cmp.Compare(l.used, next.used)) < 0) {
+				next = l
+			}
+		}
+		if next == nil {
+			break
+		}
+		window := s.window(next, next.rank, min(s.size, next.most))
+		if len(window) == 0 {
+			next.rank++
+			continue
+		}
+		s.common.closed = true
+		s.open(turn{line: next, window: window})
+		return true
+	}
+	return false
+}
+
+func (s *Scheduler) open(t turn) {
+	for _, a := range t.window {
+		t.longest = max(t.longest, len(a.Parts))
+	}
+	s.turn = t
+	s.resolver.Open(t.window...)
+}
+
+func (s *Scheduler) mayGo(l *line) bool {
+	switch {
+	case l.closed || l.rank == done || l.wasted && s.wasted >= s.limits.Waste:
+		return false
+	case s.elapsed < s.limits.Pace:
+		return true
+	case l == s.retries:
+		return l.used == 0
+	}
+	return l.app&s.owed != 0
+}
+
+// window returns the first bundles of a line that stand no further back than a rank: as
+// many as make up a size, and at least one if it has any.
+func (s *Scheduler) window(l *line, most rank, size int) (window []*bundle.Attempt) {
+	kept, i := 0, 0
+	for ; kept-len(window) < horizon && (i < len(l.drawn) || s.draw(l)); i++ {
+		j := l.drawn[i]
+		rank := s.rank(j)
+		if rank == done || rank == overrun && l != s.retries {
+			continue
+		}
+		if rank <= most {
+			if size -= j.Cost; size < 0 && len(window) > 0 {
+				break
+			}
+			window = append(window, &j.Attempt)
+		}
+		l.drawn[kept] = j
+		kept++
+	}
+	l.drawn = slices.Delete(l.drawn, kept, i)
+	return window
+}
+
+// draw moves a line's next bundle from its source, and reports whether there was one.
+func (s *Scheduler) draw(l *line) bool {
+	if l.source == nil || !l.app.Within(s.ready) {
+		return false
+	}
+	b := l.source.next()
+	if b != nil {
+		l.drawn = append(l.drawn, s.job(b))
+	}
+	return b != nil
+}
+
+// Observe takes the replies to a pass, and the time since the first pass began.
+func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
+	t, took, wereSlow := &s.turn, elapsed-s.elapsed, s.slowApps
+	s.elapsed = elapsed
+	t.passes++
+	t.took += took
+	t.line.used += max(took, 1) // so that lines take turns even by a coarse clock
+
+	var failed bundle.Set
+	results := make([][]protocol.Result, len(replies))
+	for i, reply := range replies {
+		part := pass.Calls[i].Part
+		results[i] = reply.Results
+		if s.callTime[part] += reply.Took; s.callTime[part] >= s.limits.Call {
+			s.slowApps = s.slowApps.With(part)
+		}
+		if reply.Failed {
+			failed = failed.With(part)
+		}
+	}
+	s.ready &^= failed
+	for _, a := range s.resolver.Observe(pass.Calls, results) {
+		// A failed call is the application's fault, and no bundle's.
+		if j := s.jobs[a.Bundle]; a.Apps&failed == 0 {
+			if j.least != overrun {
+				s.overruns = append(s.overruns, j)
+			}
+			j.least = done
+		}
+	}
+
+	switch open := s.resolver.Window(); {
+	case failed != 0:
+		s.turn = turn{}
+	case len(open) == 0 || t.passes == max(leastLap, t.longest+lapSlack):
+		s.endTurn()
+	case s.slowApps != wereSlow && s.hasUsualBundles():
+		s.turn = turn{} // It does not count as a whole one.
+	case time.Duration(t.longest-t.passes-1)*min(took, t.lastPass) > s.limits.Most-elapsed:
+		// The window's last pass would not begin in time, and then it would settle nothing.
+		// It takes two slow passes to tell, since on a busy machine any call may wait for a core.
+		s.resolver.Open(open[:(len(open)+1)/2]...)
+	}
+	t.lastPass = took
+}
+
+func (s *Scheduler) hasUsualBundles() bool {
+	return slices.ContainsFunc(s.lines, func(l *line) bool { return l.rank == usual && s.mayGo(l) && len(s.window(l, usual, 0)) > 0 })
+}
+
+// endTurn sizes the next windows by what this one settled, and judges whether that was
+// worth its passes.
+func (s *Scheduler) endTurn() {
+	t, l := s.turn, s.turn.line
+	s.turn = turn{}
+	s.owed &^= l.app
+	settled, size := 0, 0
+	for ; settled < len(t.window) && t.window[settled].Settled(); settled++ {
+		size += t.window[settled].Cost
+		s.owed &^= t.window[settled].Apps
+	}
+	finished := settled == len(t.window)
+	wasted := !finished && settled < leastYield*t.passes
+	switch {
+	case t.sifted:
+	case finished:
+		s.size = min(2*s.size, mostWindow)
+		l.most = min(2*l.most, mostWindow)
+	default:
+		l.most = max(size, min(l.most, s.size)/4, leastWindow)
+	}
+	l.wasted = wasted || t.sifted
+	if !wasted {
+		return
+	}
+	s.wasted += t.took
+	// The guesses of the others are right by now, so one more lap finishes them cheaply.
+	if others := s.sift(t.window[settled]); len(others) > 0 && !t.sifted {
+		s.open(turn{line: l, window: others, sifted: true})
+	}
+}
+
+// sift has those who held up a window stand back: the payer of its first unsettled bundle, and
+// those of all whose guesses were still changing. It returns the window's other bundles.
+func (s *Scheduler) sift(first *bundle.Attempt) (others []*bundle.Attempt) {
+	s.slowPayers[first.Payer()] = true
+	for _, a := range s.resolver.Window() {
+		if a.Changed() {
+			s.slowPayers[a.Payer()] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.resolver.Window()), func(a *bundle.Attempt) bool { return s.slowPayers[a.Payer()] })
+}
+
+// Transcript returns the entries of the bundles that have settled.
+func (s *Scheduler) Transcript() format.Transcript { return s.resolver.Transcript() }
+
+// Overruns returns the manifest's list of them. If there are too many it keeps those that
+// were listed first, so that they get their retries.
+func (s *Scheduler) Overruns() (positions []format.Position) {
+	for _, j := range s.overruns {
+		if !j.Settled() && len(positions) < format.MaxOverruns {
+			positions = append(positions, j.Position)
+		}
+	}
+	return positions
+}
+
+// Full reports, after the last pass, whether bundles are left only for lack of time. Those
+// that waste it do not count: turning them away at the door would turn away others too.
+func (s *Scheduler) Full() bool {
+	return slices.ContainsFunc(s.lines, func(l *line) bool {
+		return l != s.retries && !l.closed && !l.wasted && len(s.window(l, ofSlowApp, 0)) > 0
+	})
+}

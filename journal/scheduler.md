@@ -1,0 +1,67 @@
+# One scheduler for a height
+
+[docs/scheduling.md](../docs/scheduling.md) has the rules. This is why.
+
+## The problem
+
+Past about 12,000 bundles a second on the target rig the network collapsed, and stayed so after the load had gone. Three attacks starved other people's bundles cheaply.
+
+| What we saw at `c808963` | Cause |
+|---|---|
+| Heights of 1 to 3 s, and payments that waited 4 to 60 s | A settled bundle earned 400 µs and cost 60, so the passes ran on to a deadline that grew with the backlog. Nothing refused a bundle before all had verified and ordered it. |
+| A fifth of the node's time went to bundles that it left alone | Each step of a height, and each status call, walked all that waited. |
+| 48 keys and one application with calls of 10 ms stopped the bundles of all others | Debts were counted in passes, and the time ran out before anyone owed enough. |
+| 24 keys starved any payer with 100 bundles waiting | The lightest payers always went first. |
+| One proposer's junk in one application had everyone's bundles refused | There was one line, and the oldest were shed whatever they touched. |
+| One bundle that waited for a hung application made a silent proposer cost 1,008 ms and not 445 | Any waiting bundle added 150 ms to W. |
+
+All of it came from a second budget beside the round's, which [had grown a rule for each attack](turns.md).
+
+## Who goes next
+
+| Option | Why it lost, or won |
+|---|---|
+| Keep the debts, and defer at half time | It passes the test for slow calls, as one more rule. It does nothing about the junk. |
+| One line, with a bundle's place halved for every four heights of waiting | It needs a sort of the backlog, and a constant to tune. |
+| A window for each set of applications | The sender chooses the set, and diverse honest traffic would get a call for each leg. |
+| Order sets by the sum of their applications' time | A chain in one application starves every set that contains it. |
+| **Two lines for each application, charged by time** | Chosen. "Lightest first" protects a newcomer, and "oldest first" bounds everybody's wait. Neither has a constant. |
+
+**Blame follows evidence.** The debts charged only the bundle at the front, so fresh keys paid one pass each. But after a lap every independent guess has stopped changing. So those that still
+change are the chain, whatever keys sent them, and a whole window of it stands back at once. A chain in which only the front changes escapes this, and is held to its lines' share.
+
+**The list of overruns stays in the manifest.** Without it each of 100 proposers would pay 50 ms, and 3 s of a core, to find the same costly leg. But each node's memory of it has gone:
+the proposer copies the list forward, and a bundle's age says when it is due.
+
+## The door
+
+| Option | Why it lost, or won |
+|---|---|
+| Tokens, an equal share for each validator | Tried first, and it did stop the collapse. But clients are uneven, a follower has no share, and a forged bundle takes a token unless its signature is checked first. |
+| A lot that follows from the ID | Every node would agree, but a sender can try salts until one wins. |
+| One gate for each application | A flood on lending and the exchange would refuse bundles of the ledger and lending, which the lines serve at once. |
+| Narrow whenever many are left | A chain of 200 a second would have the honest users of its applications refused, in heights that have time to spare. Hence the manifest's `full`. |
+| **A share for each flow, by a local lot** | Chosen. |
+
+In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 95 to 100% busy. Under one height's worth waits, or 2.7 if a bundle takes two more heights from the door to a cut.
+
+## What a backlog costs
+
+`go test ./internal/execute/schedule -run '^$' -bench Backlog`, for an empty height beside 100,000 waiting bundles. The two columns are from different machines, both busy.
+
+| Step | Before | Now |
+|---|---|---|
+| Order | 3 ms | 0.005 ms |
+| The proposer, up to its first pass | 47 ms | 0.3 ms |
+| Settle | 10 ms | 0.13 ms, for a head with one byte a bundle |
+| After, and again Advance | 17 ms | 0.003 ms |
+
+## Wrong guesses
+
+**We took a wasted turn for a total loss.** The oldest line spent its one lap finding the chain, and closed before it ran the payer behind it. The other guesses in that window are right by then, so they now get one more lap.
+
+**"Every application has a turn" stretched each height of a surge to its limit,** since the lines of busy applications were each owed one. An application now counts as served once any of its bundles has settled.
+
+**A retry period of 2ⁿ + 1 heights can miss each span of 2ⁿ,** and did so for a bundle at index 1 until it expired. It is 2ⁿ − 1.
+
+**One test had to go.** It asked that one height settle 3,500 slow bundles in up to 1.4 s, which is what the collapse was made of. Its successor asks for as many, no later, from three heights of 400 ms at most.
