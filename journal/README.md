@@ -22,6 +22,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [model](model.md) | How can every run of the real lock, round and recovery rules be searched, and what did that find? |
 | **Transactions on their way** | |
 | [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |
+| [polls](polls.md) | How is withheld data fetched before the round that needs it, when anyone may lie about it? |
 | [blame](blame.md) | Who remembers misbehaviour, for how long, and what should a withheld batch cost? |
 | [signatures](signatures.md) | How cheap can the node's largest cost be made? |
 | [mesh](mesh.md) | How do votes stay ahead of batches, and who counts as up? |

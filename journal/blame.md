@@ -63,4 +63,4 @@ The even client waits 3 s before it tries another validator. So small a network 
 
 An owner that withholds from just under a third is never doubted, since that looks like slander. They all fetch from the proposer, which serves 128 MB/s
 at most, so a large backlog released that way can still fail an honest round. A proposer can frame up to half of the lanes a turn, which costs them a trip for 5 s.
-Signed batches would end that.
+Signed batches would end that. [Polls](polls.md) have since replaced this rule for doubt.

@@ -26,6 +26,7 @@ go on proposing it. The suspicion has to travel, and once it does, tips are need
 A lane is doubted when over a third of the power complains, so liars cannot frame one by complaining. A lying
 proposer can, by inventing a batch for it that all must fetch. That costs the lane a report's trip for 15 s.
 Doubt used to lapse while a lane went on withholding; see [probation.md](probation.md). Since [blame.md](blame.md), only those who complain report, and for 5 s.
+[Polls](polls.md) have since replaced the tips in reports, and the third.
 
 ## Credit
 

@@ -33,6 +33,7 @@ type network struct {
 	nodes       []*node
 	height      format.Height
 	ordered     map[format.ID]int // how often
+	polling     atomic.Bool       // whether every validator is about to propose, or none
 }
 
 type node struct {
@@ -87,7 +88,10 @@ func (n *network) run(i int, dir string) *node {
 	log, err := batchlog.Open(dir, batchlog.Options{})
 	n.must(err)
 	node := &node{dir: dir}
-	node.Lanes = New(Config{Genesis: n.genesis, Network: mutable{n.Mesh(i), &node.mute}, Log: log, Height: n.height, Capacity: n.capacity})
+	node.Lanes = New(Config{
+		Genesis: n.genesis, Network: mutable{n.Mesh(i), &node.mute}, Log: log, Height: n.height, Capacity: n.capacity,
+		Upcoming: func(mesh.Peer, int) bool { return n.polling.Load() },
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 2)
 	go func() { done <- log.Run(ctx) }()
@@ -142,6 +146,7 @@ func (n *network) decide(proposer int) {
 // settle decides heights until all of txs are ordered.
 func (n *network) settle(txs []*format.Tx, proposer int) {
 	n.Helper()
+	n.polling.Store(true)
 	meshtest.Await(n, "the transactions to be ordered", func() bool {
 		n.decide(proposer)
 		return !slices.ContainsFunc(txs, func(tx *format.Tx) bool { return n.ordered[tx.ID] == 0 })
@@ -378,7 +383,13 @@ func TestInvalidCuts(t *testing.T) {
 	}
 }
 
-func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
+// awaitDoubt waits until a validator has heard a complaint of a lane.
+func (n *network) awaitDoubt(i, lane int) {
+	n.Helper()
+	n.await("a complaint", i, func(l *Lanes) bool { return len(l.reports.complainers(time.Now())[lane]) > 0 })
+}
+
+func TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	chain := newChain(3, 6, n.newTxs(1))
@@ -387,16 +398,23 @@ func TestWithheldLaneIsFetchedOnceAndThenLeftOut(t *testing.T) {
 	}
 	n.awaitCut(0, 3)
 	n.decide(0)
+	n.awaitDoubt(0, 3)
 	for _, b := range chain[3:] {
 		n.nodes[0].receiveBatch(3, b.Bytes)
 	}
-	n.await("complaints", 0, func(l *Lanes) bool {
-		doubted, _ := l.reports.assess(l.pool, time.Now())
-		return doubted[3] && l.pool.lanes[3].unordered[2].status == valid && len(l.pool.cut(0, nil, l.reports, time.Now())) == 0
-	})
-	n.nodes[1].receiveBatch(3, chain[3].Bytes)
-	n.nodes[2].receiveBatch(3, chain[3].Bytes)
-	n.awaitCut(0, 1)
+	n.polling.Store(true)
+	n.awaitCut(0, 3)
+	for _, b := range chain[3:] {
+		holders := 0
+		for _, node := range n.nodes {
+			if found, _ := node.find(b.Digest, false); found != nil {
+				holders++
+			}
+		}
+		if holders < 3 {
+			t.Errorf("a batch is cut that %d hold", holders)
+		}
+	}
 }
 
 // A lane that withholds more than can be fetched in a round must not fail every round.
@@ -519,9 +537,7 @@ func TestWhatOneWalkFetchesServesTheOthers(t *testing.T) {
 	chain := newChain(1, 3, n.newTxs(1))
 	l, cut := n.nodes[0].Lanes, format.Cut{{Lane: 1, Tip: chain[2].Digest, Count: 3}}
 	advance := func(offered ...[]byte) []want {
-		w, err := l.newWalk(cut)
-		n.must(err)
-		wants, err := w.advance(offered)
+		wants, err := l.newWalk(cut, format.MaxCutBytes).advance(offered)
 		n.must(err)
 		return wants
 	}

@@ -12,6 +12,7 @@ type metrics struct {
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
+	polled                        prometheus.Counter
 	unordered                     prometheus.Gauge
 	verifySeconds                 prometheus.Histogram
 }
@@ -34,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		invalid:      counter("invalid_batches_total", "Batches that were malformed or held a bad transaction."),
 		overCredit:   counter("over_credit_batches_total", "Batches dropped because their lane had no credit."),
 		resent:       counter("resent_batches_total", "Our batches sent again because cuts passed them over."),
+		polled:       counter("polled_batches_total", "Batches about which a peer was asked before they could be cut."),
 		fetchedBytes: counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:  counter("served_bytes_total", "Bytes that peers fetched from us."),
 		unordered: factory.NewGauge(prometheus.GaugeOpts{

@@ -68,7 +68,7 @@ func newChain(lane, length int, txs []*format.Tx) (chain []*format.Batch) {
 }
 
 func testPool(validators int) (*pool, *reports) {
-	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second))
+	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second), 0)
 }
 
 func (p *pool) addValid(batches ...*format.Batch) {
@@ -166,129 +166,27 @@ func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {
 	}
 }
 
-// complaintOf returns the report of a validator that complains of lane 3 of 4.
-func complaintOf(p *pool, rs *reports) report { return rs.compose(p, []bool{3: true}) }
-
-func TestBatchIsLeftOutWhileOverAThirdReportsLackingIt(t *testing.T) {
-	p, rs := testPool(4)
-	chain := newChain(3, 5, newTxs(1))
-	p.addValid(chain...)
-	tell := func(from int, batches []*format.Batch) {
-		theirs, reports := testPool(4)
-		theirs.addValid(batches...)
-		r, err := parseReport(complaintOf(theirs, reports).encode(), 4)
-		if err != nil {
-			t.Fatal(err)
-		}
-		rs.note(from, r, epoch)
-	}
-	expect := func(when string, now time.Time, want int) {
-		t.Helper()
-		if got := len(p.named(p.cut(0, nil, rs, now))); got != want {
-			t.Errorf("%s: cut %d batches, want %d", when, got, want)
-		}
-	}
-	tell(1, []*format.Batch{chain[0], chain[1], chain[3]})
-	expect("a quarter complains", epoch, 5)
-	if r := rs.compose(p, make([]bool, 4)); !r.isEmpty() {
-		t.Errorf("another's complaint makes it report %v", r)
-	}
-	tell(2, nil)
-	expect("half complain, and one of them holds some", epoch, 3)
-	tell(3, nil)
-	expect("half lack everything", epoch, 0)
-	rs.latest[1].spans = bytes.Repeat(rs.latest[1].spans, 2)
-	expect("one repeats its spans", epoch, 0)
-	rs.note(0, report{spans: rs.latest[1].spans}, epoch)
-	expect("one that does not complain sends spans", epoch, 0)
-	tell(2, chain[:4])
-	expect("two hold some", epoch, 3)
-	expect("the reports are old", epoch.Add(reportLife), 5)
-}
-
-// Once a lane is left out nobody fetches it, and so nobody has a new cause to complain.
-func TestComplaintLastsUntilTheLaneDeliversAgain(t *testing.T) {
-	p, rs := testPool(4)
-	chain := newChain(3, 2, newTxs(1))
-	p.extend(chain[0], epoch)
-	rs.missed[3] = epoch.Add(time.Second)
-	p.extend(chain[1], epoch.Add(time.Hour))
-	for i, want := range [][]int{{3}, nil} {
-		ordered, _ := p.order(p.height+1, chain[i:i+1])
-		rs.delivered(ordered)
-		if got := rs.compose(p, make([]bool, 4)).complaints; !slices.Equal(got, want) {
-			t.Errorf("after batch %d it complains of %v", i, got)
-		}
-	}
-}
-
-func TestDoubtedLaneIsCutSparinglyUnlessMostAreDoubted(t *testing.T) {
-	p, rs := testPool(4)
-	p.addValid(newChain(3, 15, newTxs(1))...)
-	p.addValid(newChain(2, 20, newTxs(1))...)
-	p.limits.cut = 5 * suspectPart * p.lanes[3].unordered[0].weight
-	rs.note(1, complaintOf(p, rs), epoch)
-	if got := len(p.named(p.cut(0, nil, rs, epoch))); got != 20+15 {
-		t.Errorf("with a quarter complaining it cut %d batches", got)
-	}
-	for _, c := range []struct {
-		reported []bool
-		want     int
-	}{{[]bool{3: true}, 20 + 5}, {[]bool{2: true, 3: true}, 20 + 15}} {
-		for from := range 3 {
-			rs.note(from, rs.compose(p, c.reported), epoch)
-		}
-		if got := len(p.named(p.cut(0, nil, rs, epoch))); got != c.want {
-			t.Errorf("with complaints of %v it cut %d batches", c.reported, got)
-		}
-	}
-}
-
 // A validator that has stopped misbehaving leaves batches behind that only some peers hold.
 func TestStrayBatchesDoNotHoldUpALane(t *testing.T) {
 	p, rs := testPool(4)
-	theirs, _ := testPool(4)
 	for range 2 * maxRuns {
 		p.addValid(newChain(3, 1, newTxs(1))...)
-		theirs.addValid(newChain(3, 1, newTxs(1))...)
 	}
 	live := newChain(3, 5, newTxs(1))
 	p.addValid(live...)
-	theirs.addValid(live...)
 	cutsLive := func() bool {
 		return slices.Contains(p.cut(0, nil, rs, epoch), format.Run{Lane: 3, Tip: live[4].Digest, Count: 5})
 	}
 	if !cutsLive() {
 		t.Error("they keep its chain out of a cut")
 	}
-	rs.note(1, complaintOf(theirs, rs), epoch)
-	rs.note(2, complaintOf(theirs, rs), epoch)
+	rs.note(1, report{3}, epoch)
+	for _, h := range p.polled(rs, epoch) {
+		rs.hear(h, 1, slices.Contains(live, h.Batch), epoch)
+		rs.hear(h, 2, slices.Contains(live, h.Batch), epoch)
+	}
 	if !cutsLive() {
-		t.Error("they keep its chain out of reports")
-	}
-}
-
-// The limit on a doubted lane must not keep up the backlog that keeps it in doubt.
-func TestFramedLaneCatchesUpHoweverSlowTheHeights(t *testing.T) {
-	const perHeight, heights = 20, 12
-	p, rs := testPool(4)
-	txs, now := newTxs(1), epoch
-	framed := newChain(3, (heights+1)*perHeight, txs)
-	p.limits.cut = suspectPart * weighBatch(framed[0]) * perHeight * 3 / 4
-	p.addValid(framed[:perHeight]...)
-	for batches := range slices.Chunk(framed[perHeight:], perHeight) {
-		p.addValid(batches...)
-		for lane := range 3 {
-			p.addValid(newChain(lane, perHeight, txs)...)
-		}
-		r := complaintOf(p, rs)
-		for from := range 3 {
-			rs.note(from, r, now)
-		}
-		p.order(p.height+1, p.named(p.cut(0, nil, rs, now)))
-	}
-	if p.weight != 0 {
-		t.Errorf("%d batches are left", len(p.lanes[3].unordered))
+		t.Error("they keep its chain out of polls")
 	}
 }
 
@@ -345,7 +243,7 @@ func TestGroups(t *testing.T) {
 	flood := add(1, 50)
 	add(2, 2)
 	expect("lanes take turns", epoch, 1, 1, 2, 2)
-	p.want(flood[49:])
+	p.pin(flood[49].Batch)
 	expect("a proposal goes first", epoch, 1)
 }
 
@@ -393,12 +291,12 @@ func TestAFloodShrinksTheCreditAndAStallDoesNot(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	f.Add(report{complaints: []int{1, 3}, spans: make([]byte, spanBytes)}.encode())
+	f.Add(report{1, 3}.encode())
 	f.Add(encodeWants([]want{{count: 3}}))
 	f.Add(encodeOffers([][]byte{{1}, {2, 3}}, 3))
 	p, rs := testPool(4)
 	p.addValid(newChain(1, 3, newTxs(1))...)
-	f.Add(report{complaints: []int{1}, spans: append(p.lanes[1].unordered[2].Digest[:8:8], 0, 9)}.encode())
+	f.Add(encodePoll(p.lanes[1].unordered))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		again := b
 		if r, err := parseReport(b, 4); err == nil {
@@ -411,6 +309,8 @@ func FuzzDecoders(f *testing.F) {
 			again = encodeWants(wants)
 		} else if offers, err := parseOffers(b); err == nil {
 			again = encodeOffers(offers, 0)
+		} else if runs, err := parsePoll(b, 4); err == nil && checkRuns(runs[:min(len(runs), maxRuns)], 4) != nil {
+			t.Errorf("%x names a lane that there is not", b)
 		}
 		if !bytes.Equal(again, b) {
 			t.Errorf("%x is also %x", again, b)

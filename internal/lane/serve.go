@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// servedBytesPerSecond bounds what all peers together can fetch from this node.
-	servedBytesPerSecond = 128 << 20
+	// servedBytesPerSecond bounds what all peers together can fetch from this node. It is a
+	// quarter of a link of 1 Gbit/s, so that they cannot hold up its own lane or its proposal.
+	servedBytesPerSecond = 32 << 20
 	// maxWants bounds a request.
 	maxWants = 256
 	// A reply ends with the batch that takes it past replyBytes. A transcript can be larger.
@@ -21,7 +22,7 @@ const (
 	maxReplyBytes = format.MaxTranscriptBytes
 	// lookupBytes is charged for each request and each look in the log, so that neither
 	// tiny batches nor those that nobody has are free.
-	lookupBytes = 4 << 10
+	lookupBytes = 1 << 10
 )
 
 // A want asks for count batches back from digest. With a count of zero it asks for a transcript.
@@ -88,42 +89,71 @@ func parseReply(reply []byte, wants []want) (offers [][]byte, err error) {
 // none waits for what another has cost.
 func (l *Lanes) newServer() func(context.Context, mesh.Peer, []byte) ([]byte, error) {
 	rate := fair.NewRate[mesh.Peer](servedBytesPerSecond, 2*maxReplyBytes)
-	return func(ctx context.Context, from mesh.Peer, request []byte) (reply []byte, _ error) {
+	return func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
 		wants, err := parseWants(request)
 		if err != nil {
 			return nil, err
 		}
-		err = rate.Do(ctx, from, 1, func() int {
-			var lookups int
-			reply, lookups = l.collect(wants)
-			l.metrics.servedBytes.Add(float64(len(reply)))
-			return len(reply) + lookupBytes*(1+lookups)
-		})
-		return reply, err
+		var o offer
+		if err := rate.Do(ctx, from, 1, func() int { o = l.collect(wants); return o.effort }); err != nil {
+			return nil, err
+		}
+		// The bytes are paid for before they leave, or all peers together could fill the link at once.
+		if err := rate.Take(ctx, from, o.bytes); err != nil {
+			return nil, err
+		}
+		l.metrics.servedBytes.Add(float64(o.bytes))
+		return o.encode(wants), nil
 	}
 }
 
-// collect returns a reply with as much of what is wanted as this node has and one reply
-// holds, and how often it has looked in the log.
-func (l *Lanes) collect(wants []want) (reply []byte, lookups int) {
-	if isForTranscript(wants) {
-		s := search{lanes: l, digest: wants[0].digest}
-		_, _ = s.advance(nil)
-		return s.found.Bytes, 1
+// An offer is as much of what is wanted as this node has and one reply holds.
+type offer struct {
+	items  [][]byte
+	bytes  int
+	effort int // what finding them has cost, counted in bytes
+}
+
+func (o *offer) add(item []byte, fromLog bool) {
+	if fromLog {
+		o.effort += lookupBytes + len(item)
 	}
-	var offers [][]byte
-	size := 0
+	if len(item) > 0 {
+		o.items = append(o.items, item)
+		o.bytes += len(item)
+	}
+}
+
+func (o offer) encode(wants []want) []byte {
+	switch {
+	case !isForTranscript(wants):
+		return encodeOffers(o.items, o.bytes)
+	case len(o.items) == 0:
+		return nil
+	}
+	return o.items[0]
+}
+
+func (l *Lanes) collect(wants []want) offer {
+	o := offer{effort: lookupBytes}
+	if isForTranscript(wants) {
+		transcript, recent := l.recentTranscript(wants[0].digest)
+		if !recent {
+			transcript, _ = l.log.Get(wants[0].digest)
+		}
+		o.add(transcript.Bytes, !recent)
+		return o
+	}
 	for _, w := range wants {
-		for ; w.count > 0 && size < replyBytes && len(offers) < format.MaxCutBatches; w.count-- {
+		for ; w.count > 0 && o.bytes < replyBytes && len(o.items) < format.MaxCutBatches; w.count-- {
 			b, until := l.find(w.digest, true)
-			if b == nil || until > 0 {
-				lookups++
-			}
 			if b == nil {
+				o.add(nil, true)
 				break
 			}
-			offers, size, w.digest = append(offers, b.Bytes), size+len(b.Bytes), b.Prev
+			o.add(b.Bytes, until > 0)
+			w.digest = b.Prev
 		}
 	}
-	return encodeOffers(offers, size), lookups
+	return o
 }

@@ -3,7 +3,6 @@ package lane
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/lane/batchlog"
@@ -25,7 +24,8 @@ type walk struct {
 	lanes *Lanes
 	runs  []trail
 	found map[*held]bool // true if it was fetched
-	bytes int
+
+	bytes, maxBytes int
 }
 
 type trail struct {
@@ -34,23 +34,36 @@ type trail struct {
 	notInLog   bool    // the log was asked for Tip
 }
 
-func (l *Lanes) newWalk(cut format.Cut) (*walk, error) {
-	w := &walk{lanes: l, runs: make([]trail, len(cut)), found: make(map[*held]bool)}
-	runs := make([]int, len(l.genesis.Validators)) // by lane
-	for i, run := range cut {
-		if run.Lane >= len(l.genesis.Validators) {
-			return nil, fmt.Errorf("%w: there is no lane %d", ErrInvalid, run.Lane)
+func (l *Lanes) newWalk(runs []format.Run, maxBytes int) *walk {
+	w := &walk{lanes: l, runs: make([]trail, len(runs)), found: make(map[*held]bool), maxBytes: maxBytes}
+	for i, run := range runs {
+		w.runs[i].Run = run
+	}
+	return w
+}
+
+// checkRuns is what can be checked of a cut without its batches.
+func checkRuns(cut format.Cut, validators int) error {
+	runs := make([]int, validators) // by lane
+	for _, run := range cut {
+		if run.Lane >= validators {
+			return fmt.Errorf("%w: there is no lane %d", ErrInvalid, run.Lane)
 		}
 		// Each run can leave a hole in its lane, and a cut mends only maxRuns of them.
 		if runs[run.Lane]++; runs[run.Lane] > maxRuns {
-			return nil, fmt.Errorf("%w: lane %d has over %d runs", ErrInvalid, run.Lane, maxRuns)
+			return fmt.Errorf("%w: lane %d has over %d runs", ErrInvalid, run.Lane, maxRuns)
 		}
-		w.runs[i].Run = run
 	}
-	return w, nil
+	return nil
 }
 
 func (w *walk) advance(offered [][]byte) (wants []want, err error) {
+	had := w.bytes
+	defer func() {
+		if w.bytes > had {
+			w.lanes.checkable.Ring()
+		}
+	}()
 	offers := make(map[format.Hash]*format.Batch, len(offered))
 	for _, encoded := range offered {
 		if b, err := format.ParseBatch(encoded); err == nil {
@@ -88,8 +101,8 @@ func (w *walk) add(h *held, lane int, fetched bool) error {
 		return fmt.Errorf("batch %v is named twice", h.Digest)
 	case len(h.Txs) == 0:
 		return fmt.Errorf("batch %v is empty", h.Digest)
-	case w.bytes > format.MaxCutBytes:
-		return fmt.Errorf("the cut is over %d bytes", format.MaxCutBytes)
+	case w.bytes > w.maxBytes:
+		return fmt.Errorf("the cut is over %d bytes", w.maxBytes)
 	}
 	return nil
 }
@@ -132,9 +145,7 @@ func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *hel
 func (l *Lanes) unpin(batches []*held) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, h := range batches {
-		l.pool.unpin(h)
-	}
+	l.pool.unpin(batches)
 }
 
 // find looks for a batch in memory, and then perhaps in the log. If it came from there,
@@ -158,27 +169,29 @@ func (l *Lanes) find(digest format.Hash, inLog bool) (_ *format.Batch, until for
 
 // complain blames the lanes whose batches a walk lacked and still lacks from their
 // owners, whether or not it could fetch them. If that is most lanes, the fault is the
-// proposer's or this node's own.
-func (l *Lanes) complain(w *walk) {
-	now := time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	undelivered := func(h *held) bool { return w.found[h] && l.pool.isNew(h.Digest) }
+// proposer's or this node's own. It returns the weight that was blamed and fetched.
+// The caller holds l.mu.
+func (l *Lanes) complain(w *walk) (weight int) {
 	missing := make([]bool, len(l.pool.lanes))
 	for _, t := range w.runs {
-		if t.Lane != l.self && (t.notInLog || slices.ContainsFunc(t.batches, undelivered)) {
-			missing[t.Lane] = true
+		missing[t.Lane] = missing[t.Lane] || t.notInLog
+		for _, h := range t.batches {
+			if w.found[h] && l.pool.isNew(h.Digest) {
+				missing[t.Lane] = true
+				weight += h.weight
+			}
 		}
 	}
+	missing[l.self] = false
 	if !l.reports.isMinority(missing) {
-		return
+		return 0
 	}
 	for lane := range missing {
 		if missing[lane] {
-			l.reports.missed[lane] = now
 			l.blame.Charge(lane, blame.MissingBatch)
 		}
 	}
+	return weight
 }
 
 // A search is the quest for a transcript.

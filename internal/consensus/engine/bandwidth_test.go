@@ -28,6 +28,14 @@ func (p *pipe) carry(at time.Time, bytes int) time.Time {
 	return p.free
 }
 
+// tally returns the bytes carried since the last call.
+func (p *pipe) tally() (bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	bytes, p.carried = p.carried, 0
+	return bytes
+}
+
 // transmit returns how long the links of two whole nodes take for a message, beside the
 // distance. Votes have connections of their own, and are small enough to pass.
 func (a *arena) transmit(from, to mesh.Peer, topic mesh.Topic, bytes int) time.Duration {

@@ -8,7 +8,7 @@
 //  2. No cost excludes a validator. It is asked last or less often, and its lane
 //     is ordered later or more slowly, so blame cannot stop a height.
 //  3. An offence that a slow link or a faulty third can pin on an honest
-//     validator costs it a trip at most.
+//     validator costs it a few trips at most.
 //
 // table.go is pure, and record.go adds a lock, the clock and the log.
 package blame
@@ -34,7 +34,7 @@ const (
 	// Silence is a request that timed out, or that a later one to another peer
 	// overtook. The node that asked sees it.
 	Silence
-	// MissingBatch is a batch that a proposal named and that its lane's owner had not
+	// MissingBatch is a batch that a proposer named and that its lane's owner had not
 	// delivered. Each voter that had to fetch it sees it. Batches are not signed,
 	// so the proposer may have invented it.
 	MissingBatch
@@ -56,7 +56,7 @@ const (
 	AskedSeldom
 	// NoHandOffs keeps other validators' transactions out of its lane.
 	NoHandOffs
-	// Reported makes this node tell proposers which batches of its lane it holds.
+	// Reported makes this node complain of its lane, which proposers then poll before they cut it.
 	Reported
 	// Restricted has its batches verified apart, keeps them from using up other lanes'
 	// credit, and gives them a small part of each cut.

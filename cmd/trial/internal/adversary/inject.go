@@ -111,11 +111,11 @@ func (a *adversary) misreport(topic mesh.Topic, message []byte) bool {
 	return true
 }
 
-// slander returns a lane report that has had to fetch from everyone, and holds nothing.
+// slander returns a lane report that has had to fetch from everyone.
 func (a *adversary) slander() []byte {
 	b := codec.AppendUint(nil, len(a.genesis.Validators))
 	for lane := range a.genesis.Validators {
 		b = codec.AppendUint(b, lane)
 	}
-	return codec.AppendBytes(b, "")
+	return b
 }
