@@ -27,7 +27,8 @@ and two seconds later took the same share of what was left. With a retention tha
 The price is that the disk goes on growing after the repair, until the retention has passed the height that settled the waiting work.
 
 The first version had a fault of its own, which a test of a full disk found. The window below the base now counted as spared, so a burst that lay in it was never freed. The old, wrong
-repetition had hidden that. A base is now chosen by what would stay with it, its window included. One error remains: the lanes log a batch for some 80 s of heights beyond its own, so a bound of
+repetition had hidden that. A base is now chosen by what would stay with it, its window included. The simulation then found the same blind spot in a snapshot, which brings the cuts whose work waits: they had no
+size on record, so a backfill stopped early and pruning took the rest. They are now measured too. One error remains: the lanes log a batch for some 80 s of heights beyond its own, so a bound of
 less than a few minutes of traffic keeps fewer heights than it has room for.
 
 ## A disk that is full

@@ -45,26 +45,38 @@ func (l leftovers) write(b *pebble.Batch, height format.Height) {
 }
 
 // keepLeftovers writes the leftovers of a height that is about to be added with its
-// batches, and returns their size. Each height has a write of its own, so that only one
-// cut is in memory. If the height is not added after all, they are pruned in their turn.
-func (s *Store) keepLeftovers(past Past) (bytes int, err error) {
+// batches. It returns their size, and that of the batches if it had to load them.
+//
+// Each height has a write of its own, so that only one cut is in memory. If the height
+// is not added after all, they are pruned in their turn.
+func (s *Store) keepLeftovers(past Past) (copied, loaded int, err error) {
 	if len(past.Batches) == 0 {
-		return 0, nil
+		return 0, 0, nil
 	}
 	var left leftovers
-	left, err = past.Record.Leftovers(s.genesis, func() ([]*format.Batch, error) { return loadBatches(s.logs, past.Batches) })
+	left, err = past.Record.Leftovers(s.genesis, func() ([]*format.Batch, error) {
+		batches, err := loadBatches(s.logs, past.Batches)
+		for _, batch := range batches {
+			loaded += len(batch.Bytes)
+		}
+		return batches, err
+	})
 	if err != nil || len(left) == 0 {
-		return 0, err
+		return 0, 0, err
 	}
-	return left.size(), s.db.commit(func(b *pebble.Batch) { left.write(b, past.Certificate.Height) })
+	return left.size(), loaded, s.db.commit(func(b *pebble.Batch) { left.write(b, past.Certificate.Height) })
 }
 
-// keepAllLeftovers is [Store.keepLeftovers] for every height of a snapshot.
-func (s *Store) keepAllLeftovers(snapshot Snapshot) error {
-	for _, past := range snapshot {
-		if _, err := s.keepLeftovers(past); err != nil {
-			return err
+// keepAllLeftovers is [Store.keepLeftovers] for every height of a snapshot. It returns
+// what the batches and the leftovers of each take.
+func (s *Store) keepAllLeftovers(snapshot Snapshot) (map[format.Height]int, error) {
+	dataBytes := map[format.Height]int{}
+	for height, past := range snapshot {
+		copied, loaded, err := s.keepLeftovers(past)
+		if err != nil {
+			return nil, err
 		}
+		dataBytes[height] = copied + loaded
 	}
-	return nil
+	return dataBytes, nil
 }

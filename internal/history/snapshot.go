@@ -66,7 +66,8 @@ func (s *Store) Install(snapshot Snapshot) error {
 		return fmt.Errorf("install a snapshot that is not ahead of history, which ends at %d", held.last)
 	}
 	top := snapshot[heights[len(heights)-1]]
-	if err := s.keepAllLeftovers(snapshot); err != nil {
+	dataBytes, err := s.keepAllLeftovers(snapshot)
+	if err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 	if _, err := order.Restore(s.genesis, top.Certificate.Manifest, staged{snapshot, s}); err != nil {
@@ -79,8 +80,8 @@ func (s *Store) Install(snapshot Snapshot) error {
 	if held.last == 0 {
 		next.floor = heights[0]
 	}
-	err := s.db.commit(func(b *pebble.Batch) {
-		s.writeSnapshot(b, snapshot)
+	err = s.db.commit(func(b *pebble.Batch) {
+		s.writeSnapshot(b, snapshot, dataBytes)
 		set(b, lastKey, codec.AppendUint(nil, next.last))
 		next.write(b)
 	})
@@ -96,15 +97,19 @@ func (s *Store) Install(snapshot Snapshot) error {
 
 // writeSnapshot adds to a batch what the store lacks of a snapshot. Of a height that
 // it holds, that can only be the list of batches.
-func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot) {
+func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot, dataBytes map[format.Height]int) {
 	for height, past := range snapshot {
 		held, err := s.summary(height)
-		if err != nil || len(held.batches) < len(past.Batches) {
-			set(b, key(height, kindSummary), past.summary().encode())
+		if err == nil && len(held.batches) >= len(past.Batches) {
+			continue
 		}
+		record, summary := past.Record.Encode(), past.summary()
+		summary.restored = true
+		summary.bytes = int64(len(past.Certificate.Bytes) + len(record) + dataBytes[height])
+		set(b, key(height, kindSummary), summary.encode())
 		if err != nil {
 			set(b, key(height, kindCertificate), past.Certificate.Bytes)
-			set(b, key(height, kindRecord), past.Record.Encode())
+			set(b, key(height, kindRecord), record)
 			e := entries{}
 			e.addPlacement(past.Record.Placement)
 			e.write(b, height)
