@@ -39,11 +39,13 @@ const (
 	authors
 	pesters
 	abstains
+	snubs
+	echoes
 )
 
 var viceNames = []string{
 	"withheld lane", "forked lane", "bad signature", "replay", "forged transcript", "split bundle",
-	"wrong root", "false report", "lie", "junk", "censorship", "hoard", "authored megablock", "siege", "abstention",
+	"wrong root", "false report", "lie", "junk", "censorship", "hoard", "authored megablock", "siege", "abstention", "snub", "echo",
 }
 
 func (v vice) String() string {
@@ -69,11 +71,14 @@ type adversary struct {
 	// mute says, by step, which of its node's votes it keeps to itself if it abstains.
 	mute [signer.Precommit + 1]bool
 
+	// snubbed says whom it sends nothing, and answers nothing, on which topic.
+	snubbed map[service]bool
+
 	pest pest
 }
 
 func newAdversary(n *node, vices vice) *adversary {
-	a := &adversary{node: n, vices: vices, pest: newPest(n.dice)}
+	a := &adversary{node: n, vices: vices, snubbed: map[service]bool{}, pest: newPest(n.dice)}
 	if vices&abstains != 0 {
 		a.mute[signer.Prevote], a.mute[signer.Precommit] = n.oneIn(3), !n.oneIn(4)
 	}
@@ -107,11 +112,41 @@ func (a *adversary) run() {
 		if a.stock.bytes < stockBytes/4 && a.does(hoards, 3) {
 			a.restock()
 		}
+		if len(a.network.lately) > 0 && a.does(echoes, 1) {
+			a.echo()
+		}
 		if a.does(babbles, 1) {
 			topics := slices.SortedFunc(maps.Keys(e.handlers), func(a, b mesh.Topic) int { return int(a.ID) - int(b.ID) })
 			e.transmit(pick(a.dice, a.validators()...), pick(a.dice, topics...), a.garble(make([]byte, a.IntN(80))))
 		}
 	}
+}
+
+// echo sends some validators a few messages that it has lately overheard, on whatever topic,
+// or their neighbours. So it says plausible things also where it knows no format.
+func (a *adversary) echo() {
+	for range 1 + a.IntN(8) {
+		m := pick(a.dice, a.network.lately...)
+		if a.oneIn(2) {
+			m.bytes = a.neighbour(m.bytes)
+			a.oracle.overhear(m.topic, m.bytes)
+		}
+		for _, to := range some(a.dice, a.validators()...) {
+			a.life.endpoint.transmit(to, m.topic, m.bytes)
+		}
+	}
+}
+
+// snubs reports whether it leaves a node out of a topic. It keeps to that for a good while.
+func (a *adversary) snubs(n *node, topic mesh.Topic) bool {
+	if a.vices&snubs == 0 {
+		return false
+	}
+	s := service{n, topic}
+	if _, drawn := a.snubbed[s]; !drawn || a.oneIn(100) {
+		a.snubbed[s] = a.oneIn(3)
+	}
+	return a.snubbed[s] && a.does(snubs, 1)
 }
 
 // crookedBatch returns a batch with forged or replayed transactions, or nil.
@@ -128,7 +163,7 @@ func (a *adversary) crookedBatch() *format.Batch {
 		ours := a.genesis.Hash()
 		draft := format.Draft{Genesis: pick(a.dice, ours, ours, format.Hash{}), Salt: a.Uint64(), Legs: a.clients.drawLegs()}
 		draft.Expiry = a.oracle.now().height + 3
-		forged := must.Get(draft.Sign(clientKey))
+		forged := must.Get(draft.Sign(pick(a.dice, clientKeys...)))
 		if len(a.clients.sent) > 0 && a.oneIn(2) { // its ID is that of one that others have verified
 			forged = must.Get(format.ParseTx(bytes.Clone(a.clients.recent().Bytes)))
 		}
@@ -153,8 +188,10 @@ func (a *adversary) garble(message []byte) []byte {
 }
 
 // alter returns what to send in place of a message, or nil.
-func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
+func (a *adversary) alter(to *node, topic mesh.Topic, message []byte) []byte {
 	switch {
+	case a.snubs(to, topic):
+		return nil
 	case topic == wire.VoteTopic && a.mute[must.Get(wire.ParseVote(message)).Step] && a.does(abstains, 1):
 		return nil
 	case (topic == lane.TopicBatch || topic == lane.TopicTranscript) && a.does(withholds, 2):
@@ -180,13 +217,13 @@ func (a *adversary) alter(topic mesh.Topic, message []byte) []byte {
 }
 
 // answer returns what to reply in place of the truth.
-func (a *adversary) answer(ctx context.Context, topic mesh.Topic, reply []byte) ([]byte, error) {
+func (a *adversary) answer(ctx context.Context, to *node, topic mesh.Topic, reply []byte) ([]byte, error) {
 	switch {
-	case a.does(withholds, 2), topic == wire.AskTopic && a.vices&abstains != 0: // an answer would show its votes
+	case a.snubs(to, topic), a.does(withholds, 2), topic == wire.AskTopic && a.vices&abstains != 0: // an answer would show its votes
 		<-ctx.Done()
 		return nil, errLink
 	case topic != lane.TopicSubmit && a.does(lies, 2):
-		return a.garble(reply), nil
+		return pick(a.dice, a.garble, a.neighbour)(reply), nil
 	}
 	return reply, nil
 }
@@ -234,6 +271,9 @@ func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, 
 		m.Overruns = at[:min(len(at), format.MaxOverruns)]
 	}
 	m.Root = m.CombinedRoot()
+	if a.does(authors, 2) {
+		a.announce(round.Number, *m)
+	}
 	return m.Encode(), nil
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/lane/batchlog"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -221,6 +223,21 @@ func (a *adversary) author(round engine.Round) (*format.Manifest, error) {
 		m.Apps[part].Legs, m.Apps[part].Root = work.Legs.Legs, vaults[part].root()
 	}
 	return m, nil
+}
+
+// noticeTopic is the executor's, by which a proposer has others work ahead of its proposal.
+var noticeTopic = mesh.Topic{ID: 0x30, Class: mesh.Batches, MaxBytes: 4 + format.MaxManifestBytes}
+
+// announce sends some validators a notice of a megablock, or of another cut than the one that it will propose.
+func (a *adversary) announce(round int, m format.Manifest) {
+	if a.oneIn(3) {
+		m.Cut, m.Apps, m.Transcript = a.drawCut(), nil, format.Hash{}
+		m.Root = m.CombinedRoot()
+		a.charge(m.Cut)
+	}
+	for _, to := range some(a.dice, a.validators()...) {
+		a.life.endpoint.transmit(to, noticeTopic, append(binary.BigEndian.AppendUint32(nil, uint32(round)), m.Encode()...))
+	}
 }
 
 // drawTranscript runs some of the waiting bundles in any order, and perhaps some too soon.

@@ -68,8 +68,8 @@ func (o *oracle) now() *serial { return o.chain[len(o.chain)-1].after }
 func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 	switch topic {
 	case lane.TopicBatch:
-		if digest := format.Sum(message); o.batches[digest] == nil {
-			o.batches[digest] = must.Get(format.ParseBatch(message))
+		if b, err := format.ParseBatch(message); err == nil {
+			o.batches[b.Digest] = b
 		}
 	case lane.TopicTranscript:
 		o.transcripts[format.Sum(message)] = message

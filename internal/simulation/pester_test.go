@@ -93,12 +93,13 @@ func (a *adversary) pester(ctx context.Context, s service) {
 	}
 }
 
-// neighbour returns a request in which one byte is a little more or less.
-func (a *adversary) neighbour(request []byte) []byte {
-	if request = bytes.Clone(request); len(request) > 0 {
-		request[a.IntN(len(request))] += pick[byte](a.dice, 1, 2, 255)
+// neighbour returns a message in which one byte is a little more or less.
+func (a *adversary) neighbour(original []byte) []byte {
+	b := bytes.Clone(original)
+	if len(b) > 0 {
+		b[a.IntN(len(b))] += pick[byte](a.dice, 1, 2, 255)
 	}
-	return request
+	return b
 }
 
 // mishear makes a liar answer, truly, a question next to the one that it was asked.

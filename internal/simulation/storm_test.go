@@ -26,7 +26,7 @@ func (w *world) storm() {
 	case filling: // it takes many heights to fill a disk, so there are fewer kinds to hold them up
 		kinds, gap, length = append(kinds[:1], w.wipe, w.leave, w.troubleEverywhere), 3000*ms, length+10*time.Second
 	case crowd:
-		kinds, gap, length = append(kinds[:1], w.leave), 3000*ms, length+2*time.Second
+		kinds, gap, length = append(kinds[:1], w.leave, w.leave, w.troubleEverywhere), 2000*ms, length+2*time.Second
 	case starve: // the adversaries need some turns to propose, and heights are slow
 		kinds, gap, length = kinds[:1], 8*time.Second, length+8*time.Second
 	case forge:
