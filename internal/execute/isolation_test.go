@@ -228,6 +228,24 @@ func TestApplicationThatLostItsDataIsReplayed(t *testing.T) {
 	})
 }
 
+// Pruning goes on while no height is decided, and must not take what the copy needs again.
+func TestHistoryHearsAtOnceThatAnApplicationHasComeBackLower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(1))
+		for range 5 {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		n := c.nodes[0]
+		n.retained.Store(uint64(c.Newest()))
+		n.restart("a", vault)
+		time.Sleep(5 * time.Second)
+		if retained := n.retained.Load(); retained != 0 {
+			t.Errorf("history may prune up to height %d, and the copy came back at 0", retained)
+		}
+	})
+}
+
 // More heights arrive at once than the node holds in memory for its applications.
 func TestANodeCatchesUpAheadOfASlowApplicationWhichReadsEachHeightOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

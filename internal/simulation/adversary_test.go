@@ -254,6 +254,7 @@ func (a crookedChain) Propose(ctx context.Context, round engine.Round) ([]byte, 
 		return nil, err
 	}
 	a.charge(m.Cut)
+	m.Full = m.Full != a.does(censors, 2)
 	part := a.IntN(len(m.Apps))
 	switch sub := &m.Apps[part]; {
 	case sub.Legs > 0 && a.does(splitsBundles, 2):

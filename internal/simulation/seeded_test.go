@@ -88,7 +88,6 @@ var scaleEdits = []edit{
 	constant("internal/lane/intake.go", "handOffWeight", "4 * txWeight"),
 	constant("internal/lane/verify.go", "provenSlots", "1 << 6"),
 	constant("internal/lane/pool.go", "cacheWeight", "4096"),
-	constant("internal/lane/signature/signature.go", "cachedKeys", "1 << 2"),
 	constant("internal/execute/replica/drive.go", "checkpointHeights", "3"),
 	constant("genesis/genesis.go", "leastReadHeights", "4"),
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),

@@ -26,7 +26,7 @@ func (w *world) storm() {
 	case filling: // it takes many heights to fill a disk, so there are fewer kinds to hold them up
 		kinds, gap, length = append(kinds[:1], w.wipe, w.leave, w.troubleEverywhere), 3000*ms, length+10*time.Second
 	case crowd:
-		kinds, gap, length = append(kinds[:1], w.leave, w.leave, w.troubleEverywhere), 2000*ms, length+2*time.Second
+		kinds, gap, length = append(kinds[:1], w.leave, w.leave, w.troubleApplication, w.troubleEverywhere), 1500*ms, length+3*time.Second
 	case starve: // the adversaries need some turns to propose, and heights are slow
 		kinds, gap, length = kinds[:1], 8*time.Second, length+8*time.Second
 	case forge:
@@ -295,7 +295,7 @@ func (w *world) troubleEverywhere(n *node) {
 // trouble has one application down, hung or slow on some nodes, for a while or into the calm.
 func (w *world) trouble(where string, part int, nodes ...*node) {
 	how := pick(w.dice, "down", "hung in its work", "frozen", "sluggish")
-	lasts, sluggishness := pick(w.dice, w.upTo(10*time.Second), time.Hour), w.upTo(4*w.genesis.BlockInterval.Duration)
+	lasts, sluggishness := pick(w.dice, w.upTo(10*time.Second), time.Hour), w.upTo(10*w.genesis.BlockInterval.Duration)
 	w.strike("application "+how+" "+where, []any{part, nodes, lasts})
 	for _, n := range nodes {
 		switch p := n.processes[part]; how {
