@@ -1,0 +1,34 @@
+package lane
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+)
+
+func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		synctest.Wait()
+		var newest atomic.Uint64
+		s.newest = func() format.Height { return format.Height(newest.Load()) }
+		newest.Store(uint64(2*s.limits.patience + 1))
+		wanted, cut := s.withheld(1, 1)
+		other, _ := s.withheld(2, 1)
+		s.receiveBatch(1, wanted[0].Bytes)
+		s.receiveBatch(2, other[0].Bytes)
+		expect := func(when string, lanes int) {
+			t.Helper()
+			if time.Sleep(time.Second); len(s.Cut(0, nil)) != lanes {
+				t.Errorf("%s, it would cut %v", when, s.Cut(0, nil))
+			}
+		}
+		expect("far behind", 0)
+		s.vote(t, cut, time.Second)
+		expect("once a proposal has named one batch", 1)
+		s.Ordered(1, nil)
+		expect("a height nearer", 2)
+	})
+}
