@@ -1,0 +1,59 @@
+# Returning validators, and stalls that are everywhere
+
+## The problem
+
+On the target rig a third that woke together after 30 s took 20 s to come back, and the goal is 7 s on four cores. An application that stalled on every validator
+cost the users of the others up to 700 ms in one height. A prototype had shown where both went. This page says which of its rules were kept, and why.
+
+## Coming back
+
+| Rule | Without it | With it | Test |
+|---|---|---|---|
+| Ask the signers of the newest certificate, in an order of the node's own | The woken ask each other. The last of 33 is back after 8.6 s, with 19,420 requests in vain, and one peer serves 1,579 pages. | All after 5.1 s, of which 4.9 are their own work. None in vain, and 686 pages. | `TestAThirdThatWakesTogetherDoesNotWaitForItself`, in simulated time |
+| [Wait for no application](catchup-sharing.md#the-node-no-longer-waits-for-its-applications) | The node votes when its slowest application is done. | It votes when its own state is, on the reports of others. | `TestASlowApplicationDoesNotKeepItsNodeFromCatchingUp` |
+| Of the heights that the node missed, hash only the last 64 | An absence of 30 s is shorter than reads reach, so every height is hashed and committed. | Checkpoints cover the rest. | `TestAReturningNodeHashesOnlyTheHeightsThatArePromised` |
+| Over 32 heights behind, verify only the batches that somebody waits for | In the prototype's runs, 153,000 to 210,000 signatures, of batches that came again under certificates. | 17,000 to 34,000 there. | `TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor` |
+
+**What is given up:** a node that has just returned proves reads 64 heights back, which is the promise, and not 30 s back. An application that was late on a node that was
+not still keeps the 30 s, since it may have been late everywhere.
+
+On real processes, one of four validators was paused for 30 s at 30,000 tx/s. The machine had 32 cores and a load of over 100, so the seconds say little.
+It spent **7.3 and 8.7 CPU seconds more than its peers** in the 19 s after it woke, and a live validator needs about 1.4 cores. On four cores of its own that makes about 4 s. That is arithmetic, and no run.
+
+The log's line `caught up` says how long the node's own state took, and how much of that it waited for peers.
+
+**Not kept from the prototype:**
+
+- *Remembering who said "not yet", and saying it at once.* Asking signers leaves no request in vain, so there was nothing for these to save.
+- *Voting only at the very tip after an absence.* A node that waits for no application crosses its last 16 heights in a moment. Proposers are drawn by lot whether they vote or not,
+  so a thin megablock is better than an empty turn.
+- *A lead over the applications that narrows from 40 heights to 6.* There is no lead any more.
+
+The price of voting early is that a returning proposer cannot run bundles in an application that still replays. They wait for the next height. Its copy is called late meanwhile, so that no other proposer counts on it.
+
+**One lag.** How far a node may trail stood in three packages. `Genesis.MaxLag` now decides when it stops voting, when it stops answering, and when it counts as having been away.
+The lanes' patience has the same value, but is about when to send a batch again, and need not agree.
+
+## A stall on every validator
+
+`TestAStalledApplicationCostsBystandersOneShortWait` stalls one application on four whole nodes, 80 ms apart in simulated time, at each moment of a height in turn. A calm height takes 143 ms.
+
+| The stall begins | The longest height, before | Now |
+|---|---|---|
+| Before the proposer runs the application | 231 ms | 231 |
+| In its passes, or its last run of the legs | 555 and 699 | 244 and 251 |
+| After that, and before the voters have run it | 400 to 435 | 320 to 355 |
+
+The last case fails a round whatever anyone does, unless every proposal waits a round trip for reports. So that round is made cheap:
+
+- **A voter says that it is overdue a trip before a patience has passed.** From a patience on, it gives up if so many say so that the rest are no quorum. The second round then leaves the application out, without lots.
+  Later rounds keep the whole wait, in case the measures are wrong.
+- **It needs no new message.** The prototype had one. A report already said "late" and "missed at this height"; it is now sent sooner. It is also taken back when the copy finishes, which the message was not.
+- **The time runs from the proposal's arrival.** The prototype counted from the start of the step, and then had to measure the proposer's build so as not to refuse heavy, honest proposals.
+  By its arrival a voter has had about as long as the proposer took. That costs the length of a build, some 30 ms.
+
+In the second case the proposer knows: **a proposer whose copy has stalled keeps only the segments that a quorum reports.** The prototype did so for the last run of the legs.
+A stall in a pass looks like a costly leg, and with that rule alone it still cost 427 ms. So a pass that finishes nothing counts too. A costly leg can therefore
+make a proposer wait for reports, which come two trips after its cut left.
+
+Liars cannot make a voter give up whose own copy is on time. Beside a copy that is late by more than a patience, a third of them can end its wait two trips sooner.
