@@ -26,18 +26,24 @@ func (w *world) storm() {
 	case filling: // it takes many heights to fill a disk, so there are fewer kinds to hold them up
 		kinds, gap, length = append(kinds[:1], w.wipe, w.leave, w.troubleEverywhere), 3000*ms, length+10*time.Second
 	case crowd:
-		kinds, gap, length = append(kinds[:1], w.leave, w.leave, w.troubleApplication, w.troubleEverywhere), 1500*ms, length+3*time.Second
+		kinds, gap, length = append(kinds[:1], w.leave), 3000*ms, length+2*time.Second
+	case ailing:
+		kinds, gap, length = append(kinds[:1], w.leave, w.leave, w.troubleApplication, w.troubleApplication), 1500*ms, length+3*time.Second
 	case starve: // the adversaries need some turns to propose, and heights are slow
 		kinds, gap, length = kinds[:1], 8*time.Second, length+8*time.Second
 	case forge:
 		kinds, length = kinds[:1], length+2*time.Second
 	default:
 	}
+	victims := w.nodes
+	if w.theme == ailing || w.oneIn(8) {
+		victims = []*node{w.victim()}
+	}
 	for end := time.Now().Add(length); time.Now().Before(end); {
 		if !sleep(w.ctx, w.upTo(gap)) {
 			return
 		}
-		pick(w.dice, kinds...)(pick(w.dice, w.nodes...))
+		pick(w.dice, kinds...)(pick(w.dice, victims...))
 	}
 }
 
