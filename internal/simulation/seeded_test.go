@@ -94,6 +94,9 @@ var scaleEdits = []edit{
 	constant("internal/execute/replica/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
 	constant("internal/history/prune.go", "minHeights", "8"),
+	constant("internal/history/catchup/restore.go", "snapshotTime", "400 * time.Millisecond"),
+	constant("internal/consensus/engine/store.go", "minKept", "4"),
+	constant("internal/consensus/engine/store.go", "fileRecords", "8"),
 }
 
 // scale divides every size and rate that the packages in scaledDirs state as a constant such
