@@ -17,7 +17,8 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [pacing](pacing.md) | Who keeps the block interval, and what does a dead proposer cost? |
 | [probation](probation.md) | Why did a faulty third break the limits under load, and what should its turns cost? |
 | [budget](budget.md) | Where do the waits of a round come from, and what does a failed one cost? |
-| [bench](bench.md) | How do proposers that fail lose their turns, and what can a faulty third make of that? |
+| [bench](bench.md) | How did proposers that failed lose their turns? It has been replaced. |
+| [proposers](proposers.md) | Who proposes, what does an absent proposer cost, and how long can a faulty third keep honest builders out? |
 | [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |
 | [model](model.md) | How can every run of the real lock, round and recovery rules be searched, and what did that find? |
 | **Transactions on their way** | |

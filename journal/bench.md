@@ -1,5 +1,7 @@
 # Proposers that fail lose their turns
 
+**The bench lost**, to [a draw and a roll call](proposers.md), where its figures stand beside theirs. It is last whole in eb1145c. This entry is as it was written.
+
 ## The problem
 
 With a third down, a third of the heights open with a round that cannot succeed. That costs two trips and the early build if the proposer is
@@ -15,7 +17,7 @@ cheaper, but only an order that all agree on can remove it.
 | Keep a score over the last heights. | A node that jumps has one certificate. |
 | **The manifest states the round in which it was built, and carries the bench.** | Chosen. Each voter knows its own round, so a lie gets no vote. |
 
-Only the last was built. [`rotation`](../internal/consensus/engine/rotation/rotation.go) is the rule, and its comment lists what it guarantees.
+Only the last was built. Package `rotation` had the rule.
 
 - **A term begins two heights after the failure**, since proposals for the next height are checked, and built, before this one is decided.
 - **Terms are 4, 16 and 64 of the validator's own turns**, and strikes are forgotten 16 turns after a term. A term in seconds would end before

@@ -49,9 +49,11 @@ But a faulty proposer decides who votes late, and could [frame the next one](ben
 - **The wait for locks stopped growing** when the longest wait reached 20 s, since one factor scales them all. On a slow enough network a late lock would
   then never reach the next proposer, which the [argument for termination](termination.md) needs. It now grows to the bound by itself.
 
+Waits at first grew from the third round. They now grow from the fifth, since a faulty third [has three rounds in a row](proposers.md) too often.
+
 ## What is left
 
 - The measures are medians of 15 heights. From 16 validators up, a third can own 8 of them in a row, and so move the trip for a while, within its bound of 1 s.
 - On 100 validators a failed round is still too dear for a p99 of 800 ms: [docs/performance.md](../docs/performance.md#a-bad-day) has the misses.
 - A burst of 3,500 bundles takes three heights, because the deadline ends the passes.
-- With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline and is benched. That costs its turns, not its votes.
+- With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline. That costs its turns, not its votes.

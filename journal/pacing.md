@@ -54,7 +54,7 @@ jumps needs nothing but a certificate, and anyone can check a proposal for a rou
 **Rejected: skipping validators that are missing from the last commit.** It would save those
 rounds altogether. But a proposer chooses which precommits its block carries, and may leave out
 a third. Colluders could leave out whichever honest validators come next, and keep the turn for ever.
-The [bench](bench.md) came later, and goes by failed rounds instead.
+The [bench](bench.md) came later. Both it and these strides have since given way to [a draw and a roll call](proposers.md).
 
 ## The cadence
 

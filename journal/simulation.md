@@ -82,7 +82,7 @@ round, a block or an order of messages. The same halt then fell to 10 seeds of 5
 | A signature that leaves before its record is synced | a double signature | 431 |
 | A lock that a restart forgets | two possible certificates | 6,331 |
 
-The auditor has its own copy of the rules of the bench, and catches a wrong substitute within five seeds.
+The auditor has its own copy of the drawing of proposers, so that a mistake there is not its own too.
 
 The search has limits. Four more bugs were planted and not found in 2,100 to 2,800 seeds each: a recovery that takes no lock,
 an abstention that is one height short, a decided block held back with its polka, and a polka whose votes the pacer

@@ -16,9 +16,8 @@ var (
 	refusedLine = regexp.MustCompile(`"proposal not accepted" .*?(height=\d+ round=\d+) `)
 )
 
-// A forger is soon benched, so one alone tries few forgeries in a short run. Here three forge
-// in turn, and each frees the last by taking the bench's one seat. They are honest outside
-// their own phases, and log what they refuse.
+// The turns of a validator that injects are passed, so its proposals meet nobody. These three only
+// forge, each in turn. They are honest outside their own phases, and log what they refuse.
 func TestEveryForgeryMeetsTheVoters(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a network")

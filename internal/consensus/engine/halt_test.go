@@ -60,6 +60,7 @@ func (p plotted) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, reque
 // startPlot starts the honest three. Bob will not accept the block of round 0.
 func startPlot(t *testing.T) *plot {
 	c := newCluster(t, 0, 1, 1, 1, 1)
+	script(c.genesis)
 	p := &plot{cluster: c, roster: newRoster(c.genesis)}
 	for _, n := range c.nodes {
 		n.wrap = func(n mesh.Network) mesh.Network { return plotted{n, p} }

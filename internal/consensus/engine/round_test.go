@@ -153,7 +153,7 @@ func TestForgedPolkasAreRefused(t *testing.T) {
 		} {
 			again := &wire.Proposal{Statement: y.Statement, Content: valid.Content, Polka: valid.Polka}
 			again.Block, again.ValidRound = x.Block, 0
-			again.Statement = s.sign(s.roster.proposer(turnOf(y.Statement)), again.Statement)
+			again.Statement = s.sign(s.proposers.of(turnOf(y.Statement)), again.Statement)
 			if accept(s.Engine, wire.Answer{Valid: valid}) == nil || accept(s.Engine, wire.Answer{Proposal: again}) == nil {
 				t.Errorf("%s passes for a polka", name)
 			}

@@ -5,8 +5,8 @@
 // [table] says what each offence costs, and for how long. Three rules bind it:
 //  1. A node blames only for what it saw itself. Blame is never sent, saved or
 //     agreed on, and it decides no result.
-//  2. No cost excludes a validator. It is asked last or less often, and its lane
-//     is ordered later or more slowly, so blame cannot stop a height.
+//  2. Blame cannot stop a height. A validator is asked last or less often, and its lane
+//     is ordered later or more slowly. It loses turns only if a quorum has caught it.
 //  3. An offence that a slow link or a faulty third can pin on an honest
 //     validator costs it a few trips at most.
 //
@@ -61,6 +61,8 @@ const (
 	// Restricted has its batches verified apart, keeps them from using up other lanes'
 	// credit, and gives them a small part of each cut.
 	Restricted
+	// NotAwaited makes the engine pass its turns to propose, and wait for none of its votes.
+	NotAwaited
 )
 
 // Has reports whether c includes another cost.
@@ -83,9 +85,9 @@ var table = [offences]struct {
 	cost   Cost
 	term   time.Duration
 }{
-	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs, peerTerm},
-	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs, peerTerm},
-	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted, laneTerm},
+	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs | NotAwaited, peerTerm},
+	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs | NotAwaited, peerTerm},
+	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited, laneTerm},
 	UnprovenClaim: {"unproven claim", false, AskedSeldom, Pause},
 	Silence:       {"silence", false, AskedLast | NoHandOffs, peerTerm},
 	MissingBatch:  {"missing batch", false, Reported | NoHandOffs, laneTerm},

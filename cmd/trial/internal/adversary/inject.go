@@ -17,13 +17,11 @@ import (
 // keptBatches is how many overheard batches are kept for replaying.
 const keptBatches = 64
 
-// censor overhears a batch, and reports whether to hide it from the node inside,
-// whose proposals then leave it out. Every other lane is hidden whole, and the rest
-// get holes. It pauses in every other act, so that there is something to forge.
-func (a *adversary) censor(from mesh.Peer, message []byte) bool {
+// overhear keeps some batches to replay. It returns nil for one that is of no use.
+func (a *adversary) overhear(message []byte) *format.Batch {
 	b, err := format.ParseBatch(message)
 	if err != nil || len(b.Txs) == 0 {
-		return false
+		return nil
 	}
 	a.mu.Lock()
 	if len(a.overheard) < keptBatches {
@@ -32,7 +30,15 @@ func (a *adversary) censor(from mesh.Peer, message []byte) bool {
 		a.overheard[1+rand.IntN(keptBatches-1)] = b // the first stays, to expire
 	}
 	a.mu.Unlock()
-	if a.act()%2 == 0 || from%2 == 1 && b.Seq%8 != 0 {
+	return b
+}
+
+// censor overhears a batch, and reports whether to hide it from the node inside,
+// whose proposals then leave it out. Every other lane is hidden whole, and the rest
+// get holes. It pauses in every other act, so that there is something to forge.
+func (a *adversary) censor(from mesh.Peer, message []byte) bool {
+	b := a.overhear(message)
+	if b == nil || a.act()%2 == 0 || from%2 == 1 && b.Seq%8 != 0 {
 		return false
 	}
 	a.panel.Did(workload.Inject)

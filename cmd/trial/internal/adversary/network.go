@@ -42,6 +42,8 @@ func (n network) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
 			n.noteRival(from, message)
 		case topic == lane.TopicBatch && n.panel.In(workload.Inject) && n.censor(from, message):
 			return
+		case topic == lane.TopicBatch && n.panel.In(workload.Forge):
+			n.overhear(message)
 		}
 		handler(from, message)
 	})

@@ -91,3 +91,7 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func FuzzPresent(f *testing.F) {
+	fuzz(f, Present{Signing: 5}, ParsePresent, func(*testing.T, Present) {})
+}

@@ -281,8 +281,6 @@ type GetStatusResponse struct {
 	Equivocations []*Equivocation      `protobuf:"bytes,17,rep,name=equivocations,proto3" json:"equivocations,omitempty"`
 	// Why it distrusts some validators at present, in the order of the genesis.
 	Offences []*Offence `protobuf:"bytes,23,rep,name=offences,proto3" json:"offences,omitempty"`
-	// The validators that lose their turns to propose, because their rounds have failed.
-	Bench []*Benching `protobuf:"bytes,24,rep,name=bench,proto3" json:"bench,omitempty"`
 	// Whether it takes submissions. It does while the chain is stalled, and while
 	// an application is down, though it is not ready then.
 	Admitting bool `protobuf:"varint,20,opt,name=admitting,proto3" json:"admitting,omitempty"`
@@ -455,13 +453,6 @@ func (x *GetStatusResponse) GetEquivocations() []*Equivocation {
 func (x *GetStatusResponse) GetOffences() []*Offence {
 	if x != nil {
 		return x.Offences
-	}
-	return nil
-}
-
-func (x *GetStatusResponse) GetBench() []*Benching {
-	if x != nil {
-		return x.Bench
 	}
 	return nil
 }
@@ -862,78 +853,6 @@ func (x *Disagreement) GetEvidence() string {
 	return ""
 }
 
-// A Benching is a term for which substitutes take a validator's turns. It still votes.
-type Benching struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	// The height at which its round last failed.
-	FailedHeight uint64 `protobuf:"varint,2,opt,name=failed_height,json=failedHeight,proto3" json:"failed_height,omitempty"`
-	// From 1 to 3. The more, the longer the term.
-	Strikes uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	// The first height after the term.
-	ReleaseHeight uint64 `protobuf:"varint,4,opt,name=release_height,json=releaseHeight,proto3" json:"release_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Benching) Reset() {
-	*x = Benching{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Benching) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Benching) ProtoMessage() {}
-
-func (x *Benching) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Benching.ProtoReflect.Descriptor instead.
-func (*Benching) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Benching) GetValidator() string {
-	if x != nil {
-		return x.Validator
-	}
-	return ""
-}
-
-func (x *Benching) GetFailedHeight() uint64 {
-	if x != nil {
-		return x.FailedHeight
-	}
-	return 0
-}
-
-func (x *Benching) GetStrikes() uint32 {
-	if x != nil {
-		return x.Strikes
-	}
-	return 0
-}
-
-func (x *Benching) GetReleaseHeight() uint64 {
-	if x != nil {
-		return x.ReleaseHeight
-	}
-	return 0
-}
-
 // An Equivocation is a pair of conflicting messages signed by one key.
 type Equivocation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -948,7 +867,7 @@ type Equivocation struct {
 
 func (x *Equivocation) Reset() {
 	*x = Equivocation{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +879,7 @@ func (x *Equivocation) String() string {
 func (*Equivocation) ProtoMessage() {}
 
 func (x *Equivocation) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +892,7 @@ func (x *Equivocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Equivocation.ProtoReflect.Descriptor instead.
 func (*Equivocation) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Equivocation) GetValidator() string {
@@ -1019,7 +938,7 @@ type Offence struct {
 
 func (x *Offence) Reset() {
 	*x = Offence{}
-	mi := &file_megablock_api_v1_status_proto_msgTypes[9]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +950,7 @@ func (x *Offence) String() string {
 func (*Offence) ProtoMessage() {}
 
 func (x *Offence) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_api_v1_status_proto_msgTypes[9]
+	mi := &file_megablock_api_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +963,7 @@ func (x *Offence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offence.ProtoReflect.Descriptor instead.
 func (*Offence) Descriptor() ([]byte, []int) {
-	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_megablock_api_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offence) GetValidator() string {
@@ -1074,7 +993,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xfb\x06\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xc9\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1096,8 +1015,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\fapplications\x18\x0f \x03(\v2#.megablock.api.v1.ApplicationStatusR\fapplications\x12D\n" +
 	"\rdisagreements\x18\x10 \x03(\v2\x1e.megablock.api.v1.DisagreementR\rdisagreements\x12D\n" +
 	"\requivocations\x18\x11 \x03(\v2\x1e.megablock.api.v1.EquivocationR\requivocations\x125\n" +
-	"\boffences\x18\x17 \x03(\v2\x19.megablock.api.v1.OffenceR\boffences\x120\n" +
-	"\x05bench\x18\x18 \x03(\v2\x1a.megablock.api.v1.BenchingR\x05bench\x12\x1c\n" +
+	"\boffences\x18\x17 \x03(\v2\x19.megablock.api.v1.OffenceR\boffences\x12\x1c\n" +
 	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
 	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\x12\x18\n" +
 	"\amissing\x18\x19 \x03(\rR\amissing\"\x83\x01\n" +
@@ -1140,12 +1058,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_DISSENT\x10\x01\x12\x10\n" +
-	"\fKIND_DISPUTE\x10\x02\"\x8e\x01\n" +
-	"\bBenching\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12#\n" +
-	"\rfailed_height\x18\x02 \x01(\x04R\ffailedHeight\x12\x18\n" +
-	"\astrikes\x18\x03 \x01(\rR\astrikes\x12%\n" +
-	"\x0erelease_height\x18\x04 \x01(\x04R\rreleaseHeight\"n\n" +
+	"\fKIND_DISPUTE\x10\x02\"n\n" +
 	"\fEquivocation\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
@@ -1179,7 +1092,7 @@ func file_megablock_api_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_megablock_api_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_megablock_api_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_megablock_api_v1_status_proto_goTypes = []any{
 	(Phase)(0),                   // 0: megablock.api.v1.Phase
 	(ApplicationStatus_State)(0), // 1: megablock.api.v1.ApplicationStatus.State
@@ -1191,29 +1104,27 @@ var file_megablock_api_v1_status_proto_goTypes = []any{
 	(*Vote)(nil),                 // 7: megablock.api.v1.Vote
 	(*ApplicationStatus)(nil),    // 8: megablock.api.v1.ApplicationStatus
 	(*Disagreement)(nil),         // 9: megablock.api.v1.Disagreement
-	(*Benching)(nil),             // 10: megablock.api.v1.Benching
-	(*Equivocation)(nil),         // 11: megablock.api.v1.Equivocation
-	(*Offence)(nil),              // 12: megablock.api.v1.Offence
+	(*Equivocation)(nil),         // 10: megablock.api.v1.Equivocation
+	(*Offence)(nil),              // 11: megablock.api.v1.Offence
 }
 var file_megablock_api_v1_status_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.GetStatusResponse.phase:type_name -> megablock.api.v1.Phase
 	8,  // 1: megablock.api.v1.GetStatusResponse.applications:type_name -> megablock.api.v1.ApplicationStatus
 	9,  // 2: megablock.api.v1.GetStatusResponse.disagreements:type_name -> megablock.api.v1.Disagreement
-	11, // 3: megablock.api.v1.GetStatusResponse.equivocations:type_name -> megablock.api.v1.Equivocation
-	12, // 4: megablock.api.v1.GetStatusResponse.offences:type_name -> megablock.api.v1.Offence
-	10, // 5: megablock.api.v1.GetStatusResponse.bench:type_name -> megablock.api.v1.Benching
-	5,  // 6: megablock.api.v1.GetStatusResponse.stall:type_name -> megablock.api.v1.Stall
-	6,  // 7: megablock.api.v1.Stall.voters:type_name -> megablock.api.v1.Voter
-	7,  // 8: megablock.api.v1.Voter.prevote:type_name -> megablock.api.v1.Vote
-	7,  // 9: megablock.api.v1.Voter.precommit:type_name -> megablock.api.v1.Vote
-	7,  // 10: megablock.api.v1.Voter.lock:type_name -> megablock.api.v1.Vote
-	1,  // 11: megablock.api.v1.ApplicationStatus.state:type_name -> megablock.api.v1.ApplicationStatus.State
-	2,  // 12: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 3: megablock.api.v1.GetStatusResponse.equivocations:type_name -> megablock.api.v1.Equivocation
+	11, // 4: megablock.api.v1.GetStatusResponse.offences:type_name -> megablock.api.v1.Offence
+	5,  // 5: megablock.api.v1.GetStatusResponse.stall:type_name -> megablock.api.v1.Stall
+	6,  // 6: megablock.api.v1.Stall.voters:type_name -> megablock.api.v1.Voter
+	7,  // 7: megablock.api.v1.Voter.prevote:type_name -> megablock.api.v1.Vote
+	7,  // 8: megablock.api.v1.Voter.precommit:type_name -> megablock.api.v1.Vote
+	7,  // 9: megablock.api.v1.Voter.lock:type_name -> megablock.api.v1.Vote
+	1,  // 10: megablock.api.v1.ApplicationStatus.state:type_name -> megablock.api.v1.ApplicationStatus.State
+	2,  // 11: megablock.api.v1.Disagreement.kind:type_name -> megablock.api.v1.Disagreement.Kind
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_status_proto_init() }
@@ -1227,7 +1138,7 @@ func file_megablock_api_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_status_proto_rawDesc), len(file_megablock_api_v1_status_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

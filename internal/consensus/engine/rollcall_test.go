@@ -1,0 +1,186 @@
+package engine
+
+import (
+	"context"
+	"crypto"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// A slowKey takes as long to sign as a rig's fault says.
+type slowKey struct {
+	crypto.Signer
+	player *player
+}
+
+func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(k.player.fault().signing)
+	return k.Signer.Sign(random, message, options)
+}
+
+// A height takes three trips and a verification, and each absent proposer adds one trip. The first
+// that is present builds meanwhile, and that takes a little longer than a trip.
+func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
+	const calm, settled = 3*rigTrip + rigVerify, 2 * time.Second
+	powers, faulty := []int64{5, 1, 2, 3, 1, 4, 2, 1, 3, 3}, []int{1, 3, 6, 7, 4} // 8 of 25
+	for name, f := range map[string]fault{
+		"killed":                   {killed: true},
+		"paused":                   {paused: true},
+		"on a slow link":           {delay: 200 * time.Millisecond},
+		"on a slow disk":           {signing: 200 * time.Millisecond},
+		"on a disk that is stuck":  {signing: 20 * time.Second},
+		"catching up":              {unready: true, push: onlyVote},
+		"answering no call":        {push: withhold, deaf: true},
+		"equivocating in its vote": {push: equivocate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRig(t, powers, func(t *testing.T, r *rig) {
+				r.strike(f, faulty...)
+				r.watch(settled)
+				heights, longest := r.watch(10*time.Second), 0
+				for i, h := range heights[1:] {
+					took, most := h.decided.Sub(heights[i].decided), calm+time.Duration(h.round)*rigTrip+rigBuild/2
+					if took > most || r.faulty[h.builder] {
+						t.Errorf("validator %d has built a height of %d rounds, which took %v, and not %v at most", h.builder, h.round+1, took, most)
+					}
+					longest = max(longest, h.round)
+				}
+				if longest < 2 {
+					t.Error("no two absent proposers came in a row")
+				}
+			})
+		})
+	}
+}
+
+// Their links look sound for a second, and they have answered every call so far. The first
+// of them costs the wait for an answer, and all that follow it are found out in that time.
+func TestPausedProposersAreFoundOutTogether(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 16), func(t *testing.T, r *rig) {
+		e := r.seats[0].Engine
+		r.watch(2 * time.Second)
+		next := wire.Turn{Height: e.store.height() + 2}
+		var run []int
+		for ; next.Round < rollRounds; next.Round++ {
+			run = append(run, e.proposers.of(next))
+		}
+		time.Sleep(2 * rigTrip)
+		r.strike(fault{paused: true}, run...)
+		began, witness := time.Now(), r.seats[slices.Index(r.faulty, false)]
+		must.Get(witness.Await(t.Context(), next.Height))
+		answer := budget.For(budget.Measures{Trip: rigTrip + rigVerify/2}, 0).Answer
+		// Two heights, the wait, a trip for the passes and one for each round, and a rest before the fifth.
+		if took, most := time.Since(began), 4*rigTrip+answer+(1+rollRounds)*rigTrip+rigBuild; took > most {
+			t.Errorf("the height took %v, and not %v at most", took, most)
+		}
+	})
+}
+
+func (s *stage) passBy(round int, validators ...int) {
+	for _, validator := range validators {
+		s.deliver(validator, wire.PassTopic, wire.Turn{Height: 1, Round: round}.Append(nil))
+	}
+}
+
+// Otherwise the faulty and one honest validator on a slow link could fail any round.
+func TestOnlyAQuorumOrTheProposerCanPassATurn(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.blame.Charge(1, blame.Equivocation)
+		s.passBy(0, 2, 2, 4)
+		s.pass(2 * linkPoll)
+		if len(s.said) > 0 {
+			t.Fatalf("two of four have made it sign a %v", (<-s.said).Position)
+		}
+		s.passBy(0, 3)
+		s.expect(t, 0, signer.Precommit, none)
+		s.vote(0, signer.Precommit, none, 1, 2, 3)
+		s.passBy(1, 3)
+		s.expect(t, 1, signer.Precommit, none)
+	})
+}
+
+// Passes may be wrong, so they must not keep every proposal out for ever.
+func TestThePassedProposalOfABriskRoundIsNotVerified(t *testing.T) {
+	for round, heard := range map[int]bool{1: false, budget.BriskRounds + 1: true} {
+		onStage(t, 4, func(t *testing.T, s *stage) {
+			var verified atomic.Bool
+			s.chain.doubts = func(Round) bool { verified.Store(true); return false }
+			s.propose(round)
+			s.passBy(round, 1, 2, 3)
+			s.vote(round, signer.Prevote, none, 1, 2)
+			s.pass(time.Millisecond)
+			if s.Status().Round != round || verified.Load() != heard {
+				t.Errorf("in round %d, verified: %t", s.Status().Round, verified.Load())
+			}
+		})
+	}
+}
+
+// The proposal has been accepted by the time that the passes come, and may yet be decided.
+func TestLatePassesDoNotEndARound(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.pass(0)
+		s.passBy(0, 1, 2, 3)
+		s.expect(t, 0, signer.Prevote, x.Block)
+	})
+}
+
+// Validator 0 proposes in round 2, and would wait for the block of an honest validator's lock.
+func TestTheLockOfAProvenTraitorIsNotWaitedFor(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.blame.Charge(3, blame.Equivocation)
+		s.vote(1, signer.Precommit, s.proposal(wire.Turn{Height: 1, Round: 1}, nil).Block, 3)
+		s.vote(1, signer.Precommit, none, 1, 2)
+		s.pass(votePoll)
+		if round := s.Status().Round; round != 2 {
+			t.Errorf("it is in round %d", round)
+		}
+	})
+}
+
+// A validator that is left out of a height hears no vote of the next while all wait for its proposal.
+func TestARollCallTellsALaggardWhomToAsk(t *testing.T) {
+	onStage(t, 6, func(t *testing.T, s *stage) {
+		s.vote(0, signer.Precommit, s.propose(0).Block, 1, 2, 3, 4, 5)
+		must.Get(s.Await(t.Context(), 1))
+		s.pass(0)
+		s.takeAsked()
+		for caller := range 4 {
+			must.Get(s.rollCall.answer(context.Background(), 1+mesh.Peer(caller), wire.Turn{Height: 3}.Append(nil)))
+		}
+		s.pass(repairTick)
+		if asked := s.takeAsked(); len(asked) != proposerAsks || slices.Contains(asked, 5) {
+			t.Errorf("it has asked %v", asked)
+		}
+	})
+}
+
+func TestUpcomingLooksPastAbsentProposers(t *testing.T) {
+	onStage(t, 100, func(t *testing.T, s *stage) {
+		const heights = format.DrawHeights - 1
+		var first []int
+		for round := range 3 {
+			first = append(first, s.proposers.of(wire.Turn{Height: 1 + heights, Round: round}))
+		}
+		upcoming := func(i int) bool { return s.Upcoming(mesh.Peer(first[i]), heights) }
+		if !upcoming(0) || !upcoming(1) || upcoming(2) {
+			t.Errorf("of %v, upcoming: %t, %t, %t", first, upcoming(0), upcoming(1), upcoming(2))
+		}
+		s.blame.Charge(first[0], blame.Equivocation)
+		if !upcoming(2) {
+			t.Error("the third is not upcoming when the first is absent")
+		}
+	})
+}
