@@ -1,0 +1,88 @@
+# Who proposes, and what an absent proposer costs
+
+## The problem
+
+The [bench](bench.md) took the turns of proposers that had failed. It had three faults.
+
+- **It learnt too late.** Each faulty validator had to fail once, which among 100 takes a hundred heights. The p99 of a fault's first 25 s is set before that.
+- **It could be turned on the honest.** A proposer that had not voted lately was given up at once, and the faulty decide who gets their blocks. Six of 19 failed 17 honest rounds in 60 heights, and built 38.
+- **Its order was known for ever, and suited only faulty neighbours.** Strides around the genesis keep neighbours apart, and `bad-day.json` happens to fault neighbours. A third that chooses its places
+  could hold 33 heights in every 100, or 33 rounds of one height. By the budget of the time, 33 silent rounds take three minutes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the bench. | Lost, for the above. |
+| Call the proposer as its round opens, and prevote nil if it does not answer. | Built as a trial. A dead proposer still costs two trips, and a paused one 280 ms. One voter's wrong guess fails a round when a third is down. |
+| That, with five *seats* whose holders keep them for 16 heights unless they fail. | Built as a trial. It has the best median, since it meets few new proposers. But a third that chooses its places keeps honest builders out for a minute, and one that can fail honest rounds builds nine heights in ten. |
+| Give later rounds to proposers that have lately succeeded. | Only modelled. Whoever can fail newcomers' rounds keeps the chain for ever. |
+| Draw proposers by a hash of the height. | Not built. The faulty can still pick the validators of one long run. |
+| Draw them by a hash of the last block. | Not built. Its builder can try blocks until the next proposer is an accomplice. |
+| **Draw them by the builders' verifiable random values. Call the roll ahead, and skip a round on a quorum's word.** | Chosen. [docs/rounds.md](../docs/rounds.md) has the rules. |
+
+The two trials were never on the main line. Both kept the strides.
+
+## Measurements
+
+`TestFigures`: 100 real engines in fake time, 80 ms apart, with builds of 50 ms and no lanes. A random third is struck, and the table has the p99 in ms of the next 25 s, from a
+transaction's admission to its decision, for each of three such thirds. With no fault it is 357. Real networks add about 130 for clients and execution, and much more if data is withheld.
+
+| They | Bench | Call as the round opens | That, with seats | **Chosen** |
+|---|---|---|---|---|
+| are killed | 557; 479; 503 | 643; 574; 600 | 408; 429 | 469 |
+| are paused | 614; 479; 503 | 643; 581; 600 | 724; 1,018; 588 | 471 |
+| are 200 ms slower | 721; 728; 702 | 1,138; 829; 935 | 802; 1,047 | 479 |
+| equivocate in proposals and votes | 1,810; 954 | 1,510; 907 | 864; 1,343 | 469 |
+| withhold, and answer no call | 798; 784 | 1,860; 1,099 | 1,008; 945 | 490 |
+| split only their proposals | 860; 594 | 745; 618 | 537 | 772 |
+| vote, and never propose | 2,021; 1,330 | 3,003; 1,499 | 2,077; 2,031 | 2,022 |
+
+The last two faults answer the roll call, and give nothing away before their own turn. No option helps their p99, and only seats help their median.
+
+**Why the seats made a scattered pause worse** (965 against 650 ms on real machines). A paused validator's link looks sound for a second. In that second the trial called one proposer after another, each as its
+round opened, and each cost the whole wait and two trips. A run of three took 935 ms, and one of four 1,215, against 370 and 450 with the same validators killed. The bench gave up on them once they had missed two heights, which
+is the guess that could be abused. So the roll is now called for eight turns at once, and the whole run is found out in one wait.
+
+## Why each rule is there
+
+| Rule | Without it | Test |
+|---|---|---|
+| Both nil votes go out together, the roll is called a height ahead, and the next proposer builds meanwhile. | An absent proposer costs two trips or more. | `TestAnAbsentProposerCostsOneTrip` |
+| The answer includes the time to sign. | A validator on a slow disk answers at once, and wastes each turn. | The same. |
+| A validator that has been caught is absent. | Each equivocator's turn may split the vote. | The same. |
+| Four rounds are called at once. | The pause above. | `TestPausedProposersAreFoundOutTogether` |
+| Only a quorum's passes count. | A far validator finds everyone slow, and with the faulty can fail any round. | `TestOnlyAQuorumOrTheProposerCanPassATurn` |
+| A passed turn's proposal is not verified. | A withholder holds up the voters that it reaches. | `TestThePassedProposalOfABriskRoundIsNotVerified` |
+| A call names its height, and prevotes are awaited from validators that have not voted lately. | The faulty can fail the rounds of those whom they leave out. | `TestWithholdingDoesNotCostTheNextProposerItsTurn`, `TestARollCallTellsALaggardWhomToAsk` |
+| A caught validator's lock is not waited for. | An equivocator adds 200 ms to every failed round. | `TestTheLockOfAProvenTraitorIsNotWaitedFor` |
+| Waits grow from the fifth round, and not the third. | A run of silent proposers passes 10 s at seven, and not at nine. | `TestHonestBuildersSeldomWaitLong` |
+
+A whole run could be skipped in one trip, by voting in its last round at once. We did not, since a [recovery](signer.md) relies on a quorum having finished each round before anyone enters the next.
+
+## How long honest builders can be kept out
+
+We wanted a bound of 10 s. **No rule can give one for sure:** if the faulty know the order, they can be its next 33 proposers, and each can use a round's waits. So the order must be unknown, and the bound is one of chance.
+With 100 real engines, a third that was chosen with all that could be known, let its rounds run out, kept its blocks from the next proposers and refused all honest ones, kept honest builders out for 2.6 s
+(`TestAChosenThirdCannotKeepHonestBuildersOut`). Longer stretches come from the order alone, with each faulty round charged its budget:
+
+| The faulty | Waits over 10 s | Longest |
+|---|---|---|
+| let their rounds run out | none in 13 hours | 10 s |
+| also build at the last moment | one in 100 minutes | 14 s |
+| split the vote, and use every wait to its end | one in 3 minutes | 29 s |
+
+The last row is a miss. It assumes perfect timing, and nobody has staged it. These figures leave out that a builder can give up its turn to let the next one draw, and that the faulty move the measures while they have 8 of the last 15 heights.
+
+## The price
+
+- A manifest has 304 bytes more, and a voter checks one proof a height. The node key now also makes that proof, with a nonce that no signature can share.
+- Each validator makes about eight small calls a height, beside its 198 votes.
+- Faulty neighbours now come in runs like any others. A validator has no turn that it can count on, only a share.
+- A validator that answers and then wastes its turn is never remembered. Among few validators the bench did better against that.
+- If every link suddenly takes over 50 ms + 3T there and back, all proposers look absent until the waits have grown. That costs some trips at each height until T has followed.
+
+## Wrong guesses
+
+- That a proposer's absence must be each voter's own guess. As a vote it is dangerous, and as an opinion that needs a quorum it is harmless, and can be given early.
+- That a run of faulty rounds ends the wait. Its last proposer can build, and the next height is a new draw, so a faulty turn is followed by another five times in nine, and not one in three.
