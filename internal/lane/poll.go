@@ -70,14 +70,11 @@ func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 
 // trust returns the weight of a lane's batches that one cut may take without a poll. The
 // window bounds what an owner can make voters fetch by surprise, before anyone complains.
-func (p *pool) trust(lane int, rs *reports, complainers []int) int {
-	switch {
-	case lane == rs.self:
-		return p.lanes[lane].weight
-	case len(complainers) > 0:
+func (l limits) trust(complainers []int) int {
+	if len(complainers) > 0 {
 		return 0
 	}
-	return p.limits.windowWeight
+	return l.windowWeight
 }
 
 // polled returns the batches to ask about, and begins the polls that are new. Of each lane they
@@ -87,10 +84,7 @@ func (p *pool) trust(lane int, rs *reports, complainers []int) int {
 // finds out a withholder before its batches have piled up behind a failed round.
 func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 	for lane, complainers := range rs.complainers(now) {
-		if lane == rs.self {
-			continue
-		}
-		trust := p.trust(lane, rs, complainers)
+		trust := p.limits.trust(complainers)
 		weight, count := p.limits.windowWeight, p.limits.windowBatches
 		for _, h := range p.lanes[lane].unordered {
 			if weight <= 0 || count == 0 {

@@ -78,12 +78,10 @@ func TestLiarsDelayAnHonestLaneByTwoRoundTripsAtMost(t *testing.T) {
 
 func TestOnlyAWindowOfALaneIsTakenOnTrust(t *testing.T) {
 	p, rs := testPool(4)
-	for lane := range 2 {
-		p.addValid(newChain(lane, 10, newTxs(1))...)
-	}
+	p.addValid(newChain(1, 10, newTxs(1))...)
 	p.limits.windowWeight = 4 * p.lanes[1].unordered[0].weight
-	if cut := p.cut(0, nil, rs, epoch); cut[0].Count != 10 || cut[1].Count != 4 {
-		t.Errorf("of its own lane and another it cuts %v", cut)
+	if cut := p.cut(0, nil, rs, epoch); cut[0].Count != 4 {
+		t.Errorf("it cuts %v", cut)
 	}
 	if polled := p.polled(rs, epoch); !slices.Equal(polled, p.lanes[1].unordered[4:8]) {
 		t.Errorf("it polls %d batches", len(polled))
