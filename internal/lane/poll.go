@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// certifies makes polls work as certificates of availability do: every batch needs a
-// quorum that holds it, and nobody fetches a batch until a cut names it.
-const certifies = false
-
 // A poll is what a validator that is about to propose has heard from the others of one batch.
 //
 // A proposer cuts at its own tips, which costs no trip, and is wrong only if a lane's owner
@@ -65,7 +61,7 @@ func (h *held) giveUp(on int) {
 func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 	if p := h.poll; p != nil && p.holding >= rs.quorum {
 		lacks := func(validator int) bool { return !p.answers[validator].holds }
-		if certifies || !now.Before(p.deadline) || !slices.ContainsFunc(complainers, lacks) {
+		if !now.Before(p.deadline) || !slices.ContainsFunc(complainers, lacks) {
 			h.poll, h.cleared = nil, true
 		}
 	}
@@ -75,7 +71,7 @@ func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 // trust returns the weight of a lane's batches that one cut may take without a poll. The
 // window bounds what an owner can make voters fetch by surprise, before anyone complains.
 func (l limits) trust(complainers []int) int {
-	if certifies || len(complainers) > 0 {
+	if len(complainers) > 0 {
 		return 0
 	}
 	return l.windowWeight

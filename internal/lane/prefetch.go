@@ -127,7 +127,7 @@ func (l *Lanes) answerPoll(ctx context.Context, from mesh.Peer, request []byte) 
 	}
 	l.mu.Unlock()
 
-	if !certifies && len(lacking) > 0 && l.upcoming(from, heedHeights) {
+	if len(lacking) > 0 && l.upcoming(from, heedHeights) {
 		select {
 		case l.prefetches <- prefetch{from, lacking}:
 		case <-ctx.Done():
