@@ -29,7 +29,7 @@ An export takes none of the peer's turns at the rate. It has turns by applicatio
 - **The pace is charged only for replies that verify.** Junk is then bounded by blame and by two long replies at once from each peer.
 - **An import by choice gets 2 s for its first chunk**, and until then leaves no trace. After a failure the replay has at least nine tenths of the time.
   The ledger that was down everywhere is ready after 5 s. Asking peers for their application's height first would need a new request, and two liars among three would defeat it.
-- **The backfill yields only while pieces arrive.**
+- **The backfill yields only while pieces arrive.** An import that nobody serves ends when the backfill has reached the application's height.
 - **"Over a third" is now of all the power.** With powers 4, 3, 2, 1 the first validator believed the second alone. A node also believes all that it can ask,
   or a follower with one link would never end its backfill.
 

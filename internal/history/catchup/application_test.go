@@ -179,7 +179,7 @@ func TestALiarCannotKeepUpAnImportThatNoHonestPeerServes(t *testing.T) {
 	defer cancel()
 	i := importer{source: n.nodes[0].Source, app: n.host("", false), height: n.chain.Height(), root: n.chain.Roots[0]}
 	must.Get(i.app.Import(ctx, i.height, i.root, nil))
-	if _, err := i.chunk(ctx, 0, chunkTimeout); !errors.Is(err, errGone) {
+	if _, err := i.chunk(ctx, ctx, 0); !errors.Is(err, errGone) {
 		t.Errorf("after %d requests to the liar: %v", n.nodes[1].face.asked[kindChunk].Load(), err)
 	}
 }

@@ -36,9 +36,9 @@ type importer struct {
 	root format.Hash // from the height's certificate
 }
 
-// run fails with [errGone] if peers do not serve the snapshot. They have patience for its
-// first chunk. Until that has come the import leaves no trace, and holds up nothing else.
-func (i importer) run(ctx context.Context, patience time.Duration) error {
+// run fails with [errGone] if peers do not serve the snapshot. Its first chunk is sought
+// while offer lasts. Until that has come the import leaves no trace, and holds up nothing else.
+func (i importer) run(ctx, offer context.Context) error {
 	s, began := i.source, time.Now()
 	c, err := s.certificate(ctx, i.height)
 	if err != nil {
@@ -47,7 +47,7 @@ func (i importer) run(ctx context.Context, patience time.Duration) error {
 	i.root = c.Manifest.Apps[i.part].Root
 	progress, err := i.app.Import(ctx, i.height, i.root, nil)
 	if err == nil && len(progress.Missing) > 0 {
-		progress, err = i.chunk(ctx, progress.Missing[0], patience)
+		progress, err = i.chunk(ctx, offer, progress.Missing[0])
 	}
 	name := s.config.Genesis.Applications[i.part].Name
 	if err == nil {
@@ -81,7 +81,9 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 			break
 		}
 		group.Go(func() error {
-			progress, err := i.chunk(groupCtx, index, chunkTimeout)
+			seeking, cancel := context.WithTimeoutCause(groupCtx, chunkTimeout, errGone)
+			defer cancel()
+			progress, err := i.chunk(groupCtx, seeking, index)
 			if err != nil {
 				return err
 			}
@@ -98,10 +100,8 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 	return i.app.Import(ctx, i.height, i.root, nil)
 }
 
-// chunk imports one chunk, which it seeks for as long as patience lasts.
-func (i importer) chunk(ctx context.Context, index int, patience time.Duration) (protocol.ImportProgress, error) {
-	seeking, cancel := context.WithTimeoutCause(ctx, patience, errGone)
-	defer cancel()
+// chunk imports one chunk, which it asks peers for until seeking ends.
+func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.ImportProgress, error) {
 	peers, q := i.source.peers, request{kind: kindChunk, height: i.height, part: i.part, cursor: index}
 	var (
 		none      protocol.ImportProgress
