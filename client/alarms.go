@@ -2,10 +2,7 @@ package client
 
 import "time"
 
-// alarmGrain is how late an alarm may ring.
-const alarmGrain = 20 * time.Millisecond
-
-// alarms holds the deadlines of submissions in buckets of [alarmGrain]. It
+// alarms holds the deadlines of submissions in buckets of [grain]. It
 // stands in for a runtime timer for each of them, of which half a million can
 // be in flight. An alarm is never removed; one that rings for an earlier
 // attempt is ignored.
@@ -21,13 +18,13 @@ type alarm struct {
 }
 
 func (a *alarms) set(at time.Time, entry alarm) {
-	bucket := max(int64(at.Sub(a.epoch)/alarmGrain)+1, a.rung+1)
+	bucket := max(int64(at.Sub(a.epoch)/grain)+1, a.rung+1)
 	a.buckets[bucket] = append(a.buckets[bucket], entry)
 }
 
 // due removes the alarms whose time has come, and appends them to into.
 func (a *alarms) due(now time.Time, into []alarm) []alarm {
-	for last := int64(now.Sub(a.epoch) / alarmGrain); a.rung < last; {
+	for last := int64(now.Sub(a.epoch) / grain); a.rung < last; {
 		a.rung++
 		into = append(into, a.buckets[a.rung]...)
 		delete(a.buckets, a.rung)

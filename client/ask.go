@@ -35,9 +35,9 @@ func ask[T any](ctx context.Context, c *Client, o ReadOptions, do call[T]) (T, e
 	err := gather(ctx, c, o, do, func(r reply[T]) (enough bool) {
 		pruned := hasCode(r.err, apiv1.ErrorCode_ERROR_CODE_PRUNED)
 		if !pruned {
-			accusers.add(c.roster, r.endpoint)
+			accusers.add(c.router, r.endpoint)
 		}
-		enough = r.err == nil || accusers.convincing(c.roster)
+		enough = r.err == nil || accusers.convincing(c.router)
 		if enough || pruned || best.err == nil {
 			best = r
 		}
@@ -66,8 +66,17 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 			go deliver(calls, c.links[endpoint], e.timeout(), do, replies)
 		}
 	}
-	next := time.NewTimer(0)
+	next := time.NewTimer(defaultAfter)
 	defer next.Stop()
+	attemptAfter := func(pause time.Duration) {
+		if pause <= 0 {
+			var endpoint int
+			endpoint, pause = e.attempt(time.Now())
+			send(endpoint)
+		}
+		next.Reset(pause)
+	}
+	attemptAfter(0)
 	for {
 		select {
 		case <-c.life.Done():
@@ -75,9 +84,7 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 		case <-ctx.Done():
 			return errors.Join(context.Cause(ctx), e.lastErr)
 		case <-next.C:
-			endpoint, pause := e.attempt(time.Now())
-			send(endpoint)
-			next.Reset(pause)
+			attemptAfter(0)
 		case r := <-replies:
 			if r.err != nil && ctx.Err() != nil {
 				continue
@@ -85,14 +92,14 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 			now := time.Now()
 			switch {
 			case !e.receive(r.endpoint, r.err, now):
-				next.Reset(e.pause(now))
+				attemptAfter(e.pause(now))
 			case hear(r):
 				e.succeed(r.endpoint, r.err == nil, now)
 				return nil
 			default:
 				send(e.widen(now))
 				send(e.widen(now))
-				next.Reset(e.patience())
+				attemptAfter(e.patience())
 			}
 			if over, err := e.over(now); over {
 				return err
@@ -136,17 +143,17 @@ type outing struct {
 
 func (c *Client) newErrand(o ReadOptions, now time.Time) *errand {
 	o.Route.Retry = o.Route.Retry.or(c.retry)
-	c.hedger.begin(answering, now)
-	return &errand{Client: c, ReadOptions: o, began: now, latest: outing{endpoint: none}}
+	c.hedger.begin(reads, now)
+	return &errand{Client: c, ReadOptions: o, began: now}
 }
 
-func (e *errand) choice() choice {
-	c := choice{duty: answering, route: e.Route, previous: e.latest.endpoint, tries: e.tries}
-	c.barred = func(endpoint int) bool {
-		return e.heard.includes(endpoint) || slices.ContainsFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
-	}
-	c.spent = func(endpoint int) bool { return slices.Contains(e.refusers, endpoint) }
-	return c
+// unheard reports whether an endpoint has yet to have its say, and is not being asked.
+func (e *errand) unheard(endpoint int) bool {
+	return !e.heard.includes(endpoint) && !slices.ContainsFunc(e.open, func(o outing) bool { return o.endpoint == endpoint })
+}
+
+func (e *errand) fresh(endpoint int) bool {
+	return e.unheard(endpoint) && !slices.Contains(e.refusers, endpoint)
 }
 
 // attempt returns the endpoint to call now, or none, and how long to wait before the next.
@@ -155,10 +162,13 @@ func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 	switch {
 	case e.tries >= retry.Tries:
 		endpoint = none
+	case e.tries == 0:
+		endpoint = e.router.first(reads, e.Route.Entry, now)
 	case len(e.open) == 0:
-		endpoint = e.roster.choose(e.choice(), now)
-	case !retry.fixed() && !e.large && e.hedger.allow(answering, unheard, e.tries, now):
-		endpoint = e.roster.another(e.choice(), now)
+		other := func(endpoint int) bool { return e.unheard(endpoint) && endpoint != e.latest.endpoint }
+		endpoint = e.router.next(reads, now, e.fresh, other, e.unheard)
+	case !retry.fixed() && !e.large && e.hedger.allow(reads, late, e.tries, now):
+		endpoint = e.router.next(reads, now, e.fresh)
 	default:
 		endpoint = none
 	}
@@ -175,7 +185,7 @@ func (e *errand) widen(now time.Time) int {
 	if e.large && len(e.open) > 0 {
 		return none
 	}
-	endpoint := e.roster.another(e.choice(), now)
+	endpoint := e.router.next(reads, now, e.fresh)
 	if endpoint != none {
 		e.start(endpoint, now)
 	}
@@ -195,14 +205,15 @@ func (e *errand) patience() time.Duration {
 	if e.Route.Retry.fixed() {
 		return e.Route.Retry.After
 	}
-	return readPatience(e.roster.trip(e.latest.endpoint), e.tries)
+	m := e.router.view(e.latest.endpoint)
+	return readPatience(m.trip(), e.tries)
 }
 
 // timeout returns when a call is given up. No fixed time suits a reply of any size,
 // so for a large one it doubles each time that it has run out.
 func (e *errand) timeout() time.Duration {
 	if e.large {
-		return max(e.Route.Retry.timeout(), e.expected) << min(e.silences, maxDoublings)
+		return doubled(max(e.Route.Retry.timeout(), e.expected), e.silences+1)
 	}
 	return e.Route.Retry.timeout()
 }
@@ -219,11 +230,11 @@ func (e *errand) receive(endpoint int, err error, now time.Time) (said bool) {
 		}
 	}
 	switch {
-	case err == nil || blameFor(err) == blameRequest:
-		e.heard.add(e.roster, endpoint)
+	case err == nil || culpritOf(err) == theRequest:
+		e.heard.add(e.router, endpoint)
 		return true
-	case blameFor(err) == blameEndpoint:
-		e.roster.failed(endpoint, errors.Is(err, ErrUnverifiable), now)
+	case culpritOf(err) == theEndpoint:
+		e.router.failed(endpoint, errors.Is(err, ErrUnverifiable), now)
 	}
 	if errors.Is(err, ErrSilent) {
 		e.silences++
@@ -233,12 +244,12 @@ func (e *errand) receive(endpoint int, err error, now time.Time) (said bool) {
 
 // pause returns how long to wait after a failed call.
 func (e *errand) pause(now time.Time) time.Duration {
-	retry, blame := e.Route.Retry, blameFor(e.lastErr)
+	retry, culprit := e.Route.Retry, culpritOf(e.lastErr)
 	pause := retry.timeout()
 	switch {
-	case blame == blameEndpoint || len(e.open) > 0:
+	case culprit == theEndpoint || len(e.open) > 0:
 		return 0
-	case retry.fixed() && blame == blameData, !retry.fixed() && e.hedger.allow(answering, dropped, e.tries, now):
+	case retry.fixed() && culprit == theData, !retry.fixed() && e.hedger.allow(reads, dropped, e.tries, now):
 		pause = min(pause, pauseAfter(e.tries))
 	}
 	return e.latest.sent.Add(pause).Sub(now)
@@ -250,11 +261,10 @@ func (e *errand) over(now time.Time) (bool, error) {
 		return false, nil
 	}
 	exhausted := e.tries >= e.Route.Retry.Tries
-	unheard := func(endpoint int) bool { return !e.heard.includes(endpoint) }
 	switch {
-	case e.heard.unanimous(e.roster):
+	case e.heard.unanimous(e.router):
 		return true, nil
-	case e.heard.convincing(e.roster) && (exhausted || !slices.ContainsFunc(e.roster.unavoided(now), unheard)):
+	case e.heard.convincing(e.router) && (exhausted || len(e.router.reachable(now, e.unheard)) == 0):
 		return true, nil
 	case exhausted && e.lastErr == nil:
 		return true, fmt.Errorf("%w: too few validators can be reached", ErrGaveUp)
@@ -272,14 +282,13 @@ func (e *errand) succeed(endpoint int, answered bool, now time.Time) {
 	}
 	for _, refuser := range e.refusers {
 		if refuser != endpoint {
-			e.roster.missed(refuser, answering)
+			e.router.missed(refuser, reads)
 		}
 	}
 	for _, o := range e.open {
-		if now.Sub(o.sent) >= readPatience(e.roster.trip(o.endpoint), 1) {
-			e.roster.missed(o.endpoint, answering)
-			e.roster.unheard(o.endpoint, o.sent, now)
+		if m := e.router.view(o.endpoint); now.Sub(o.sent) >= readPatience(m.trip(), 1) {
+			e.router.missed(o.endpoint, reads)
 		}
 	}
-	e.roster.served(endpoint, answering)
+	e.router.served(endpoint, reads, now)
 }

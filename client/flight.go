@@ -22,27 +22,16 @@ type flight struct {
 	twin *flight // the next flight with the same ID
 	over bool
 
-	footprint  footprint
+	footprint
 	launched   time.Time
 	launchedAt format.Height // the client's height then
 
 	tries int
 	// serial numbers the current attempt, or the wait before the next, so that
 	// news of earlier ones can be told apart.
-	serial   int
-	endpoint int      // of the latest attempt
-	session  *session // that carries the current attempt; nil once that has failed
-	admitted bool     // the current attempt
-	lastErr  error
-
-	// The current attempt was sent at this time and height. The time is zero while
-	// the flight waits for an endpoint.
-	sent      time.Time
-	sentAt    format.Height
-	overtaken time.Time // when that was first seen, or zero
-	blamed    bool      // its endpoint has been charged with a miss
-	// suspect took the attempt before, and is charged if the current one does better.
-	suspect int
+	serial  int
+	try     // the latest attempt
+	lastErr error
 
 	// watching lists the sessions that may yet bring the receipt.
 	watching []*session
@@ -52,7 +41,24 @@ type flight struct {
 	canvassed int // the serial during which the others were last asked
 }
 
-// canvassSerial marks a sending that is no attempt. See turn.canvass.
+// A try is one attempt of a flight.
+type try struct {
+	endpoint int
+	session  *session // that carries it; nil once it has failed
+	// It was sent at this time and height. The time is zero while the flight waits
+	// for an endpoint.
+	sent      time.Time
+	sentAt    format.Height
+	overtaken time.Time // when that was first seen, or zero
+	admitted  bool
+	sampled   bool // it has been nominated for a survey
+	charged   bool // its endpoint has been charged with a miss
+	// suspect let the attempt before down, perhaps as any node would have. It is charged
+	// if this one does better.
+	suspect int
+}
+
+// canvassSerial marks a sending that is no attempt. See guard.canvass.
 const canvassSerial = -1
 
 var errFewWitnesses = errors.New("every endpoint says that the transaction expired unordered, " +
@@ -73,14 +79,13 @@ func (c *Client) launch(f *flight) {
 		return
 	}
 	f.watching = f.first[:0]
-	f.suspect = none
-	t := c.begin(f.id)
-	defer t.end()
-	f.launched = t.now
-	f.launchedAt = t.Height()
-	t.hedger.begin(submitting, t.now)
-	t.shard.add(f)
-	t.attempt(f)
+	g := c.begin(f.id)
+	defer g.end()
+	f.launched = g.now
+	f.launchedAt = g.Height()
+	g.hedger.begin(f.kind(), g.now)
+	g.shard.add(f)
+	g.attempt(f)
 }
 
 func (c *Client) footprint(tx *format.Tx) footprint {
@@ -115,74 +120,58 @@ func standIn(encoded []byte) format.ID {
 }
 
 // attempt sends the flight through the next endpoint, or waits if there is none.
-func (t *turn) attempt(f *flight) {
+func (g *guard) attempt(f *flight) {
 	f.serial++
 	f.session = nil
 	f.sent = time.Time{}
-	switch {
-	case t.life.Err() != nil:
-		t.finish(f, nil, ErrClosed)
-		return
-	case f.ctx.Err() != nil:
-		t.finish(f, nil, context.Cause(f.ctx))
-		return
-	case f.tries >= f.Route.Retry.Tries && !t.hopeful(f):
-		t.giveUp(f)
+	if g.abandoned(f) {
 		return
 	}
 	if f.tries >= f.Route.Retry.Tries {
-		t.remind(f, f.Route.Retry.timeout())
+		g.waitOn(f)
 		return
 	}
-	if endpoint := t.roster.choose(f.choice(), t.now); endpoint != none {
-		t.dispatch(f, endpoint)
+	var endpoint int
+	if f.tries == 0 {
+		endpoint = g.router.first(f.kind(), f.Route.Entry, g.now)
+	} else {
+		endpoint = g.router.next(f.kind(), g.now, f.fresh, func(e int) bool { return e != f.endpoint }, anyone)
+	}
+	if endpoint == none {
+		g.remind(f, f.Route.Retry.rest(g.now.Sub(f.launched)))
 		return
 	}
-	t.remind(f, f.Route.Retry.rest(t.now.Sub(f.launched)))
+	g.dispatch(f, endpoint)
 }
 
-func (f *flight) choice() choice {
-	c := choice{duty: submitting, route: f.Route, previous: f.endpoint, tries: f.tries}
-	if f.endpoint != none {
-		c.spent = f.spent
-	}
-	return c
-}
-
-// spent reports whether an endpoint has nothing new to say. A fixed timetable goes back
-// to one that holds the flight, since it may run out of others.
-func (f *flight) spent(endpoint int) bool {
+// fresh reports whether an endpoint may have something new to say.
+func (f *flight) fresh(endpoint int) bool {
 	holds := func(s *session) bool { return s.link.index == endpoint }
-	return f.unordered.includes(endpoint) || !f.Route.Retry.fixed() && slices.ContainsFunc(f.watching, holds)
+	return endpoint != f.endpoint && !f.unordered.includes(endpoint) && !slices.ContainsFunc(f.watching, holds)
 }
 
 // dispatch makes an attempt.
-func (t *turn) dispatch(f *flight, endpoint int) {
-	f.suspect = none
-	if f.lastErr != nil && !f.blamed {
-		f.suspect = f.endpoint
+func (g *guard) dispatch(f *flight, endpoint int) {
+	suspect := none
+	if f.lastErr != nil && !f.charged {
+		suspect = f.endpoint
 	}
 	f.tries++
-	f.endpoint = endpoint
-	f.sent = t.now
-	f.sentAt = t.Height()
-	f.overtaken = time.Time{}
-	f.admitted = false
-	f.blamed = false
-	f.session = t.carry(f, endpoint, f.serial)
+	f.try = try{endpoint: endpoint, sent: g.now, sentAt: g.Height(), suspect: suspect}
+	f.session = g.carry(f, endpoint, f.serial)
 	switch {
 	case f.session == nil:
-		t.fail(f, errQueueFull)
+		g.fail(f, errQueueFull)
 	case f.Route.Retry.fixed():
-		t.remind(f, f.Route.Retry.After)
+		g.remind(f, f.Route.Retry.After)
 	default:
-		t.remind(f, admitWithin)
+		g.remind(f, spread)
 	}
 }
 
 // carry queues the flight's bytes for an endpoint, and returns nil if there is no room.
-func (t *turn) carry(f *flight, endpoint, serial int) *session {
-	s := t.send(endpoint, sending{f, serial}, f.Bytes)
+func (g *guard) carry(f *flight, endpoint, serial int) *session {
+	s := g.send(endpoint, sending{f, serial}, f.Bytes)
 	if s == nil {
 		return nil
 	}
@@ -194,26 +183,41 @@ func (t *turn) carry(f *flight, endpoint, serial int) *session {
 }
 
 // remind has the flight reviewed after a while, unless it has moved on by then.
-func (t *turn) remind(f *flight, after time.Duration) {
-	t.shard.alarms.set(t.now.Add(after), alarm{f, f.serial})
+func (g *guard) remind(f *flight, after time.Duration) {
+	g.shard.alarms.set(g.now.Add(after), alarm{f, f.serial})
 }
 
-// hopeful reports whether a receipt may still arrive without another attempt.
+// abandoned ends a flight whose client or context has, and reports whether it did.
+func (g *guard) abandoned(f *flight) bool {
+	switch {
+	case g.life.Err() != nil:
+		g.finish(f, nil, ErrClosed)
+	case f.ctx.Err() != nil:
+		g.finish(f, nil, context.Cause(f.ctx))
+	}
+	return f.over
+}
+
+// waitOn keeps a flight that has no tries left, for as long as a receipt may come.
 // A transaction ordered just before its expiry may settle later, but one that
 // has waited a whole window more is left for the caller to look up.
-func (t *turn) hopeful(f *flight) bool {
-	return len(f.watching) > 0 && t.Height() <= f.id.Expiry()+t.genesis.Window
+func (g *guard) waitOn(f *flight) {
+	if len(f.watching) == 0 || g.Height() > f.id.Expiry()+g.genesis.Window {
+		g.giveUp(f)
+		return
+	}
+	g.remind(f, f.Route.Retry.timeout())
 }
 
-func (t *turn) giveUp(f *flight) {
-	t.finish(f, nil, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, f.tries, f.lastErr))
+func (g *guard) giveUp(f *flight) {
+	g.finish(f, nil, fmt.Errorf("%w after %d attempts: %w", ErrGaveUp, f.tries, f.lastErr))
 }
 
 // setBack ends the current attempt.
-func (t *turn) setBack(f *flight, err error) {
+func (g *guard) setBack(f *flight, err error) {
 	f.session, f.lastErr = nil, err
 	if f.Route.Retry.fixed() {
-		t.charge(f)
+		g.charge(f)
 	}
 	if f.Setback != nil {
 		f.Setback(Setback{Endpoint: f.endpoint, Err: err})
@@ -221,109 +225,114 @@ func (t *turn) setBack(f *flight, err error) {
 }
 
 // charge counts the current attempt against its endpoint, once.
-func (t *turn) charge(f *flight) {
-	if !f.blamed {
-		f.blamed = true
-		t.roster.missed(f.endpoint, submitting)
+func (g *guard) charge(f *flight) {
+	if !f.charged {
+		f.charged = true
+		g.router.missed(f.endpoint, f.kind())
 	}
 }
 
 // fail ends the current attempt by the endpoint's fault, and makes the next.
-func (t *turn) fail(f *flight, err error) {
-	t.roster.failed(f.endpoint, errors.Is(err, ErrUnverifiable), t.now)
-	t.charge(f)
-	t.setBack(f, err)
-	t.attempt(f)
+func (g *guard) fail(f *flight, err error) {
+	g.router.failed(f.endpoint, errors.Is(err, ErrUnverifiable), g.now)
+	g.charge(f)
+	g.setBack(f, err)
+	g.attempt(f)
 }
 
 // review handles the flight's alarm.
-func (t *turn) review(f *flight) {
+func (g *guard) review(f *flight) {
 	if f.Route.Retry.fixed() || f.sent.IsZero() {
-		t.timeOut(f)
+		g.timeOut(f)
 		return
 	}
-	if f.ctx.Err() != nil {
-		t.finish(f, nil, context.Cause(f.ctx))
+	if g.abandoned(f) {
 		return
 	}
-	p := t.prospect(f)
+	p := g.prospect(f)
 	why := p.judge()
 	switch why {
 	case timedOut:
-		t.timeOut(f)
+		g.timeOut(f)
 		return
-	case unheard:
-		t.roster.unheard(f.endpoint, f.sent, t.now)
-		t.charge(f)
-	case overtaken:
-		t.charge(f)
+	case late:
+		g.charge(f)
 	case onTime, dropped, slow:
 	}
-	if why != onTime && t.hedge(f, why) {
+	if p.admitted && !p.dropped && !f.sampled && p.age >= spread+p.trip {
+		f.sampled = true
+		g.router.nominate(f.endpoint, f.id)
+	}
+	if why != onTime && g.hedge(f, why) {
 		return
 	}
-	t.remind(f, reviewAfter(p.age))
+	g.remind(f, reviewAfter(p.age))
 }
 
-func (t *turn) prospect(f *flight) prospect {
+func (g *guard) prospect(f *flight) prospect {
+	m := g.router.view(f.endpoint)
 	p := prospect{
-		age: t.now.Sub(f.sent), trip: t.roster.trip(f.endpoint), tries: f.tries,
+		age: g.now.Sub(f.sent), trip: m.trip(), tries: f.tries, lost: m.lostAt.After(f.sent),
 		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
-		heights: t.Height() - f.sentAt, blockInterval: t.genesis.BlockInterval.Duration,
+		heights: g.Height() - f.sentAt, blockInterval: g.genesis.BlockInterval.Duration,
+	}
+	// Other refusals are about one node, and the next may have room at once.
+	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Code == apiv1.ErrorCode_ERROR_CODE_BACKLOG {
+		p.retryAfter = refusal.RetryAfter
 	}
 	if !f.overtaken.IsZero() {
-		p.overtakenFor = t.now.Sub(f.overtaken)
-	} else if t.hedger.overtaken(f.footprint, f.sent) {
-		f.overtaken = t.now
+		p.overtakenFor = g.now.Sub(f.overtaken)
+	} else if g.hedger.overtaken(f.footprint, f.sent) {
+		f.overtaken = g.now
 	}
 	return p
 }
 
-// hedge sends the same bytes through one more endpoint, if there is one and the budget
-// allows. The receipt may still come from any that has them.
-func (t *turn) hedge(f *flight, why verdict) bool {
-	if f.tries >= f.Route.Retry.Tries || !t.hedger.allow(submitting, why, f.tries, t.now) {
+// hedge sends the same bytes through one more endpoint, if there is one, and a hedge
+// to spare. The receipt may still come from any that has them.
+func (g *guard) hedge(f *flight, why verdict) bool {
+	if f.tries >= f.Route.Retry.Tries || !g.hedger.allow(f.kind(), why, f.tries, g.now) {
 		return false
 	}
-	endpoint := t.roster.another(f.choice(), t.now)
+	endpoint := g.router.next(f.kind(), g.now, f.fresh)
 	if endpoint == none {
 		return false
 	}
 	switch {
 	case f.session == nil: // its refusal has been told
 	case f.admitted:
-		t.setBack(f, ErrLate)
+		g.setBack(f, ErrLate)
 	default:
-		t.setBack(f, ErrSilent)
+		g.setBack(f, ErrSilent)
 	}
 	f.serial++
-	t.dispatch(f, endpoint)
+	g.dispatch(f, endpoint)
 	return true
 }
 
 // timeOut gives up the current attempt, or ends the wait for an endpoint.
-func (t *turn) timeOut(f *flight) {
+func (g *guard) timeOut(f *flight) {
 	switch {
 	case f.session == nil:
-		t.attempt(f)
+		g.attempt(f)
 	case f.admitted:
-		t.setBack(f, ErrLate)
-		t.attempt(f)
+		g.setBack(f, ErrLate)
+		g.attempt(f)
 	default:
-		t.fail(f, ErrSilent)
+		g.fail(f, ErrSilent)
 	}
 }
 
 // disconnect handles the end of a session that the flight was sent on.
-func (t *turn) disconnect(f *flight, s *session, err error) {
+func (g *guard) disconnect(f *flight, s *session, err error) {
 	f.unwatch(s)
 	if f.session == s {
-		t.fail(f, err)
+		g.fail(f, err)
 	}
 }
 
 // refuse handles a session's refusal of one sending.
-func (t *turn) refuse(sent sending, s *session, refusal *Error) {
+func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 	f := sent.flight
 	if i := slices.Index(f.watching, s); i >= 0 {
 		f.watching = slices.Delete(f.watching, i, i+1)
@@ -331,109 +340,107 @@ func (t *turn) refuse(sent sending, s *session, refusal *Error) {
 	if sent.serial != f.serial {
 		return
 	}
-	switch blame, err := t.weigh(f, refusal); blame {
-	case blameEndpoint:
-		t.fail(f, err)
-	case blameRequest:
-		t.setBack(f, refusal)
-		t.finish(f, nil, refusal)
-	case blameData, blameLoad:
-		t.setBack(f, refusal)
+	switch culprit, err := g.weigh(f, refusal); culprit {
+	case theEndpoint:
+		g.fail(f, err)
+	case theRequest:
+		g.setBack(f, refusal)
+		g.finish(f, nil, refusal)
+	case theData, theLoad:
+		g.setBack(f, refusal)
 		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
-			t.charge(f) // other refusals may be the same everywhere
+			g.charge(f) // other refusals may be the same everywhere
 		}
 		if f.tries >= f.Route.Retry.Tries && len(f.watching) == 0 {
-			t.giveUp(f)
+			g.giveUp(f)
 		}
 	}
 }
 
 // weigh checks a refusal against what the client can find out for itself. A false
 // one does not stay an [*Error], on whose word a caller might sign anew.
-func (t *turn) weigh(f *flight, refusal *Error) (blame, error) {
-	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR && f.id.Expiry() <= t.Height()+t.genesis.Window {
-		return blameEndpoint, refusal // it is behind
+func (g *guard) weigh(f *flight, refusal *Error) (culprit, error) {
+	if refusal.Code == apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR && f.id.Expiry() <= g.Height()+g.genesis.Window {
+		return theEndpoint, refusal // it is behind
 	}
-	blame := blameFor(refusal)
-	if blame == blameRequest && t.admissible(f.Bytes) {
-		return blameEndpoint, unverifiable("a sound transaction was refused as %s", refusal.Error())
+	culprit := culpritOf(refusal)
+	if culprit == theRequest && g.admissible(f.Bytes) {
+		return theEndpoint, unverifiable("a sound transaction was refused as %s", refusal.Error())
 	}
-	return blame, refusal
+	return culprit, refusal
 }
 
 // lapse records a session's word that the flight expired unordered, and signs
 // anew once enough power agrees.
-func (t *turn) lapse(f *flight, s *session) {
+func (g *guard) lapse(f *flight, s *session) {
 	endpoint := s.link.index
 	f.unwatch(s)
-	f.unordered.add(t.roster, endpoint)
+	f.unordered.add(g.router, endpoint)
 	switch {
-	case t.Height() < f.id.Expiry():
+	case g.Height() < f.id.Expiry():
 		// The endpoint lies, or a new signing would be as stale as this one.
-	case f.unordered.convincing(t.roster):
-		t.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
-	case f.unordered.unanimous(t.roster):
+	case f.unordered.convincing(g.router):
+		g.supersede(f, Setback{Endpoint: endpoint, Err: ErrLapsed})
+	case f.unordered.unanimous(g.router):
 		f.lastErr = errFewWitnesses
-		t.giveUp(f)
+		g.giveUp(f)
 	case f.canvassed != f.serial:
 		f.canvassed = f.serial
-		t.canvass(f)
+		g.canvass(f)
 	}
 }
 
 // canvass asks every other endpoint about an expired flight, by sending it. A
 // third of a hundred validators is more than a policy's tries could reach. The
 // bytes can no longer be ordered, so each reply is a receipt or a testimony.
-func (t *turn) canvass(f *flight) {
-	for _, endpoint := range t.roster.unavoided(t.now) {
-		if !f.unordered.includes(endpoint) {
-			t.carry(f, endpoint, canvassSerial)
-		}
+func (g *guard) canvass(f *flight) {
+	for _, endpoint := range g.router.reachable(g.now, func(e int) bool { return !f.unordered.includes(e) }) {
+		g.carry(f, endpoint, canvassSerial)
 	}
 }
 
 // settle handles the flight's verified receipt.
-func (t *turn) settle(f *flight, endpoint int, receipt *Receipt) {
+func (g *guard) settle(f *flight, endpoint int, receipt *Receipt) {
 	if status := receipt.Outcome.Status; status == format.Refused || status == format.Expired {
-		t.supersede(f, Setback{Endpoint: endpoint, Receipt: receipt})
+		g.supersede(f, Setback{Endpoint: endpoint, Receipt: receipt})
 		return
 	}
-	t.learn(f, endpoint, receipt)
-	t.finish(f, receipt, nil)
+	g.learn(f, endpoint, receipt)
+	g.finish(f, receipt, nil)
 }
 
 // learn draws the lessons of a flight that ran, and whose receipt an endpoint brought.
-func (t *turn) learn(f *flight, endpoint int, receipt *Receipt) {
+func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 	// Bytes that had been sent before settle early, and overtake nobody.
 	if receipt.Ordered > f.launchedAt && f.twin == nil {
-		t.hedger.settle(f.footprint, f.launched)
+		g.hedger.settle(f.footprint, f.launched)
 	}
 	switch {
-	case endpoint != f.endpoint || f.blamed:
+	case endpoint != f.endpoint || f.charged:
 	case f.lastErr == nil:
-		t.roster.served(endpoint, submitting)
+		g.router.served(endpoint, f.kind(), g.now)
 	case f.suspect != none:
-		t.roster.missed(f.suspect, submitting)
+		g.router.missed(f.suspect, f.kind())
 	}
 }
 
 // supersede ends a flight that can never run, and launches a new signing in its
 // place if the submission allows.
-func (t *turn) supersede(f *flight, why Setback) {
+func (g *guard) supersede(f *flight, why Setback) {
 	if f.Sign == nil || f.tries >= f.Route.Retry.Tries {
-		t.finish(f, why.Receipt, why.Err)
+		g.finish(f, why.Receipt, why.Err)
 		return
 	}
 	if f.Setback != nil {
 		f.Setback(why)
 	}
-	next := &flight{Submission: f.Submission, ctx: f.ctx, tries: f.tries, endpoint: f.endpoint}
+	next := &flight{Submission: f.Submission, ctx: f.ctx, tries: f.tries, try: try{endpoint: f.endpoint}}
 	next.Bytes = nil
-	t.shard.remove(f)
-	t.successors = append(t.successors, next)
+	g.shard.remove(f)
+	g.successors = append(g.successors, next)
 }
 
-func (t *turn) finish(f *flight, receipt *Receipt, err error) {
-	t.endings = append(t.endings, ending{f.Done, receipt, err})
-	t.shard.remove(f)
+func (g *guard) finish(f *flight, receipt *Receipt, err error) {
+	g.endings = append(g.endings, ending{f.Done, receipt, err})
+	g.shard.remove(f)
 }

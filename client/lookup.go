@@ -44,7 +44,7 @@ func (f *Fate) claimsLapse(id format.ID) bool { return f.State == Unknown && f.H
 // checkLapse fails unless the validator behind an endpoint has signed that
 // transactions lapsed. The word of any other endpoint weighs nothing anyway.
 func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
-	validator := c.roster.members[l.index].validator
+	validator := c.router.members[l.index].validator
 	if len(ids) == 0 || validator == none {
 		return nil
 	}
@@ -76,13 +76,15 @@ func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate
 func (c *Client) inquire(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
 	r := c.newReading(o)
 	request := &apiv1.GetReceiptsRequest{Ids: []string{id.String()}, MinHeight: uint64(r.least), Proof: r.proof()}
-	q := inquiry{roster: c.roster}
+	q := inquiry{router: c.router}
 	err := gather(ctx, c, o, func(ctx context.Context, l *link) (*Fate, error) {
 		response, err := l.service.GetReceipts(ctx, connect.NewRequest(request))
-		if err != nil {
-			if refusal := callError(err); blameFor(refusal) == blameRequest {
-				return nil, unverifiable("a sound lookup was refused as %s", refusal.Error())
-			}
+		switch err = callError(err); {
+		case hasCode(err, apiv1.ErrorCode_ERROR_CODE_PRUNED):
+			return &Fate{State: Pruned, Height: r.least}, nil
+		case culpritOf(err) == theRequest:
+			return nil, unverifiable("a sound lookup was refused as %s", err.Error())
+		case err != nil:
 			return nil, err
 		}
 		fate, err := r.fate(id, response.Msg)
@@ -143,7 +145,7 @@ func (r reading) receipt(id format.ID, encoded []byte, certificates []*apiv1.Cer
 
 // An inquiry tallies what endpoints say of one transaction.
 type inquiry struct {
-	roster *roster
+	router *router
 	// For each state, who reports it, and the report with the lowest height.
 	claims [Pruned + 1]testimony
 	fates  [Pruned + 1]*Fate
@@ -158,8 +160,8 @@ func (q *inquiry) hear(r reply[*Fate]) bool {
 		q.fates[state] = r.result
 	}
 	fate, claim := q.fates[state], &q.claims[state]
-	claim.add(q.roster, r.endpoint)
-	fate.Certain = state == Final || state != Pruned && claim.convincing(q.roster)
+	claim.add(q.router, r.endpoint)
+	fate.Certain = state == Final || state != Pruned && claim.convincing(q.router)
 	if fate.Certain || q.leading == nil || q.leading.State == Pruned || state != Pruned && claim.power >= q.claims[q.leading.State].power {
 		q.leading = fate
 	}

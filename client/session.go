@@ -106,11 +106,11 @@ func (c *Client) runSession(s *session) {
 		return
 	}
 
-	c.roster.failed(s.link.index, errors.Is(err, ErrUnverifiable), time.Now())
+	c.router.failed(s.link.index, errors.Is(err, ErrUnverifiable), time.Now())
 	s.link.mu.Lock()
 	s.link.session, s.queue, s.unanswered = nil, nil, nil
 	s.link.mu.Unlock()
-	c.everyFlight(func(t *turn, f *flight) { t.disconnect(f, s, err) })
+	c.everyFlight(func(g *guard, f *flight) { g.disconnect(f, s, err) })
 }
 
 // write sends what is queued, at most once a linger unless batches are full.
@@ -162,8 +162,8 @@ func (c *Client) read(s *session, stream *submitStream) error {
 		}
 		if err != nil {
 			// The end of a stream says nothing about any one transaction. A caller who
-			// was shown it as a refusal of his might sign anew.
-			if err = callError(err); blameFor(err) == blameRequest {
+			// was shown it as a refusal of its own might sign anew.
+			if err = callError(err); culpritOf(err) == theRequest {
 				return unverifiable("a sound stream was ended as %s", err.Error())
 			}
 			return err
@@ -187,11 +187,11 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 			if sent.flight == nil {
 				return unverifiable("a refusal of transaction %d, which awaits no answer", ordinal)
 			}
-			t := c.begin(sent.flight.id)
+			g := c.begin(sent.flight.id)
 			if !sent.flight.over {
-				t.refuse(sent, s, reason)
+				g.refuse(sent, s, reason)
 			}
-			t.end()
+			g.end()
 		}
 	}
 	admitted, ok := s.takeAnswered(reply.GetAnswered())
@@ -200,9 +200,9 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 	}
 	for _, sent := range admitted {
 		if f := sent.flight; f != nil {
-			t := c.begin(f.id)
+			g := c.begin(f.id)
 			f.admitted = f.admitted || f.serial == sent.serial
-			t.end()
+			g.end()
 		}
 	}
 	clear(admitted)
@@ -210,8 +210,8 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 		return err
 	}
 	return errors.Join(
-		c.eachFlight(reply.GetLapsed(), func(t *turn, f *flight) { t.lapse(f, s) }),
-		c.eachFlight(reply.GetPruned(), func(_ *turn, f *flight) { f.unwatch(s) }),
+		c.eachFlight(reply.GetLapsed(), func(g *guard, f *flight) { g.lapse(f, s) }),
+		c.eachFlight(reply.GetPruned(), func(_ *guard, f *flight) { f.unwatch(s) }),
 	)
 }
 
@@ -234,27 +234,27 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		if err != nil {
 			return err
 		}
-		t := c.begin(receipt.ID)
-		for f := t.shard.flights[receipt.ID]; f != nil; f = f.twin {
-			t.settle(f, s.link.index, receipt)
+		g := c.begin(receipt.ID)
+		for f := g.shard.flights[receipt.ID]; f != nil; f = f.twin {
+			g.settle(f, s.link.index, receipt)
 		}
-		t.end()
+		g.end()
 	}
 	return nil
 }
 
 // eachFlight visits the flights of the IDs in a reply.
-func (c *Client) eachFlight(ids [][]byte, visit func(*turn, *flight)) error {
+func (c *Client) eachFlight(ids [][]byte, visit func(*guard, *flight)) error {
 	for _, raw := range ids {
 		if len(raw) != len(format.ID{}) {
 			return unverifiable("an ID of %d bytes", len(raw))
 		}
 		id := format.ID(raw)
-		t := c.begin(id)
-		for f := t.shard.flights[id]; f != nil; f = f.twin {
-			visit(&t, f)
+		g := c.begin(id)
+		for f := g.shard.flights[id]; f != nil; f = f.twin {
+			visit(&g, f)
 		}
-		t.end()
+		g.end()
 	}
 	return nil
 }

@@ -45,9 +45,9 @@ func (s *shard) remove(f *flight) {
 	f.over, f.Submission = true, Submission{}
 }
 
-// A turn is one holding of a shard's lock. What may take long or call back
+// A guard is one holding of a shard's lock. What may take long or call back
 // into the client is put off until it ends.
-type turn struct {
+type guard struct {
 	*Client
 	shard      *shard
 	now        time.Time
@@ -61,41 +61,41 @@ type ending struct {
 	err     error
 }
 
-func (c *Client) begin(id format.ID) turn {
+func (c *Client) begin(id format.ID) guard {
 	return c.beginAt(&c.shards[id[len(id)-1]%shardCount])
 }
 
-func (c *Client) beginAt(s *shard) turn {
+func (c *Client) beginAt(s *shard) guard {
 	s.mu.Lock()
-	return turn{Client: c, shard: s, now: time.Now()}
+	return guard{Client: c, shard: s, now: time.Now()}
 }
 
-func (t *turn) end() {
-	t.shard.mu.Unlock()
-	for _, e := range t.endings {
+func (g *guard) end() {
+	g.shard.mu.Unlock()
+	for _, e := range g.endings {
 		e.done(e.receipt, e.err)
 	}
-	for _, f := range t.successors {
-		t.launch(f)
+	for _, f := range g.successors {
+		g.launch(f)
 	}
 }
 
 // everyFlight visits all flights, a shard at a time.
-func (c *Client) everyFlight(visit func(*turn, *flight)) {
+func (c *Client) everyFlight(visit func(*guard, *flight)) {
 	for i := range c.shards {
-		t := c.beginAt(&c.shards[i])
-		for _, f := range t.shard.flights {
+		g := c.beginAt(&c.shards[i])
+		for _, f := range g.shard.flights {
 			for ; f != nil; f = f.twin {
-				visit(&t, f)
+				visit(&g, f)
 			}
 		}
-		t.end()
+		g.end()
 	}
 }
 
-// ringAlarms reviews attempts until the client is closed.
-func (c *Client) ringAlarms() {
-	ticker := time.NewTicker(alarmGrain)
+// keepTime reviews attempts and sends probes, until the client is closed.
+func (c *Client) keepTime() {
+	ticker := time.NewTicker(grain)
 	defer ticker.Stop()
 	var due []alarm
 	for {
@@ -105,15 +105,16 @@ func (c *Client) ringAlarms() {
 		case <-ticker.C:
 		}
 		for i := range c.shards {
-			t := c.beginAt(&c.shards[i])
-			due = t.shard.alarms.due(t.now, due[:0])
+			g := c.beginAt(&c.shards[i])
+			due = g.shard.alarms.due(g.now, due[:0])
 			for _, a := range due {
 				if !a.flight.over && a.flight.serial == a.serial {
-					t.review(a.flight)
+					g.review(a.flight)
 				}
 			}
-			t.end()
+			g.end()
 			clear(due)
 		}
+		c.sendProbes()
 	}
 }

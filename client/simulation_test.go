@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,6 +29,10 @@ const (
 	modelInterval = 140 * time.Millisecond
 	modelLatency  = 220 * time.Millisecond
 	modelRate     = 1000
+	// modelSpread is how long a batch takes to be made, and to reach every node.
+	modelSpread = 90 * time.Millisecond
+	// modelAct is how long a fickle node keeps to one way.
+	modelAct = 4 * time.Second
 )
 
 // A conduct is how a modelled node behaves.
@@ -40,11 +45,15 @@ const (
 	hiding             // passes on, and brings no receipt
 	overloaded         // refuses all, and blames itself
 	backlogged         // refuses all, and blames the application
+	stalling           // does so too, and says to wait for an hour
+	fickle             // swallows in every other act
+	restricted         // passes on through a lane that the others take a second late
+	slandering         // serves well, and lies only as a witness
 )
 
 type modelNode struct {
 	apiv1connect.NodeServiceClient
-	client  *Client
+	model   *model
 	session *session
 	trip    time.Duration
 	conduct atomic.Int32
@@ -56,14 +65,37 @@ type modelTx struct {
 	arrived time.Time
 }
 
-func (n *modelNode) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+// A sighting is where a transaction has been admitted.
+type sighting struct {
+	byFaulty bool
+	spread   time.Time // when a sound lane has brought it to all; zero if none will
+}
+
+// lacks is a node's word as a witness. A faulty one says what suits its accomplices.
+func (n *modelNode) lacks(id format.ID) bool {
+	n.model.mu.Lock()
+	defer n.model.mu.Unlock()
+	seen := n.model.sightings[id]
+	if conduct(n.conduct.Load()) != honest {
+		return !seen.byFaulty
+	}
+	return n.model.ordered[id] == 0 && (seen.spread.IsZero() || time.Since(seen.spread) < n.trip/2)
+}
+
+func (n *modelNode) GetStatus(ctx context.Context, request *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
 	if conduct(n.conduct.Load()) == paused {
 		<-ctx.Done()
 	}
 	if !wait.Sleep(ctx, n.trip+time.Millisecond) {
 		return nil, ctx.Err()
 	}
-	return connect.NewResponse(&apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: uint64(n.client.Height())}), nil
+	status := &apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: uint64(n.model.Height())}
+	for place, sample := range request.Msg.GetSamples() {
+		if n.lacks(format.ID(sample)) {
+			status.Missing = append(status.Missing, uint32(place))
+		}
+	}
+	return connect.NewResponse(status), nil
 }
 
 func (n *modelNode) GetRoots(context.Context, *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
@@ -74,13 +106,21 @@ type model struct {
 	*Client
 	t       *testing.T
 	nodes   []*modelNode
-	ordered map[format.ID]format.Height
 	serial  uint64
 	latency time.Duration
 	// halted means that there is no quorum, and stalled that the second application hangs.
 	halted, stalled bool
 	// repeats, unless nil, names an earlier transaction that is sent again at each step.
 	repeats func() (serial uint64)
+	// stutters stops the chain for 600 ms in every two seconds.
+	stutters bool
+	// surges makes every other transaction a bundle, of which all nodes refuse four in five.
+	surges bool
+	rand   *rand.Rand
+
+	mu        sync.Mutex // guards the rest against the nodes that are being probed
+	ordered   map[format.ID]format.Height
+	sightings map[format.ID]sighting
 }
 
 // newModel returns a warm client in the first of four regions.
@@ -90,7 +130,7 @@ func newModel(t *testing.T, validators int) *model {
 		Applications: []genesis.Application{{Name: "steady"}, {Name: "moody"}},
 	}
 	for i := range validators {
-		v := genesis.Validator{Power: 1, API: "http://model"}
+		v := genesis.Validator{Name: strconv.Itoa(i), Power: 1, API: "http://model"}
 		v.ConsensusKey[0] = byte(i)
 		g.Validators = append(g.Validators, v)
 	}
@@ -99,10 +139,11 @@ func newModel(t *testing.T, validators int) *model {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.Close)
-	c.roster.rand = rand.New(rand.NewPCG(1, 0))
-	m := &model{Client: c, t: t, latency: modelLatency, ordered: map[format.ID]format.Height{}}
+	c.router.rand = rand.New(rand.NewPCG(1, 0))
+	m := &model{Client: c, t: t, latency: modelLatency, ordered: map[format.ID]format.Height{}, sightings: map[format.ID]sighting{}}
+	m.rand = rand.New(rand.NewPCG(2, 0))
 	for i, l := range c.links {
-		n := &modelNode{client: c, session: &session{link: l, wake: wait.NewBell()}}
+		n := &modelNode{model: m, session: &session{link: l, wake: wait.NewBell()}}
 		if !isNear(i) {
 			n.trip = 80 * time.Millisecond
 		}
@@ -128,7 +169,9 @@ type stretch struct {
 	attempts  atomic.Int64
 	near      atomic.Int64
 	toPaused  atomic.Int64
+	toFaulty  atomic.Int64
 	latencies []time.Duration
+	bundles   *stretch // during a surge, which are counted apart
 }
 
 func (m *model) count(s *stretch, endpoint int) {
@@ -136,13 +179,17 @@ func (m *model) count(s *stretch, endpoint int) {
 	if isNear(endpoint) {
 		s.near.Add(1)
 	}
-	if conduct(m.nodes[endpoint].conduct.Load()) == paused {
+	c := conduct(m.nodes[endpoint].conduct.Load())
+	if c == paused {
 		s.toPaused.Add(1)
+	}
+	if c != honest {
+		s.toFaulty.Add(1)
 	}
 }
 
 func (m *model) run(length time.Duration) *stretch {
-	s := new(stretch)
+	s := &stretch{bundles: new(stretch)}
 	for step := range length / modelStep {
 		for range modelRate * modelStep / time.Second {
 			m.serial++
@@ -156,7 +203,7 @@ func (m *model) run(length time.Duration) *stretch {
 		for _, n := range m.nodes {
 			m.admit(n)
 		}
-		if step%(modelInterval/modelStep) == 0 && !m.halted {
+		if step%(modelInterval/modelStep) == 0 && !m.halted && (!m.stutters || step*modelStep%(2*time.Second) >= 600*time.Millisecond) {
 			m.commit()
 		}
 	}
@@ -164,8 +211,12 @@ func (m *model) run(length time.Duration) *stretch {
 }
 
 func (m *model) submit(s *stretch, serial uint64) {
-	s.sent++
 	tx := &format.Tx{Bytes: []byte{0}, Legs: []format.Leg{{App: m.genesis.Applications[serial%2].Name}}}
+	if m.surges && serial%2 == 1 {
+		s = s.bundles
+		tx.Legs = append(tx.Legs, tx.Legs[0])
+	}
+	s.sent++
 	binary.BigEndian.PutUint64(tx.ID[len(tx.ID)-8:], serial)
 	began, signed := time.Now(), false
 	m.Start(m.t.Context(), Submission{
@@ -194,16 +245,10 @@ func (m *model) admit(n *modelNode) {
 	s.nextBatch()
 	reply := &apiv1.SubmitStreamResponse{Answered: s.answered + uint64(len(s.unanswered))}
 	for i, sent := range s.unanswered {
-		switch c {
-		case overloaded, backlogged:
-			reason := &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
-			if c == backlogged {
-				reason.Code = apiv1.ErrorCode_ERROR_CODE_BACKLOG
-			}
+		if reason := m.refusal(c, sent.flight.id); reason != nil {
 			reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: reason, Ordinals: []uint64{s.answered + uint64(i)}})
-		case honest, hiding:
-			n.held = append(n.held, modelTx{sent.flight.id, time.Now().Add(n.trip)})
-		case swallowing, paused:
+		} else {
+			m.take(n, c, sent.flight.id)
 		}
 	}
 	if err := m.handle(s, reply); err != nil {
@@ -211,7 +256,42 @@ func (m *model) admit(n *modelNode) {
 	}
 }
 
+func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
+	switch {
+	case c == overloaded:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED}
+	case c == backlogged:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG}
+	case c == stalling:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 3_600_000}
+	case m.surges && id[len(id)-1]%2 == 1 && m.rand.IntN(5) > 0:
+		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 5000}
+	}
+	return nil
+}
+
+// take has a node admit a transaction.
+func (m *model) take(n *modelNode, c conduct, id format.ID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	seen, arrived := m.sightings[id], time.Now().Add(n.trip)
+	seen.byFaulty = seen.byFaulty || c != honest
+	switch {
+	case c == swallowing, c == fickle && time.Now().UnixNano()/int64(modelAct)%2 == 0:
+	case c == restricted:
+		n.held = append(n.held, modelTx{id, arrived.Add(time.Second)})
+	default:
+		n.held = append(n.held, modelTx{id, arrived})
+		if seen.spread.IsZero() {
+			seen.spread = time.Now().Add(n.trip/2 + modelSpread)
+		}
+	}
+	m.sightings[id] = seen
+}
+
 func (m *model) commit() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	height := format.Height(m.verifier.highest.Add(1))
 	for endpoint, n := range m.nodes {
 		c := conduct(n.conduct.Load())
@@ -225,7 +305,7 @@ func (m *model) commit() {
 			}
 			if c != hiding {
 				receipt := &Receipt{Receipt: format.Receipt{ID: tx.id, Ordered: m.ordered[tx.id]}}
-				_ = m.eachFlight([][]byte{tx.id[:]}, func(t *turn, f *flight) { t.settle(f, endpoint, receipt) })
+				_ = m.eachFlight([][]byte{tx.id[:]}, func(t *guard, f *flight) { t.settle(f, endpoint, receipt) })
 			}
 			return true
 		})
@@ -259,6 +339,7 @@ func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
 		"a third swallows":            {100, swallowing, aThird, 900 * time.Millisecond},
 		"a third hides receipts":      {100, hiding, aThird, 700 * time.Millisecond},
 		"a third refuses":             {100, backlogged, aThird, 650 * time.Millisecond},
+		"a third says to wait":        {100, stalling, aThird, 750 * time.Millisecond},
 		"the only near one is paused": {4, paused, isNear, 750 * time.Millisecond},
 		"the only near one swallows":  {4, swallowing, isNear, 1800 * time.Millisecond},
 		"every near one is full":      {100, overloaded, isNear, 900 * time.Millisecond},
@@ -275,7 +356,7 @@ func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
 				m.run(10 * time.Second)
 				after := m.run(2 * time.Second)
 				m.run(time.Second)
-				m.expect("during", during, c.p99, 1.1)
+				m.expect(name, during, c.p99, 1.1)
 				m.expect("after", after, 450*time.Millisecond, 1)
 				if near := float64(after.near.Load()) / float64(after.sent); near < 0.95 {
 					t.Errorf("afterwards %v of the traffic is near", near)
@@ -283,6 +364,83 @@ func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// While rounds fail, nothing overtakes a lost transaction. The faulty nodes vouch for
+// each other, and say that they lack all that the honest ones admit.
+func TestALostTransactionIsNoticedWhileTheChainStutters(t *testing.T) {
+	for name, c := range map[string]struct {
+		validators int
+		conduct    conduct
+		which      func(int) bool
+	}{
+		"nobody is faulty":           {100, honest, aThird},
+		"a third swallows":           {100, swallowing, aThird},
+		"a third is fickle":          {100, fickle, aThird},
+		"a third is restricted":      {100, restricted, aThird},
+		"every near one is fickle":   {100, fickle, isNear},
+		"two of seven are fickle":    {7, fickle, func(endpoint int) bool { return endpoint < 2 }},
+		"the only near one swallows": {4, swallowing, isNear},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, c.validators)
+				m.stutters = true
+				m.set(c.conduct, c.which)
+				during := m.run(25 * time.Second)
+				m.run(4 * time.Second)
+				m.expect(name, during, 1100*time.Millisecond, 1.03)
+			})
+		})
+	}
+}
+
+func TestALostTransactionIsSentAgainThoughNothingCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		m.halted = true
+		m.set(swallowing, aThird)
+		during := m.run(3 * time.Second)
+		m.run(time.Second)
+		m.commit()
+		if len(during.latencies) < during.sent*999/1000 {
+			t.Errorf("the first height after the stall settles %d of %d", len(during.latencies), during.sent)
+		}
+	})
+}
+
+func TestALyingThirdCannotTurnTheClientFromHonestNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		// A tenth more, who are slow to get batches, say the same.
+		m.set(slandering, func(endpoint int) bool { return aThird(endpoint) || endpoint >= 90 })
+		during := m.run(10 * time.Second)
+		m.run(time.Second)
+		m.expect("slander", during, 450*time.Millisecond, 1)
+		if share := float64(during.toFaulty.Load()) / float64(during.sent); share > 0.46 {
+			t.Errorf("11 of the 25 near nodes lie, and get %v of the traffic", share)
+		}
+	})
+}
+
+func TestRefusedBundlesWaitAndLeaveSinglesAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		m.surges = true
+		during := m.run(10 * time.Second)
+		offered := float64(during.bundles.attempts.Load()) / float64(during.bundles.sent)
+		m.surges = false
+		m.run(8 * time.Second)
+		m.expect("singles", during, 400*time.Millisecond, 1)
+		m.expect("bundles", during.bundles, 16*time.Second, 2.8) // the surge and one wait
+		if near := float64(during.near.Load()) / float64(during.sent); near < 0.98 {
+			t.Errorf("%v of the singles went near", near)
+		}
+		if offered > 2.2 {
+			t.Errorf("during the surge each bundle was sent %v times", offered)
+		}
+	})
 }
 
 func TestAStallIsNotHedgedIntoAStorm(t *testing.T) {

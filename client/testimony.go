@@ -14,7 +14,7 @@ func (t *testimony) includes(endpoint int) bool {
 }
 
 // add records an endpoint's word. A validator with two endpoints weighs once.
-func (t *testimony) add(r *roster, endpoint int) {
+func (t *testimony) add(r *router, endpoint int) {
 	if t.includes(endpoint) {
 		return
 	}
@@ -30,11 +30,11 @@ func (t *testimony) add(r *roster, endpoint int) {
 
 // convincing reports whether the witnesses hold more than a third of the
 // power, so that at least one of them is honest.
-func (t *testimony) convincing(r *roster) bool {
+func (t *testimony) convincing(r *router) bool {
 	return t.power > r.totalPower/3
 }
 
 // unanimous reports whether there is nobody left to ask.
-func (t *testimony) unanimous(r *roster) bool {
+func (t *testimony) unanimous(r *router) bool {
 	return len(t.witnesses) == len(r.members)
 }

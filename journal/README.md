@@ -33,6 +33,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [receipt-index](receipt-index.md) | How is a receipt found by its ID, cheaply and never wrongly? |
 | [client-trust](client-trust.md) | What may a client believe of a reply that has no proof? |
 | [client-routing](client-routing.md) | Where does a client send a request, and when does it send it again? |
+| [client-survey](client-survey.md) | How does a client learn that a transaction is lost, when no height commits? |
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
 | [catchup-sharing](catchup-sharing.md) | How does neither a peer nor an application keep a node from catching up? |

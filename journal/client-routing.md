@@ -1,5 +1,7 @@
 # Where a client sends, and when it sends again
 
+[Surveys](client-survey.md) have since replaced some of these rules, and [docs/client.md](../docs/client.md) has those that hold now.
+
 ## The problem
 
 With a third of 100 validators paused the p99 was 3.7 s, while heights took 227 ms. The client drew validators evenly, waited 3 s for any that let it down, and

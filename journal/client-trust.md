@@ -32,7 +32,10 @@ turned option 3 into option 2 for most users. So a node signs its lapses with it
 A second opinion costs a round trip, and the client can check a transaction itself, in 31 µs by the early measurements. So it does, and a node that refused a good one
 is treated as a liar. At first that refusal could still come out, as the last setback of a submission that gave up, and a caller who read "bad signature" there
 would sign anew while the liar held the bytes. It is now reported as a reply that does not verify. It cannot check "query rejected" or "pruned", so it asks on until a third agrees or its tries run out.
-Hints such as `retry_after_ms` are shown to the caller and not obeyed, since a liar chooses them.
+Hints such as `retry_after_ms` were not obeyed at all, since a liar chooses them. One is now [believed a step at a time](client-survey.md#refusals-with-a-time).
+
+Two of these rules had holes. A refusal that ended a stream was not checked, and did reach the caller. And "pruned" is true of one node alone: with an archive among five endpoints,
+a third of the lookups were "certain" that a receipt was gone. It is now the answer only once every endpoint in reach has given it, and is never certain.
 
 ## Named queries
 

@@ -5,57 +5,68 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/format"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-// A bench is a roster in fake time, with endpoints that answer probes as it says.
-type bench struct {
-	*roster
+// A rig is a router in fake time, with endpoints that answer probes as it says.
+type rig struct {
+	*router
 	now      time.Time
-	findings []finding
+	trips    []time.Duration
+	statuses []*apiv1.GetStatusResponse
 	probes   int
 }
 
-// newBench returns endpoints in four regions, of which region 0 is near.
-func newBench(endpoints int) *bench {
-	b := &bench{roster: newRoster(endpoints, int64(endpoints), 1), now: time.Unix(1000, 0)}
+const rigHeight = 100
+
+// newRig returns endpoints in four regions, of which region 0 is near.
+func newRig(endpoints int) *rig {
+	b := &rig{router: newRouter(endpoints, int64(endpoints), 1), now: time.Unix(1000, 0)}
 	for endpoint := range endpoints {
 		trip := time.Duration(endpoint) * 50 * time.Microsecond
 		if endpoint%4 != 0 {
 			trip += 80 * time.Millisecond
 		}
-		b.findings = append(b.findings, finding{admitting: true, trip: trip})
+		b.trips = append(b.trips, trip)
+		b.statuses = append(b.statuses, &apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: rigHeight})
+		b.members[endpoint].validator = endpoint
+		b.members[endpoint].power = 1
 	}
 	b.run(100*time.Millisecond, 1000, nil)
 	return b
 }
 
-var firstAttempt = choice{previous: none}
-
 // run sends so many requests a second, and returns each endpoint's share of them.
 // Unless fate is nil, it says whether an endpoint serves its request.
-func (b *bench) run(length time.Duration, rate int, fate func(endpoint int) bool) []float64 {
+func (b *rig) run(length time.Duration, rate int, fate func(endpoint int) bool) []float64 {
 	shares := make([]float64, len(b.members))
 	requests := int(length.Seconds() * float64(rate))
 	for range requests {
 		b.now = b.now.Add(time.Second / time.Duration(rate))
-		endpoint := b.choose(firstAttempt, b.now)
+		endpoint := b.first(singles, nil, b.now)
 		shares[endpoint] += 1 / float64(requests)
 		if fate == nil || fate(endpoint) {
-			b.served(endpoint, submitting)
+			b.served(endpoint, singles, b.now)
 		} else {
-			b.missed(endpoint, submitting)
+			b.missed(endpoint, singles)
 		}
 		b.probe()
 	}
 	return shares
 }
 
-func (b *bench) probe() {
-	for _, endpoint := range b.startProbes(b.now) {
+func (b *rig) probe() {
+	due, s := b.startProbes(b.now)
+	for _, endpoint := range due {
 		b.probes++
-		b.probed(endpoint, b.findings[endpoint], b.now)
+		b.probed(endpoint, s, b.statuses[endpoint], rigHeight, b.now.Add(b.trips[endpoint]))
 	}
+}
+
+// retry picks the endpoint for a request that one has let down.
+func (b *rig) retry(previous int) func() int {
+	return func() int { return b.next(singles, b.now, func(e int) bool { return e != previous }, anyone) }
 }
 
 func shareOf(shares []float64, which func(endpoint int) bool) (total float64) {
@@ -70,7 +81,7 @@ func shareOf(shares []float64, which func(endpoint int) bool) (total float64) {
 func isNear(endpoint int) bool { return endpoint%4 == 0 }
 
 func TestTrafficIsSpreadOverTheNearEndpoints(t *testing.T) {
-	shares := newBench(100).run(2*time.Second, 7500, nil)
+	shares := newRig(100).run(2*time.Second, 7500, nil)
 	if far := 1 - shareOf(shares, isNear); far < 0.002 || far > 0.02 {
 		t.Errorf("%v of the traffic went far, want only the scouts", far)
 	}
@@ -80,9 +91,9 @@ func TestTrafficIsSpreadOverTheNearEndpoints(t *testing.T) {
 }
 
 func TestOneVeryNearEndpointDoesNotTakeEverything(t *testing.T) {
-	b := newBench(100)
+	b := newRig(100)
 	for endpoint := 1; endpoint < 100; endpoint++ {
-		b.findings[endpoint].trip = time.Duration(40+10*endpoint) * time.Millisecond
+		b.trips[endpoint] = time.Duration(40+10*endpoint) * time.Millisecond
 	}
 	b.run(3*time.Second, 1000, nil)
 	if shares := b.run(2*time.Second, 2000, nil); shares[0] > 0.1 || shareOf(shares, func(e int) bool { return e > 20 }) > 0.02 {
@@ -91,11 +102,11 @@ func TestOneVeryNearEndpointDoesNotTakeEverything(t *testing.T) {
 }
 
 func TestASlowLinkIsLeftButOneSlowProbeIsNot(t *testing.T) {
-	b := newBench(8)
-	b.findings[0].trip = 200 * time.Millisecond
-	for second, want := range []bool{true, true, false} {
-		if shares := b.run(time.Second, 1000, nil); (shares[0] > 0.2) != want {
-			t.Errorf("in second %d it took %v", second, shares[0])
+	b := newRig(8)
+	b.trips[0] = 200 * time.Millisecond
+	for survey, want := range []bool{true, true, false} {
+		if shares := b.run(spread, 1000, nil); (shares[0] > 0.2) != want {
+			t.Errorf("around survey %d it took %v", survey, shares[0])
 		}
 	}
 }
@@ -111,8 +122,8 @@ func TestANodeThatIsBehindOrUnwellIsNotNear(t *testing.T) {
 		"an application is down": {&apiv1.GetStatusResponse{Admitting: true, Height: 100}, false},
 		"catching up":            {&apiv1.GetStatusResponse{Height: 100}, false},
 	} {
-		b := newBench(8)
-		b.findings[0] = assess(c.status, 0, 100, 125*time.Millisecond)
+		b := newRig(8)
+		b.statuses[0] = c.status
 		b.run(time.Second, 1000, nil)
 		if share := b.run(time.Second, 1000, nil)[0]; (share > 0.02) != c.near || share > 0.6 {
 			t.Errorf("%s: it took %v", name, share)
@@ -121,26 +132,23 @@ func TestANodeThatIsBehindOrUnwellIsNotNear(t *testing.T) {
 }
 
 func TestOnlyAProbeTakesASilentEndpointBack(t *testing.T) {
-	b := newBench(8)
-	sent := b.now
-	b.findings[0].admitting = false
-	b.unheard(0, sent, b.now)
+	b := newRig(8)
+	b.statuses[0].Admitting = false
+	b.run(spread, 100, nil)
 	if share := b.run(3*avoidFor, 100, nil)[0]; share != 0 {
 		t.Errorf("while silent it took %v", share)
 	}
-	if again := b.tally(choice{previous: 1, spent: func(int) bool { return true }}, 1); again != 0 {
-		t.Errorf("while silent it took %v of the requests that all others had refused", again)
+	if again := tally(b.retry(1), 1); again != 0 {
+		t.Errorf("while silent it took %v of the retries", again)
 	}
-	b.findings[0].admitting = true
-	b.run(mostRecall, 100, nil)
-	b.unheard(0, sent, b.now) // old news
-	if b.members[0].silent || b.run(time.Second, 1000, nil)[0] < 0.4 {
+	b.statuses[0].Admitting = true
+	b.run(2*time.Second, 100, nil)
+	if b.run(time.Second, 1000, nil)[0] < 0.4 {
 		t.Error("it has answered a probe, and is not back")
 	}
 }
 
 func TestAFailedEndpointIsAvoidedUntilItAnswersOrTheTimeIsUp(t *testing.T) {
-	entering := choice{previous: none, route: Route{Entry: []int{0}, Retry: Retry{After: time.Second}}}
 	for name, c := range map[string]struct {
 		lied, answers bool
 		after         time.Duration
@@ -149,29 +157,31 @@ func TestAFailedEndpointIsAvoidedUntilItAnswersOrTheTimeIsUp(t *testing.T) {
 		"it does not":       {false, false, avoidFor},
 		"a liar answers it": {true, true, avoidFor},
 	} {
-		b := newBench(4)
-		b.findings[0].admitting = c.answers
+		b := newRig(4)
+		b.statuses[0].Admitting = c.answers
 		b.failed(0, c.lied, b.now)
 		began := b.now
-		for b.choose(entering, b.now) != 0 {
-			b.now = b.now.Add(probeGrain)
+		for b.first(singles, []int{0}, b.now) != 0 {
+			b.now = b.now.Add(grain)
 			b.probe()
 		}
-		if took := b.now.Sub(began); took < c.after || took > c.after+leastRecall {
+		if took := b.now.Sub(began); took < c.after || took > c.after+spread {
 			t.Errorf("%s: back after %v, want %v", name, took, c.after)
 		}
 	}
 }
 
 func TestAProbeThatLeftBeforeAFailureProvesNothing(t *testing.T) {
-	b := newBench(1)
-	b.unheard(0, b.now, b.now)
+	b := newRig(1)
 	b.now = b.now.Add(time.Second)
-	b.startProbes(b.now)
+	due, s := b.startProbes(b.now)
+	if len(due) == 0 {
+		t.Fatal("no probe left")
+	}
 	b.now = b.now.Add(time.Millisecond)
 	b.failed(0, false, b.now)
-	b.probed(0, b.findings[0], b.now)
-	if got := b.choose(firstAttempt, b.now); got != none {
+	b.probed(0, s, b.statuses[0], rigHeight, b.now)
+	if got := b.first(singles, nil, b.now); got != none {
 		t.Errorf("got endpoint %d", got)
 	}
 }
@@ -186,14 +196,14 @@ func TestEndpointsThatSwallowLoseTheTrafficAndEarnItBack(t *testing.T) {
 		"all the near ones": {100, isNear},
 		"the only near one": {4, isNear},
 	} {
-		b := newBench(c.endpoints)
+		b := newRig(c.endpoints)
 		before := shareOf(b.run(time.Second, 2000, nil), c.swallows)
 		fate := func(endpoint int) bool { return !c.swallows(endpoint) }
 		b.run(time.Second, 2000, fate)
 		if share := shareOf(b.run(5*time.Second, 2000, fate), c.swallows); share > 0.005 {
 			t.Errorf("%s: they still get %v", name, share)
 		}
-		if got := b.choose(choice{duty: answering, previous: none}, b.now); !isNear(got) {
+		if got := b.first(reads, nil, b.now); !isNear(got) {
 			t.Errorf("%s: a read went to %d", name, got)
 		}
 		b.run(8*time.Second, 7500, nil)
@@ -204,67 +214,86 @@ func TestEndpointsThatSwallowLoseTheTrafficAndEarnItBack(t *testing.T) {
 }
 
 func TestALiarComesBackWithLittleTraffic(t *testing.T) {
-	b := newBench(8)
+	b := newRig(8)
 	b.failed(0, true, b.now)
 	b.run(avoidFor, 1000, nil)
-	if share := b.run(200*time.Millisecond, 1000, nil)[0]; b.members[0].silent || share > 0.1 {
+	if share := b.run(200*time.Millisecond, 1000, nil)[0]; b.members[0].silent(b.now) || share > 0.1 {
 		t.Errorf("it took %v", share)
 	}
 }
 
 func TestARetryStaysWithTheOnlyEndpointThatAnswers(t *testing.T) {
-	b := newBench(4)
+	b := newRig(4)
 	for endpoint := range 3 {
-		b.unheard(endpoint, b.now, b.now)
+		b.statuses[endpoint] = nil
 	}
-	if silent := b.tally(choice{previous: 3}, 3); silent != 0 {
+	b.run(spread, 1000, nil)
+	if silent := tally(b.retry(3), 3); silent != 0 {
 		t.Errorf("%v of the retries went to silent ones", silent)
 	}
 }
 
-func TestDoubtIsForgottenWithoutTraffic(t *testing.T) {
-	b := newBench(4)
+func TestAPenaltyIsForgottenWithoutTraffic(t *testing.T) {
+	b := newRig(4)
 	for range 10 {
-		b.missed(0, submitting)
+		b.missed(0, singles)
 	}
-	b.now = b.now.Add(maxDoubt * forgetDoubt)
+	b.now = b.now.Add(maxPenalty * memory)
 	if share := b.run(20*time.Millisecond, 1000, nil)[0]; share < 0.9 {
 		t.Errorf("it took %v", share)
 	}
 }
 
-func TestAHedgeGoesToTheNearestThatIsFresh(t *testing.T) {
-	b := newBench(8)
-	if got := b.another(choice{previous: 0}, b.now); got != 4 {
-		t.Errorf("got %d, want the other near one", got)
+func TestHedgesGoNearButNotAlways(t *testing.T) {
+	b, near := newRig(100), 0
+	for range 1000 {
+		if isNear(b.retry(0)()) {
+			near++
+		}
 	}
-	if got := b.another(choice{previous: 0, spent: isNear}, b.now); got == none || isNear(got) {
+	if near < 700 || near > 850 {
+		t.Errorf("%d of 1,000 went near", near)
+	}
+	if got := b.next(singles, b.now, func(e int) bool { return !isNear(e) }); got == none || isNear(got) {
 		t.Errorf("got %d, want a far one", got)
 	}
-	if got := b.another(choice{previous: 0, spent: func(int) bool { return true }}, b.now); got != none {
+	if got := b.next(singles, b.now, func(int) bool { return false }); got != none {
 		t.Errorf("got %d, though all have it", got)
 	}
 }
 
+func TestATransactionIsLostOnlyIfMostOfThePowerLacksIt(t *testing.T) {
+	for lacking, want := range map[int]bool{50: false, 51: true} {
+		b := newRig(100)
+		for _, status := range b.statuses[100-lacking:] {
+			status.Missing = []uint32{0, 0, 7}
+		}
+		b.nominate(4, format.ID{1})
+		if b.run(spread, 1000, nil); b.members[4].lostAt.IsZero() == want {
+			t.Errorf("if %d lack it, want lost to be %v", lacking, want)
+		}
+	}
+}
+
 func TestProbesFollowDemand(t *testing.T) {
-	b := newBench(100)
+	b := newRig(100)
 	b.probes = 0
 	if b.run(50*time.Second, 1, nil); b.probes > 100 {
 		t.Errorf("%d probes for 50 requests", b.probes)
 	}
-	b.findings[0].admitting = false
+	b.statuses[0].Admitting = false
 	b.failed(0, false, b.now)
 	b.now = b.now.Add(2 * avoidFor)
-	if due := b.startProbes(b.now); len(due) > 0 {
+	if due, _ := b.startProbes(b.now); len(due) > 0 {
 		t.Errorf("an idle client probes %v", due)
 	}
 }
 
 // tally returns the share of many choices that fall below an endpoint.
-func (b *bench) tally(c choice, below int) (share float64) {
+func tally(choose func() int, below int) (share float64) {
 	const choices = 10_000
 	for range choices {
-		if b.choose(c, b.now) < below {
+		if choose() < below {
 			share += 1.0 / choices
 		}
 	}
@@ -278,24 +307,23 @@ func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 		ago    time.Duration
 	}{
 		"just after a short stall":        {1, 0},
-		"a while after the longest stall": {maxDoubt, 4 * time.Second},
+		"a while after the longest stall": {maxPenalty, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(99)
+			b := newRig(99)
 			for endpoint := range 99 {
 				for range stall.misses {
-					b.missed(endpoint, submitting)
+					b.missed(endpoint, singles)
 				}
 			}
 			b.now = b.now.Add(stall.ago)
-			b.choose(firstAttempt, b.now) // traffic goes on, and only that shows the roster the time
+			b.first(singles, nil, b.now) // traffic goes on, and only that shows the router the time
 			for endpoint := range 33 {
-				b.missed(endpoint, submitting)
+				b.missed(endpoint, singles)
 			}
-			route := Route{Entry: b.everyone, Retry: Retry{After: time.Second}}
-			first, again := b.tally(choice{route: route, previous: none}, 33), b.tally(choice{route: route, previous: 0}, 33)
+			first, again := tally(func() int { return b.first(singles, b.everyone, b.now) }, 33), tally(b.retry(0), 33)
 			if first < 1.0/4 || again > 1.0/40 {
-				t.Errorf("they got %v of first attempts and %v of retries; want a third and an 81st", first, again)
+				t.Errorf("they got %v of first attempts and %v of retries; want a third and under a 40th", first, again)
 			}
 		})
 	}
@@ -303,18 +331,18 @@ func TestRetriesLeanAwayFromEndpointsThatSwallow(t *testing.T) {
 
 // While an endpoint is avoided it cannot miss, and the others, in a slow network, do.
 func TestAvoidanceEarnsNoTrust(t *testing.T) {
-	b := newBench(99)
+	b := newRig(99)
 	for endpoint := range 33 {
-		b.missed(endpoint, submitting)
+		b.missed(endpoint, singles)
 		b.failed(endpoint, false, b.now)
 	}
 	b.now = b.now.Add(avoidFor / 2)
-	b.choose(firstAttempt, b.now)
+	b.first(singles, nil, b.now)
 	for endpoint := 33; endpoint < 99; endpoint++ {
-		b.missed(endpoint, submitting)
+		b.missed(endpoint, singles)
 	}
 	b.now = b.now.Add(avoidFor / 2)
-	if again := b.tally(choice{route: Route{Retry: Retry{After: time.Second}}, previous: 0}, 33); again > 1.0/40 {
-		t.Errorf("they got %v of the retries, want an 81st", again)
+	if again := tally(b.retry(0), 33); again > 1.0/40 {
+		t.Errorf("they got %v of the retries, want under a 40th", again)
 	}
 }

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// maxSamples is how many transactions a node may be asked about in one probe.
+	maxSamples = 64
+	// freshHeights is how often the client asks for the newest height, unless an eighth
+	// of the window is less.
+	freshHeights = 8
+)
+
+// A survey probes every endpoint at once, by asking for its status. It also asks each
+// about one transaction from every endpoint in use: does it hold that in a lane?
+//
+// If most of the power does not, the transaction is lost. Liars cannot bring that about,
+// even with a sixth of the power that is slow on their side. Nor can they hide it,
+// unless the transaction has reached a sixth of the power beside themselves.
+type survey struct {
+	samples []sample
+	lacking []testimony // for each sample; the router's lock guards it
+}
+
+// A sample is a transaction that an endpoint admitted long enough ago for all to have it.
+type sample struct {
+	endpoint int
+	id       format.ID
+}
+
+// nominate makes a transaction its endpoint's sample for the next survey.
+func (r *router) nominate(endpoint int, id format.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.members[endpoint].sample = sample{endpoint, id}
+}
+
+// startProbes returns the endpoints that are due a probe, and what to ask them. Each
+// must be reported to probed.
+//
+// Surveys take no more probes than there were requests, unless those are very rare. An
+// endpoint that is down is probed between them too. An idle client probes nobody.
+func (r *router) startProbes(now time.Time) (due []int, s *survey) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s = new(survey)
+	if now.Sub(r.chosenAt) > avoidFor {
+		return nil, s
+	}
+	since, requests := now.Sub(r.surveyedAt), r.routed-r.surveyed
+	all := since >= spread && requests >= len(r.members) || since >= idleAfter && requests > 0
+	if all {
+		r.surveyedAt = now
+		r.surveyed = r.routed
+		s = r.newSurvey()
+	}
+	for endpoint := range r.members {
+		m := &r.members[endpoint]
+		recall := !m.downSince.IsZero() && now.Sub(m.probedAt) >= max(spread, reviewAfter(now.Sub(m.downSince)))
+		if (all || recall) && !m.probing && !now.Before(m.notBefore) {
+			m.probing = true
+			m.probedAt = now
+			due = append(due, endpoint)
+		}
+	}
+	return due, s
+}
+
+func (r *router) newSurvey() *survey {
+	s := new(survey)
+	for _, endpoint := range r.rand.Perm(len(r.members)) {
+		m := &r.members[endpoint]
+		if m.sample != (sample{}) && len(s.samples) < maxSamples {
+			s.samples = append(s.samples, m.sample)
+		}
+		m.sample = sample{}
+	}
+	s.lacking = make([]testimony, len(s.samples))
+	return s
+}
+
+// probed ends the probe of an endpoint, which was sent when the client had seen a height.
+// The status is nil if there was no answer. It is the node's own word, which nothing proves.
+func (r *router) probed(endpoint int, s *survey, status *apiv1.GetStatusResponse, seen format.Height, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := &r.members[endpoint]
+	m.probing = false
+	r.stale = true
+	if !status.GetAdmitting() {
+		m.downSince = cmp.Or(m.downSince, now)
+		return
+	}
+	if m.probedAt.Before(m.notBefore) {
+		return
+	}
+	trip := now.Sub(m.probedAt)
+	m.trips = [2]time.Duration{trip, m.trips[0]}
+	// One height may have been on its way to it.
+	m.unwell = !status.GetReady() || seen > 1 && format.Height(status.GetHeight()) < seen-1
+	m.downSince = time.Time{}
+	m.avoidUntil = time.Time{}
+	for _, place := range status.GetMissing()[:min(len(status.GetMissing()), len(s.samples))] {
+		if int(place) >= len(s.samples) {
+			continue
+		}
+		if s.lacking[place].add(r, endpoint); s.lacking[place].power > r.totalPower/2 {
+			loser := &r.members[s.samples[place].endpoint]
+			loser.lostAt = now
+			loser.penalty[singles] = maxPenalty
+			loser.penalty[bundles] = maxPenalty
+		}
+	}
+}
+
+// Probes returns how many probes the client has sent. A probe asks a node for its
+// status, and carries no request.
+func (c *Client) Probes() uint64 { return c.probes.Load() }
+
+// sendProbes sends those that are due.
+func (c *Client) sendProbes() {
+	due, s := c.router.startProbes(time.Now())
+	request := new(apiv1.GetStatusRequest)
+	for i := range s.samples {
+		request.Samples = append(request.Samples, s.samples[i].id[:])
+	}
+	seen := c.Height()
+	for _, endpoint := range due {
+		c.probes.Add(1)
+		c.inBackground(func(ctx context.Context) {
+			var status *apiv1.GetStatusResponse
+			if response, err := c.links[endpoint].service.GetStatus(ctx, connect.NewRequest(request)); err == nil {
+				status = response.Msg
+			}
+			c.router.probed(endpoint, s, status, seen, time.Now())
+		})
+	}
+}
+
+// keepFresh asks the endpoints in turn, near or far, for their newest certificate, once
+// the client has a height. Every read must be at least that new, so no endpoint can keep
+// the client in the past for longer than it takes to come to an honest one.
+func (c *Client) keepFresh() {
+	period := c.genesis.BlockInterval.Duration * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
+	// The order is random, since faulty validators may be neighbours in the genesis.
+	order := rand.Perm(len(c.links))
+	for i := 0; wait.Sleep(c.life, period); i++ {
+		if l := c.links[order[i%len(order)]]; c.Height() > 0 {
+			c.inBackground(func(ctx context.Context) {
+				_, _ = c.newReading(ReadOptions{}).roots(ctx, l) // if it fails, the next may not
+			})
+		}
+	}
+}
+
+// inBackground makes a call of the client's own.
+func (c *Client) inBackground(call func(context.Context)) {
+	c.spawn(func() {
+		ctx, cancel := context.WithTimeout(c.life, defaultAfter)
+		defer cancel()
+		call(ctx)
+	})
+}
