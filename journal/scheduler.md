@@ -43,7 +43,7 @@ the proposer copies the list forward, and a bundle's age says when it is due.
 | Narrow whenever many are left | A chain of 200 a second would have the honest users of its applications refused, in heights that have time to spare. Hence the manifest's `full`. |
 | **A share for each flow, by a local lot** | Chosen. |
 
-In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 95 to 100% busy. Under one height's worth waits, or 2.7 if a bundle takes two more heights from the door to a cut.
+In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 98 to 100% busy. Under one height's worth waits, or 2.3 if a bundle takes two more heights from the door to a cut.
 
 ## What a backlog costs
 
@@ -63,5 +63,7 @@ In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 
 **"Every application has a turn" stretched each height of a surge to its limit,** since the lines of busy applications were each owed one. An application now counts as served once any of its bundles has settled.
 
 **A retry period of 2ⁿ + 1 heights can miss each span of 2ⁿ,** and did so for a bundle at index 1 until it expired. It is 2ⁿ − 1.
+
+**The door took a flow's best recent height for its speed.** Lines serve a flow unevenly, so under a crowd of unequal payers 2.7 heights' worth stood waiting for good. A narrow gate now goes by the mean.
 
 **One test had to go.** It asked that one height settle 3,500 slow bundles in up to 1.4 s, which is what the collapse was made of. Its successor asks for as many, no later, from three heights of 400 ms at most.

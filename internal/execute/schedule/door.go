@@ -15,14 +15,14 @@ const (
 	heavyBundles = 64
 	// A gate starts to narrow when narrowAt heights' worth of its flow wait. It then aims to
 	// leave aimAt heights' worth, and to get there in drainHeights.
-	narrowAt     = 2.0
-	aimAt        = 0.5
+	narrowAt     = 1.5
+	aimAt        = 0.25
 	drainHeights = 4
 	// leastBundles a height are always admitted of a flow, unless that is under leastShare of it.
-	leastBundles = 16
+	leastBundles = 4
 	leastShare   = 1.0 / 1024
 	// reopening is how fast a gate widens while heights have time to spare.
-	reopening = 1.25
+	reopening = 1.5
 	// longestRetry bounds the wait that a refusal advises.
 	longestRetry = 5 * time.Second
 )
@@ -154,7 +154,15 @@ func (d *Door) gate(b *bundle.Bundle) *gate {
 func (g *gate) adjust(lackedTime bool) {
 	share, waiting := g.shares[0], float64(g.waiting)
 	admitted := (g.shares[0] + g.shares[1] + g.shares[2]) / 3
-	// Both rates rise at once and fall slowly, so one thin height moves neither far.
+	// While the gate is open its rates rise at once and fall slowly, so that neither a burst nor
+	// one thin height narrows it. After that they are means, or it would admit too much for ever.
+	smooth := func(rate, sample float64) float64 {
+		mean := (3*rate + sample) / 4
+		if share == 1 {
+			return max(mean, sample)
+		}
+		return mean
+	}
 	g.offered = smooth(g.offered, float64(g.added)/admitted)
 	g.capacity = smooth(g.capacity, float64(g.run))
 
@@ -168,5 +176,3 @@ func (g *gate) adjust(lackedTime bool) {
 	}
 	g.shares = [...]float64{share, g.shares[0], g.shares[1]}
 }
-
-func smooth(rate, sample float64) float64 { return max(sample, (3*rate+sample)/4) }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/schedule"
@@ -47,10 +48,14 @@ func (d *doorway) offer(payer, count int, text string) (refused int) {
 	return refused
 }
 
-// height returns how many bundles it ran. It is full if it leaves some, unless the proposer lies.
-func (d *doorway) height(lie func(full bool) bool) int {
+func (d *doorway) takeCut() {
 	d.inLanes = append(d.inLanes, d.cut)
 	d.cut, d.inLanes = d.inLanes[0], d.inLanes[1:]
+}
+
+// height returns how many bundles it ran. It is full if it leaves some, unless the proposer lies.
+func (d *doorway) height(lie func(full bool) bool) int {
+	d.takeCut()
 	o := d.order()
 	ready := slices.DeleteFunc(slices.Collect(o.Waiting.All()), func(b *bundle.Bundle) bool { return b.Apps&d.stalled != 0 })
 	slices.SortStableFunc(ready, func(a, b *bundle.Bundle) int { return a.Load - b.Load })
@@ -137,6 +142,34 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 				t.Fatalf("%s: %d are refused at height %d", name, refused, d.state.Height())
 			}
 			height(d)
+		}
+	}
+}
+
+// The scheduler and the door together, under a crowd in which a few payers send much.
+func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
+	shapes := []string{"a:give b:20us a:take", "a:give b:20us a:take", "a:give b:20us c a:take", "a:give c b:20us d a:take"}
+	// About 2,000 settle at each height. The larger surge has piled up before the door can act.
+	for offered, mostWait := range map[int]int{2200: 4, 6000: 9} {
+		d, r := newDoorway(0, 1), rand.New(rand.NewPCG(3, 4))
+		for i := range d.callTime {
+			d.callTime[i] = 5 * time.Millisecond
+		}
+		payers, waits := rand.NewZipf(r, 1.01, 1, 50_000), []int(nil)
+		for range 30 {
+			for range offered {
+				d.offer(int(payers.Uint64()), 1, shapes[r.IntN(len(shapes))])
+			}
+			d.takeCut()
+			s := d.decide()
+			d.door.Advance(s, d.below.Manifest.Full)
+			for _, b := range s.Run {
+				waits = append(waits, int(d.state.Height()-b.Position.Ordered))
+			}
+		}
+		slices.Sort(waits)
+		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*1700 || d.waiting() > 4000 {
+			t.Errorf("of %d a height, %d settled with a p99 of %d heights, and %d wait", offered, len(waits), p99, d.waiting())
 		}
 	}
 }

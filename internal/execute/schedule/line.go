@@ -24,6 +24,8 @@ type line struct {
 	closed bool
 }
 
+func (l *line) isOldestFirst() bool { return l.source != nil && !l.source.lightest }
+
 // A source yields the waiting bundles that touch any of some applications and can run: the
 // oldest first, or the lightest. It reads a page only when it gets there, so what lies
 // further back costs nothing.

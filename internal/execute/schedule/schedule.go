@@ -28,9 +28,9 @@ const (
 
 const (
 	// A lap is the most passes of a turn. Ordinary bundles need one for each leg, and
-	// lapSlack more for the effects of their aborts.
+	// lapSlack more to settle, with the effects of their aborts.
 	leastLap = 8
-	lapSlack = 2
+	lapSlack = 3
 	// leastYield is the bundles that a pass must settle to be worth its time. Ordinary
 	// traffic through one pool settles 45 or more, and a chain at most one.
 	leastYield = 8
@@ -77,9 +77,10 @@ type Scheduler struct {
 	turn     turn
 
 	elapsed, wasted time.Duration
-	size            int        // of a window, where its line allows
-	owed            bundle.Set // the applications that have had neither a whole turn nor a bundle settled
-	ready           bundle.Set // those that can run legs
+	size            int           // of a window, where its line allows
+	unitTime        time.Duration // for each unit of that, in the last window that finished
+	owed            bundle.Set    // the applications that have had neither a whole turn nor a bundle settled
+	ready           bundle.Set    // those that can run legs
 	slowApps        bundle.Set
 	callTime        [format.MaxApps]time.Duration
 	slowPayers      map[format.Address]bool
@@ -191,16 +192,42 @@ func (s *Scheduler) beginTurn() bool {
 		if next == nil {
 			break
 		}
-		window := s.window(next, next.rank, min(s.size, next.most))
+		size := min(s.size, next.most, s.affordable())
+		window := s.window(next, next.rank, size)
 		if len(window) == 0 {
 			next.rank++
 			continue
+		}
+		if size > firstWindow {
+			groupByLegs(window)
+		}
+		// An application's oldest bundle leads one turn whatever its payer has done. It may have
+		// been changing only because it stood behind others, and must not starve for that.
+		if oldest := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(oldest) > next.rank && oldest.Apps&s.slowApps == 0 {
+			window = slices.Insert(window, 0, &oldest.Attempt)
 		}
 		s.common.closed = true
 		s.open(turn{line: next, window: window})
 		return true
 	}
 	return false
+}
+
+// affordable returns the size of a window that would end with the pace, at the speed of the
+// last one that finished. Small windows say little of large ones, so it is never small.
+func (s *Scheduler) affordable() int {
+	if s.unitTime == 0 {
+		return mostWindow
+	}
+	return max(int((s.limits.Pace-s.elapsed)/s.unitTime), 2*firstWindow)
+}
+
+// groupByLegs puts the bundles with equally many legs together, since those settle in the same
+// pass. The first stays first, so that a window which is cut short still serves it.
+func groupByLegs(window []*bundle.Attempt) {
+	first := len(window[0].Parts)
+	group := func(a *bundle.Attempt) int { return (len(a.Parts) - first + format.MaxLegs) % format.MaxLegs }
+	slices.SortStableFunc(window, func(a, b *bundle.Attempt) int { return group(a) - group(b) })
 }
 
 func (s *Scheduler) open(t turn) {
@@ -324,6 +351,7 @@ func (s *Scheduler) endTurn() {
 	switch {
 	case t.sifted:
 	case finished:
+		s.unitTime = t.took / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
 		l.most = min(2*l.most, mostWindow)
 	default:

@@ -62,6 +62,28 @@ func TestWaitingCounts(t *testing.T) {
 	}
 }
 
+// At each height the oldest bundle first runs behind a lighter one, and changes with it.
+func TestTheOldestBundleIsNotSiftedForEver(t *testing.T) {
+	w := newWorld()
+	oldest := w.send(1, 1, chainThrough("b b"))
+	for range 4 {
+		w.crowd(50, chainThrough("b"))
+		w.crowd(3000, chainThrough("b b b"))
+		w.decide()
+	}
+	if !w.hasSettled(oldest...) {
+		t.Error("it starves")
+	}
+}
+
+func TestScoutingRunsEachLegOfALongBundleOnlyAFewTimes(t *testing.T) {
+	w := newWorld()
+	ids := w.crowd(3000, "a:give b c d b c a:take")
+	if w.decide(); !w.hasSettled(ids...) || w.items > 3000*4*3 {
+		t.Errorf("each visit to an application was made %d times", w.items/(3000*4))
+	}
+}
+
 func TestAFloodTakesOnlyTheTurnsOfItsOwnApplications(t *testing.T) {
 	w := newWorld()
 	w.crowd(12_000, "a:give b:20us a:take")
@@ -125,7 +147,7 @@ func TestOnlyBundlesThatAreWorthTheirTimeMakeAHeightFull(t *testing.T) {
 		w.decide()
 		wantWork, wantTook := time.Duration(0), interval/2
 		if wantFull {
-			wantWork, wantTook = pace, 2*pace
+			wantWork, wantTook = pace, pace+pace/4
 		}
 		if full, work := w.below.Manifest.Full, schedule.Work(interval, 0, w.below); full != wantFull || work != wantWork || w.took > wantTook {
 			t.Errorf("%s: full is %t after %v, and the next height's work is %v", text, full, w.took, work)
