@@ -52,8 +52,9 @@ func (p prospect) judge() verdict {
 		return dropped
 	case p.lost,
 		!p.admitted && p.age >= spread+2*p.trip,
-		// Receipts of one height are further apart after a stall.
-		p.overtakenFor >= p.trip+max(slack, (p.age-p.overtakenFor)/4):
+		// One height later is no fault, since a liar can have any lane doubted. Receipts
+		// are further apart after a stall.
+		p.overtakenFor >= p.trip+max(slack/2+p.blockInterval, (p.age-p.overtakenFor)/4):
 		return late
 	case p.age >= time.Duration(p.tries)*max(guessAfter, 4*p.blockInterval)+p.trip:
 		return slow

@@ -116,7 +116,9 @@ type model struct {
 	stutters bool
 	// surges makes every other transaction a bundle, of which all nodes refuse four in five.
 	surges bool
-	rand   *rand.Rand
+	// doubt is how much later the honest nodes' lanes are cut, as liars can bring about.
+	doubt time.Duration
+	rand  *rand.Rand
 
 	mu        sync.Mutex // guards the rest against the nodes that are being probed
 	ordered   map[format.ID]format.Height
@@ -275,6 +277,9 @@ func (m *model) take(n *modelNode, c conduct, id format.ID) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	seen, arrived := m.sightings[id], time.Now().Add(n.trip)
+	if c == honest {
+		arrived = arrived.Add(m.doubt)
+	}
 	seen.byFaulty = seen.byFaulty || c != honest
 	switch {
 	case c == swallowing, c == fickle && time.Now().UnixNano()/int64(modelAct)%2 == 0:
@@ -420,6 +425,21 @@ func TestALyingThirdCannotTurnTheClientFromHonestNodes(t *testing.T) {
 		m.expect("slander", during, 450*time.Millisecond, 1)
 		if share := float64(during.toFaulty.Load()) / float64(during.sent); share > 0.46 {
 			t.Errorf("11 of the 25 near nodes lie, and get %v of the traffic", share)
+		}
+	})
+}
+
+// One complaint has a lane polled before it is cut, which takes two round trips and 50 ms.
+func TestLiarsCannotWinTrafficByHavingHonestLanesDoubted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		m.set(slandering, aThird)
+		m.doubt = 210 * time.Millisecond
+		during := m.run(10 * time.Second)
+		m.run(time.Second)
+		m.expect("doubt", during, 660*time.Millisecond, 1.1)
+		if share := float64(during.toFaulty.Load()) / float64(during.attempts.Load()); share > 0.4 {
+			t.Errorf("9 of the 25 near nodes lie, and get %v of the traffic", share)
 		}
 	})
 }

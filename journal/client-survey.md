@@ -71,6 +71,12 @@ Each of the larger rules was taken out in turn, to see whether surveys had made 
 The price of the five draws is paid by reads in the first second of a fault: with a third answering late their p99 is about 465 ms, and was 100 to 390. With eight draws it was 305,
 but too few hedges went far when every near node refused: 1,850 ms, for 890.
 
+## A lane that is doubted
+
+One complaint has a lane polled before it is cut, some 210 ms later. So liars can complain of honest lanes alone, and have their own transactions overtake. In the model that raised their share
+from 36% to 45%, at 1.08 attempts a request. An attempt is now overtaken only after a block interval and 50 ms, where it was 100 ms, and no request is hedged. A hidden receipt is fetched 75 ms later for it.
+The tables above are from before this change, which moved the p99 of "a third swallows" to 510 ms in one seed, and no other row by more than 10. Where heights are much slower than the block interval, some of the attack is left.
+
 ## Refusals with a time
 
 A node that refuses a bundle for want of room says when to come back. A liar would say an hour, so the client believes 250 ms at first, and twice as much with each try.
