@@ -49,19 +49,31 @@ func readContent(r *codec.Reader) *block {
 	}
 }
 
-func (b *block) append(out []byte) []byte {
-	out = append(codec.AppendBytes(b.appendContent(out), b.appHash), b.segment[:]...)
-	return codec.AppendList(out, b.results, func(result protocol.Result, out []byte) []byte {
+// appendAnswer appends the request that made the block, and its results.
+func (b *block) appendAnswer(out []byte) []byte {
+	return codec.AppendList(append(out, b.segment[:]...), b.results, func(result protocol.Result, out []byte) []byte {
 		return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(out, result.Code), result.Reason), result.Effects)
 	})
 }
 
-func readBlock(r *codec.Reader) *block {
-	b := readContent(r)
-	b.appHash = r.Bytes(maxAppHashBytes, "app hash")
+func (b *block) readAnswer(r *codec.Reader) *block {
 	r.Fill(b.segment[:])
 	b.results = codec.List(r, protocol.MaxItems, 3, "results", func(r *codec.Reader) protocol.Result {
 		return protocol.Result{Code: r.View(format.MaxNameBytes, "code"), Reason: r.View(format.MaxReasonBytes, "reason"), Effects: uint32(r.Uint())}
 	})
 	return b
+}
+
+// A head is what a plan needs of a block.
+type head struct {
+	appHash      []byte
+	contentBytes int
+}
+
+func (h head) encode() []byte {
+	return codec.AppendUint(codec.AppendBytes(nil, h.appHash), h.contentBytes)
+}
+
+func readHead(r *codec.Reader) head {
+	return head{r.Bytes(maxAppHashBytes, "app hash"), r.Int(math.MaxInt32, "size")}
 }
