@@ -60,6 +60,24 @@ Nobody had measured what that saved. `BenchmarkReplay`, on four cores of a busy 
 So it saved at most 4%, and it is gone. A validator with a slow application now votes 0.6 s after its start. A wait of a quarter of the block interval gave 2.2 s in the same test,
 and would let one stalled application add 31 ms to each of over a hundred heights. I expected to need some rule, such as waiting for the median application, and was wrong.
 
-## Not closed
+## Leases and landmarks
 
-Four hostile peers can still hold all four leases of an application. A fair pool does not help, since each holds as much as an honest importer asks for.
+Four hostile peers can hold all four leases of an application. In a test, an import that outlasted the heights that are kept anyway then failed every time.
+
+| Option | Against it |
+|---|---|
+| A fair pool | Each hostile peer holds just what an honest importer asks for. |
+| Leases in turns | A turn must outlast the longest import, and 33 hostile peers come first. |
+| The importer joins a lease that exists | The hostile choose those heights, and choose them below its history. |
+| **A landmark: one more height, which nobody chooses** | A fifth state in memory, and a wait of up to 4,096 heights. |
+
+The last was built, and the others only reasoned about. An application keeps a landmark only after it has refused a lease, so a quiet network pays nothing.
+An importer asks for it only after the newest height has failed, and never waits for it.
+
+## What a second look found
+
+- **A liar could drip.** The state of an application that is down everywhere does not change, so a liar can serve true chunks of it at any height, and no honest peer overtakes it.
+  At four chunks a minute it held up every validator's replay, for hours if the state has a gigabyte. An import by choice now ends when the replay would have.
+- **A full ABCI block was one chunk of 31 MiB**, which no node can send, and every import needs the blocks since the snapshot. A block now goes in parts.
+  To cap a block at 16 MiB would have been less code, but would let a proposer have honest transactions rejected.
+- **The plan of an ABCI export, 140 bytes, took 133 MiB to make** at the height of a full block, and the peer paid only for the 140. The journal now keeps each block's hash and size apart from its content.

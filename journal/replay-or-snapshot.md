@@ -62,7 +62,7 @@ will take some snapshots that a replay would have beaten.
 - **The three peers of the survey must differ.** As first written, a quick liar could be asked twice and make the median.
 - **A lease is its importer's.** An application keeps four heights for exports. At first the least recently used gave way, so one peer
   could end every other's import by asking for four heights. Each peer now has one lease, which nobody else can end. Four hostile peers can
-  still take all four, and an import must then finish within the heights that are kept anyway: more leases would let them take memory instead.
+  still take all four, and more leases would let them take memory instead. [A landmark](catchup-sharing.md#leases-and-landmarks) is the way round them.
 
 ## What a crash costs
 

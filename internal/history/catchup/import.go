@@ -32,6 +32,7 @@ type importer struct {
 	part      format.Part
 	height    format.Height
 	unchecked bool
+	deadline  time.Time // after which no chunk is sought; zero if there is none
 
 	root format.Hash // from the height's certificate
 }
@@ -81,7 +82,7 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 			break
 		}
 		group.Go(func() error {
-			seeking, cancel := context.WithTimeoutCause(groupCtx, chunkTimeout, errGone)
+			seeking, cancel := context.WithTimeoutCause(groupCtx, i.patience(), errGone)
 			defer cancel()
 			progress, err := i.chunk(groupCtx, seeking, index)
 			if err != nil {
@@ -98,6 +99,14 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 		return protocol.ImportProgress{Done: err == nil}, err
 	}
 	return i.app.Import(ctx, i.height, i.root, nil)
+}
+
+// patience returns how long to seek the next chunk.
+func (i importer) patience() time.Duration {
+	if i.deadline.IsZero() {
+		return chunkTimeout
+	}
+	return min(chunkTimeout, time.Until(i.deadline))
 }
 
 // chunk imports one chunk, which it asks peers for until seeking ends.
