@@ -23,8 +23,10 @@ import (
 )
 
 // storeOf returns a history of some heights, each with so many transactions.
-func storeOf(t testing.TB, txs ...int) *history.Store {
-	g, disk := historytest.Genesis(validators, 3, window), vfs.NewMem()
+func storeOf(t testing.TB, txs ...int) *history.Store { return storeOn(t, vfs.NewMem(), txs...) }
+
+func storeOn(t testing.TB, disk vfs.FS, txs ...int) *history.Store {
+	g := historytest.Genesis(validators, 3, window)
 	chain, log := historytest.NewChain(g), must.Get(batchlog.Open("batches", batchlog.Options{FS: disk}))
 	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", FS: disk, Log: log}))
 	t.Cleanup(func() { _, _ = store.Close(), log.Close() })
