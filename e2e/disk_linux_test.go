@@ -107,7 +107,7 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 	awaitReady(v)
 	v.process.doomed.Store(true)
 	large := signedBy(alice, client.Leg("counter", "nothing", format.Bytes(make([]byte, largeBytes))))
-	await(t, "a full disk", func() bool {
+	ends := func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		var senders sync.WaitGroup
@@ -116,10 +116,20 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 		}
 		senders.Wait()
 		return v.process.ended()
-	})
+	}
+	await(t, "a full disk", ends)
 	wantText(t, v.logs(), "no space left on device", "lower history.retention")
 
+	// A service manager starts it again and again before the operator comes.
 	full := v.dataMiB()
+	for range 3 {
+		start(v)
+		v.process.doomed.Store(true)
+		await(t, "another stop", ends)
+	}
+	if used := v.dataMiB() - full; used > room/8>>20 {
+		t.Fatalf("starts that changed nothing have used %d MiB of the room for the one that will", used)
+	}
 	v.configure(func(c *config.Config) { c.History.Retention = config.Retention{Bytes: retention} })
 	start(v)
 	awaitReady(v)

@@ -81,3 +81,4 @@ An importer asks for it only after the newest height has failed, and never waits
 - **A full ABCI block was one chunk of 31 MiB**, which no node can send, and every import needs the blocks since the snapshot. A block now goes in parts.
   To cap a block at 16 MiB would have been less code, but would let a proposer have honest transactions rejected.
 - **The plan of an ABCI export, 140 bytes, took 133 MiB to make** at the height of a full block, and the peer paid only for the 140. The journal now keeps each block's hash and size apart from its content.
+- **Each peer had four reads, and all of them together had no bound.** A read is charged afterwards, so 33 peers began 132 at once, each of which may hold 27 MB. Eight now run at each rate.

@@ -35,6 +35,7 @@ less than a few minutes of traffic keeps fewer heights than it has room for.
 
 Validators with equal disks fill together, and a lower retention did not help: a start writes, and nothing is pruned before a new height is applied. A reserve file would cost every test network its size for each
 node, and pruning at the start would need every application's durable height first. So a node stops by itself, while it still has 1 GiB or half of what it started with. If another program takes the rest, the operator must free that.
+The shipped unit restarts a node after 2 s, and each restart halved that room: three took it from 150 MiB to 28. So the node notes what it left, and refuses to start until there is more or the retention has changed.
 
 ## Memory that crept
 

@@ -23,6 +23,9 @@ func (d Data) History() string { return d.path("history") }
 // ArchiveMark returns the file that keeps an archive's history from being pruned.
 func (d Data) ArchiveMark() string { return d.path("history/ARCHIVE") }
 
+// FullMark returns the file in which a node that stops for a full disk notes the room that it left.
+func (d Data) FullMark() string { return d.path("history/FULL") }
+
 // Evidence returns the directory in which disagreements are written down.
 func (d Data) Evidence() string { return d.path("evidence") }
 
