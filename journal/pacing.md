@@ -17,8 +17,8 @@ in consensus is added to the period.
 3. **Supply the timer.** This is the choice. Each deadline is a pure function of what is known
    (`pause.deadline`), and is looked at again as that changes.
 
-A proposer is absent if its link is down, if it has voted at neither of the last two heights, or
-if it has said that it passes. The first plan had a status message for "not ready". Votes
+At first a proposer was absent if its link was down, if it had voted at neither of the last two heights, or
+if it had said that it passes. The [roll call](proposers.md) has replaced the second. The first plan had a status message for "not ready". Votes
 already say that, and cannot be lost in a way that leaves it wrong for long.
 
 **Only a round that can succeed waits for the interval.** An absent proposer's round is played

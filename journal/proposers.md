@@ -49,13 +49,13 @@ is the guess that could be abused. So the roll is now called for eight turns at 
 | Rule | Without it | Test |
 |---|---|---|
 | Both nil votes go out together, the roll is called a height ahead, and the next proposer builds meanwhile. | An absent proposer costs two trips or more. | `TestAnAbsentProposerCostsOneTrip` |
-| The answer includes the time to sign. | A validator on a slow disk answers at once, and wastes each turn. | The same. |
+| The answer includes how long the signer has been waiting for its disk. | A validator on a slow disk answers at once, and wastes each turn. | The same. |
 | A validator that has been caught is absent. | Each equivocator's turn may split the vote. | The same. |
 | Four rounds are called at once. | The pause above. | `TestPausedProposersAreFoundOutTogether` |
 | Only a quorum's passes count. | A far validator finds everyone slow, and with the faulty can fail any round. | `TestOnlyAQuorumOrTheProposerCanPassATurn` |
 | A passed turn's proposal is not verified. | A withholder holds up the voters that it reaches. | `TestThePassedProposalOfABriskRoundIsNotVerified` |
-| A call names its height, and prevotes are awaited from validators that have not voted lately. | The faulty can fail the rounds of those whom they leave out. | `TestWithholdingDoesNotCostTheNextProposerItsTurn`, `TestARollCallTellsALaggardWhomToAsk` |
-| A caught validator's lock is not waited for. | An equivocator adds 200 ms to every failed round. | `TestTheLockOfAProvenTraitorIsNotWaitedFor` |
+| A call names its height, and nobody is absent merely for not having voted lately. | The faulty can fail the rounds of those whom they leave out. | `TestWithholdingDoesNotCostTheNextProposerItsTurn`, `TestARollCallTellsALaggardWhomToAsk` |
+| An absent validator's votes are not waited for, nor a caught one's lock. | A split round takes all its waits, and an equivocator adds 200 ms to every failed one. | `TestTheVoteOfAnAbsentValidatorIsNotWaitedFor`, `TestTheLockOfAProvenTraitorIsNotWaitedFor` |
 | Waits grow from the fifth round, and not the third. | A run of silent proposers passes 10 s at seven, and not at nine. | `TestHonestBuildersSeldomWaitLong` |
 
 A whole run could be skipped in one trip, by voting in its last round at once. We did not, since a [recovery](signer.md) relies on a quorum having finished each round before anyone enters the next.

@@ -49,7 +49,7 @@ therefore seeks that data until the height is decided, whatever becomes of the r
 and have the data on disk. Each of their replies brings 2 MB of what is missing, or all of it, and a request may take as long as the whole search has lasted. So the search ends on any link.
 
 So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. All waits grow with the round, up to 20 s, also those that
-are skipped on a guess about who is present. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
+are skipped on a guess about who is present, and the wait for an answer to the [roll call](proposers.md). An honest proposer comes within twice as many rounds as there are faulty validators. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
 And a voter holds one megablock, so it drops its search when a later polka makes another block valid. Faulty proposers could keep that up against a voter that needs longer for a cut than
 the rounds between two of their turns: among four validators, a link under about 10 Mbit/s. That is by reasoning. Such a link cannot carry Tidewater's traffic, which is 50 Mbit/s.
 

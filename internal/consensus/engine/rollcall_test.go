@@ -184,3 +184,17 @@ func TestUpcomingLooksPastAbsentProposers(t *testing.T) {
 		}
 	})
 }
+
+// Validator 3 alone could still complete a polka.
+func TestTheVoteOfAnAbsentValidatorIsNotWaitedFor(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.vote(0, signer.Prevote, x.Block, 1)
+		s.vote(0, signer.Prevote, none, 2)
+		s.pass(linkPoll)
+		s.expect(t, 0, signer.Prevote, x.Block)
+		s.blame.Charge(3, blame.Equivocation)
+		s.pass(votePoll)
+		s.expect(t, 0, signer.Precommit, none)
+	})
+}
