@@ -198,3 +198,23 @@ func TestTheVoteOfAnAbsentValidatorIsNotWaitedFor(t *testing.T) {
 		s.expect(t, 0, signer.Precommit, none)
 	})
 }
+
+// Passes cost no signature, so a validator can send them for any turn, and without end.
+func TestAFloodOfPassesKeepsLittle(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		for height := range format.Height(100) {
+			for round := range 1000 {
+				s.deliver(2, wire.PassTopic, wire.Turn{Height: height, Round: round}.Append(nil))
+			}
+		}
+		s.inbox.mu.Lock()
+		defer s.inbox.mu.Unlock()
+		kept := 0
+		for _, shelf := range s.inbox.shelves {
+			kept += len(shelf.passes)
+		}
+		if kept > 2*(roundReach+1) {
+			t.Errorf("it keeps the passes of %d turns", kept)
+		}
+	})
+}
