@@ -82,3 +82,4 @@ An importer asks for it only after the newest height has failed, and never waits
   To cap a block at 16 MiB would have been less code, but would let a proposer have honest transactions rejected.
 - **The plan of an ABCI export, 140 bytes, took 133 MiB to make** at the height of a full block, and the peer paid only for the 140. The journal now keeps each block's hash and size apart from its content.
 - **Each peer had four reads, and all of them together had no bound.** A read is charged afterwards, so 33 peers began 132 at once, each of which may hold 27 MB. Eight now run at each rate.
+- **A minute bounded a whole reply.** Beside 33 hostile peers, the seven pages of the largest results take 67 s of a share, so no backfill could pass them. The minute now bounds a page.
