@@ -18,3 +18,72 @@ batch of a doubted lane: "Do you hold this?" Whoever does not says so, and fetch
 
 The honest validators are a quorum and hold an honest lane's batches. So liars can only make it wait out the second round trip. A batch that is cleared is held by over a third
 that are honest, and every other honest voter has had a round trip to get it. Nobody has to tell a liar from a victim, which cannot be done.
+
+Only the dozen validators that are about to propose ask, so the messages grow as validators times lanes. Reports used to carry tips from everyone to everyone. They are now a list of lanes.
+
+Three smaller rules keep the *first* fetch of an attack small. Each came from a run or from working out an attack.
+
+| Rule | Without it |
+|---|---|
+| A cut takes only a **window** of a lane on trust: half a second of its share at capacity. | A lane gives its whole credit to the next proposer alone, which is 4 MB for each of 66 voters. |
+| A batch that no cut has named for 400 ms is polled, though it stays trusted. | An attack that begins with failed rounds goes unnoticed while its batches pile up. Among 16, 2 runs of 15 then had under 30 heights in 8 s, instead of about 50. With the rule, none of 9 had under 48. |
+| A voter that has fetched over a window of one cut complains of every lane for 5 s. | Lanes take turns, three at a time, and each turn fails an honest round: 11 in a term, by arithmetic. Now it is one. |
+
+## Options
+
+The figures are from `TestSiegeFigures`: whole nodes in fake time, 80 ms apart, with 6 MB a second in the lanes and uplinks of 1 Gbit/s. Computing is free, and TCP has no slow start.
+Each is one run of 8 s, and times are from the sending of a batch until it is ordered. In the attack a scattered third gives its batches to a half, to one, to two thirds and to a third of the others.
+It does not vote, serves nothing, and claims to hold everything. These runs had 31 validators, and proposers by rotation with a bench.
+
+| A batch is cut | Calm: median, p99 | Attack: heights | Its p99 | Verifications that waited for data | Faulty lanes' batches never ordered | p99 if liars complain of every lane |
+|---|---|---|---|---|---|---|
+| Unless over a third lacks it, as before | 260, 321 ms | 54 | 593 ms | 4.9% | 760 | 321 ms |
+| When over a third holds it, as in Autobahn | 366, 447 ms | 29 | 1,953 ms | 15.4% | 600 | 447 ms |
+| When a quorum holds it, as in Narwhal | 366, 447 ms | 55 | 608 ms | 4.3% | 800 | 447 ms |
+| **On trust, or else after a poll** | **260, 321 ms** | 56 | 601 ms | **2.1%** | **0** | 527 ms |
+
+The two certificates are polls of every batch, with no fetching before the cut. That is commit fa4e78a with its switch on, and for Autobahn a lower threshold. It flatters them: there the owner
+collects signatures and sends them on, which is three trips instead of two, and every validator checks a certificate for each of 2,000 batches a second.
+
+A certificate says that data *can* be had. That is enough in those systems, because they vote on digests and execute later. Our voters execute before they vote, so what matters is that they
+*have* it. A quorum of holders may include the whole faulty third, and leave a third of the honest to fetch in the round. So certificates cost every calm transaction 106 ms, and do not remove the fetch.
+
+| Not built | Why |
+|---|---|
+| Weigh complaints against the power that has lately voted | The faulty choose when to vote, and to whom. Any threshold is one that they can stay under. |
+| Everyone tells everyone its tips of doubted lanes | Validators squared times lanes. |
+| The proposer pushes doubted batches to those who complain | No delay at all, but 33 liars would have it send 200 MB a second. |
+| Each notice also names what the *next* cut may take | It needs no forecast of proposers. But a faulty proposer can tell the next one alone, and a batch must wait for two honest proposers. |
+
+## At 100 validators
+
+Here the faulty also withhold their proposals and votes, as in `trial`.
+
+| Lanes | Proposers | Heights in 8 s | Median | p99 | Verifications that waited | Faulty lanes' median |
+|---|---|---|---|---|---|---|
+| As before | Bench | 34 | 394 ms | 2,667 ms | 4.1% | 3,293 ms |
+| Polls | Bench | 29 | 505 ms | 3,389 ms | 1.7% | 1,003 ms |
+| As before | By lot | 34 | 447 ms | 2,151 ms | 6.9% | 2,438 ms |
+| Polls | By lot | 50 | 435 ms | 909 ms | 0.9% | 968 ms |
+
+Neither change is enough alone. Under the bench, runs of faulty proposers set the p99, and polls only added their two round trips. By lot those runs are cheap, and the fetches are what is left.
+
+A third that skips one validator and floods every server with empty requests made a height take 1.1 s. It now takes 144 ms, the same as when nobody is skipped.
+
+Honest trouble gains too, since a slow link withholds as well as a liar does. Among 16, of which four sent 200 ms late and lost 2% of their packets, three runs each gave 39 or 40 heights before, and 57 to 62 with polls.
+The median fell from 525 ms to between 306 and 334. That was a patch to the test's network, which is not kept.
+
+## What it costs, and what is left
+
+- **One liar can have every lane cut about 200 ms later**, for as long as it likes. Before, a third could not. That is the price of believing a single victim.
+- The first cut of an attack is still fetched from its proposer, and at 100 validators that failed the round. The faulty can repeat it every 5 s. Lanes that take turns with small batches cost a height one round trip.
+- A proposer that was not foreseen, such as the third of a height, has polled nothing. It leaves doubted lanes out, so they wait one more height. That was 3 heights of the 50 above, at most.
+- A doubted lane moves one window in two round trips. At 80 ms that is over twice its share at capacity; at 250 ms it is about that share.
+
+## Wrong guesses
+
+- That a slow round was the proposer's bandwidth and nothing else. In fake time the old rule looked almost harmless at first, because a notice goes out a round trip before its proposal, and hides one small fetch.
+- That a node could serve fetches at the speed of its link. A batch that only one honest validator holds sends everyone to that one, just before its turn. Liars can do the same by simply asking.
+  It now serves 32 MB a second, and each reply is paid for before it leaves.
+- That a proposer could always trust its own lane. If others complain of it, they lack its batches, whatever the reason.
+- That the test could scale batches down and count their bytes twenty times on the wire. The lanes' own limits then meant nothing.

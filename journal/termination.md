@@ -61,7 +61,7 @@ And a request told the server to stop at the last batch that the asker held, so 
 
 | Option | The attack | A cut of 31 MB over a link of 2 MB/s, which needs 16 s |
 |---|---|---|
-| Requests no longer say where to stop | Decided in 2 s | Never decided |
+| Requests no longer say where to stop | Decided in 2 s | Still open after a minute; at 100 kB/s after an hour |
 | A larger cache | Not built. Any other traffic can still flush it, and a reply that outlasts the wait is still lost. | |
 | Log each batch as it is fetched | Not built. It would outlast a restart, but a transcript is one reply of up to 8 MB, and each round would read the cut again. | |
 | **The first, and a search that belongs to the height** | Decided in 2 s | Decided in 30 s; at 100 kB/s in 16 minutes, where the link needs 5 |
