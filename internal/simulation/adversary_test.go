@@ -80,7 +80,7 @@ type adversary struct {
 func newAdversary(n *node, vices vice) *adversary {
 	a := &adversary{node: n, vices: vices, snubbed: map[service]bool{}, pest: newPest(n.dice)}
 	if vices&abstains != 0 {
-		a.mute[signer.Prevote], a.mute[signer.Precommit] = n.oneIn(3), !n.oneIn(4)
+		a.mute[signer.Prevote], a.mute[signer.Precommit] = n.oneIn(5), !n.oneIn(8)
 	}
 	return a
 }
@@ -101,6 +101,8 @@ func twist(root format.Hash) format.Hash { return format.Sum(root[:]) }
 
 // run sends what no honest code would.
 func (a *adversary) run() {
+	// It leaves most of the stock for its turns to propose, or all.
+	ahead := pick(a.dice, 0, stockBytes/4)
 	for sleep(a.ctx, a.upTo(8*a.genesis.BlockInterval.Duration)) {
 		if !a.running() {
 			continue
@@ -109,7 +111,7 @@ func (a *adversary) run() {
 		if b := a.crookedBatch(); b != nil {
 			e.Broadcast(lane.TopicBatch, b.Bytes)
 		}
-		if a.stock.bytes < stockBytes/4 && a.does(hoards, 3) {
+		if a.stock.bytes < ahead && a.does(hoards, 3) {
 			a.restock()
 		}
 		if len(a.network.lately) > 0 && a.does(echoes, 1) {

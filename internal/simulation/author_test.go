@@ -30,11 +30,10 @@ type stock struct {
 	bytes, txs, heavy int
 }
 
-// affords reports whether the adversary may propose a cut. Now and then it is one that is too large.
+// affords reports whether the adversary may propose a cut. Now and then it is one that breaks a limit.
 func (a *adversary) affords(cut format.Cut) bool {
 	batches, _ := a.oracle.walk(cut)
-	bytes := weigh(batches)
-	return bytes <= min(format.MaxCutBytes, heavyBytes-a.stock.heavy) || bytes > format.MaxCutBytes && a.oneIn(8)
+	return weigh(batches) <= heavyBytes-a.stock.heavy && (checkLimits(batches) == nil || a.oneIn(16))
 }
 
 // charge is told of each cut that an adversary proposes.
@@ -47,7 +46,7 @@ func (a *adversary) charge(cut format.Cut) {
 // restock makes a chain of any shape and size, and gives each validator some part of it.
 // It returns the cut that names the chain.
 func (a *adversary) restock() format.Cut {
-	size := min(format.MaxCutBytes>>pick(a.dice, 0, 0, 1, 2, 4, 6), stockBytes-a.stock.bytes)
+	size := min(format.MaxCutBytes>>pick(a.dice, 0, 0, 0, 1, 2, 5), stockBytes-a.stock.bytes)
 	chain := a.drawChain(size)
 	if len(chain) == 0 {
 		return nil
@@ -80,6 +79,10 @@ func (a *adversary) drawChain(size int) (chain []*format.Batch) {
 		prev = pick(a.dice, pick(a.dice, a.stock.chains...)...).Digest
 	}
 	nextTx, nextSeq := a.drawTransactions(), a.drawNumbering()
+	emptyAt := -1
+	if a.oneIn(16) {
+		emptyAt = a.IntN(4)
+	}
 	batchSizes := some(a.dice, 0, format.MaxBatchBytes/4, format.MaxBatchBytes, format.MaxBatchBytes)
 	for tx := nextTx(); size >= headerBytes+lengthBytes+len(tx.Bytes); {
 		var txs []*format.Tx
@@ -88,7 +91,7 @@ func (a *adversary) drawChain(size int) (chain []*format.Batch) {
 			room -= lengthBytes + len(tx.Bytes)
 			txs = append(txs, tx)
 		}
-		if a.oneIn(500) {
+		if len(chain) == emptyAt {
 			txs = nil
 		}
 		b := format.NewBatch(int(a.peer), nextSeq(len(chain)), prev, txs)
@@ -132,7 +135,10 @@ func (a *adversary) drawNumbering() func(place int) uint64 {
 // drawQuorum returns validators that are just a quorum with the adversaries, or now and then
 // any. It prefers those that it can send most to.
 func (a *adversary) drawQuorum() map[*node]bool {
-	chosen, needed := map[*node]bool{}, pick(a.dice, a.quorum(), a.quorum(), a.Int64N(a.genesis.TotalPower()+1))
+	chosen, needed := map[*node]bool{}, a.quorum()
+	if a.oneIn(6) {
+		needed = a.Int64N(a.genesis.TotalPower() + 1)
+	}
 	order := a.Perm(len(a.validators()))
 	for _, thin := range []bool{false, true} {
 		for _, i := range order {
@@ -166,7 +172,7 @@ func (a *adversary) drawCut() (cut format.Cut) {
 	} else if !a.oneIn(8) {
 		cut = a.life.lanes.Cut(0, nil)
 	}
-	for range a.IntN(4) {
+	for range pick(a.dice, 0, 0, 1, 2, 4) {
 		var more format.Cut
 		if old := pick(a.dice, a.oracle.chain...); old.Manifest != nil && a.oneIn(4) {
 			more = old.Cut

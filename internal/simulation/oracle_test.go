@@ -40,7 +40,7 @@ type proposal struct {
 }
 
 func (p *proposal) String() string {
-	text := fmt.Sprintf("height %d with %d runs, segments and legs", p.Height, len(p.Cut))
+	text := fmt.Sprintf("height %d with %d runs of %d bytes, segments and legs", p.Height, len(p.Cut), weigh(p.batches))
 	for _, sub := range p.Apps {
 		text += fmt.Sprintf(" %d+%d", sub.Segments, sub.Legs)
 	}
@@ -109,6 +109,21 @@ func weigh(batches []*format.Batch) (bytes int) {
 	return bytes
 }
 
+// checkLimits takes the batches of a cut.
+func checkLimits(batches []*format.Batch) error {
+	if weigh(batches) > format.MaxCutBytes {
+		return errors.New("limits: its cut is too large")
+	}
+	named := map[format.Hash]bool{}
+	for _, b := range batches {
+		if named[b.Digest] || len(b.Txs) == 0 {
+			return errors.New("limits: its cut has an empty batch, or the same one twice")
+		}
+		named[b.Digest] = true
+	}
+	return nil
+}
+
 func (o *oracle) runSerially(encoded []byte) *proposal {
 	p := &proposal{Manifest: must.Get(format.ParseManifest(encoded))}
 	if p.flaw = o.gather(p); p.flaw == nil {
@@ -122,8 +137,8 @@ func (o *oracle) gather(p *proposal) (err error) {
 	if p.batches, err = o.walk(p.Cut); err != nil {
 		return err
 	}
-	if weigh(p.batches) > format.MaxCutBytes {
-		return errors.New("limits: its cut is too large")
+	if err := checkLimits(p.batches); err != nil {
+		return err
 	}
 	for _, b := range p.batches {
 		if slices.ContainsFunc(b.Txs, func(tx *format.Tx) bool { return !o.clients.genuine[string(tx.Bytes)] }) {
