@@ -48,6 +48,9 @@ But a faulty proposer decides who votes late, and could [frame the next one](ben
   transactions should take, plus 100 ms.
 - **The wait for locks stopped growing** when the longest wait reached 20 s, since one factor scales them all. On a slow enough network a late lock would
   then never reach the next proposer, which the [argument for termination](termination.md) needs. It now grows to the bound by itself.
+- **Links that turned slow at once took minutes to learn.** [The simulation](simulation.md) raised every link from a few milliseconds to nearly a second. Each of the next eight heights
+  then took 20 to 45 s, since the median turned only after them, and the roll call made that 17 to 22 rounds a height: every proposer looked absent until Answer had grown twelvefold.
+  Answer now doubles, and a height counts once more for each late round. The third height is then decided in its first round. A faulty third brings about a late round at 1 height in 81.
 
 Waits at first grew from the third round. They now grow from the fifth, since a faulty third [has three rounds in a row](proposers.md) too often.
 

@@ -17,16 +17,21 @@ const (
 // The zero value is ready.
 type Meter struct {
 	trips, builds [window]time.Duration
-	heights       int
+	samples       int
 }
 
 // Decided takes a deciding round: how long after its opening the proposal arrived, and how
 // long after that the decision came, which is two trips.
-func (m *Meter) Decided(proposal, votes time.Duration) {
+//
+// A height that had to wait for the waits to grow suggests that the measures are wrong. It counts
+// once more for each such round, so that two of them can turn a median, and one cannot.
+func (m *Meter) Decided(round int, proposal, votes time.Duration) {
 	trip := votes / 2
-	m.trips[m.heights%window] = trip
-	m.builds[m.heights%window] = proposal - trip
-	m.heights++
+	for range min(1+lateness(round), window/2) {
+		m.trips[m.samples%window] = trip
+		m.builds[m.samples%window] = proposal - trip
+		m.samples++
+	}
 }
 
 // Measures returns the measures for a megablock that this node expects to take some work to
@@ -40,7 +45,7 @@ func (m *Meter) Measures(expected time.Duration) Measures {
 }
 
 func (m *Meter) median(samples [window]time.Duration) time.Duration {
-	for i := m.heights; i < window; i++ {
+	for i := m.samples; i < window; i++ {
 		samples[i] = untried
 	}
 	slices.Sort(samples[:])
