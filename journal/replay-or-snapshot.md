@@ -60,6 +60,9 @@ will take some snapshots that a replay would have beaten.
 - **"Pruned" is believed from over a third of the power.** If it took all of them, one that always says "not
   yet" would keep a node from its snapshot for ever.
 - **The three peers of the survey must differ.** As first written, a quick liar could be asked twice and make the median.
+- **No snapshot by choice over heights that the node's own engine holds.** [The simulation](simulation.md) had every application down everywhere, so that nothing synced history,
+  and then cut all power. Each validator could have replayed the lost heights from its own certificates and batches. But the one peer in reach called them pruned, so all took a snapshot,
+  and no application could ever be brought back.
 - **A lease is its importer's.** An application keeps four heights for exports. At first the least recently used gave way, so one peer
   could end every other's import by asking for four heights. Each peer now has one lease, which nobody else can end. Four hostile peers can
   still take all four, and more leases would let them take memory instead. [A landmark](catchup-sharing.md#leases-and-landmarks) is the way round them.

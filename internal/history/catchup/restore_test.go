@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -111,12 +112,14 @@ func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
 		name            string
 		peers           []int
 		allowed, unable bool
+		witnessed       bool // its engine saw every height decided, and so may be the last to have them
 		want            int
 	}{
-		{"one peer", []int{1}, true, false, 0},
-		{"all peers", []int{1, 2, 3}, true, false, 1},
-		{"switched off", []int{1, 2, 3}, false, false, 0},
-		{"an application cannot import", []int{1, 2, 3}, true, true, 0},
+		{"one peer", []int{1}, true, false, false, 0},
+		{"all peers", []int{1, 2, 3}, true, false, false, 1},
+		{"switched off", []int{1, 2, 3}, false, false, false, 0},
+		{"an application cannot import", []int{1, 2, 3}, true, true, false, 0},
+		{"its engine holds the certificates", []int{1, 2, 3}, true, false, true, 0},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			n := start(t, Config{})
@@ -128,7 +131,13 @@ func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
 			if c.unable {
 				config.Applications = []protocol.Application{unable{}}
 			}
-			if got := n.follow(n.restart(0, vfs.NewMem(), config)); got != c.want {
+			o := n.restart(0, vfs.NewMem(), config)
+			for _, h := range n.heights {
+				if c.witnessed {
+					o.engine.Learn(must.Get(certificate.Parse(h.Certificate)))
+				}
+			}
+			if got := n.follow(o); got != c.want {
 				t.Errorf("%d snapshots, want %d", got, c.want)
 			}
 		})
