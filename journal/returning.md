@@ -17,19 +17,28 @@ cost the users of the others up to 700 ms in one height. A prototype had shown w
 **What is given up:** a node that has just returned proves reads 64 heights back, which is the promise, and not 30 s back. An application that was late on a node that was
 not still keeps the 30 s, since it may have been late everywhere.
 
-On real processes, one of four validators was paused for 30 s at 30,000 tx/s. The machine had 32 cores and a load of over 100, so the seconds say little.
-It spent **7.3 and 8.7 CPU seconds more than its peers** in the 19 s after it woke, and a live validator needs about 1.4 cores. On four cores of its own that makes about 4 s. That is arithmetic, and no run.
+On real processes, one of four validators was paused for 30 s at 30,000 tx/s, and each was confined to four cores. Other work ran on those cores too: the machine has 32, and a load of 50 to 160.
+So the seconds say little, and **the goal of 7 s is not shown**. These runs came before the rule on proposing below.
+
+| In turns, with the load | c808963 (80) | Now (161) | c808963 (105) | Now (64) | Now (53) |
+|---|---|---|---|---|---|
+| Seconds until its own state was at the tip | | 4.2 | | 2.6 | 2.8 |
+| And all twelve applications | 7.0 | 24.6 | 20.2 | 9.5 | 7.0 |
+| CPU seconds more than its peers, in 19 s | 10.2 | 6.1, unfinished | 12.9 | 9.2 | 7.9 |
+
+It got 2.4 cores at best. A live validator needs about 1.4, so on four of its own 9 CPU seconds should take about 4 s. That is arithmetic, and no run.
 
 The log's line `caught up` says how long the node's own state took, and how much of that it waited for peers.
 
 **Not kept from the prototype:**
 
 - *Remembering who said "not yet", and saying it at once.* Asking signers leaves no request in vain, so there was nothing for these to save.
-- *Voting only at the very tip after an absence.* A node that waits for no application crosses its last 16 heights in a moment. Proposers are drawn by lot whether they vote or not,
-  so a thin megablock is better than an empty turn.
+- *Voting only at the very tip after an absence.* A node that waits for no application crosses its last 16 heights in a moment.
 - *A lead over the applications that narrows from 40 heights to 6.* There is no lead any more.
 
-The price of voting early is that a returning proposer cannot run bundles in an application that still replays. They wait for the next height. Its copy is called late meanwhile, so that no other proposer counts on it.
+**It votes before it proposes.** A proposer runs bundles only in its own copies. I first let a returning one propose all the same, taking a thin megablock to be better than an empty turn.
+With four whole nodes in simulated time, up to 8 bundles of 20 a second then waited while its copies replayed. When it passes its first rounds instead, none waits, and a height takes 169 ms either way, against 156.
+A copy that replays is also called late, so that no other proposer counts on it.
 
 **One lag.** How far a node may trail stood in three packages. `Genesis.MaxLag` now decides when it stops voting, when it stops answering, and when it counts as having been away.
 The lanes' patience has the same value, but is about when to send a batch again, and need not agree.

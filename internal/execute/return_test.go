@@ -65,3 +65,28 @@ func TestAReturningNodeHashesOnlyTheHeightsThatArePromised(t *testing.T) {
 		}
 	})
 }
+
+func TestAReturningProposerPassesFirstRoundsWhileACopyReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		n.stop()
+		for range 2 * c.genesis.MaxLag() {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		n.process("a").stall(10 * time.Second)
+		n.start()
+		synctest.Wait()
+		proposes := func(round int) bool {
+			_, err := n.Propose(t.Context(), c.laterRound(3, round))
+			return err == nil
+		}
+		if ready, first, second := n.Ready(), proposes(0), proposes(1); !ready || first || !second {
+			t.Errorf("it votes: %t; it proposes in the first round: %t, and in the second: %t", ready, first, second)
+		}
+		if time.Sleep(10 * time.Second); !proposes(0) {
+			t.Error("it still passes once the copy has caught up")
+		}
+	})
+}
