@@ -168,7 +168,7 @@ func TestARollCallTellsALaggardWhomToAsk(t *testing.T) {
 }
 
 func TestUpcomingLooksPastAbsentProposers(t *testing.T) {
-	onStage(t, 100, func(t *testing.T, s *stage) {
+	onStage(t, 1000, func(t *testing.T, s *stage) {
 		const heights = format.DrawHeights - 1
 		var first []int
 		for round := range 3 {
