@@ -26,7 +26,7 @@ The two trials were never on the main line. Both kept the strides.
 ## Measurements
 
 `TestFigures`: 100 real engines in fake time, 80 ms apart, with builds of 50 ms and no lanes. A random third is struck, and the table has the p99 in ms of the next 25 s, from a
-transaction's admission to its decision, for each of three such thirds. With no fault it is 357. Real networks add about 130 for clients and execution, and much more if data is withheld.
+transaction's admission to its decision, for each of three such thirds. With no fault it is 350 to 357. The orders of proposers differ between the columns, so single figures are partly luck. Real networks add about 130 for clients and execution, and much more if data is withheld.
 
 | They | Bench | Call as the round opens | That, with seats | **Chosen** |
 |---|---|---|---|---|
@@ -38,7 +38,7 @@ transaction's admission to its decision, for each of three such thirds. With no 
 | split only their proposals | 860; 594 | 745; 618 | 537 | 772 |
 | vote, and never propose | 2,021; 1,330 | 3,003; 1,499 | 2,077; 2,031 | 2,022 |
 
-The last two faults answer the roll call, and give nothing away before their own turn. No option helps their p99, and only seats help their median.
+The last three faults answer the roll call, and give nothing away before their own turn. No option bounds their p99. Seats keep their median near 300, where silent proposers raise it to about 500 under the others.
 
 **Why the seats made a scattered pause worse** (965 against 650 ms on real machines). A paused validator's link looks sound for a second. In that second the trial called one proposer after another, each as its
 round opened, and each cost the whole wait and two trips. A run of three took 935 ms, and one of four 1,215, against 370 and 450 with the same validators killed. The bench gave up on them once they had missed two heights, which
@@ -56,14 +56,15 @@ is the guess that could be abused. So the roll is now called for eight turns at 
 | A passed turn's proposal is not verified. | A withholder holds up the voters that it reaches. | `TestThePassedProposalOfABriskRoundIsNotVerified` |
 | A call names its height, and nobody is absent merely for not having voted lately. | The faulty can fail the rounds of those whom they leave out. | `TestWithholdingDoesNotCostTheNextProposerItsTurn`, `TestARollCallTellsALaggardWhomToAsk` |
 | An absent validator's votes are not waited for, nor a caught one's lock. | A split round takes all its waits, and an equivocator adds 200 ms to every failed one. | `TestTheVoteOfAnAbsentValidatorIsNotWaitedFor`, `TestTheLockOfAProvenTraitorIsNotWaitedFor` |
-| Waits grow from the fifth round, and not the third. | A run of silent proposers passes 10 s at seven, and not at nine. | `TestHonestBuildersSeldomWaitLong` |
+| The next proposer does not wait for the lock of a validator that has not voted at the last two heights. | Withholders that have yet to be called add 180 ms to a split round. We took this rule out, and the p99 of one third rose from 543 to 762. | `TestTheNextProposerDoesNotWaitForTheIdle` |
+| Waits grow from the fifth round, and not the third. | Silent proposers keep honest ones out for over 10 s once an hour. | `TestHonestBuildersSeldomWaitLong` |
 
 A whole run could be skipped in one trip, by voting in its last round at once. We did not, since a [recovery](signer.md) relies on a quorum having finished each round before anyone enters the next.
 
 ## How long honest builders can be kept out
 
 We wanted a bound of 10 s. **No rule can give one for sure:** if the faulty know the order, they can be its next 33 proposers, and each can use a round's waits. So the order must be unknown, and the bound is one of chance.
-With 100 real engines, a third that was chosen with all that could be known, let its rounds run out, kept its blocks from the next proposers and refused all honest ones, kept honest builders out for 2.6 s
+With 100 real engines, a third that was chosen with all that could be known, let its rounds run out, kept its blocks from the next proposers and refused all honest ones, failed no honest round, and kept honest builders out for 4.3 s
 (`TestAChosenThirdCannotKeepHonestBuildersOut`). Longer stretches come from the order alone, with each faulty round charged its budget:
 
 | The faulty | Waits over 10 s | Longest |
@@ -76,8 +77,8 @@ The last row is a miss. It assumes perfect timing, and nobody has staged it. The
 
 ## The price
 
-- A manifest has 304 bytes more, and a voter checks one proof a height. The node key now also makes that proof, with a nonce that no signature can share.
-- Each validator makes about eight small calls a height, beside its 198 votes.
+- A manifest has 304 bytes more, and a voter checks one proof a height, in 0.1 ms. The node key now also makes that proof, with a nonce that no signature can share.
+- Each validator makes about eight small calls a height, beside its 198 votes. Seven real nodes at 2,000 transactions a second, run side by side with the old code on an overloaded machine, had the same p50 (414 against 416 ms, and 458 against 456) and a p99 of 555 against 560, and 820 against 730.
 - Faulty neighbours now come in runs like any others. A validator has no turn that it can count on, only a share.
 - A validator that answers and then wastes its turn is never remembered. Among few validators the bench did better against that.
 - If every link suddenly takes over 50 ms + 3T there and back, all proposers look absent until the waits have grown. That costs some trips at each height until T has followed.

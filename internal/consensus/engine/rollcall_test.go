@@ -218,3 +218,32 @@ func TestAFloodOfPassesKeepsLittle(t *testing.T) {
 		}
 	})
 }
+
+// Two of seven answer the roll call and never vote. One honest validator refuses every first
+// round, so the prevotes are split, and any of those who have not precommitted might yet lock.
+func TestTheNextProposerDoesNotWaitForTheIdle(t *testing.T) {
+	inArena(t, 0, slices.Repeat([]int64{1}, 7), func(t *testing.T, a *arena) {
+		const heights = 20
+		a.traitor(5)
+		a.traitor(6)
+		a.seats[0].chain.doubts = func(r Round) bool { return r.Number == 0 }
+		a.start(0, 1, 2, 3, 4)
+		must.Get(a.seats[0].Await(t.Context(), heights))
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		seen := 0
+		for key, proposal := range a.signed {
+			if key.Step != signer.Propose || key.Round != 1 || key.Height <= idleHeights {
+				continue
+			}
+			seen++
+			precommit := a.signed[signing{key.validator, signer.Position{Height: key.Height, Step: signer.Precommit}}]
+			if waited := time.Duration(proposal.Time - precommit.Time); waited > budget.For(budget.Measures{}, 0).Precommits/2 {
+				t.Errorf("the %v came %v after its proposer's precommit", key.Position, waited)
+			}
+		}
+		if seen == 0 {
+			t.Error("no second round had a proposal")
+		}
+	})
+}
