@@ -73,11 +73,29 @@ A third that skips one validator and floods every server with empty requests mad
 Honest trouble gains too, since a slow link withholds as well as a liar does. Among 16, of which four sent 200 ms late and lost 2% of their packets, three runs each gave 39 or 40 heights before, and 57 to 62 with polls.
 The median fell from 525 ms to between 306 and 334. That was a patch to the test's network, which is not kept.
 
+## What an attack on the polls found
+
+A poll lets a validator make others work, and the first version trusted it too far. Each row has a test in `hostile_test.go`, and the first in the engine's `jam_test.go`.
+
+| A faulty coming proposer | Result | Cure |
+|---|---|---|
+| Polls every 3.6 ms, so that each prefetch claims a batch and is ended by the next. All fetches shared their claims. | The round's own fetch was never sent. One traitor of four halted the chain, in fake time, where its timing is perfect. | A round's fetch heeds only claims for the same proposer. A prefetch heeds the others for one hedge. |
+| Feeds new batches while no height commits. | The log is pruned by height, so the disk filled at 32 MB a second. | One cut's bytes for each poller, until the next height. |
+| Names batches that are in the log and not in memory. | Reading and parsing them was not charged, so a request of 35 bytes cost 1 MB of work, without limit. | It is charged like a fetch. |
+| Feeds small transactions. | 97,000 signatures a second, ahead of the lanes'. | Each counts as 1 kB more. |
+
+Two waits also grew without a bound. A poll that began in an outage took the outage for its round trip. And a fetch paused for a quarter of its age after each request, so that each faulty
+peer *multiplied* its time. Honest holders complain of the lane and so were asked last, and 33 dawdlers kept a valid block's data away for 9 minutes. The pause now stops at 2 s, and from that age
+a fetch picks peers by chance. That took 2.5 s, and 41 s with every honest peer blamed.
+
+We kept shared claims among prefetches because a dozen proposers poll the same batch at once. Verifying nothing until a cut names it would have closed two of the rows, but puts the work back into the round.
+
 ## What it costs, and what is left
 
 - **One liar can have every lane cut about 200 ms later**, for as long as it likes. Before, a third could not. That is the price of believing a single victim.
 - The first cut of an attack is still fetched from its proposer, and at 100 validators that failed the round. The faulty can repeat it every 5 s. Lanes that take turns with small batches cost a height one round trip.
 - A proposer that was not foreseen, such as the third of a height, has polled nothing. It leaves doubted lanes out, so they wait one more height. That was 3 heights of the 50 above, at most.
+- A faulty poller can put off a prefetch by one hedge, about two round trips. A batch that is cut within that time is fetched in the round.
 - A doubted lane moves one window in two round trips. At 80 ms that is over twice its share at capacity; at 250 ms it is about that share.
 
 ## Wrong guesses

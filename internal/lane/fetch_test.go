@@ -31,6 +31,7 @@ type stage struct {
 	mesh.Network // nil
 	*Lanes
 	source *Lanes // holds what the honest peers serve
+	began  time.Time
 
 	guard   sync.Mutex
 	manners map[mesh.Peer]manner // the rest are honest
@@ -46,11 +47,12 @@ const (
 	silent
 	lying
 	emptyHanded
+	dawdling // it is empty-handed too, and takes a fifth of the stage's age to say so
 )
 
 func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &stage{manners: map[mesh.Peer]manner{}}
+		s := &stage{manners: map[mesh.Peer]manner{}, began: time.Now()}
 		open := func() *Lanes {
 			log := must.Get(batchlog.Open(t.TempDir(), batchlog.Options{}))
 			t.Cleanup(func() { _ = log.Close() })
@@ -98,12 +100,15 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []
 	if manner == silent {
 		<-ctx.Done()
 	}
+	if manner == dawdling {
+		wait.Sleep(ctx, time.Since(s.began)/5)
+	}
 	switch {
 	case !wait.Sleep(ctx, roundTrip):
 		return nil, ctx.Err()
 	case manner == lying:
 		return encodeOffers([][]byte{{1}}, 1), nil
-	case manner == emptyHanded:
+	case manner == emptyHanded || manner == dawdling:
 		return encodeOffers(nil, 0), nil
 	}
 	wants := must.Get(parseWants(request))

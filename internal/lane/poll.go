@@ -46,7 +46,8 @@ func (rs *reports) hear(h *held, from int, holds bool, now time.Time) {
 	}
 	*a = answer{given: true, holds: holds || a.holds}
 	if p.deadline.IsZero() && p.answered >= rs.quorum {
-		p.deadline = now.Add(now.Sub(p.began))
+		// A longer time is an outage, and says nothing of the next round trip.
+		p.deadline = now.Add(min(now.Sub(p.began), maxHedge))
 	}
 }
 

@@ -33,7 +33,9 @@ const (
 	prefetchBytes = 2 << 20
 	prefetchLife  = 2 * time.Second
 	// prefetchedBytesPerSecond bounds what all polls together can have this node fetch and verify.
+	// A transaction counts as signatureBytes more, which keeps them under a third of [DefaultCapacity].
 	prefetchedBytesPerSecond = 32 << 20
+	signatureBytes           = 1 << 10
 )
 
 // encodePoll names each batch by lane and digest. The reply has a byte for each: 1 if it is held.
@@ -125,9 +127,11 @@ func (l *Lanes) answerPoll(ctx context.Context, from mesh.Peer, request []byte) 
 			lacking = append(lacking, run)
 		}
 	}
+	// Only new heights prune the log, so without this bound polls could fill the disk during an outage.
+	sated := l.prefetched[from] >= format.MaxCutBytes
 	l.mu.Unlock()
 
-	if len(lacking) > 0 && l.upcoming(from, heedHeights) {
+	if len(lacking) > 0 && !sated && l.upcoming(from, heedHeights) {
 		select {
 		case l.prefetches <- prefetch{from, lacking}:
 		case <-ctx.Done():
@@ -167,9 +171,14 @@ func (l *Lanes) runPrefetches(ctx context.Context) {
 func (l *Lanes) prefetch(ctx context.Context, p prefetch) (cost int) {
 	w := l.newWalk(p.runs, prefetchBytes)
 	_, _ = l.gather(ctx, w, source{holder: p.holder, background: true})
-	for h, fetched := range w.found {
-		if fetched {
-			cost += h.weight
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for h, from := range w.found {
+		if from != fromMemory {
+			cost += len(h.Bytes) + signatureBytes*len(h.Txs)
+		}
+		if from == fromPeer {
+			l.prefetched[p.holder] += len(h.Bytes)
 		}
 	}
 	return cost + lookupBytes*len(p.runs)

@@ -114,8 +114,8 @@ type offer struct {
 	effort int // what finding them has cost, counted in bytes
 }
 
-func (o *offer) add(item []byte, fromLog bool) {
-	if fromLog {
+func (o *offer) add(item []byte, logged bool) {
+	if logged {
 		o.effort += lookupBytes + len(item)
 	}
 	if len(item) > 0 {

@@ -23,10 +23,19 @@ type quest interface {
 type walk struct {
 	lanes *Lanes
 	runs  []trail
-	found map[*held]bool // true if it was fetched
+	found map[*held]origin
 
 	bytes, maxBytes int
 }
+
+// An origin is where a walk has found a batch.
+type origin uint8
+
+const (
+	fromMemory origin = iota
+	fromLog
+	fromPeer
+)
 
 type trail struct {
 	format.Run         // what is left: Tip is the next batch to find
@@ -35,7 +44,7 @@ type trail struct {
 }
 
 func (l *Lanes) newWalk(runs []format.Run, maxBytes int) *walk {
-	w := &walk{lanes: l, runs: make([]trail, len(runs)), found: make(map[*held]bool), maxBytes: maxBytes}
+	w := &walk{lanes: l, runs: make([]trail, len(runs)), found: make(map[*held]origin), maxBytes: maxBytes}
 	for i, run := range runs {
 		w.runs[i].Run = run
 	}
@@ -74,13 +83,13 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 		t := &w.runs[i]
 		for t.Count > 0 {
 			offer := offers[t.Tip]
-			h, fetched := w.lanes.pin(t.Tip, offer, !t.notInLog)
+			h, from := w.lanes.pin(t.Tip, offer, !t.notInLog)
 			if t.notInLog = h == nil; t.notInLog {
 				wants = append(wants, want{lane: t.Lane, digest: t.Tip, count: t.Count})
 				break
 			}
 			t.batches = append(t.batches, h)
-			if err := w.add(h, t.Lane, fetched); err != nil {
+			if err := w.add(h, t.Lane, from); err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 			}
 			t.Tip, t.Count = h.Prev, t.Count-1
@@ -90,9 +99,9 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 }
 
 // add counts the next batch of a run, and fails if the cut cannot have it.
-func (w *walk) add(h *held, lane int, fetched bool) error {
+func (w *walk) add(h *held, lane int, from origin) error {
 	_, twice := w.found[h]
-	w.found[h] = fetched
+	w.found[h] = from
 	w.bytes += len(h.Bytes)
 	switch {
 	case h.Lane != lane:
@@ -120,14 +129,14 @@ func (w *walk) batches() (batches []*held) {
 }
 
 // pin returns a batch that is in memory, or offered, or else perhaps in the log, or nil.
-// It reports whether it took the offer. The caller must unpin the batch.
-func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, fetched bool) {
+// The caller must unpin the batch.
+func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, from origin) {
 	b, until := l.find(digest, inLog && offer == nil)
 	if b == nil {
-		b, fetched = offer, true
+		b, from = offer, fromPeer
 	}
 	if b == nil {
-		return nil, false
+		return nil, from
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -135,11 +144,12 @@ func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *hel
 	// What is in the log was verified or decided before it got there.
 	if until > 0 {
 		h.status, h.until = valid, max(h.until, until)
+		from = fromLog
 	}
-	if fetched || until > 0 {
+	if from != fromMemory {
 		l.changed.Fire()
 	}
-	return h, fetched
+	return h, from
 }
 
 func (l *Lanes) unpin(batches []*held) {
@@ -176,7 +186,7 @@ func (l *Lanes) complain(w *walk) (weight int) {
 	for _, t := range w.runs {
 		missing[t.Lane] = missing[t.Lane] || t.notInLog
 		for _, h := range t.batches {
-			if w.found[h] && l.pool.isNew(h.Digest) {
+			if w.found[h] == fromPeer && l.pool.isNew(h.Digest) {
 				missing[t.Lane] = true
 				weight += h.weight
 			}
