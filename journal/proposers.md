@@ -30,15 +30,16 @@ transaction's admission to its decision, for each of three such thirds. With no 
 
 | They | Bench | Call as the round opens | That, with seats | **Chosen** |
 |---|---|---|---|---|
-| are killed | 557; 479; 503 | 643; 574; 600 | 408; 429 | 469 |
-| are paused | 614; 479; 503 | 643; 581; 600 | 724; 1,018; 588 | 471 |
-| are 200 ms slower | 721; 728; 702 | 1,138; 829; 935 | 802; 1,047 | 479 |
-| equivocate in proposals and votes | 1,810; 954 | 1,510; 907 | 864; 1,343 | 469 |
-| withhold, and answer no call | 798; 784 | 1,860; 1,099 | 1,008; 945 | 490 |
-| split only their proposals | 860; 594 | 745; 618 | 537 | 772 |
-| vote, and never propose | 2,021; 1,330 | 3,003; 1,499 | 2,077; 2,031 | 2,022 |
+| are killed | 557; 479; 503 | 643; 574; 600 | 408; 429; 509 | 569; 432; 478 |
+| are paused | 614; 479; 503 | 643; 581; 600 | 724; 1,018; 588 | 569; 437; 499 |
+| are 200 ms slower | 721; 728; 702 | 1,138; 829; 935 | 802; 1,047; 1,131 | 616; 484; 504 |
+| equivocate in proposals and votes | 1,810; 954; 1,280 | 1,510; 907; 1,100 | 864; 1,343; 1,521 | 614; 426; 478 |
+| withhold, and answer no call | 798; 784; 877 | 1,860; 1,099; 1,221 | 1,008; 945; 832 | 573; 574; 562 |
+| withhold, and answer calls | not run | not run | not run | 1,983; 2,421; 1,298 |
+| split only their proposals | 860; 594; 696 | 745; 618; 650 | 537; 637; 726 | 1,104; 620; 897 |
+| vote, and never propose | 2,021; 1,330; 2,207 | 3,003; 1,499; 1,947 | 2,077; 2,031; 2,187 | 2,649; 1,969; 2,815 |
 
-The last three faults answer the roll call, and give nothing away before their own turn. No option bounds their p99. Seats keep their median near 300, where silent proposers raise it to about 500 under the others.
+The last three faults answer the roll call, and give nothing away before their own turn. No option bounds their p99. Seats keep their median near 300, where silent proposers raise it to between 430 and 660 under the others.
 
 **Why the seats made a scattered pause worse** (965 against 650 ms on real machines). A paused validator's link looks sound for a second. In that second the trial called one proposer after another, each as its
 round opened, and each cost the whole wait and two trips. A run of three took 935 ms, and one of four 1,215, against 370 and 450 with the same validators killed. The bench gave up on them once they had missed two heights, which
@@ -73,7 +74,10 @@ With 100 real engines, a third that was chosen with all that could be known, let
 | also build at the last moment | one in 100 minutes | 14 s |
 | split the vote, and use every wait to its end | one in 3 minutes | 29 s |
 
-The last row is a miss. It assumes perfect timing, and nobody has staged it. These figures leave out that a builder can give up its turn to let the next one draw, and that the faulty move the measures while they have 8 of the last 15 heights.
+The last row is a miss. It assumes perfect timing, and nobody has staged it. Smaller waits do little for it: if they never grew, or if later rounds had no time for locks, it would be a fifth rarer.
+What would help most is one sequence of proposers that runs on across heights, so that a run cannot be continued by a new draw. The next height's proposer would then be unknown until this height's block is. That was not built.
+
+These figures leave out that a builder can give up its turn to let the next one draw, and that the faulty move the measures while they have 8 of the last 15 heights.
 
 ## The price
 
@@ -81,7 +85,7 @@ The last row is a miss. It assumes perfect timing, and nobody has staged it. The
 - Each validator makes about eight small calls a height, beside its 198 votes. Seven real nodes at 2,000 transactions a second, run side by side with the old code on an overloaded machine, had the same p50 (414 against 416 ms, and 458 against 456) and a p99 of 555 against 560, and 820 against 730.
 - Faulty neighbours now come in runs like any others. A validator has no turn that it can count on, only a share.
 - A validator that answers and then wastes its turn is never remembered. Among few validators the bench did better against that.
-- If every link suddenly takes over 50 ms + 3T there and back, all proposers look absent until the waits have grown. That costs some trips at each height until T has followed.
+- If every link suddenly takes over 50 ms + 3T there and back, all proposers look absent until the wait for an answer has grown. The simulation found heights of 20 rounds that way, so [that wait now doubles](budget.md).
 
 ## Wrong guesses
 
