@@ -7,9 +7,13 @@ restart and fork needs a repair protocol, and a fault in that protocol wedges a 
 
 A cut names runs by tip and count, and ordering a batch twice is harmless. So a receiver needs no chain at all. It
 holds whatever came, and cuts up to four unbroken pieces of it. What is missing is the owner's problem. It sends its
-unordered batches to a peer whose link comes back, and to everyone when cuts have passed them over for three heights
-or two seconds, whichever is longer. After eight times that, all forget them and the owner batches the transactions
-anew. The last rule also covers a validator that jumped to a snapshot and never learnt what was ordered.
+unordered batches to a peer whose link comes back. When cuts have passed one over for three heights or two seconds, whichever is longer,
+it reminds everyone of their digests, and sends what a peer says it lacks. A validator that jumped to a snapshot, and never learnt
+what was ordered, batches its transactions anew.
+
+At first the owner sent the batches themselves every two seconds, and batched their transactions anew every sixteen. With [polls](polls.md) that could collapse a slow link for good.
+The simulation found it (seed 1035256): the honest were just a quorum, and one link between them had a backlog. Polls waited behind it, so cuts were empty, so heights were quick, so everything was sent again.
+Copies were most of the link's bytes, and no transaction applied in 230 s, though new traffic needed a third of it. Now no byte is sent twice unless a link was lost or its receiver asks.
 
 ## Reports
 

@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		signatures:   counter("signatures_total", "Signatures verified."),
 		invalid:      counter("invalid_batches_total", "Batches that were malformed or held a bad transaction."),
 		overCredit:   counter("over_credit_batches_total", "Batches dropped because their lane had no credit."),
-		resent:       counter("resent_batches_total", "Our batches sent again because cuts passed them over."),
+		resent:       counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
 		polled:       counter("polled_batches_total", "Batches about which a peer was asked before they could be cut."),
 		fetchedBytes: counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:  counter("served_bytes_total", "Bytes that peers fetched from us."),

@@ -98,8 +98,7 @@ func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
 		for _, lane := range rapid.SliceOfN(rapid.IntRange(0, 2), 1, 6).Draw(t, "chains") {
 			made = append(made, newChain(lane, 12, txs)...)
 		}
-		p.limits.stale = format.Height(2 * len(made))
-		p.limits.patience = p.limits.stale // nobody sends again here
+		p.limits.patience = format.Height(len(made)) // nobody reminds here
 		arrived := rapid.Permutation(made).Draw(t, "order")[:rapid.IntRange(0, len(made)).Draw(t, "arrived")]
 		p.addValid(arrived...)
 		seen := map[format.Hash]bool{}
