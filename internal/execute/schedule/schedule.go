@@ -55,7 +55,8 @@ const (
 // A job is a bundle that some line has reached.
 type job struct {
 	bundle.Attempt
-	least rank
+	least  rank
+	seeded bool
 }
 
 // A Scheduler runs the passes of one height, in turns.
@@ -68,13 +69,14 @@ type job struct {
 // What a bundle will cost cannot be read from it, since any one may turn on the one before.
 // So lines are charged the time that they take, and whoever proves slow stands back.
 type Scheduler struct {
-	limits   Limits
-	resolver *bundle.Resolver
-	jobs     map[*bundle.Bundle]*job
-	lines    []*line
-	common   *line // it has the first turn, which on a calm day is the only one
-	retries  *line
-	turn     turn
+	limits    Limits
+	resolver  *bundle.Resolver
+	jobs      map[*bundle.Bundle]*job
+	lines     []*line
+	common    *line // it has the first turn, which on a calm day is the only one
+	retries   *line
+	turn      turn
+	rehearsal *Rehearsal // may be nil
 
 	elapsed, wasted time.Duration
 	size            int           // of a window, where its line allows
@@ -134,6 +136,12 @@ func (s *Scheduler) job(b *bundle.Bundle) *job {
 	if j == nil {
 		j = &job{Attempt: bundle.Attempt{Bundle: b}}
 		s.jobs[b] = j
+		if s.rehearsal != nil {
+			if rehearsed := s.rehearsal.guess(b.Tx.ID); rehearsed != nil {
+				j.Seed(rehearsed)
+				j.seeded = true
+			}
+		}
 	}
 	return j
 }
