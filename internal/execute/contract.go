@@ -55,9 +55,6 @@ type Lanes interface {
 	// Waiting returns about how many transactions Cut would name in a first round.
 	Waiting(below []*format.Batch) int
 
-	// Peek returns the batches of those transactions.
-	Peek(below []*format.Batch) []*format.Batch
-
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from
 	// the proposer first. It fails if a batch is invalid or the cut is over

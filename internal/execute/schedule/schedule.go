@@ -55,8 +55,7 @@ const (
 // A job is a bundle that some line has reached.
 type job struct {
 	bundle.Attempt
-	least  rank
-	seeded bool
+	least rank
 }
 
 // A Scheduler runs the passes of one height, in turns.
@@ -69,14 +68,13 @@ type job struct {
 // What a bundle will cost cannot be read from it, since any one may turn on the one before.
 // So lines are charged the time that they take, and whoever proves slow stands back.
 type Scheduler struct {
-	limits    Limits
-	resolver  *bundle.Resolver
-	jobs      map[*bundle.Bundle]*job
-	lines     []*line
-	common    *line // it has the first turn, which on a calm day is the only one
-	retries   *line
-	turn      turn
-	rehearsal *Rehearsal // may be nil
+	limits   Limits
+	resolver *bundle.Resolver
+	jobs     map[*bundle.Bundle]*job
+	lines    []*line
+	common   *line // it has the first turn, which on a calm day is the only one
+	retries  *line
+	turn     turn
 
 	elapsed, wasted time.Duration
 	size            int           // of a window, where its line allows
@@ -136,12 +134,6 @@ func (s *Scheduler) job(b *bundle.Bundle) *job {
 	if j == nil {
 		j = &job{Attempt: bundle.Attempt{Bundle: b}}
 		s.jobs[b] = j
-		if s.rehearsal != nil {
-			if rehearsed := s.rehearsal.guess(b.Tx.ID); rehearsed != nil {
-				j.Seed(rehearsed)
-				j.seeded = true
-			}
-		}
 	}
 	return j
 }

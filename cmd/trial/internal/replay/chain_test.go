@@ -99,8 +99,6 @@ type stage struct {
 
 func (*stage) Waiting([]*format.Batch) int { return 0 }
 
-func (*stage) Peek([]*format.Batch) []*format.Batch { return nil }
-
 func (s *stage) Cut(int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }
