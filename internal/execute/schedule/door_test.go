@@ -150,7 +150,7 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 	shapes := []string{"a:give b:20us a:take", "a:give b:20us a:take", "a:give b:20us c a:take", "a:give c b:20us d a:take"}
 	// About 2,000 settle at each height. The larger surge has piled up before the door can act.
-	for offered, mostWait := range map[int]int{2200: 4, 6000: 9} {
+	for offered, mostWait := range map[int]int{2200: 3, 6000: 6} {
 		d, r := newDoorway(0, 1), rand.New(rand.NewPCG(3, 4))
 		for i := range d.callTime {
 			d.callTime[i] = 5 * time.Millisecond

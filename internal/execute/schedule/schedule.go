@@ -62,8 +62,8 @@ type job struct {
 //
 // Each application has two lines of the bundles that touch it. One has the lightest payers
 // first, so that a flood holds up no one else, and the other the oldest bundles, so that
-// nobody starves. The line that has used the least time has the next turn: one window of its
-// bundles, for one lap of passes.
+// nobody starves. A turn is one window of a line's bundles, for one lap of passes, and goes
+// to whichever has used the least time.
 //
 // What a bundle will cost cannot be read from it, since any one may turn on the one before.
 // So lines are charged the time that they take, and whoever proves slow stands back.
@@ -115,17 +115,15 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 		}
 	}
 	// In a tie the earlier line goes first, so the order moves on with each height.
-	var lines []*line
-	for part := range ready.All() {
+	apps := slices.DeleteFunc(slices.Collect(ready.All()), func(part format.Part) bool { return o.Waiting.Touching(part) == 0 })
+	s.lines = []*line{s.common}
+	for i := range apps {
+		app := bundle.Set(0).With(apps[(int(o.Height)+i)%len(apps)])
 		for _, lightest := range []bool{true, false} {
-			if o.Waiting.Touching(part) > 0 {
-				app := bundle.Set(0).With(part)
-				lines = append(lines, &line{app: app, source: newSource(&o.Waiting, app, ready, lightest), most: mostWindow})
-			}
+			s.lines = append(s.lines, &line{app: app, source: newSource(&o.Waiting, app, ready, lightest), most: mostWindow})
 		}
 	}
-	first := int(o.Height % format.Height(max(len(lines), 1)))
-	s.lines = slices.Concat([]*line{s.common}, lines[first:], lines[:first], []*line{s.retries})
+	s.lines = append(s.lines, s.retries)
 	return s
 }
 
@@ -183,12 +181,7 @@ func (s *Scheduler) Next() (Pass, bool) {
 // beginTurn reports whether any line has bundles and the time to run them.
 func (s *Scheduler) beginTurn() bool {
 	for len(s.Transcript()) < maxBundles {
-		var next *line
-		for _, l := range s.lines {
-			if s.mayGo(l) && (next == nil || cmp.Or(cmp.Compare(l.rank, next.rank), cmp.Compare(l.used, next.used)) < 0) {
-				next = l
-			}
-		}
+		next := s.nextLine()
 		if next == nil {
 			break
 		}
@@ -211,6 +204,25 @@ func (s *Scheduler) beginTurn() bool {
 		return true
 	}
 	return false
+}
+
+// nextLine returns the line that has the next turn, or nil. The two orders share the time
+// equally, even in a height of only a few turns, and so do the lines of each.
+func (s *Scheduler) nextLine() (next *line) {
+	used := map[bool]time.Duration{} // by whether the oldest go first
+	for _, l := range s.lines {
+		used[l.isOldestFirst()] += l.used
+	}
+	precedes := func(a, b *line) bool {
+		byOrder := cmp.Compare(used[a.isOldestFirst()], used[b.isOldestFirst()])
+		return cmp.Or(cmp.Compare(a.rank, b.rank), byOrder, cmp.Compare(a.used, b.used)) < 0
+	}
+	for _, l := range s.lines {
+		if s.mayGo(l) && (next == nil || precedes(l, next)) {
+			next = l
+		}
+	}
+	return next
 }
 
 // affordable returns the size of a window that would end with the pace, at the speed of the
@@ -356,6 +368,7 @@ func (s *Scheduler) endTurn() {
 		l.most = min(2*l.most, mostWindow)
 	default:
 		l.most = max(size, min(l.most, s.size)/4, leastWindow)
+		s.size = min(s.size, max(size, firstWindow))
 	}
 	l.wasted = wasted || t.sifted
 	if !wasted {
