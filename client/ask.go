@@ -133,7 +133,7 @@ type errand struct {
 	open     []outing // the calls that await a reply
 	refusers []int
 	heard    testimony // those that have had their say
-	lastErr  error
+	lastErr  error     // never an [*Error] that blames the request, which only ask may confirm
 }
 
 type outing struct {
@@ -230,7 +230,10 @@ func (e *errand) receive(endpoint int, err error, now time.Time) (said bool) {
 		}
 	}
 	switch {
-	case err == nil || culpritOf(err) == theRequest:
+	case culpritOf(err) == theRequest:
+		e.lastErr = fmt.Errorf("one node says, and too few confirm: %s", err.Error())
+		fallthrough
+	case err == nil:
 		e.heard.add(e.router, endpoint)
 		return true
 	case culpritOf(err) == theEndpoint:

@@ -58,7 +58,9 @@ type session struct {
 	unanswered []sending
 	answered   uint64
 
-	certificates [streamCertificates]*Certificate // the reader's alone
+	// These are the reader's alone.
+	certificates [streamCertificates]*Certificate
+	settlements  uint64
 }
 
 type sending struct {
@@ -216,6 +218,11 @@ func (c *Client) handle(s *session, reply *apiv1.SubmitStreamResponse) error {
 }
 
 func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) error {
+	// Each has a receipt, and each sending at most one. Without this bound a liar could
+	// replay old certificates for ever, and every other stream would queue behind them.
+	if s.settlements++; s.settlements > s.sent() {
+		return unverifiable("more settlements than transactions")
+	}
 	height := format.Height(settlement.GetHeight())
 	slot := &s.certificates[height%streamCertificates]
 	if *slot == nil || (*slot).Manifest.Height != height {
@@ -257,6 +264,12 @@ func (c *Client) eachFlight(ids [][]byte, visit func(*guard, *flight)) error {
 		g.end()
 	}
 	return nil
+}
+
+func (s *session) sent() uint64 {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	return s.answered + uint64(len(s.unanswered))
 }
 
 func (s *session) takeRefused(ordinal uint64) (sent sending) {

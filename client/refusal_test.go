@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// A client that took a true refusal for a lie would shun one honest node after another,
+// and with them hold up all its other requests.
+func TestTrueRefusalsMakeNoLiars(t *testing.T) {
+	half := format.Leg{App: apitest.Sink, Call: make([]byte, format.MaxBundleCallBytes/2+1)}
+	n := newNetwork(t, 1, 1, 1, 1)
+	for code, legs := range map[apiv1.ErrorCode][]format.Leg{
+		apiv1.ErrorCode_ERROR_CODE_TOO_LARGE:           {half, half},
+		apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION: {sink, {App: "nothing"}},
+	} {
+		r := begin(t, n.client(), client.Route{Retry: client.Retry{Tries: 4}}, client.Transaction{Key: apitest.Key, Legs: legs})
+		if <-r.done; !refusedWith(r.err, code) || len(r.setbacks) != 1 {
+			t.Errorf("%v: got %v after %d setbacks", code, r.err, len(r.setbacks))
+		}
+	}
+}
+
+// The client checks only the codes that blame a transaction. A liar must not get the
+// same message across by the hint beside another code.
+func TestAHintCannotBlameTheTransaction(t *testing.T) {
+	for _, code := range []apiv1.ErrorCode{apiv1.ErrorCode_ERROR_CODE_BACKLOG, apiv1.ErrorCode_ERROR_CODE_INTERNAL, 999} {
+		n := newNetwork(t, 1, 1, 1, 1)
+		n.corrupt(t, lie(func(r *apiv1.SubmitStreamResponse) {
+			r.Refusals = []*apiv1.Refusal{{Ordinals: []uint64{0}, Error: &apiv1.Error{Code: code, Retry: apiv1.Retry_RETRY_NEVER}}}
+		}))
+		r := begin(t, n.client(), client.Route{Entry: []int{0}, Retry: client.Retry{Tries: 1}}, single)
+		<-r.done
+		if refusal, ok := errors.AsType[*client.Error](r.err); ok && refusal.Retry == apiv1.Retry_RETRY_NEVER {
+			t.Errorf("%v: the caller is told that the request is at fault, and %d such await a height", code, n.Offered())
+		}
+	}
+}
+
+// One node says that the query is at fault, and the others cannot answer just now.
+func TestAReadThatGivesUpPassesOnNoUnconfirmedRefusal(t *testing.T) {
+	n, _ := written(t)
+	for name, tries := range map[string]int{"the tries run out": 1, "the caller leaves": 20} {
+		c := must.Get(client.New(client.Config{Genesis: n.Genesis}))
+		defer c.Close()
+		for other := 1; other < len(n.nodes); other++ {
+			n.nodes[other].Set(apitest.Health{Application: execute.ErrDissenting})
+			once := client.Route{Entry: []int{other}, Retry: client.Retry{Tries: 1}}
+			_, _ = c.Query(t.Context(), note("a"), client.ReadOptions{Route: once}) // it is avoided from now on
+		}
+		n.nodes[0].Set(apitest.Health{Application: protocol.ErrBadQuery})
+		ctx, leave := context.WithCancel(t.Context())
+		defer leave()
+		o := client.ReadOptions{Route: client.Route{Entry: []int{0}, Retry: client.Retry{Tries: tries}}, Setback: func(client.Setback) { leave() }}
+		if _, err := c.Query(ctx, note("a"), o); err == nil || refusedWith(err, apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// All streams take turns at verifying certificates, and a liar has any number of true ones.
+func TestAStreamCannotBringMoreHeightsThanItWasSentTransactions(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1)
+	var unasked []*apiv1.Settlement
+	for range 3 {
+		n.Commit(apitest.Plan{})
+		certificate := must.Get(n.History.Certificate(n.Height()))
+		unasked = append(unasked, &apiv1.Settlement{Height: uint64(certificate.Height), Certificate: certificate.Bytes})
+	}
+	n.corrupt(t, func(m proto.Message) {
+		if r, ok := m.(*apiv1.SubmitStreamResponse); ok {
+			r.Settlements = unasked
+			r.Refusals = []*apiv1.Refusal{{Ordinals: []uint64{0}, Error: &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG}}}
+		}
+	})
+	r := begin(t, n.client(), client.Route{Entry: []int{0}, Retry: client.Retry{Tries: 1}}, single)
+	if <-r.done; !errors.Is(r.err, client.ErrUnverifiable) {
+		t.Errorf("got %v", r.err)
+	}
+}
