@@ -153,3 +153,32 @@ func TestIdleCallsHoldUpNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerHasOneLargeMessageUnfinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Batches, MaxBytes: 1 << 20}
+		var handled atomic.Int64
+		m.Handle(topic, func(Peer, []byte) { handled.Add(1) })
+		body := make([]byte, topic.MaxBytes)
+		begin := func(p *peer) net.Conn {
+			far, _ := ask(t, p, topic, 0, nil)
+			must.Get(far.Write(frame{kind: kindMessage, topic: topic.ID, body: body}.appendHeader(nil, 0)))
+			synctest.Wait()
+			return far
+		}
+		unfinished := []net.Conn{begin(m.peers[1])}
+		for range maxAccepted {
+			unfinished = append(unfinished, begin(m.peers[0]))
+		}
+		for i, far := range unfinished {
+			_, err := far.Write(body)
+			if kept := i == 0 || i == maxAccepted; kept != (err == nil) {
+				t.Errorf("finishing message %d gave %v", i, err)
+			}
+			synctest.Wait()
+		}
+		if handled.Load() != 2 {
+			t.Errorf("%d messages were handled, want each peer's latest", handled.Load())
+		}
+	})
+}
