@@ -129,3 +129,17 @@ The list is now put back, and a dry run's call is never cancelled by its client.
 - A flood of duplicates of a pending transaction can still hold seven eighths of the receipts that may be owed. Each other stream then has only its share of the rest, 128 at worst.
 - A liar can still make a client receive 256 MiB for a megablock, which takes about 1 GiB. A manifest counts batches and segments but not bytes, and a late segment's cut is in an older
   manifest, so nothing certified gives a close bound. The client does refuse more segments than are certified, and more results than a sub-block can have, before it allocates them.
+
+## What a second look found
+
+Each of these had a failing test first.
+
+- **The door priced what it could see.** TLS works through any number of records for one frame, so 16,417 records cost as much as ten calls. A meter beneath TLS now charges for each.
+  A frame's cost followed its stated length, so nine bytes stalled their whole host for 35 s.
+- **Two bounds add up.** Connections of HTTP/1.1 had one and requests another, each good for 2.3 GiB. Counting the lines of headers would not do, since the door cannot tell them from a body's.
+  Such a connection now takes seven of the requests' places. The sum has not been measured again.
+- **A limit on an application's reply was not a limit on its cost.** The readable form of 4 MiB allocated 101 times that, after the query's turn had ended. Dry runs took a turn only at their first application,
+  and left their calls running for 10 s without one: 8 callers left 216. Turns now last until the reply is encoded, and cover every application. There are 8 where there were 32,
+  which keeps the answers at 4 MiB and makes twelve hostile applications 1.1 GiB on the wire. Smaller answers would have broken honest applications, whereas 8 turns of a millisecond are most of what the door reads.
+- **Unfinished messages of the mesh** were first put in the pool of replies. That passed its test, and was dropped: every proposal would have waited for claims that liars hold, and in a small pool
+  of their own an honest transcript would be the largest claim. One large message for each link needs no sharing at all.

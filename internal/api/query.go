@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,10 +23,26 @@ const (
 	// maxApplicationWait bounds an application's work on a query or a dry run.
 	maxApplicationWait = time.Second
 	maxQuestionBytes   = 16 << 10
+	// maxTextBytes bounds an answer that is also given in readable form, which can take
+	// a hundred times its size to make.
+	maxTextBytes = 64 << 10
 )
 
 func queries(part format.Part) resource {
 	return func(q *quotas) *semaphore.Weighted { return q.queries[part] }
+}
+
+func dryRuns(part format.Part) resource {
+	return func(q *quotas) *semaphore.Weighted { return q.dryRuns[part] }
+}
+
+// takeUntilEncoded takes a turn that also covers the reply, until that is encoded.
+func (s *Server) takeUntilEncoded(ctx context.Context, r resource) error {
+	release, err := s.take(ctx, r, maxQueueWait)
+	if err == nil {
+		callOf(ctx).keepUntilEncoded(release)
+	}
+	return err
 }
 
 func (s *Server) part(application string) (format.Part, error) {
@@ -59,7 +76,7 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 		return nil, err
 	}
 	response := &apiv1.QueryResponse{Height: uint64(question.Height), Value: answer.Value}
-	if readable {
+	if readable && len(answer.Value) <= maxTextBytes {
 		if values, err := format.ParseValues(answer.Value); err == nil {
 			response.ValueText = values.String()
 		}
@@ -104,11 +121,9 @@ func (s *Server) awaitApplication(ctx context.Context, part format.Part, least f
 // The height is exact if the client chose it. Otherwise it was the application's newest
 // a moment ago, and if that is gone then the application is restarting: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
-	release, err := s.take(ctx, queries(part), maxQueueWait)
-	if err != nil {
+	if err := s.takeUntilEncoded(ctx, queries(part)); err != nil {
 		return answer, err
 	}
-	defer release()
 	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
 	defer cancel()
 	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) {
@@ -195,8 +210,8 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 	if err != nil {
 		return nil, err
 	}
-	var first format.Part
-	for i, leg := range tx.Legs {
+	var parts []format.Part
+	for _, leg := range tx.Legs {
 		part, err := s.part(leg.App)
 		if err == nil {
 			_, err = s.awaitApplication(ctx, part, least)
@@ -204,15 +219,14 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 		if err != nil {
 			return nil, err
 		}
-		if i == 0 {
-			first = part
+		parts = append(parts, part)
+	}
+	slices.Sort(parts) // so that no two dry runs wait for each other
+	for _, part := range slices.Compact(parts) {
+		if err := s.takeUntilEncoded(ctx, dryRuns(part)); err != nil {
+			return nil, err
 		}
 	}
-	release, err := s.take(ctx, queries(first), maxQueueWait)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
 	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
 	defer cancel()
 	trace, err := s.executor.DryRun(ctx, tx)

@@ -58,9 +58,9 @@ func newPools() pools {
 // limits bound the work that clients may ask for.
 type limits struct {
 	reads int64 // of history, each of which uses a core while it lasts
-	// queries counts dry runs too, and applies to each application, so that one
-	// which hangs holds up no other.
-	queries int64
+	// These apply to each application, so that one which hangs holds up no other. They
+	// are small because each may bring a reply of 4 MiB, from every application at once.
+	queries, dryRuns int64
 	// megablocks counts those being built and encoded, at tens of megabytes each.
 	megablocks int64
 }
@@ -68,15 +68,15 @@ type limits struct {
 // A host has the node's limits. It may use everything, but however many connections
 // it opens, it has few places in the queues that all share.
 var (
-	nodeLimits       = limits{reads: 8, queries: 32, megablocks: 8}
-	connectionLimits = limits{reads: 4, queries: 16, megablocks: 4}
+	nodeLimits       = limits{reads: 8, queries: 8, dryRuns: 8, megablocks: 8}
+	connectionLimits = limits{reads: 4, queries: 4, dryRuns: 4, megablocks: 4}
 )
 
 // quotas enforce the limits of the node, of a host or of a connection.
 type quotas struct {
 	above             *quotas // a connection's host's, or a host's node's
 	reads, megablocks *semaphore.Weighted
-	queries           []*semaphore.Weighted // by application
+	queries, dryRuns  []*semaphore.Weighted // by application
 }
 
 func newQuotas(l limits, applications int) *quotas {
@@ -86,6 +86,7 @@ func newQuotas(l limits, applications int) *quotas {
 	}
 	for range applications {
 		q.queries = append(q.queries, semaphore.NewWeighted(l.queries))
+		q.dryRuns = append(q.dryRuns, semaphore.NewWeighted(l.dryRuns))
 	}
 	return q
 }

@@ -33,7 +33,7 @@ type Node struct {
 	Stop    func()
 	// Submitted counts the transactions that have reached its lane.
 	Submitted atomic.Int64
-	// Hanging counts the calls of its lane that [Health.Hang] has held up.
+	// Hanging counts the calls that [Health.Hang] has held up.
 	Hanging atomic.Int64
 
 	chain  *Chain
@@ -54,7 +54,9 @@ type Health struct {
 	// they have not caught up since they started, and Down that they do not run.
 	Trail           format.Height
 	Replaying, Down bool
-	// Hang, unless nil, holds up the lane until it is closed.
+	// Answer, unless nil, is what the applications answer to every query.
+	Answer []byte
+	// Hang, unless nil, holds up the lane and dry runs until it is closed.
 	Hang chan struct{}
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
 	Lose, Trust bool
@@ -184,11 +186,18 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
 	}
+	if answer := x.health.Load().Answer; answer != nil {
+		return protocol.QueryResponse{Value: answer}, nil
+	}
 	return x.chain.host.Query(ctx, request)
 }
 
 // DryRun pretends that each leg writes its call and leaves a coin.
 func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error) {
+	if hang := x.health.Load().Hang; hang != nil {
+		x.Hanging.Add(1)
+		<-hang
+	}
 	trace := execute.Trace{Height: x.Height()}
 	if tx.Verify() {
 		trace.Outcome = format.Reject(0, "signed", "the node could have submitted this")

@@ -73,7 +73,7 @@ func (l *listener) newConn(socket net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.owed.Store(callCost)
 	if l.tls != nil {
-		c.Conn = tls.Server(socket, l.tls) // the first read shakes hands
+		c.Conn = tls.Server(&meter{Conn: socket, payer: c}, l.tls) // the first read shakes hands
 		c.owed.Store(handshakeCost)
 	}
 	return c
@@ -87,9 +87,13 @@ func (c *conn) spend(ctx context.Context, cost int) error {
 	return c.door.work.Take(ctx, c.holder.Host, int(c.owed.Swap(0)))
 }
 
+func (c *conn) take(places int64) (*fair.Claim, error) {
+	return c.door.calls.Take(c.ctx, c.holder, places, func() { _ = c.hangUp() })
+}
+
 // newRequest takes a place, which has one holder.
 func (c *conn) newRequest() (*request, error) {
-	place, err := c.door.calls.Take(c.ctx, c.holder, 1, func() { _ = c.hangUp() })
+	place, err := c.take(1)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +122,19 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	c.preface = rest
 	c.framed.Store(matches && rest == "")
+	if !matches && c.holdForHTTP1() != nil {
+		return 0, net.ErrClosed
+	}
 	return n, err
+}
+
+// holdForHTTP1 takes places until the connection is closed.
+func (c *conn) holdForHTTP1() error {
+	places, err := c.take(http1Places)
+	if err == nil {
+		context.AfterFunc(c.ctx, places.Release)
+	}
+	return err
 }
 
 // readFrames never reads past the end of a frame.

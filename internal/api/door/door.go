@@ -26,6 +26,11 @@ const (
 	// decoded until both their handler and their stream have ended. Beyond it, the host
 	// with the most loses its busiest connection.
 	MaxCalls = 20 << 10
+	// http1Places is what a connection of HTTP/1.1 takes of those. The door cannot see where
+	// its headers begin, and they may have 12 KiB, which hold as much as that many requests.
+	http1Places = 7
+	// MaxFrameBytes bounds the buffer that HTTP/2 keeps for each connection. The server must be given it.
+	MaxFrameBytes = 16 << 10
 	// ReceiveWindow is the window of a connection, which the server must be given. It lets
 	// one stream carry 50 MB/s over a round trip of 80 ms.
 	ReceiveWindow = 4<<20 - 1
@@ -40,6 +45,8 @@ const (
 	handshakeCost = 1000
 	// MessageCost is that of a frame, a read from the socket, or a message of a stream.
 	MessageCost = 4
+	// recordCost is that of a record of TLS, which may change keys and call for an answer.
+	recordCost = 8
 	// settingCost is high because a setting may change the window of every stream.
 	settingCost = 16
 	// So many bytes of a body, or of compressed headers, cost one.
@@ -93,11 +100,11 @@ func Begin(ctx context.Context) (end func(), err error) {
 	if !ok {
 		return func() {}, nil
 	}
+	if !c.framed.Load() { // HTTP/1.1 has its places already, and no frame that announces a request
+		return func() {}, c.spend(ctx, callCost)
+	}
 	r := c.takeNewest()
-	if r == nil { // HTTP/1.1 has no frame that announces a request
-		if err := Spend(ctx, callCost); err != nil {
-			return nil, err
-		}
+	if r == nil { // its stream has ended already
 		if r, err = c.newRequest(); err != nil {
 			return nil, err
 		}

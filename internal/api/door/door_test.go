@@ -3,8 +3,10 @@ package door
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
+	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"sync"
@@ -241,6 +243,67 @@ func TestTheScannerFindsFramesInAnyPieces(t *testing.T) {
 		}
 		if !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}
+
+// If each protocol had a bound of its own, floods of the two would add up.
+func TestConnectionsOfHTTP1ShareThePlacesOfRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newDoor()
+		hoarder := visitFrom(t, l, 1, requests(MaxCalls, false), func(v *visit) { must.Get(Begin(v.ctx))() })
+		hoarder.wantRead(t, MaxCalls)
+		near, far := net.Pipe()
+		c := l.newConn(socketFrom{near, 2})
+		defer c.Close()
+		go func() { _, _ = io.WriteString(far, "GET /") }()
+		must.Get(c.Read(make([]byte, 100)))
+		synctest.Wait()
+		if !hoarder.closed.Load() {
+			t.Error("unfinished headers are read, though every place is taken")
+		}
+	})
+}
+
+// A record can carry one byte of a frame, or none: a change of keys costs more than a ping.
+func TestRecordsOfTLSArePaidFor(t *testing.T) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	synctest.Test(t, func(t *testing.T) {
+		l := Listen(nil, &tls.Config{Certificates: donor.TLS.Certificates}).(*listener)
+		l.work.Charge("", costBurst)
+		near, far := net.Pipe()
+		c := l.newConn(socketFrom{near, 1})
+		c.window = ReceiveWindow
+		defer c.Close()
+		go func() { _, _ = io.Copy(io.Discard, c) }()
+
+		var wire bytes.Buffer
+		wire.WriteString(http2.ClientPreface)
+		_ = http2.NewFramer(&wire, nil).WriteData(1, false, make([]byte, 16<<10))
+		client, began := tls.Client(far, &tls.Config{InsecureSkipVerify: true}), time.Now()
+		for piece := range slices.Chunk(wire.Bytes(), 1) {
+			must.Get(client.Write(piece))
+		}
+		if paid := int(time.Since(began).Seconds() * costPerSecond); paid < wire.Len()*MessageCost {
+			t.Errorf("%d records cost %d", wire.Len(), paid)
+		}
+	})
+}
+
+// Clients behind one address share its turn, and net/http refuses such a frame unread.
+func TestNineBytesCannotStallTheirHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newDoor()
+		near, far := net.Pipe()
+		c := l.newConn(socketFrom{near, 1})
+		defer c.Close()
+		go func() { _, _ = io.Copy(io.Discard, c) }()
+		must.Get(io.WriteString(far, http2.ClientPreface+"\xff\xff\xff\x04\x00\x00\x00\x00\x00"))
+		synctest.Wait()
+		began := time.Now()
+		if err := Spend(WithConn(t.Context(), l.newConn(socketFrom{host: 1})), callCost); err != nil || time.Since(began) > time.Second/10 {
+			t.Errorf("a call from the same host waited %v, and ended with %v", time.Since(began), err)
 		}
 	})
 }

@@ -29,15 +29,16 @@ func (h *frameHeader) endsStream() bool {
 // cost returns what a client pays to have this frame read.
 func (h *frameHeader) cost() int {
 	const settingBytes = 6
+	length := min(h.length(), MaxFrameBytes) // net/http reads nothing of a longer one
 	switch h.kind() {
 	case http2.FrameHeaders:
-		return callCost + h.length()/headerBytesPerCost
+		return callCost + length/headerBytesPerCost
 	case http2.FrameContinuation:
-		return MessageCost + h.length()/headerBytesPerCost
+		return MessageCost + length/headerBytesPerCost
 	case http2.FrameSettings:
-		return MessageCost + h.length()/settingBytes*settingCost
+		return MessageCost + length/settingBytes*settingCost
 	default:
-		return MessageCost + h.length()/bodyBytesPerCost
+		return MessageCost + length/bodyBytesPerCost
 	}
 }
 

@@ -7,8 +7,13 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 )
 
-// lateReplyWait is how long after its budget a dry run's reply is still listened for.
-const lateReplyWait = 10 * time.Second
+const (
+	// lateReplyWait is how long after its budget a dry run's reply is still listened for.
+	lateReplyWait = 10 * time.Second
+	// maxTracedCalls bounds the calls of dry runs in one application, late ones included,
+	// since each may hold a large part of a reply.
+	maxTracedCalls = 16
+)
 
 // A Branch is a line of versions outside the session's tree, which nobody commits or
 // reports: a proposer tries bundles out on it. Neither it nor its forks are safe for
@@ -85,11 +90,17 @@ func (s *session) executeToTheEnd(ctx context.Context, request protocol.ExecuteR
 		response protocol.ExecuteResponse
 		err      error
 	}
+	select {
+	case s.traced <- struct{}{}:
+	case <-ctx.Done():
+		return protocol.ExecuteResponse{}, ctx.Err()
+	}
 	replied := make(chan reply)
 	go func() {
 		call, cancel := context.WithTimeout(s.ctx, request.Budget+lateReplyWait)
 		defer cancel()
 		response, err := s.execute(call, request)
+		<-s.traced
 		select {
 		case replied <- reply{response, err}:
 		case <-ctx.Done():
