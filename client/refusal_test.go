@@ -89,3 +89,16 @@ func TestAStreamCannotBringMoreHeightsThanItWasSentTransactions(t *testing.T) {
 		t.Errorf("got %v", r.err)
 	}
 }
+
+// An application's fault is the same on every node. If they passed it on, the client would
+// take them all for liars, and have nowhere to send the payments of other applications.
+func TestAnApplicationsFalseProofMakesNoLiars(t *testing.T) {
+	n, _ := written(t)
+	for _, node := range n.nodes {
+		node.Set(apitest.Health{Answer: []byte("unproven")})
+	}
+	once := client.ReadOptions{Route: client.Route{Retry: client.Retry{Tries: 1}}}
+	if _, err := n.client().Query(t.Context(), note("a"), once); !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE) {
+		t.Errorf("got %v", err)
+	}
+}

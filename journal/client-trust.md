@@ -81,11 +81,12 @@ node for 10 s, had come to avoid them all, and mostly came back just as they wer
 A request that was already waiting still slept until its next attempt was due, which was most of what remained. The client now
 [probes every node that it avoids](client-routing.md), stranded or not.
 
-## Three more ways to a wrong word
+## Four more ways to a wrong word
 
 Each had a failing test first.
 
 - **A copy of a rule drifted.** The client checked a refusal by its own list of faults, which lacked the bound on a bundle's calls. One bundle that was too large made it shun every honest node that said so, for 10 s each.
   It now calls the validators' rule.
+- **An application could do the same,** by a false proof that every honest node passed on. A node now verifies a key's proof first, and calls the application unavailable if it fails.
 - **The code was checked, and the hint was not.** A liar could pass a payment on, and answer `BACKLOG` with `RETRY_NEVER`, which reached the caller. That hint now stays only with the codes that are checked.
 - **A read that gave up wrapped its last error,** which could be one liar's `QUERY_REJECTED`. It now keeps only the text.

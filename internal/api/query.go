@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history"
@@ -141,7 +142,20 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok && exact {
 		return answer, prunedBelow(max(gone.Oldest, s.history.Oldest()))
 	}
+	if err == nil && question.Prove && len(question.Key) > 0 {
+		sub, _ := c.Manifest.SubBlock(part)
+		err = checkProof(sub.Root, question.Key, answer)
+	}
 	return answer, s.applicationError(err)
+}
+
+// checkProof fails unless an answer proves a key's value. A client takes a false proof
+// for the node's lie, so one application could have it shun every honest node.
+func checkProof(root format.Hash, key []byte, answer protocol.QueryResponse) error {
+	if len(answer.Reads) != 1 {
+		return fmt.Errorf("%w: %d proofs for one key", protocol.ErrBadReply, len(answer.Reads))
+	}
+	return proof.Verify(root, key, answer.Value, answer.Reads[0].Proof)
 }
 
 // applicationError keeps the error of a call to an application if it has a
