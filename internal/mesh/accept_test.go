@@ -91,3 +91,21 @@ func TestAFloodOfHandshakesDelaysOnlyItself(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullLobbyEvictsTheBusiestHostsOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, p := hundred(), port{arrivals: make(chan net.Conn), closed: t.Context().Done()}
+		go m.accept(t.Context(), p)
+		guests := []net.Conn{p.dial(netip.MustParseAddr("203.0.113.1"))}
+		for range 2 * maxGuests {
+			guests = append(guests, p.dial(netip.MustParseAddr("198.51.0.1")))
+		}
+		synctest.Wait()
+		for i, guest := range guests {
+			open := guest.SetDeadline(time.Time{}) == nil // a pipe refuses this once either end is closed
+			if want := i == 0 || i > maxGuests+1; open != want {
+				t.Fatalf("guest %d is in the lobby: %t", i, open)
+			}
+		}
+	})
+}
