@@ -247,3 +247,19 @@ func TestTheNextProposerDoesNotWaitForTheIdle(t *testing.T) {
 		}
 	})
 }
+
+// A validator passes the next height's turns as it enters a height, and a near peer may be a moment
+// from entering that. A pass is sent once, and with a third absent a quorum needs every one of them.
+func TestAPassFromAValidatorThatIsOneHeightAheadIsKept(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		for round := range rollRounds {
+			turn := wire.Turn{Height: 3, Round: round}
+			for validator := 1; validator <= 3; validator++ {
+				s.deliver(validator, wire.PassTopic, turn.Append(nil))
+			}
+			if _, passed := s.inbox.proposal(turn); !passed {
+				t.Errorf("at height 1 it has dropped the passes of %v", turn)
+			}
+		}
+	})
+}
