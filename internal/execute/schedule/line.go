@@ -24,44 +24,65 @@ type line struct {
 	closed bool
 }
 
-func (l *line) isOldestFirst() bool { return l.source != nil && !l.source.lightest }
+func (l *line) isOldestFirst() bool { return l.source != nil && l.source.read.by == oldest }
 
-// A source yields the waiting bundles that touch any of some applications and can run: the
-// oldest first, or the lightest. It reads a page only when it gets there, so what lies
-// further back costs nothing.
+// A precedence says which bundles of a line come first. In a tie the older does.
+type precedence int
+
+const (
+	oldest precedence = iota
+	lightest
+	newest // by cut, and within a cut the lightest
+)
+
+func (p precedence) compare(a, b *bundle.Bundle) int {
+	switch {
+	case p == newest && a.Position.Ordered != b.Position.Ordered:
+		return cmp.Compare(b.Position.Ordered, a.Position.Ordered)
+	case p != oldest && a.Load != b.Load:
+		return cmp.Compare(a.Load, b.Load)
+	}
+	return a.Position.Compare(b.Position)
+}
+
+// front returns a stand-in that no bundle of a page comes before.
+func front(page *order.Page) *bundle.Bundle {
+	return &bundle.Bundle{Load: page.Lightest, Position: page.Bundles[0].Position}
+}
+
+// A source yields the waiting bundles that touch any of some applications and can run. It
+// reads a page only when it gets there, so what lies further back costs nothing.
 type source struct {
 	touching, ready bundle.Set
-	lightest        bool
 	pages           []*order.Page // unread, in the order of their first bundles
 	read            runs
 }
 
-func newSource(waiting *order.Waiting, touching, ready bundle.Set, lightest bool) *source {
-	s := &source{touching: touching, ready: ready, lightest: lightest}
+func newSource(waiting *order.Waiting, touching, ready bundle.Set, by precedence) *source {
+	s := &source{touching: touching, ready: ready, read: runs{by: by}}
 	for _, page := range waiting.Pages() {
 		if page.Any&touching != 0 && page.Every.Within(ready) {
 			s.pages = append(s.pages, page)
 		}
 	}
-	if lightest {
-		slices.SortStableFunc(s.pages, func(a, b *order.Page) int { return cmp.Compare(a.Lightest, b.Lightest) })
-	}
+	slices.SortFunc(s.pages, func(a, b *order.Page) int { return by.compare(front(a), front(b)) })
 	return s
 }
 
 // next returns nil at the end.
 func (s *source) next() *bundle.Bundle {
-	for len(s.pages) > 0 && (len(s.read) == 0 || s.lightest && mayPrecede(s.pages[0], s.read[0][0])) {
+	r := &s.read
+	for len(s.pages) > 0 && (r.Len() == 0 || r.by.compare(front(s.pages[0]), r.lists[0][0]) < 0) {
 		s.readPage()
 	}
-	if len(s.read) == 0 {
+	if r.Len() == 0 {
 		return nil
 	}
-	b := s.read[0][0]
-	if s.read[0] = s.read[0][1:]; len(s.read[0]) == 0 {
-		heap.Pop(&s.read)
+	b := r.lists[0][0]
+	if r.lists[0] = r.lists[0][1:]; len(r.lists[0]) == 0 {
+		heap.Pop(r)
 	} else {
-		heap.Fix(&s.read, 0)
+		heap.Fix(r, 0)
 	}
 	return b
 }
@@ -74,36 +95,24 @@ func (s *source) readPage() {
 		}
 	}
 	s.pages = s.pages[1:]
-	if s.lightest {
-		slices.SortFunc(run, lighter)
-	}
+	slices.SortFunc(run, s.read.by.compare)
 	if len(run) > 0 {
 		heap.Push(&s.read, run)
 	}
 }
 
-// lighter orders bundles by their load, and in a tie by their age.
-func lighter(a, b *bundle.Bundle) int {
-	if a.Load != b.Load {
-		return cmp.Compare(a.Load, b.Load)
-	}
-	return a.Position.Compare(b.Position)
-}
-
-// mayPrecede reports whether a page may hold a bundle that is lighter than b.
-func mayPrecede(page *order.Page, b *bundle.Bundle) bool {
-	return lighter(&bundle.Bundle{Load: page.Lightest, Position: page.Bundles[0].Position}, b) < 0
-}
-
 // runs is a heap of sorted lists that are not empty, by their first bundles.
-type runs [][]*bundle.Bundle
+type runs struct {
+	by    precedence
+	lists [][]*bundle.Bundle
+}
 
-func (r runs) Len() int           { return len(r) }
-func (r runs) Less(i, j int) bool { return lighter(r[i][0], r[j][0]) < 0 }
-func (r runs) Swap(i, j int)      { r[i], r[j] = r[j], r[i] }
-func (r *runs) Push(run any)      { *r = append(*r, run.([]*bundle.Bundle)) }
+func (r *runs) Len() int           { return len(r.lists) }
+func (r *runs) Less(i, j int) bool { return r.by.compare(r.lists[i][0], r.lists[j][0]) < 0 }
+func (r *runs) Swap(i, j int)      { r.lists[i], r.lists[j] = r.lists[j], r.lists[i] }
+func (r *runs) Push(run any)       { r.lists = append(r.lists, run.([]*bundle.Bundle)) }
 
 func (r *runs) Pop() any {
-	*r = (*r)[:len(*r)-1]
+	r.lists = r.lists[:len(r.lists)-1]
 	return nil
 }

@@ -103,7 +103,7 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 	s := &Scheduler{
 		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready,
 		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
-		common:  &line{source: newSource(&o.Waiting, ready, ready, true), most: mostWindow},
+		common:  &line{source: newSource(&o.Waiting, ready, ready, newest), most: mostWindow},
 		retries: &line{most: mostWindow},
 	}
 	for _, b := range below.overruns(&o.Waiting) {
@@ -119,8 +119,8 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 	s.lines = []*line{s.common}
 	for i := range apps {
 		app := bundle.Set(0).With(apps[(int(o.Height)+i)%len(apps)])
-		for _, lightest := range []bool{true, false} {
-			s.lines = append(s.lines, &line{app: app, source: newSource(&o.Waiting, app, ready, lightest), most: mostWindow})
+		for _, by := range []precedence{lightest, oldest} {
+			s.lines = append(s.lines, &line{app: app, source: newSource(&o.Waiting, app, ready, by), most: mostWindow})
 		}
 	}
 	s.lines = append(s.lines, s.retries)
@@ -196,8 +196,8 @@ func (s *Scheduler) beginTurn() bool {
 		}
 		// An application's oldest bundle leads one turn whatever its payer has done. It may have
 		// been changing only because it stood behind others, and must not starve for that.
-		if oldest := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(oldest) > next.rank && oldest.Apps&s.slowApps == 0 {
-			window = slices.Insert(window, 0, &oldest.Attempt)
+		if first := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(first) > next.rank && first.Apps&s.slowApps == 0 {
+			window = slices.Insert(window, 0, &first.Attempt)
 		}
 		s.common.closed = true
 		s.open(turn{line: next, window: window})

@@ -246,3 +246,21 @@ func TestAPassIsBoundedInBytes(t *testing.T) {
 		t.Errorf("a pass sends %d bytes", w.mostBytes)
 	}
 }
+
+// The chain has a key for each link, and is too long for a height's turns to find them all.
+// It takes few new links to keep it so, since few settle.
+func TestALongChainStarvesNoNewBundle(t *testing.T) {
+	w := newWorld()
+	w.crowd(8000, chainThrough("b"))
+	w.decide()
+	var victims []format.ID
+	for height := range 9 {
+		w.crowd(20, chainThrough("b"))
+		victims = append(victims, w.crowd(20, ordinary)...)
+		if height%3 == 0 {
+			w.skip(format.Manifest{})
+		} else if w.decide(); !w.hasSettled(victims...) {
+			t.Fatalf("they did not settle at height %d", w.state.Height())
+		}
+	}
+}
