@@ -66,4 +66,17 @@ In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 
 
 **The door took a flow's best recent height for its speed.** Lines serve a flow unevenly, so under a crowd of unequal payers 2.7 heights' worth stood waiting for good. A narrow gate now goes by the mean.
 
+**We thought that a chain stands back whatever its length.** A height finds only a few windows of it before its lines close. So 8,000 links from fresh keys, with 20 more at each height,
+kept all of 1,200 newer bundles in its applications from running for 60 heights, whose passes took 32 ms. The first turn now takes the newest cut first, and all but those that came with the 8,000 settle.
+
+**We took a false `full` for harmless.** With 300 bundles of its own that it does not run, a proposer narrows a gate. Two defences were tried in the model, and neither was kept:
+
+| | Refused, if one proposer in four lies | One in three | With 2,000 bundles | p99 of a sudden threefold surge |
+|---|---|---|---|---|
+| As it is | 36% | 56% | 79% | 6 heights |
+| An open gate waits for two full heights in a row | 5% | 16% | 45% | 9 |
+| A gate that has just narrowed opens at once if its flow drains | 26% | 49% | 76% | 7, with the newest cut first |
+
+A few thousand bundles more are a true surge, which no rule can tell from a false one. A refusal costs a client up to 250 ms at first.
+
 **One test had to go.** It asked that one height settle 3,500 slow bundles in up to 1.4 s, which is what the collapse was made of. Its successor asks for as many, no later, from three heights of 400 ms at most.
