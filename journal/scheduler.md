@@ -69,7 +69,10 @@ In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 
 **We thought that a chain stands back whatever its length.** A height finds only a few windows of it before its lines close. So 8,000 links from fresh keys, with 20 more at each height,
 kept all of 1,200 newer bundles in its applications from running for 60 heights, whose passes took 32 ms. The first turn now takes the newest cut first, and all but those that came with the 8,000 settle.
 
-**We took a false `full` for harmless.** With 300 bundles of its own that it does not run, a proposer narrows a gate. Two defences were tried in the model, and neither was kept:
+**We took a false overrun for harmless,** since its retry is due at once. But a height has one turn of retries, and honest proposers carry the list on in its order. One proposer named 32 ordinary
+bundles behind 32 costly ones, and they waited for 190 heights. A bundle whose retry is held up by other applications now leaves the list, and they wait for one.
+
+**We took a false `full` for harmless too.** With 300 bundles of its own that it does not run, a proposer narrows a gate. Two defences were tried in the model, and neither was kept:
 
 | | Refused, if one proposer in four lies | One in three | With 2,000 bundles | p99 of a sudden threefold surge |
 |---|---|---|---|---|

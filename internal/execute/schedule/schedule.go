@@ -85,6 +85,7 @@ type Scheduler struct {
 	callTime        [format.MaxApps]time.Duration
 	slowPayers      map[format.Address]bool
 	overruns        []*job
+	overranAgain    bundle.Set // the applications that did not finish a call of the retries
 }
 
 // A turn is one window of one line.
@@ -316,6 +317,9 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 		if reply.Failed {
 			failed = failed.With(part)
 		}
+		if t.line == s.retries && len(reply.Results) < len(pass.Calls[i].Items) {
+			s.overranAgain = s.overranAgain.With(part)
+		}
 	}
 	s.ready &^= failed
 	for _, a := range s.resolver.Observe(pass.Calls, results) {
@@ -398,9 +402,13 @@ func (s *Scheduler) Transcript() format.Transcript { return s.resolver.Transcrip
 
 // Overruns returns the manifest's list of them. If there are too many it keeps those that
 // were listed first, so that they get their retries.
+//
+// A bundle whose retry was held up by other applications leaves the list. It may have been
+// named falsely, and would wait behind the same bundles whenever it is due.
 func (s *Scheduler) Overruns() (positions []format.Position) {
 	for _, j := range s.overruns {
-		if !j.Settled() && len(positions) < format.MaxOverruns {
+		heldUp := s.overranAgain != 0 && j.Apps&s.overranAgain == 0 && slices.Contains(s.retries.drawn, j)
+		if !j.Settled() && !heldUp && len(positions) < format.MaxOverruns {
 			positions = append(positions, j.Position)
 		}
 	}

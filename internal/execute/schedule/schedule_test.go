@@ -264,3 +264,25 @@ func TestALongChainStarvesNoNewBundle(t *testing.T) {
 		}
 	}
 }
+
+// One proposer lists the victims as overruns, behind bundles that take a whole retry each.
+// Honest proposers carry that list on.
+func TestAFalseOverrunDoesNotWaitBehindTheTrueOnesOfOtherApplications(t *testing.T) {
+	w := newWorld()
+	w.crowd(format.MaxOverruns/2, "a d:3s")
+	victims := w.crowd(format.MaxOverruns/2, ordinary)
+	var hints format.Manifest
+	for index := range format.MaxOverruns {
+		hints.Overruns = append(hints.Overruns, format.Position{Ordered: 1, Index: index})
+	}
+	w.skip(hints)
+	for w.state.Height() < 400 && !w.hasSettled(victims...) {
+		w.decide()
+	}
+	if height := w.state.Height(); height > 3 {
+		t.Errorf("they waited until height %d", height)
+	}
+	if listed := len(w.below.Manifest.Overruns); listed != format.MaxOverruns/2 {
+		t.Errorf("%d bundles are listed", listed)
+	}
+}
