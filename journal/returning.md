@@ -28,6 +28,10 @@ So the seconds say little, and **the goal of 7 s is not shown**. These runs came
 
 It got 2.4 cores at best. A live validator needs about 1.4, so on four of its own 9 CPU seconds should take about 4 s. That is arithmetic, and no run.
 
+**On the target rig it missed**, at 7a313e5. Twenty validators of 100 were killed for 30 s. Their own state was at the tip 3.5 to 7.5 s after their start, but their applications only after 9 to 25 s.
+None used more than 2.5 of its four cores on average, and applications with 2% of the traffic were as late as the ledger. The likely cause is that they had fallen out of memory, and that megablocks were read from history one at a time.
+A megablock of 100 lanes has hundreds of batches, where the benchmark's have few. That is inferred, and no profile shows it. Three are now read at once, ahead of the application. **That has not run on the rig.**
+
 The log's line `caught up` says how long the node's own state took, and how much of that it waited for peers.
 
 **Not kept from the prototype:**

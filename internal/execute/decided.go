@@ -20,6 +20,14 @@ const (
 	maxHeldItems  = 400_000
 )
 
+// A megablock of a hundred lanes takes longer to read from history than most applications
+// take to run it. So up to maxReads are read at once, ahead of a driver that has fallen behind.
+// Large ones are not, since they would push each other out of memory before they are run.
+const (
+	maxReads       = 3
+	readAheadItems = maxHeldItems / (4 * maxReads)
+)
+
 // A decidedBlock is a decided megablock, as the drivers need it.
 type decidedBlock struct {
 	manifest *format.Manifest
@@ -60,7 +68,7 @@ func (v nodeView) Await(ctx context.Context, height format.Height) error {
 }
 
 func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Task, format.SubBlock, error) {
-	block, err := v.x.decided.get(height)
+	block, err := v.x.decided.get(height, v.x.Height())
 	if err != nil {
 		return nil, format.SubBlock{}, err
 	}
@@ -73,15 +81,27 @@ type decidedBlocks struct {
 	genesis *genesis.Genesis
 	history History
 
-	reading sync.Mutex // held while a megablock is read from history
+	turns   chan struct{}  // a token for each read in progress
+	readers sync.WaitGroup // History must stay open until they have ended.
 
-	mu   sync.Mutex
-	held []*decidedBlock // in the order of arrival
+	mu    sync.Mutex
+	held  []*decidedBlock // in the order of arrival
+	reads map[format.Height]*blockRead
 }
 
+// A blockRead is the reading of one megablock from history.
+type blockRead struct {
+	ended chan struct{} // closed once block and err are set
+	block *decidedBlock
+	err   error
+}
+
+func newDecidedBlocks(g *genesis.Genesis, history History) *decidedBlocks {
+	return &decidedBlocks{genesis: g, history: history, turns: make(chan struct{}, maxReads), reads: map[format.Height]*blockRead{}}
+}
+
+// find needs the lock held.
 func (d *decidedBlocks) find(height format.Height) *decidedBlock {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	if i := slices.IndexFunc(d.held, func(b *decidedBlock) bool { return b.manifest.Height == height }); i >= 0 {
 		return d.held[i]
 	}
@@ -109,22 +129,49 @@ func (d *decidedBlocks) forget(height format.Height) {
 	d.held = slices.DeleteFunc(d.held, func(b *decidedBlock) bool { return b.manifest.Height <= height })
 }
 
-// get returns a megablock that the node has applied.
-func (d *decidedBlocks) get(height format.Height) (*decidedBlock, error) {
-	if block := d.find(height); block != nil {
-		return block, nil
+// get returns a megablock, given the last that the node has applied.
+func (d *decidedBlocks) get(height, applied format.Height) (*decidedBlock, error) {
+	block, read := d.seek(height)
+	if block == nil {
+		<-read.ended
+		if read.err != nil {
+			return nil, fmt.Errorf("read height %d from history: %w", height, read.err)
+		}
+		block = read.block
 	}
-	d.reading.Lock()
-	defer d.reading.Unlock()
-	if block := d.find(height); block != nil {
-		return block, nil
+	if block.items() <= readAheadItems {
+		for next := height + 1; next <= min(height+maxReads, applied); next++ {
+			d.seek(next) // If that read fails, the driver meets the error when it gets there.
+		}
 	}
-	block, err := d.read(height)
-	if err != nil {
-		return nil, fmt.Errorf("read height %d from history: %w", height, err)
-	}
-	d.add(block)
 	return block, nil
+}
+
+// seek returns a megablock that is in memory, or else its reading, which it begins if need be.
+func (d *decidedBlocks) seek(height format.Height) (*decidedBlock, *blockRead) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if block := d.find(height); block != nil {
+		return block, nil
+	}
+	if read := d.reads[height]; read != nil {
+		return nil, read
+	}
+	read := &blockRead{ended: make(chan struct{})}
+	d.reads[height] = read
+	d.readers.Go(func() {
+		defer close(read.ended)
+		d.turns <- struct{}{}
+		read.block, read.err = d.read(height)
+		<-d.turns
+		if read.err == nil {
+			d.add(read.block)
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.reads, height)
+	})
+	return nil, read
 }
 
 func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {

@@ -90,3 +90,24 @@ func TestAReturningProposerPassesFirstRoundsWhileACopyReplays(t *testing.T) {
 		}
 	})
 }
+
+func TestAnApplicationThatIsBehindHasSeveralHeightsReadAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heights, read = 100, 50 * time.Millisecond
+		c := newCluster(t, vaultGenesis(1))
+		for range heights {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		n := c.nodes[0]
+		n.stop()
+		n.restart("a", vault)
+		n.reads.Store(0)
+		n.readTime.Store(int64(read))
+		n.start()
+		time.Sleep(heights * read / 2)
+		if s := n.Status().Applications[partOf("a")]; s.Height != heights || n.reads.Load() > heights {
+			t.Errorf("it is at height %d, after %d reads from history", s.Height, n.reads.Load())
+		}
+	})
+}
