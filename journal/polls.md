@@ -75,7 +75,7 @@ The median fell from 525 ms to between 306 and 334. That was a patch to the test
 
 ## What an attack on the polls found
 
-A poll lets a validator make others work, and the first version trusted it too far. Each row has a test in `hostile_test.go`, and the first in the engine's `jam_test.go`.
+A poll lets a validator make others work, and the first version trusted it too far. The tests are in `hostile_test.go` and the engine's `jam_test.go`. The last row comes from a profile, and has no test.
 
 | A faulty coming proposer | Result | Cure |
 |---|---|---|
@@ -83,6 +83,7 @@ A poll lets a validator make others work, and the first version trusted it too f
 | Feeds new batches while no height commits. | The log is pruned by height, so the disk filled at 32 MB a second. | One cut's bytes for each poller, until the next height. |
 | Names batches that are in the log and not in memory. | Reading and parsing them was not charged, so a request of 35 bytes cost 1 MB of work, without limit. | It is charged like a fetch. |
 | Feeds small transactions. | 97,000 signatures a second, ahead of the lanes'. | Each counts as 1 kB more. |
+| Is one of a dozen that each name 2,048 batches that do not exist. | Every wave swept all claims, which held the lanes' lock for 1.5 s of 2. | They are swept every 400 ms. In the siege `invent` at 31 validators, such polls cost no height. |
 
 Two waits also grew without a bound. A poll that began in an outage took the outage for its round trip. And a fetch paused for a quarter of its age after each request, so that each faulty
 peer *multiplied* its time. Honest holders complain of the lane and so were asked last, and 33 dawdlers kept a valid block's data away for 9 minutes. The pause now stops at 2 s, and from that age
