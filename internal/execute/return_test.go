@@ -111,3 +111,25 @@ func TestAnApplicationThatIsBehindHasSeveralHeightsReadAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// The application may hang on every validator, and then each would pass from its next absence on.
+func TestACopyThatHangsDoesNotCostAReturningProposerEveryTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		n.stop()
+		for range 2 * c.genesis.MaxLag() {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		n.process("a").stall(time.Hour)
+		n.start()
+		for range c.genesis.MaxLag() + c.genesis.Window {
+			c.commit(c.propose(0))
+		}
+		synctest.Wait()
+		if _, err := n.Propose(t.Context(), c.laterRound(3, 0)); err != nil {
+			t.Errorf("a window of heights later it still passes: %v", err)
+		}
+	})
+}
