@@ -21,7 +21,7 @@ lies between them, in shells made of goroutines, locks and timers. So the shells
 Only the last was built. `go test -overlay` replaces files for one build and changes none on disk, so the tests build
 themselves again with 15 one-line edits to the standard library and two small files. Each edit must match exactly once,
 so a new Go fails with the name of the edit rather than running unseeded. A process has one processor, no preemption,
-and no garbage collection within a seed. The same mechanism shrinks eight constants of the product (caches, the distance
+and no garbage collection within a seed. The same mechanism shrinks a dozen constants of the product (caches, the distance
 between checkpoints, the least history), so that 20 heights reach replay, pruning and snapshots. The product has no hook.
 
 ## What runs
@@ -43,7 +43,7 @@ the voter's disk and looks for the data. That is why most planted bugs fall to t
 At first consensus was a script, safe by construction. So the simulation could not see that one validator could halt the
 chain for good, or that a wiped one could sign twice. An audit found those by reading.
 
-The real engine doubles the cost of a whole seed, and such a seed holds few failed rounds. So seven seeds in eight are
+The real engine doubles the cost of a whole seed, and such a seed holds few failed rounds. So three seeds in four (at first seven in eight) are
 *bare*: engines and signers, with a chain that only invents manifests. A bare seed has three short storms, each followed
 by a calm, because a dead end shows only in a calm and a long storm mends what it has broken.
 
@@ -86,7 +86,7 @@ The auditor has its own copy of the drawing of proposers, so that a mistake ther
 
 The search has limits. Four more bugs were planted and not found in 2,100 to 2,800 seeds each: a recovery that takes no lock,
 an abstention that is one height short, a decided block held back with its polka, and a polka whose votes the pacer
-does not see. The first outlasted 19,250 seeds, so passing seeds say little of that lock. [The model](../spec) found the last two in the engine.
+does not see. The first outlasted 19,250 seeds. The first two now fall to [lemmas](#reaching-further), and [the model](../spec) found the last two in the engine.
 
 It found one flaw in the engine. A liar that showed a recovering validator a vote of round 1,000 sent its key there for
 good, and the others had to walk to it a round at a time. A recovery now believes a lead of 64 rounds at most. Within that
@@ -133,6 +133,66 @@ Early builds brought three more, caught after 2, 15 and 1 seeds: one that forget
 and one run in an application that cannot undo it. The last needed a check of its own. The oracle had judged such an application only by
 manifests, and early work is in none.
 
+## Reaching further
+
+200,000 seeds had passed when a second attack found a halt, a fork, lost receipts and a validator that could be kept from coming back. Of 24 bugs that were
+then planted, the simulation caught 8 of the 20 in code that it runs. There were three causes. Its adversaries only damaged what honest code had made, so they never
+chose a size or a time. Its calms were all fast. And it checked conclusions, which break only when several steps of an argument fail in a row.
+
+**Sizes.** A cut of 32 MB would cost a seed many seconds. We could have counted false weights, but the product measures real bytes everywhere. So the build divides by 512
+every constant of the formats, the lanes and history that is written like `32 << 20`, and a new one is scaled without anybody's doing. The largest cut is then 400 transactions.
+The lanes' cache stays at the 4 kB that it had here before, which is a sixteenth of its proportion.
+
+| What is new | It draws |
+|---|---|
+| Hoards | Chains of any size, numbering and content. Just a quorum gets all of one, and the rest a pattern of it. |
+| Authors | A cut, each application's segments, and any waiting bundles in any order. They may change one field of the transcript or the manifest, and compute the roots that would follow. |
+| Pests | Requests that they have overheard, and their neighbours. They keep to whichever brings the longest reply, while an honest node needs that server. |
+| Snubs and echoes | Whom to leave out of which topic, and overheard messages with one byte nudged. They know no format, so they reached polls and the roll call as those were added. |
+| Abstention | Which of its own votes an adversary keeps to itself, through the calm. |
+| Times | A block's or a vote's, at or next to the present or an edge of a way of counting time. |
+| Links | Thin ones, of 1 to 16 MB a second before scaling, and in a calm slow ones, of up to a second. A link has the mesh's bounds on its queue and its calls. |
+| Applications | Down, hung, frozen or sluggish, on one node or on all, and into the calm. History may be bounded by bytes. |
+
+The lemmas are checked as each step is taken. A restored record bars all that the key *could* have signed, which needs no second accident to show. Only a recovery's opening has an opening's form.
+No receipt within the retention is pruned, and what a backfill regains would survive a power loss. An honest peer gets half of an equal share of a server's rate, whatever the others ask.
+And every honest validator votes again within 30 s of the calm, however its applications fare. Slow links, thin links and a low serving rate add their time to such bounds.
+
+### What was tuned to what
+
+No code names a round, an order of messages, or a size that a bug needs. But a whole seed has a *theme*, as a bare one has an aim, and **each theme was made, and then adjusted, while watching
+one known bug.** The figures are for seeds from 5,000,001, which no tuning had seen. `plain`, which is 7 whole seeds in 16, has no such bias.
+
+| Planted bug | Caught as | Among | Catches | What was tuned to it |
+|---|---|---|---|---|
+| A valid block's fetch begins afresh in every round | a halt | `starve`; `plain` | 4 of 300; 1 of 503 | The most: thin links for one honest node, four equal validators, a hoard made at the adversary's turn for a quorum with good links, mostly the largest size, precommits withheld, few other vices |
+| One queue for all that peers ask of history | a peer's share | `crowd`; `plain` | 9 of 150; 1 of 700 | Absences, hoards, and a half to an eighth of the serving rate |
+| Pruned heights counted against the kept ones | the retention | `filling` | 13 of 50 | A retention of some 30 heights, longer storms, and applications in trouble everywhere |
+| A nil vote with the time of a refused block | the form of an opening | bare | 16 of 3,000 | 2⁶⁴ ns is one of eight edges, and a millisecond one of four offsets. We knew that. |
+| A node that waits for its slowest application | it does not vote again | `ailing` | 6 of 300 | Every fault strikes one node. 300 seeds of `crowd` did not find it. |
+| A bundle in an application that is behind; a transcript that blames an accepted leg | promise 2 | `forge` | 4 of 100; 6 of 300 | The author may ignore the queues, and prefers to alter a rejected entry |
+| A recovery that bars one round too few; an abstention one height short; a recovery with no lock | lemmas | bare | 8, 19 and 6 of 3,000 | Nothing |
+| Waits that do not grow | no progress | bare | 8 of 3,000 | Slow links in one calm of eight |
+| A returning validator that votes a height early | a lemma | whole | 3 of 100 | Nothing |
+
+Only the first is caught by its harm. The next three are caught by a broken step, and no seed has shown the fork or the validator that never comes back.
+Four more fall to more than one seed in five of their kind or, for vouching during an abstention, one in 150: that one, pruning past a durable height, certificates released too soon, and a backfill that does not sync.
+A backfill that misses a pruning outlasted 400 whole seeds, and has a unit test. So has a copied record, which a disk in memory cannot show.
+
+### What it found
+
+| Found in the product | Now |
+|---|---|
+| Every application was down, so nothing synced history, and then all power failed. Each node took a snapshot over heights that only its own engine still held. **No application could ever come back.** | A node [replays those](replay-or-snapshot.md). |
+| A lane sent its waiting batches again every two seconds. On a thin link those copies kept out the polls that would have cleared them, and **no transaction was ordered again.** | LANES |
+| A node that took a snapshot during an outage counted no bytes for the heights whose work waited, and pruned all that it could. | They have their bytes. |
+| Links that turned slow cost eight heights of twenty rounds each. | [Two of eight](budget.md). |
+| On a halted chain, pruning did not hear that an application had come back lower. | It hears at once. |
+
+One limit stays. A node with one honest peer cannot follow a chain from a round trip of more than about 16 heights, since the mesh allows 16 calls. Slow links are now drawn within that.
+
+A whole seed costs COST of CPU, where it cost 150 ms, and a bare one 60 ms.
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
@@ -145,14 +205,19 @@ manifests, and early work is in none.
   node was first given until the recovery's deadline. That proved nothing: the height was pruned within 2 s, and 1,100 seeds
   passed with the fetching turned off. Now only a receipt that was jumped over may wait, and among honest peers for a second.
   Without the fetching 3 seeds of 4,000 fail, too few for a planted bug, and with it 5,000 pass.
+- Taking out the pursuit of a valid block did not bring the halt back: 0 catches in 900 seeds, and we tuned the adversary for a quarter of an hour. Fetched batches are now also logged as they come, which
+  is a second cure. The planted bug takes out both.
+- Thin links at first counted reports and notices, which do not shrink with the scale and so filled them. That looked like the halt, with or without the bug.
+- A retention of one second with a round trip of two lets no snapshot arrive. Those two are no longer drawn together.
+- A forged signature differed from the true one by a bit, and one echo in some thousands nudged it back. The oracle took that for a forgery which had been ordered.
 
 ## Left out
 
 The mesh, the API, the client, a remote signer and the kit's store are not simulated, nor are honest validators' wrong clocks.
-A disk in memory does not show that a file is a copy. Among whole nodes only one validator loses its record, and progress
-has a bound in time but none in rounds. Promise 5 is checked at the executor, not through the client. Goroutines switch
-only where they block, so data races are the race detector's to find. A seed has some 60 transactions, which reach no
-bound on a queue or a cut. History's syncs never fail. Evidence of a wrong result and the note of a dissent are real files, which no
+A disk in memory does not show that a file is a copy. Among whole nodes only one validator loses its record, and
+progress has its bounds mostly in time. Promise 5 is checked at the executor, not through the client. Goroutines switch
+only where they block, so data races are the race detector's to find. A seed reaches the bounds on a cut, but none on a queue of
+segments or bundles, so the oracle has no refusals. Nothing measures memory or computing time. No node is an archive, and a snapshot is one chunk. History's syncs never fail. Evidence of a wrong result and the note of a dissent are real files, which no
 power loss touches.
 
 A seed names one history only for one commit and one Go. The go command refuses to overlay files in its module cache,

@@ -170,6 +170,7 @@ func (a *adversary) crookedBatch() *format.Batch {
 			forged = must.Get(format.ParseTx(bytes.Clone(a.clients.recent().Bytes)))
 		}
 		if forged.Genesis() == ours {
+			a.clients.genuine[string(forged.Bytes)] = true // an echo may happen to undo the damage
 			forged.Signature()[40] ^= 1
 		}
 		txs = append(txs, forged)
