@@ -176,7 +176,7 @@ one known bug.** The figures are for seeds from 5,000,001, which no tuning had s
 | A returning validator that votes a height early | a lemma | whole | 3 of 100 | Nothing |
 
 Only the first is caught by its harm. The next three are caught by a broken step, and no seed has shown the fork or the validator that never comes back.
-Four more fall to more than one seed in five of their kind or, for vouching during an abstention, one in 150: that one, pruning past a durable height, certificates released too soon, and a backfill that does not sync.
+Pruning past a durable height, certificates released too soon and a backfill that does not sync each fall to more than one seed in five of their kind, and vouching during an abstention to one in 150.
 A backfill that misses a pruning outlasted 400 whole seeds, and has a unit test. So has a copied record, which a disk in memory cannot show.
 
 ### What it found
@@ -184,14 +184,14 @@ A backfill that misses a pruning outlasted 400 whole seeds, and has a unit test.
 | Found in the product | Now |
 |---|---|
 | Every application was down, so nothing synced history, and then all power failed. Each node took a snapshot over heights that only its own engine still held. **No application could ever come back.** | A node [replays those](replay-or-snapshot.md). |
-| A lane sent its waiting batches again every two seconds. On a thin link those copies kept out the polls that would have cleared them, and **no transaction was ordered again.** | LANES |
+| A lane sent its waiting batches again every two seconds. On a thin link those copies kept out the polls that would have cleared them, and **no transaction was ordered again.** | It sends their digests, and then only what a peer lacks. |
 | A node that took a snapshot during an outage counted no bytes for the heights whose work waited, and pruned all that it could. | They have their bytes. |
 | Links that turned slow cost eight heights of twenty rounds each. | [Two of eight](budget.md). |
 | On a halted chain, pruning did not hear that an application had come back lower. | It hears at once. |
 
 One limit stays. A node with one honest peer cannot follow a chain from a round trip of more than about 16 heights, since the mesh allows 16 calls. Slow links are now drawn within that.
 
-A whole seed costs COST of CPU, where it cost 150 ms, and a bare one 60 ms.
+A whole seed costs 270 to 460 ms of CPU, the higher figure at a load of 50 on 32 cores. Before, it cost 150 ms on idle cores. A bare one costs 60 to 70 ms.
 
 ## Wrong guesses
 
