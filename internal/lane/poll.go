@@ -17,11 +17,12 @@ import (
 // most. And whatever an owner does, each honest voter has been told of a batch, and over a
 // third of the power can serve it, a round trip before an honest proposer names it.
 type poll struct {
-	began    time.Time
-	answers  []answer  // by validator
-	answered int64     // the power that has answered
-	holding  int64     // the power that holds the batch
-	deadline time.Time // for the complainers; zero until a quorum has answered
+	began     time.Time
+	answers   []answer      // by validator
+	answered  int64         // the power that has answered
+	holding   int64         // the power that holds the batch
+	roundTrip time.Duration // until a quorum had answered
+	deadline  time.Time     // for the complainers; zero until a quorum holds the batch
 }
 
 // An answer is what one validator has said of a batch.
@@ -38,6 +39,7 @@ func (rs *reports) hear(h *held, from int, holds bool, now time.Time) {
 		return // it has been cleared
 	}
 	a, power := &p.answers[from], rs.genesis.Validators[from].Power
+	answeredBefore := p.answered
 	if !a.given {
 		p.answered += power
 	}
@@ -45,9 +47,12 @@ func (rs *reports) hear(h *held, from int, holds bool, now time.Time) {
 		p.holding += power
 	}
 	*a = answer{given: true, holds: holds || a.holds}
-	if p.deadline.IsZero() && p.answered >= rs.quorum {
+	if answeredBefore < rs.quorum && p.answered >= rs.quorum {
 		// A longer time is an outage, and says nothing of the next round trip.
-		p.deadline = now.Add(min(now.Sub(p.began), maxHedge))
+		p.roundTrip = min(now.Sub(p.began), maxHedge)
+	}
+	if p.deadline.IsZero() && p.holding >= rs.quorum {
+		p.deadline = now.Add(p.roundTrip)
 	}
 }
 
@@ -60,7 +65,7 @@ func (h *held) giveUp(on int) {
 
 // clear ends a batch's poll if it has succeeded, and reports whether the batch is cleared.
 func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
-	if p := h.poll; p != nil && p.holding >= rs.quorum {
+	if p := h.poll; p != nil && !p.deadline.IsZero() {
 		lacks := func(validator int) bool { return !p.answers[validator].holds }
 		if !now.Before(p.deadline) || !slices.ContainsFunc(complainers, lacks) {
 			h.poll, h.cleared = nil, true

@@ -205,3 +205,19 @@ func TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched(t *testing.T) {
 		}
 	})
 }
+
+// Until a quorum holds a batch, only the faulty may be able to serve it.
+func TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch(t *testing.T) {
+	p, rs := testPool(7)
+	p.addValid(newChain(3, 1, newTxs(1))...)
+	rs.note(4, report{3}, epoch)
+	h, held := p.polled(rs, epoch)[0], epoch.Add(time.Second)
+	for from := 1; from < 7; from++ {
+		rs.hear(h, from, from > 4, epoch.Add(roundTrip))
+	}
+	rs.hear(h, 1, true, held)
+	rs.hear(h, 2, true, held)
+	if len(p.cut(0, nil, rs, held.Add(roundTrip-1))) > 0 || len(p.cut(0, nil, rs, held.Add(roundTrip))) == 0 {
+		t.Error("it is not cut one round trip after a quorum holds it")
+	}
+}
