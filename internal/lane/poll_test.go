@@ -153,7 +153,7 @@ func (s *stage) takeAsked() (asked []mesh.Peer) {
 	return asked
 }
 
-func TestOnlyAComingProposersPollIsFetchedAndFromOthers(t *testing.T) {
+func TestOnlyAComingProposersPollIsFetched(t *testing.T) {
 	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
 		chain, cut := s.withheld(3, 1)
 		s.polledBy(t, 2, chain...)
@@ -162,7 +162,8 @@ func TestOnlyAComingProposersPollIsFetchedAndFromOthers(t *testing.T) {
 			t.Error("anyone can make it fetch")
 		}
 		time.Sleep(maxGrace + roundTrip + time.Millisecond)
-		if asked := s.takeAsked(); len(asked) != 1 || asked[0] == proposer || s.polledBy(t, proposer, chain...)[0] != 1 {
+		// No peer has helped yet, so it asks the holder beside one.
+		if asked := s.takeAsked(); len(slices.Compact(asked)) != 2 || s.polledBy(t, proposer, chain...)[0] != 1 {
 			t.Errorf("it asked %v", asked)
 		}
 		if took, _ := s.vote(t, cut, budget); took > 0 || !slices.Equal(s.said(0), []int{3}) {
@@ -200,7 +201,8 @@ func TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched(t *testing.T) {
 		chain, _ := s.withheld(3, 1)
 		s.polledBy(t, proposer, chain...)
 		time.Sleep(maxGrace + roundTrip + time.Millisecond)
-		if asked := s.takeAsked(); len(asked) > 2*maxPrefetches || s.polledBy(t, proposer, chain...)[0] != 1 {
+		// Each prefetch that is left has had time for two waves, of two requests.
+		if asked := s.takeAsked(); len(asked) > 4*maxPrefetches || s.polledBy(t, proposer, chain...)[0] != 1 {
 			t.Errorf("it does not hold the last, or has made too many requests: %d", len(asked))
 		}
 	})
