@@ -91,12 +91,15 @@ a fetch picks peers by chance. That took 2.5 s, and 41 s with every honest peer 
 
 We kept shared claims among prefetches because a dozen proposers poll the same batch at once. Verifying nothing until a cut names it would have closed two of the rows, but puts the work back into the round.
 
+On 100 real machines, 95 s without faulty validators brought no complaint and no fetch at either of two validators. Each polled about 25 batches in all.
+
 ## What it costs, and what is left
 
 - **One liar can have every lane cut about 200 ms later**, for as long as it likes. Before, a third could not. That is the price of believing a single victim.
 - The first cut of an attack is still fetched from its proposer, and at 100 validators that failed the round. The faulty can repeat it every 5 s. Lanes that take turns with small batches cost a height one round trip.
 - A proposer that was not foreseen, such as the third of a height, has polled nothing. It leaves doubted lanes out, so they wait one more height. That was 3 heights of the 50 above, at most.
 - A faulty poller can put off a prefetch by one hedge, about two round trips. A batch that is cut within that time is fetched in the round.
+- A poll needs a quorum. If one validator is down *and* a third answers no poll, doubted lanes are not cut, though that third could as well stop the chain by not voting.
 - A doubted lane moves one window in two round trips. At 80 ms that is over twice its share at capacity; at 250 ms it is about that share.
 
 ## Wrong guesses
@@ -104,5 +107,7 @@ We kept shared claims among prefetches because a dozen proposers poll the same b
 - That a slow round was the proposer's bandwidth and nothing else. In fake time the old rule looked almost harmless at first, because a notice goes out a round trip before its proposal, and hides one small fetch.
 - That a node could serve fetches at the speed of its link. A batch that only one honest validator holds sends everyone to that one, just before its turn. Liars can do the same by simply asking.
   It now serves 32 MB a second, and each reply is paid for before it leaves.
+- That one request to a likely peer was enough for a prefetch. A silent or empty answer costs more than the complainers' round trip, so until some peer has helped, the poller is asked too.
+  And that round trip first ran from the first answers, so it could be over before anyone honest but the poller had the batch. The tables above are from before both changes.
 - That a proposer could always trust its own lane. If others complain of it, they lack its batches, whatever the reason.
 - That the test could scale batches down and count their bytes twenty times on the wire. The lanes' own limits then meant nothing.

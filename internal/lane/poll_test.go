@@ -182,7 +182,12 @@ func TestPrefetchesKeepToAPeerThatHasHelped(t *testing.T) {
 			time.Sleep(time.Second)
 			asked = s.takeAsked()
 		}
-		for !slices.Contains(asked, 6) {
+		hasHelped := func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.helpful[6]
+		}
+		for !hasHelped() {
 			prefetchOne()
 		}
 		for range 10 {
