@@ -91,7 +91,10 @@ a fetch picks peers by chance. That took 2.5 s, and 41 s with every honest peer 
 
 We kept shared claims among prefetches because a dozen proposers poll the same batch at once. Verifying nothing until a cut names it would have closed two of the rows, but puts the work back into the round.
 
-On 100 real machines, 95 s without faulty validators brought no complaint and no fetch at either of two validators. Each polled about 25 batches in all.
+On 100 real machines at 7a313e5, `withhold` in `scattered.json` had a p99 of 3,240 ms, against 4,800 before and a limit of 1,500. Data was no longer the main cost: in 25 s, only two proposals
+were refused for want of batches by eight voters or more. That build also dropped some passes of absent proposers. With that mended, 28 real validators gave 1,175 ms. Each is one run.
+
+On those 100 machines, 95 s without faulty validators brought no complaint and no fetch at either of two validators. Each polled about 25 batches in all.
 
 ## What it costs, and what is left
 
@@ -108,6 +111,6 @@ On 100 real machines, 95 s without faulty validators brought no complaint and no
 - That a node could serve fetches at the speed of its link. A batch that only one honest validator holds sends everyone to that one, just before its turn. Liars can do the same by simply asking.
   It now serves 32 MB a second, and each reply is paid for before it leaves.
 - That one request to a likely peer was enough for a prefetch. A silent or empty answer costs more than the complainers' round trip, so until some peer has helped, the poller is asked too.
-  And that round trip first ran from the first answers, so it could be over before anyone honest but the poller had the batch. The tables above are from before both changes.
+  And that round trip first ran from the first answers, so it could be over before anyone honest but the poller had the batch. The tables above are from before both changes; after them, the last row at 100 had 50 heights and a p99 of 939 ms.
 - That a proposer could always trust its own lane. If others complain of it, they lack its batches, whatever the reason.
 - That the test could scale batches down and count their bytes twenty times on the wire. The lanes' own limits then meant nothing.
