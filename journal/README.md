@@ -10,6 +10,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [executor](executor.md) | How does each segment run once, and a slow application hold up no other? |
 | [turns](turns.md) | Whose bundle goes next, when one can hold up all behind it and keys are free? |
 | [scheduler](scheduler.md) | How do heights keep their pace under a surge of bundles, with nobody starved? |
+| [scouting](scouting.md) | What does a bundle cost its proposer, and can a rehearsal or shared memory make that less? |
 | [isolation](isolation.md) | Wait for a slow application or leave it out? Trust only oneself, or reports too? |
 | **Consensus** | |
 | [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |

@@ -51,6 +51,8 @@ drop the later legs. So a guess records how many of its purses were ever seen, a
 is ignored unless the placeholder turned out right. A leg that ran on a purse that was seen but is now out of date
 *is* believed: a bundle that fails with a slightly stale amount nearly always fails with the fresh one too.
 
+[scouting.md](scouting.md) has since replaced most runs on placeholders.
+
 **The window does not slide.** The earlier toy model topped the window up as bundles settled. Then aborts are
 discovered in every pass, and each one spoils the purses behind it. Here a window is finished before the next opens,
 so all its aborts are found together. It starts at 512 bundles of three legs, doubles when it settles within eight passes, and

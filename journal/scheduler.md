@@ -56,6 +56,17 @@ In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 
 | Settle | 10 ms | 0.13 ms, for a head with one byte a bundle |
 | After, and again Advance | 17 ms | 0.003 ms |
 
+## After a stall
+
+4 validators of 2 cores took 12,000 tx/s, a fifth of them bundles, and half were paused for 15 s. These are the requests still unanswered 11 s after they woke, in alternate runs on a shared machine. About 5,000 is normal.
+
+| | First pair | Second | Third | Fourth, on a machine with six times too much to do |
+|---|---|---|---|---|
+| Before | 72,952 | 6,326 | 4,361 | 177,931 |
+| With the scheduler and scouting | 133,694 | 6,868 | 5,906 | 199,175 |
+
+So the drain is alike when the cores are there, and may be slower when they are not: the door then refuses bundles, and their clients come back seconds later. Nothing here ran at 30,000 tx/s.
+
 ## Wrong guesses
 
 **We took a wasted turn for a total loss.** The oldest line spent its one lap finding the chain, and closed before it ran the payer behind it. The other guesses in that window are right by then, so they now get one more lap.

@@ -149,8 +149,8 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 // The scheduler and the door together, under a crowd in which a few payers send much.
 func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 	shapes := []string{"a:give b:20us a:take", "a:give b:20us a:take", "a:give b:20us c a:take", "a:give c b:20us d a:take"}
-	// About 2,000 settle at each height. The larger surge has piled up before the door can act.
-	for offered, mostWait := range map[int]int{2200: 3, 6000: 6} {
+	// About 1,600 settle at each height. The larger surge has piled up before the door can act.
+	for offered, mostWait := range map[int]int{1750: 3, 4800: 6} {
 		d, r := newDoorway(0, 1), rand.New(rand.NewPCG(3, 4))
 		for i := range d.callTime {
 			d.callTime[i] = 5 * time.Millisecond
@@ -168,7 +168,7 @@ func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 			}
 		}
 		slices.Sort(waits)
-		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*1700 || d.waiting() > 4000 {
+		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*1360 || d.waiting() > 3200 {
 			t.Errorf("of %d a height, %d settled with a p99 of %d heights, and %d wait", offered, len(waits), p99, d.waiting())
 		}
 	}

@@ -18,6 +18,14 @@ type Below struct {
 	Settlement *order.Settlement
 }
 
+// busyBundles is how many bundles make a megablock busy, though it had time for them all. The
+// door keeps a surge near what there is time for, so only some of its megablocks are full.
+const busyBundles = 512
+
+func (b Below) isBusy() bool {
+	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= busyBundles)
+}
+
 // needsTime reports whether the megablock has left bundles that can run, and that are known to
 // need the passes' time.
 func (b Below) needsTime() bool {

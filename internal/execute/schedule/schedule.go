@@ -72,10 +72,11 @@ type Scheduler struct {
 	resolver *bundle.Resolver
 	jobs     map[*bundle.Bundle]*job
 	lines    []*line
-	common   *line // it has the first turn, which on a calm day is the only one
+	common   *line // it has the first turn, and more for as long as there is time for all
 	retries  *line
 	turn     turn
 
+	waiting         int // at the start
 	elapsed, wasted time.Duration
 	size            int           // of a window, where its line allows
 	unitTime        time.Duration // for each unit of that, in the last window that finished
@@ -97,12 +98,25 @@ type turn struct {
 	passes   int
 	took     time.Duration
 	lastPass time.Duration
+	calling  []time.Duration // its passes that made a call
+}
+
+// variable returns how much of the turn's time came from the size of its window. Its fastest
+// pass stands for what each takes whatever its size.
+func (t *turn) variable() time.Duration {
+	if len(t.calling) < 2 {
+		return t.took
+	}
+	return t.took - time.Duration(len(t.calling))*slices.Min(t.calling)
 }
 
 // New returns the scheduler for the bundles of an ordering that touch only ready applications.
 func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Scheduler {
+	if below.isBusy() {
+		limits.Pace = limits.SurgePace
+	}
 	s := &Scheduler{
-		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready,
+		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready, waiting: o.Waiting.Len(),
 		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
 		common:  &line{source: newSource(&o.Waiting, ready, ready, newest), most: mostWindow},
 		retries: &line{most: mostWindow},
@@ -200,7 +214,7 @@ func (s *Scheduler) beginTurn() bool {
 		if first := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(first) > next.rank && first.Apps&s.slowApps == 0 {
 			window = slices.Insert(window, 0, &first.Attempt)
 		}
-		s.common.closed = true
+		s.common.closed = true // unless its turn goes well
 		s.open(turn{line: next, window: window})
 		return true
 	}
@@ -210,6 +224,9 @@ func (s *Scheduler) beginTurn() bool {
 // nextLine returns the line that has the next turn, or nil. The two orders share the time
 // equally, even in a height of only a few turns, and so do the lines of each.
 func (s *Scheduler) nextLine() (next *line) {
+	if s.common.rank == usual && s.mayGo(s.common) {
+		return s.common
+	}
 	used := map[bool]time.Duration{} // by whether the oldest go first
 	for _, l := range s.lines {
 		used[l.isOldestFirst()] += l.used
@@ -227,12 +244,12 @@ func (s *Scheduler) nextLine() (next *line) {
 }
 
 // affordable returns the size of a window that would end with the pace, at the speed of the
-// last one that finished. Small windows say little of large ones, so it is never small.
+// last one that finished.
 func (s *Scheduler) affordable() int {
 	if s.unitTime == 0 {
 		return mostWindow
 	}
-	return max(int((s.limits.Pace-s.elapsed)/s.unitTime), 2*firstWindow)
+	return max(int((s.limits.Pace-s.elapsed)/s.unitTime), firstWindow/2)
 }
 
 // groupByLegs puts the bundles with equally many legs together, since those settle in the same
@@ -304,6 +321,9 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 	s.elapsed = elapsed
 	t.passes++
 	t.took += took
+	if len(replies) > 0 {
+		t.calling = append(t.calling, took)
+	}
 	t.line.used += max(took, 1) // so that lines take turns even by a coarse clock
 
 	var failed bundle.Set
@@ -367,7 +387,7 @@ func (s *Scheduler) endTurn() {
 	switch {
 	case t.sifted:
 	case finished:
-		s.unitTime = t.took / time.Duration(size)
+		s.unitTime = t.variable() / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
 		l.most = min(2*l.most, mostWindow)
 	default:
@@ -375,6 +395,11 @@ func (s *Scheduler) endTurn() {
 		s.size = min(s.size, max(size, firstWindow))
 	}
 	l.wasted = wasted || t.sifted
+	if l == s.common && finished && !t.sifted {
+		// With time for all there is nothing to share, and its windows are fuller than the lines'.
+		rest := s.waiting - len(s.Transcript())
+		l.closed = s.waiting > maxBundles || t.took*time.Duration(rest)/time.Duration(settled) > s.limits.Pace-s.elapsed
+	}
 	if !wasted {
 		return
 	}

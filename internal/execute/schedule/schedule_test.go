@@ -155,6 +155,31 @@ func TestOnlyBundlesThatAreWorthTheirTimeMakeAHeightFull(t *testing.T) {
 	}
 }
 
+func TestHeightsAreShorterInASurgeThanInABurst(t *testing.T) {
+	w := newWorld()
+	w.crowd(30_000, ordinary)
+	w.decide()
+	if burst := w.took; burst < pace {
+		t.Errorf("the first height's passes took only %v", burst)
+	}
+	for range 3 {
+		w.send(1, 20_000, "c")
+		if w.decide(); w.took >= pace*9/10 {
+			t.Errorf("the passes of height %d took %v", w.state.Height(), w.took)
+		}
+	}
+}
+
+func TestWithTimeForAllTheWindowsAreFull(t *testing.T) {
+	w := newWorld()
+	for _, text := range []string{"a a", "b b", "c c", "d d"} {
+		w.crowd(800, text)
+	}
+	if run := w.decide().Run; len(run) != 3200 || w.took > 4*w.callTime[0] {
+		t.Errorf("%d bundles took %v", len(run), w.took)
+	}
+}
+
 func TestBundlesThatWaitForAStalledApplicationLengthenNoWait(t *testing.T) {
 	w := newWorld()
 	w.send(1, 1, "a b:3s")
