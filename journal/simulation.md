@@ -189,7 +189,7 @@ A backfill that misses a pruning outlasted 400 whole seeds, and has a unit test.
 | Links that turned slow cost eight heights of twenty rounds each. | [Two of eight](budget.md). |
 | On a halted chain, pruning did not hear that an application had come back lower. | It hears at once. |
 
-One limit stays. A node with one honest peer cannot follow a chain from a round trip of more than about 16 heights, since the mesh allows 16 calls. Slow links are now drawn within that.
+Two limits stay. A validator that is a quorum by itself must not lose the certificates that nobody else has, so that fault is no longer drawn. And a node with one honest peer cannot follow a chain from a round trip of more than about 16 heights, since the mesh allows 16 calls. Slow links are now drawn within that.
 
 A whole seed costs 270 to 460 ms of CPU, the higher figure at a load of 50 on 32 cores. Before, it cost 150 ms on idle cores. A bare one costs 60 to 70 ms.
 

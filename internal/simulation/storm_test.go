@@ -169,7 +169,25 @@ func (w *world) wipe(*node) {
 	}
 }
 
+// holdsLastCopy reports whether a whole node's engine alone has a certificate that its
+// history needs. A validator that is a quorum by itself can decide heights that nobody hears of.
+func (n *node) holdsLastCopy() bool {
+	if n.bare || n.power < n.quorum() || n.life.store == nil {
+		return false
+	}
+	known := n.life.store.Durable()
+	for _, other := range n.validators() {
+		if other != n && other.honest() && other.running() {
+			known = max(known, other.life.engine.Newest())
+		}
+	}
+	return known+1 < n.auditor.decided // the signer keeps the newest
+}
+
 func (w *world) loseEngineDir(n *node) {
+	if n.holdsLastCopy() {
+		return
+	}
 	w.strike("engine's directory lost", n)
 	n.kill()
 	replaceDir(n.engineDisk, vfs.NewMem(), engineDir)
