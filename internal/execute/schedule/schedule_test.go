@@ -263,6 +263,20 @@ func TestTheWindowsOfAChainShrink(t *testing.T) {
 	}
 }
 
+// After a failed call nobody knows what state the application is in.
+func TestAnApplicationWhoseCallFailsIsNotCalledAgainAtThatHeight(t *testing.T) {
+	w := newWorld()
+	w.failing = w.failing.With(3)
+	w.crowd(20, "c d")
+	ids := w.crowd(20, "b c")
+	if w.decide(); w.failures != 1 || !w.hasSettled(ids...) {
+		t.Errorf("it was called %d times, or it held up the bundles of others", w.failures)
+	}
+	if overruns := w.below.Manifest.Overruns; len(overruns) > 0 {
+		t.Errorf("%d bundles are blamed", len(overruns))
+	}
+}
+
 func TestAPassIsBoundedInBytes(t *testing.T) {
 	w := newWorld()
 	fat := "a:" + strings.Repeat("x", format.MaxBundleCallBytes/2)

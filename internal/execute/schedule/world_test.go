@@ -32,11 +32,13 @@ type world struct {
 	salt     uint64
 	callTime [4]time.Duration
 	stalled  bundle.Set
+	failing  bundle.Set // their calls end in an error
 
 	settledAt map[format.ID]format.Height
 	took      time.Duration // by the last height's passes
 	items     int           // of all calls
 	mostBytes int           // of any call
+	failures  int           // the calls that failed
 }
 
 func newWorld() *world {
@@ -117,6 +119,10 @@ func (w *world) decide() *order.Settlement {
 		)
 		for _, call := range pass.Calls {
 			reply := toys[call.Part].run(call, pass.Budget)
+			if w.failing.Has(call.Part) {
+				reply = schedule.Reply{Failed: true}
+				w.failures++
+			}
 			reply.Took += w.callTime[call.Part]
 			replies, longest = append(replies, reply), max(longest, reply.Took)
 			w.items += len(call.Items)
