@@ -38,7 +38,7 @@ type importer struct {
 }
 
 // run fails with [errGone] if peers do not serve the snapshot. Its first chunk is sought
-// while offer lasts. Until that has come the import leaves no trace, and holds up nothing else.
+// while offer lasts. Until that has come the import changes nothing, and holds up nothing else.
 func (i importer) run(ctx, offer context.Context) error {
 	s, began := i.source, time.Now()
 	c, err := s.certificate(ctx, i.height)
@@ -46,15 +46,18 @@ func (i importer) run(ctx, offer context.Context) error {
 		return err
 	}
 	i.root = c.Manifest.Apps[i.part].Root
+	name := s.config.Genesis.Applications[i.part].Name
+	defer s.progress.end(i.part)
+	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
+		s.progress.seek(i.part, name)
+	}
 	progress, err := i.app.Import(ctx, i.height, i.root, nil)
 	if err == nil && len(progress.Missing) > 0 {
 		progress, err = i.chunk(ctx, offer, progress.Missing[0])
 	}
-	name := s.config.Genesis.Applications[i.part].Name
 	if err == nil {
 		s.logger.Info("restoring an application from a snapshot", "application", name, "height", i.height)
 		s.progress.begin(i.part, name, began)
-		defer s.progress.end(i.part)
 		s.progress.setObstacle(i.part, "")
 		err = s.config.History.Skip(i.part, i.height)
 	}

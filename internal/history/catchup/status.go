@@ -88,6 +88,9 @@ func (p *progress) advance(now time.Time, lag format.Height) {
 	p.sampled, p.sampledLag = now, lag
 }
 
+// seek notes a restore that no peer has served yet.
+func (p *progress) seek(part format.Part, name string) { p.begin(part, name, time.Time{}) }
+
 func (p *progress) begin(part format.Part, name string, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
