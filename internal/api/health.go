@@ -73,15 +73,14 @@ var absences = map[apiv1.ApplicationStatus_State]string{
 	apiv1.ApplicationStatus_STATE_CATCHING_UP: " is catching up",
 }
 
-// applicationState judges an application of a node that is at height, and found
-// the network at goal.
-func applicationState(app execute.ApplicationStatus, height, goal, maxLag format.Height) apiv1.ApplicationStatus_State {
+// applicationState judges one of the node's applications. None is current unless the node is.
+func (h health) applicationState(app execute.ApplicationStatus, maxLag format.Height) apiv1.ApplicationStatus_State {
 	switch {
 	case !app.Running:
 		return apiv1.ApplicationStatus_STATE_DOWN
-	case !app.CaughtUp || app.Height < goal:
+	case h.doubt != nil || !app.CaughtUp || app.Height < h.goal:
 		return apiv1.ApplicationStatus_STATE_CATCHING_UP
-	case app.Height+maxLag < height:
+	case app.Height+maxLag < h.progress.Height:
 		return apiv1.ApplicationStatus_STATE_SLOW
 	}
 	return apiv1.ApplicationStatus_STATE_CURRENT
