@@ -29,6 +29,10 @@ func TestMain(m *testing.M) {
 	if address := os.Getenv("ABCI_ADDRESS"); address != "" { // an adapter has started this program
 		panic(serveSnapshottingApp(address, os.Getenv("ABCI_DATA")))
 	}
+	if name := os.Getenv("MEGABLOCK_APPLICATION"); slices.Contains(tallies[:], name) {
+		appkit.Main(tallyApp(name))
+		return
+	}
 	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
 		appkit.Main(upgraded(counter(os.Getenv("COUNTER_IS_FAULTY") != ""), os.Getenv("COUNTER_RULES_FROM")))
 		return
