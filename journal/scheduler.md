@@ -65,7 +65,9 @@ In a model with 1.25, 3 and 10 times as many offered as settle, the chain stays 
 | Before | 72,952 | 6,326 | 4,361 | 177,931 |
 | With the scheduler and scouting | 133,694 | 6,868 | 5,906 | 199,175 |
 
-So the drain is alike when the cores are there, and may be slower when they are not: the door then refuses bundles, and their clients come back seconds later. Nothing here ran at 30,000 tx/s.
+With the shorter pace of a surge a fifth pair gave 3,719 before and 18,914 now. So with that many bundles the drain was slower in every pair: the door refuses some, and their clients come back seconds later.
+With Tidewater's 6% of bundles, at 15,000 tx/s, three pairs gave 7,540, 5,144 and 123,911 before, and 5,424, 116,570 and 132,339 now. Those follow the machine's load, and in the first two the door refused nothing.
+Whether the drain at 30,000 tx/s is as fast as before is still open.
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ All figures are µs a bundle, from `go test ./internal/execute -run '^$' -bench`
 | Scouting, and no allocation for each bundle | 3.0 | 43, 43 |
 | That, with a window's bundles grouped by their number of legs | 2.35 | 32, 32 |
 
-What was kept runs a leg 2.6 times, for the reason under wrong guesses, and took 22, 25 and 39 against 47, 49 and 61. Traffic by price gains little: 169 ms for 1,800 bundles against 182.
+With the mends under wrong guesses it ran a leg 2.6 times, and took 22, 25 and 39 against 47, 49 and 61. Scouting the first window too made that 2.4 times. Traffic by price gains little: 169 ms for 1,800 bundles against 182.
 
 **A rehearsal before the build** (`73710a4`). The next proposer scouts what is in its lanes while it waits, on a state that is two megablocks old. Before scouting, that had looked more than twice as fast.
 
@@ -48,7 +48,7 @@ Both are mended, and the pace is a quarter shorter above a busy megablock. That 
 
 **The target of 22,000 a second on the rig is not met.** A bundle costs the loop from one build to the next about 39 µs there in the passes, and 13 to confirm. That allows about 19,000, even if a height had nothing else to do.
 
-On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cut to 20 s and before those last changes:
+On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cut to 20 s. Only the last row has those changes.
 
 | Code, and rate | Warmup's p99 | Bundles a second | Height | Payments' p99 | Crowd, answered | From 5 s after |
 |---|---|---|---|---|---|---|
@@ -58,6 +58,7 @@ On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cu
 | The same, with the machine at its quietest | 380 | 12,233 | 198 | 680 | 750 | 374 |
 | The same, with the machine at its busiest | 1,175 | 2,187 | 526 | 3,160 | 12,050 | 835 |
 | With scouting, 22,000 | 494 | 11,880 | 328 | 980 | 2,820 | 430 |
+| With those last changes, 14,000 | 458 | 7,076 | 290 | 995 | 3,040 | 484 |
 
 Times are in ms, and each row is one run. No payment was refused with the scheduler.
 
