@@ -56,6 +56,7 @@ is the guess that could be abused. So the roll is now called for eight turns at 
 | Only a quorum's passes count. | A far validator finds everyone slow, and with the faulty can fail any round. | `TestOnlyAQuorumOrTheProposerCanPassATurn` |
 | A passed turn's proposal is not verified. | A withholder holds up the voters that it reaches. | `TestThePassedProposalOfABriskRoundIsNotVerified` |
 | A call names its height, and nobody is absent merely for not having voted lately. | The faulty can fail the rounds of those whom they leave out. | `TestWithholdingDoesNotCostTheNextProposerItsTurn`, `TestARollCallTellsALaggardWhomToAsk` |
+| A validator asks the proposer at once if that has signed a block which it lacks. | One that was left out of two heights has dropped the next proposal, and waits until the height is overdue. A quorum that needs it lost the round in 2 of 61 runs at 19 validators. | `TestAProposalThatWasMissedIsAskedForBeforeTheHeightIsOverdue` |
 | An absent validator's votes are not waited for, nor a caught one's lock. | A split round takes all its waits, and an equivocator adds 200 ms to every failed one. | `TestTheVoteOfAnAbsentValidatorIsNotWaitedFor`, `TestTheLockOfAProvenTraitorIsNotWaitedFor` |
 | The next proposer does not wait for the lock of a validator that has not voted at the last two heights. | Withholders that have yet to be called add 180 ms to a split round. We took this rule out, and the p99 of one third rose from 543 to 762. | `TestTheNextProposerDoesNotWaitForTheIdle` |
 | Waits grow from the fifth round, and not the third. | Silent proposers keep honest ones out for over 10 s once an hour. | `TestHonestBuildersSeldomWaitLong` |

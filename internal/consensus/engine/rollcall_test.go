@@ -167,6 +167,29 @@ func TestARollCallTellsALaggardWhomToAsk(t *testing.T) {
 	})
 }
 
+// Only the proposer's own vote for a block shows that there is a proposal to ask for.
+func TestAProposalThatWasMissedIsAskedForBeforeTheHeightIsOverdue(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		first := wire.Turn{Height: 1}
+		proposer, x := s.proposers.of(first), s.proposal(first, nil)
+		s.vote(0, signer.Prevote, x.Block, proposer%6+1)
+		s.pass(repairTick)
+		if asked := s.takeAsked(); len(asked) > 0 {
+			t.Errorf("on another's word it has asked %v", asked)
+		}
+		s.vote(0, signer.Prevote, x.Block, proposer)
+		s.pass(repairTick)
+		if asked := s.takeAsked(); !slices.Equal(asked, []mesh.Peer{mesh.Peer(proposer)}) {
+			t.Errorf("it has asked %v, and not just %d", asked, proposer)
+		}
+		check(t, accept(s.Engine, wire.Answer{Proposal: x}))
+		s.pass(repairTick)
+		if asked := s.takeAsked(); len(asked) > 0 {
+			t.Errorf("it has the proposal, and has asked %v", asked)
+		}
+	})
+}
+
 func TestUpcomingLooksPastAbsentProposers(t *testing.T) {
 	onStage(t, 1000, func(t *testing.T, s *stage) {
 		const heights = format.DrawHeights - 1
