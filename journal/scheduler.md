@@ -85,13 +85,14 @@ kept all of 1,200 newer bundles in its applications from running for 60 heights,
 **We took a false overrun for harmless,** since its retry is due at once. But a height has one turn of retries, and honest proposers carry the list on in its order. One proposer named 32 ordinary
 bundles behind 32 costly ones, and they waited for 190 heights. A bundle whose retry is held up by other applications now leaves the list, and they wait for one.
 
-**We took a false `full` for harmless too.** With 300 bundles of its own that it does not run, a proposer narrows a gate. Two defences were tried in the model, and neither was kept:
+**We took a false `full` for harmless too.** With 300 bundles of its own that it does not run, a proposer narrows a gate. Two defences were tried in the model:
 
 | | Refused, if one proposer in four lies | One in three | With 2,000 bundles | p99 of a sudden threefold surge |
 |---|---|---|---|---|
-| As it is | 36% | 56% | 79% | 6 heights |
+| None | 36% | 56% | 79% | 6 heights |
 | An open gate waits for two full heights in a row | 5% | 16% | 45% | 9 |
 | A gate that has just narrowed opens at once if its flow drains | 26% | 49% | 76% | 7, with the newest cut first |
+| **Both, which is what we kept** | 5% | 14% | 41% | 8, of shorter heights |
 
 A few thousand bundles more are a true surge, which no rule can tell from a false one. A refusal costs a client up to 250 ms at first.
 

@@ -44,11 +44,12 @@ A validator has four cores for thirteen processes, and a surge is when they are 
 
 On the rig, with scouting and a pace of 150 ms, `frenzy` settled 11,073 bundles a second in heights of 482 ms, and payments had a p99 of 1,880. The passes took 209 ms, for two reasons.
 The last window had 1,024 bundles at least, whatever time was left. And a cut lent the passes all of its own time, so that a long height made the next one long.
-Both are mended, and the pace is a quarter shorter above a busy megablock. That trades bundles for the payments' wait.
+On 28 validators the same code settled 15,818 in heights of 336 ms, of which 157 were passes, and payments had 1,060. Their p99 is about three heights, so 800 ms needs passes of 90.
+Both faults are mended, and above a busy megablock the pace is 82 ms. That trades bundles for the payments' wait.
 
 **The target of 22,000 a second on the rig is not met.** A bundle costs the loop from one build to the next about 39 µs there in the passes, and 13 to confirm. That allows about 19,000, even if a height had nothing else to do.
 
-On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cut to 20 s. Only the last row has those changes.
+On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cut to 20 s. Only the last row has those mends, with a pace of 112 ms.
 
 | Code, and rate | Warmup's p99 | Bundles a second | Height | Payments' p99 | Crowd, answered | From 5 s after |
 |---|---|---|---|---|---|---|

@@ -68,3 +68,24 @@ func TestAHeightCopiesNoBacklog(t *testing.T) {
 		t.Errorf("beside 100,000 bundles a height allocates %d bytes more than beside 2,000", more)
 	}
 }
+
+// Here every page has one bundle that is lighter than all the others.
+func TestALineReadsOnlySoMuchOfTheBacklog(t *testing.T) {
+	allocated := func(pages int) int {
+		w := newWorld()
+		for payer := range pages {
+			w.crowd(1, ordinary)
+			w.send(payer, 1023, ordinary)
+		}
+		w.skip(format.Manifest{})
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		w.decide()
+		runtime.ReadMemStats(&after)
+		return int(after.TotalAlloc - before.TotalAlloc)
+	}
+	small, large := allocated(25), allocated(120)
+	if t.Log(small, large); large-small > 95*1024*16 {
+		t.Errorf("beside 120 pages a height allocates %d bytes more than beside 25", large-small)
+	}
+}

@@ -56,7 +56,9 @@ type gate struct {
 	offered  float64
 	capacity float64
 
-	added, run, waiting int // at the last height
+	// At the last height.
+	added, run, waiting int
+	lackedTime          bool
 }
 
 // NewDoor returns a door that is wide open, beside the bundles that wait.
@@ -151,6 +153,7 @@ func (d *Door) gate(b *bundle.Bundle) *gate {
 
 // adjust sets the share for the next height. Only a height that had no time for the flow
 // narrows it. One whose application is behind, or whose passes were wasted, does not.
+// An open gate waits for two such heights in a row, since each is only one proposer's word.
 func (g *gate) adjust(lackedTime bool) {
 	share, waiting := g.shares[0], float64(g.waiting)
 	admitted := (g.shares[0] + g.shares[1] + g.shares[2]) / 3
@@ -169,10 +172,13 @@ func (g *gate) adjust(lackedTime bool) {
 	wanted := max(g.capacity+(aimAt*g.capacity-waiting)/drainHeights, leastBundles)
 	fitting := min(max(wanted/max(g.offered, 1), leastShare), 1)
 	switch {
+	case !lackedTime && g.waiting == 0 && g.shares[1] == 1:
+		share = 1 // It has only just narrowed, and that was a false alarm.
 	case !lackedTime:
 		share = min(max(share*reopening, fitting), 1)
-	case share < 1 || waiting > max(narrowAt*g.capacity, heavyBundles):
+	case share < 1 || g.lackedTime && waiting > max(narrowAt*g.capacity, heavyBundles):
 		share = fitting
 	}
+	g.lackedTime = lackedTime
 	g.shares = [...]float64{share, g.shares[0], g.shares[1]}
 }

@@ -119,6 +119,19 @@ func TestAFewHeavyPayersNarrowTheDoorOnlyForThemselves(t *testing.T) {
 	}
 }
 
+func TestTwoFalseFullsInARowNarrowTheDoorForOneHeight(t *testing.T) {
+	d := newDoorway(0, 0)
+	for range 2 {
+		d.crowd(3000, "a b")
+		d.height(nil)
+	}
+	d.capacity = 10_000
+	d.height(nil)
+	if refused := d.offer(-1, 1000, "a b"); refused > 0 {
+		t.Errorf("%d are refused after an honest height has run all", refused)
+	}
+}
+
 func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 	always := func(bool) bool { return true }
 	for name, height := range map[string]func(*doorway){
@@ -130,6 +143,14 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 		"a chain is left, and there is time to spare": func(d *doorway) {
 			d.capacity = 250
 			d.height(func(bool) bool { return false })
+		},
+		"one proposer in three orders junk of the same flow, runs nothing, and says that it had no time": func(d *doorway) {
+			d.capacity = 10_000
+			if (d.state.Height()+1)%3 == 0 {
+				d.crowd(3000, "a b")
+				d.capacity = 0
+			}
+			d.height(nil)
 		},
 		"one proposer in three runs nothing, and says that it had no time": func(d *doorway) {
 			d.capacity = 1000 * int(min((d.state.Height()+1)%3, 1))
@@ -149,8 +170,8 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 // The scheduler and the door together, under a crowd in which a few payers send much.
 func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 	shapes := []string{"a:give b:20us a:take", "a:give b:20us a:take", "a:give b:20us c a:take", "a:give c b:20us d a:take"}
-	// About 1,600 settle at each height. The larger surge has piled up before the door can act.
-	for offered, mostWait := range map[int]int{1750: 3, 4800: 6} {
+	// About 900 settle at each height. The larger surge has piled up before the door can act.
+	for offered, mostWait := range map[int]int{1000: 4, 2700: 8} {
 		d, r := newDoorway(0, 1), rand.New(rand.NewPCG(3, 4))
 		for i := range d.callTime {
 			d.callTime[i] = 5 * time.Millisecond
@@ -168,7 +189,7 @@ func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 			}
 		}
 		slices.Sort(waits)
-		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*1360 || d.waiting() > 3200 {
+		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*780 || d.waiting() > 1800 {
 			t.Errorf("of %d a height, %d settled with a p99 of %d heights, and %d wait", offered, len(waits), p99, d.waiting())
 		}
 	}

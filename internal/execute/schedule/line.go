@@ -66,6 +66,14 @@ func newSource(waiting *order.Waiting, touching, ready bundle.Set, by precedence
 		}
 	}
 	slices.SortFunc(s.pages, func(a, b *order.Page) int { return by.compare(front(a), front(b)) })
+	if by != oldest {
+		// Every page may have one light bundle, and then all would be read for the first few.
+		pages := 0
+		for bundles := 0; pages < len(s.pages) && bundles < maxBundles; pages++ {
+			bundles += len(s.pages[pages].Bundles)
+		}
+		s.pages = s.pages[:pages]
+	}
 	return s
 }
 

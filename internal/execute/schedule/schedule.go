@@ -101,13 +101,16 @@ type turn struct {
 	calling  []time.Duration // its passes that made a call
 }
 
-// variable returns how much of the turn's time came from the size of its window. Its fastest
-// pass stands for what each takes whatever its size.
+// variable returns how much of the turn's time a larger window would multiply. That is taken
+// to be all, unless its passes were nearly equally long, as they are when each call is slow.
 func (t *turn) variable() time.Duration {
 	if len(t.calling) < 2 {
 		return t.took
 	}
-	return t.took - time.Duration(len(t.calling))*slices.Min(t.calling)
+	if beyond := t.took - time.Duration(len(t.calling))*slices.Min(t.calling); beyond < t.took/4 {
+		return beyond
+	}
+	return t.took
 }
 
 // New returns the scheduler for the bundles of an ordering that touch only ready applications.
