@@ -70,3 +70,4 @@ Times are in ms, and each row is one run. No payment was refused with the schedu
 **Scouting broke the promise that each pass gets one more leg of the first bundle right.** A long bundle with a stale guess sat out the others' scouting, and its lap ended. The first bundle now always runs in full.
 
 **The lines with the oldest first got a turn only in every other height,** since a height in a surge has only three or four. In a model of three times too many bundles the p99 wait was up to 9 heights. With half of the time it is 5.
+And with the short pace, on a machine so busy that the first turn took all of it, they got none: the crowd's p99 was 19.7 s. They are now owed one turn at every height.

@@ -82,6 +82,7 @@ type Scheduler struct {
 	unitTime        time.Duration // for each unit of that, in the last window that finished
 	owed            bundle.Set    // the applications that have had neither a whole turn nor a bundle settled
 	ready           bundle.Set    // those that can run legs
+	servedOldest    bool          // a line with the oldest first has had a turn
 	slowApps        bundle.Set
 	callTime        [format.MaxApps]time.Duration
 	slowPayers      map[format.Address]bool
@@ -217,6 +218,7 @@ func (s *Scheduler) beginTurn() bool {
 		if first := next.drawn[0]; next.isOldestFirst() && next.used == 0 && s.rank(first) > next.rank && first.Apps&s.slowApps == 0 {
 			window = slices.Insert(window, 0, &first.Attempt)
 		}
+		s.servedOldest = s.servedOldest || next.isOldestFirst()
 		s.common.closed = true // unless its turn goes well
 		s.open(turn{line: next, window: window})
 		return true
@@ -280,7 +282,7 @@ func (s *Scheduler) mayGo(l *line) bool {
 	case l == s.retries:
 		return l.used == 0
 	}
-	return l.app&s.owed != 0
+	return l.app&s.owed != 0 || l.isOldestFirst() && !s.servedOldest
 }
 
 // window returns the first bundles of a line that stand no further back than a rank: as

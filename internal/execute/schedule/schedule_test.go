@@ -84,6 +84,23 @@ func TestScoutingRunsEachLegOfALongBundleOnlyAFewTimes(t *testing.T) {
 	}
 }
 
+// The first turn alone takes the whole pace, and new bundles keep coming to fill it.
+func TestWaitingCountsOnASlowMachine(t *testing.T) {
+	const slow = "a:give b:90us a:take"
+	w := newWorld()
+	w.callTime[0], w.callTime[1] = 15*time.Millisecond, 15*time.Millisecond
+	w.crowd(600, slow)
+	w.decide()
+	old := w.send(1, 200, slow)
+	for range 3 {
+		w.crowd(600, slow)
+		w.decide()
+	}
+	if !w.hasSettled(old...) {
+		t.Error("the oldest bundles get no turn")
+	}
+}
+
 func TestAFloodTakesOnlyTheTurnsOfItsOwnApplications(t *testing.T) {
 	w := newWorld()
 	w.crowd(12_000, "a:give b:20us a:take")
