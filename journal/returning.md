@@ -30,7 +30,28 @@ It got 2.4 cores at best. A live validator needs about 1.4, so on four of its ow
 
 **On the target rig it missed**, at 7a313e5. Twenty validators of 100 were killed for 30 s. Their own state was at the tip 3.5 to 7.5 s after their start, but their applications only after 9 to 25 s.
 None used more than 2.5 of its four cores on average, and applications with 2% of the traffic were as late as the ledger. The likely cause is that they had fallen out of memory, and that megablocks were read from history one at a time.
-A megablock of 100 lanes has hundreds of batches, where the benchmark's have few. That is inferred, and no profile shows it. Three are now read at once, ahead of the application. **That has not run on the rig.**
+A megablock of 100 lanes has hundreds of batches, where the benchmark's have few. That is inferred, and no profile shows it. Three are now read at once, ahead of the application.
+
+**That was not the cause.** With it, at 11de21f on 28 real machines, five that were killed for 30 s were ready 8, 13, 13, 21 and 28 s after their start. The quickest and the slowest
+had done the same work, but the slowest's node had used 17 CPU seconds more, and allocated 4 GB more. The node held decided megablocks for its applications, and when it had too many it dropped the oldest.
+That is the one that a lagging application needs next. After a crash the twelve start up to 40 heights apart, so each read every height for itself, and its reads pushed out the others'.
+All then moved at the pace of the reading, so the gaps never closed. One of four validators on one machine read 155 heights 422 times, which was 31% of its node's CPU.
+
+The node now drops the megablock that is farthest ahead of every application. I compared the choices on the real cache in simulated time, with a model of the rig's restart:
+twelve applications, 194 heights missed, and 15 to 80 ms for a read. Each row is 18 runs, of three speeds of application.
+
+| It drops | Transactions held | Reads from history | Seconds until all are at the tip |
+|---|---|---|---|
+| The oldest | 400,000 | 315 to 1,425 | 5.8 to 40 |
+| The oldest | 800,000, in up to 256 megablocks | 211 to 622 | 5.7 to 21 |
+| The last to be needed | 400,000 | 143 to 276 | 5.7 to 12.3 |
+| **The last to be needed** | **800,000** | **66 to 122** | **5.7 to 11.4** |
+
+The model gives reads no cost in CPU, and what is left of its spread is the applications' own speed. The larger bound halves the reads, which cost about 11 ms of CPU each.
+Its price is 160 MB more of live heap while an application is down, and the collector triples that. `TestApplicationsThatReplayApartShareTheReading` makes 3,636 reads for 420 heights under the old rule.
+
+**What remains is work.** The quickest of the five used 26 CPU seconds in its 8 s. The three large applications take 1.5 to 2.8 s to load a million accounts and check their root, and start
+up to 45 heights below the node. The last 64 heights are hashed one by one because reads are promised there, so slow heights leave less to skip.
 
 The log's line `caught up` says how long the node's own state took, and how much of that it waited for peers.
 

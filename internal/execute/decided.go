@@ -1,23 +1,25 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
 // Bounds on the decided megablocks held in memory for drivers that lag.
 // An ordinary transaction takes about itemBytes there, and a large one counts as several.
+// That is about 20 s at 30,000 tx/s, which a returning node may get ahead of its applications.
 const (
 	itemBytes     = 400
 	maxHeldBlocks = 128
-	maxHeldItems  = 400_000
+	maxHeldItems  = 800_000
 )
 
 // A megablock of a hundred lanes takes longer to read from history than most applications
@@ -68,7 +70,7 @@ func (v nodeView) Await(ctx context.Context, height format.Height) error {
 }
 
 func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Task, format.SubBlock, error) {
-	block, err := v.x.decided.get(height, v.x.Height())
+	block, err := v.x.decided.get(part, height, v.x.Height())
 	if err != nil {
 		return nil, format.SubBlock{}, err
 	}
@@ -78,14 +80,14 @@ func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Ta
 // decidedBlocks hands decided megablocks to the drivers: from memory, and from
 // history when one is far behind. Drivers that replay together share the reading.
 type decidedBlocks struct {
-	genesis *genesis.Genesis
-	history History
+	read func(format.Height) (*decidedBlock, error) // from history
 
 	turns   chan struct{}  // a token for each read in progress
 	readers sync.WaitGroup // History must stay open until they have ended.
 
 	mu    sync.Mutex
 	held  []*decidedBlock // in the order of arrival
+	given []format.Height // by application: the height that its driver was last given
 	reads map[format.Height]*blockRead
 }
 
@@ -96,8 +98,11 @@ type blockRead struct {
 	err   error
 }
 
-func newDecidedBlocks(g *genesis.Genesis, history History) *decidedBlocks {
-	return &decidedBlocks{genesis: g, history: history, turns: make(chan struct{}, maxReads), reads: map[format.Height]*blockRead{}}
+func newDecidedBlocks(applications int, read func(format.Height) (*decidedBlock, error)) *decidedBlocks {
+	return &decidedBlocks{
+		read: read, turns: make(chan struct{}, maxReads),
+		given: make([]format.Height, applications), reads: map[format.Height]*blockRead{},
+	}
 }
 
 // find needs the lock held.
@@ -108,18 +113,35 @@ func (d *decidedBlocks) find(height format.Height) *decidedBlock {
 	return nil
 }
 
+// add holds a megablock, and makes room by dropping those that will be needed last.
+//
+// To drop the oldest would be the worst choice, since that is what a driver which has fallen
+// behind needs next. Each would then read every height for itself, and push out the others'.
 func (d *decidedBlocks) add(block *decidedBlock) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held = append(d.held, block)
 	items := 0
-	for i, b := range slices.Backward(d.held) {
+	for _, b := range d.held {
 		items += b.items()
-		if b != block && (items > maxHeldItems || len(d.held)-i > maxHeldBlocks) {
-			d.held = slices.Delete(d.held, 0, i+1)
-			break
+	}
+	for len(d.held) > 1 && (items > maxHeldItems || len(d.held) > maxHeldBlocks) {
+		last := slices.MaxFunc(d.held, func(a, b *decidedBlock) int { return cmp.Compare(d.distance(a), d.distance(b)) })
+		d.held = slices.DeleteFunc(d.held, func(b *decidedBlock) bool { return b == last })
+		items -= last.items()
+	}
+}
+
+// distance returns how many heights the nearest driver has to go to a megablock.
+// It needs the lock held.
+func (d *decidedBlocks) distance(b *decidedBlock) format.Height {
+	nearest := format.Height(math.MaxUint64)
+	for _, given := range d.given {
+		if given < b.manifest.Height {
+			nearest = min(nearest, b.manifest.Height-given)
 		}
 	}
+	return nearest
 }
 
 // forget drops the megablocks up to height.
@@ -129,8 +151,8 @@ func (d *decidedBlocks) forget(height format.Height) {
 	d.held = slices.DeleteFunc(d.held, func(b *decidedBlock) bool { return b.manifest.Height <= height })
 }
 
-// get returns a megablock, given the last that the node has applied.
-func (d *decidedBlocks) get(height, applied format.Height) (*decidedBlock, error) {
+// get returns a megablock for an application's driver, given the last that the node has applied.
+func (d *decidedBlocks) get(part format.Part, height, applied format.Height) (*decidedBlock, error) {
 	block, read := d.seek(height)
 	if block == nil {
 		<-read.ended
@@ -139,6 +161,9 @@ func (d *decidedBlocks) get(height, applied format.Height) (*decidedBlock, error
 		}
 		block = read.block
 	}
+	d.mu.Lock()
+	d.given[part] = height
+	d.mu.Unlock()
 	if block.items() <= readAheadItems {
 		for next := height + 1; next <= min(height+maxReads, applied); next++ {
 			d.seek(next) // If that read fails, the driver meets the error when it gets there.
@@ -174,12 +199,13 @@ func (d *decidedBlocks) seek(height format.Height) (*decidedBlock, *blockRead) {
 	return nil, read
 }
 
-func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {
-	record, err := d.history.Record(height)
+// readDecided reads a megablock from history.
+func (x *Executor) readDecided(height format.Height) (*decidedBlock, error) {
+	record, err := x.history.Record(height)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := d.history.Transcript(height)
+	encoded, err := x.history.Transcript(height)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +213,7 @@ func (d *decidedBlocks) read(height format.Height) (*decidedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	work, bundles, err := order.Recall(d.genesis, d.history, height, transcript)
+	work, bundles, err := order.Recall(x.genesis, x.history, height, transcript)
 	if err != nil {
 		return nil, err
 	}
