@@ -94,11 +94,20 @@ func newNetworkOf(t *testing.T, applications []genesis.Application, powers ...in
 	return n
 }
 
-// setWindow changes the genesis of a network that has not started. It makes a
-// copy, because the first client may be reading the original.
 func (n *network) setWindow(window format.Height) {
+	n.editGenesis(func(g *genesis.Genesis) { g.Window = window })
+}
+
+func (n *network) setBlockInterval(interval time.Duration) {
+	n.editGenesis(func(g *genesis.Genesis) { g.BlockInterval.Duration = interval })
+}
+
+// editGenesis changes the genesis of a network that has not started. It makes a
+// copy, because the first client may be reading the original.
+func (n *network) editGenesis(edit func(*genesis.Genesis)) {
 	changed := *n.genesis
-	changed.Window, n.genesis = window, &changed
+	edit(&changed)
+	n.genesis = &changed
 	for _, v := range n.nodes {
 		check(n.t, n.genesis.Save(v.home.GenesisFile()))
 	}

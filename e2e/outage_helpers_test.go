@@ -21,9 +21,7 @@ import (
 
 // setPace gives a network that has not started the shortest blocks, and a window.
 func (n *network) setPace(window format.Height) {
-	changed := *n.genesis
-	changed.BlockInterval = genesis.Duration{Duration: genesis.MinBlockInterval}
-	n.genesis = &changed
+	n.setBlockInterval(genesis.MinBlockInterval)
 	n.setWindow(window)
 }
 
