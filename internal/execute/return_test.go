@@ -85,7 +85,8 @@ func TestAReturningProposerPassesFirstRoundsWhileACopyReplays(t *testing.T) {
 		if ready, first, second := n.Ready(), proposes(0), proposes(1); !ready || first || !second {
 			t.Errorf("it votes: %t; it proposes in the first round: %t, and in the second: %t", ready, first, second)
 		}
-		if time.Sleep(10 * time.Second); !proposes(0) {
+		time.Sleep(10 * time.Second)
+		if synctest.Wait(); !proposes(0) {
 			t.Error("it still passes once the copy has caught up")
 		}
 	})
