@@ -38,6 +38,7 @@ Why the system is as it is. Each entry gives a problem, the options, what was me
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
 | [catchup-sharing](catchup-sharing.md) | How does neither a peer nor an application keep a node from catching up? |
+| [tail](tail.md) | What set the p99 when copies stalled, links were slow or a third lied, and must a wait grow with the backlog? |
 | [returning](returning.md) | How soon is a validator back, and what does a stall on every validator cost the rest? |
 | [backfill](backfill.md) | How do receipts survive when every disk is replaced in turn? |
 | [late-work](late-work.md) | How does a megablock that draws on many cuts cost only its own size to read? |

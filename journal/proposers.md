@@ -83,7 +83,7 @@ These figures leave out that a builder can give up its turn to let the next one 
 ## The price
 
 - A manifest has 304 bytes more, and a voter checks one proof a height, in 0.1 ms. The node key now also makes that proof, with a nonce that no signature can share.
-- Each validator makes about eight small calls a height, beside its 198 votes. Seven real nodes at 2,000 transactions a second, run side by side with the old code on an overloaded machine, had the same p50 (414 against 416 ms, and 458 against 456) and a p99 of 555 against 560, and 820 against 730.
+- Each validator makes about ten small calls a height, beside its 198 votes. Seven real nodes at 2,000 transactions a second, run side by side with the old code on an overloaded machine, had the same p50 (414 against 416 ms, and 458 against 456) and a p99 of 555 against 560, and 820 against 730.
 - Faulty neighbours now come in runs like any others. A validator has no turn that it can count on, only a share.
 - A validator that answers and then wastes its turn is never remembered. Among few validators the bench did better against that.
 - If every link suddenly takes over 50 ms + 3T there and back, all proposers look absent until the wait for an answer has grown. The simulation found heights of 20 rounds that way, so [that wait now doubles](budget.md).

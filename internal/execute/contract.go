@@ -48,9 +48,9 @@ type Config struct {
 // Lanes holds the data of megablocks that are not decided yet.
 type Lanes interface {
 	// Cut names batches that this node holds verified and that are not ordered
-	// yet, nor in the megablock below, [format.MaxCutBytes] at most. Rounds after
-	// the first should keep to batches that others are known to hold.
-	Cut(round int, below []*format.Batch) format.Cut
+	// yet, nor in the megablock below, [format.MaxCutBytes] at most. After some rounds
+	// have failed, it should keep to batches that others are known to hold.
+	Cut(failed int, below []*format.Batch) format.Cut
 
 	// Waiting returns about how many transactions Cut would name in a first round.
 	Waiting(below []*format.Batch) int

@@ -286,3 +286,45 @@ func TestAPassFromAValidatorThatIsOneHeightAheadIsKept(t *testing.T) {
 		}
 	})
 }
+
+// With a third absent, one height in nine begins with two passed turns. Were those taken for
+// failures, its cut would leave the newest transactions for the next height.
+func TestAPassedTurnDoesNotCountAsAFailedRound(t *testing.T) {
+	for passed := range 3 {
+		onStage(t, 4, func(t *testing.T, s *stage) {
+			for round := range 2 {
+				if round < passed {
+					s.passBy(round, 1, 2, 3)
+				}
+				s.failRound(round)
+			}
+			if proposals, failed := s.chain.proposals.Load(), s.chain.failed.Load(); proposals == 0 || int(failed) != 2-passed {
+				t.Errorf("after %d passed turns of 2, it has built %d manifests, as after %d failures", passed, proposals, failed)
+			}
+		})
+	}
+}
+
+// Within a region a message takes no time, so a validator hears from peers that are a height ahead.
+// With a third paused, a quorum needs the pass of every other validator. A slow one seems present
+// in its own region, so a quorum needs the passes of those who are slow too.
+func TestInRegionsNoRoundWaitsForAnAbsentProposer(t *testing.T) {
+	for name, f := range map[string]fault{
+		"paused":         {paused: true},
+		"on a slow link": {delay: 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegions(t, 4, slices.Repeat([]int64{1}, 13), func(t *testing.T, r *rig) {
+				r.strike(f, 0, 1, 2, 7)
+				r.watch(2 * time.Second)
+				heights := r.watch(15 * time.Second)
+				for i, h := range heights[1:] {
+					took, most := h.decided.Sub(heights[i].decided), time.Duration(3+h.round)*(rigTrip+rigJitter)+rigVerify+rigBuild
+					if took > most && h.round <= rollRounds/2 {
+						t.Errorf("a height of %d rounds took %v, and not %v at most, after the turns of %v", h.round+1, took, most, h.failed)
+					}
+				}
+			})
+		})
+	}
+}
