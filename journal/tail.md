@@ -52,7 +52,28 @@ A shorter wait for the answer would have cured this workload, and only moved the
 ## Passed turns
 
 A cut took every earlier round for a failure, so from the third round it kept to batches that were 200 ms old. With a third absent, that is one height in nine, and its newest transactions waited for another.
-Passed turns no longer count (`TestAPassedTurnDoesNotCountAsAFailedRound`). This was found by reading, and has no measurement of its own.
+Passed turns no longer count for that (`TestAPassedTurnDoesNotCountAsAFailedRound`). This was found by reading, and has no measurement of its own.
+
+## Waits that grow with the backlog
+
+W is 8 µs for each transaction of the cut, and the wait for a proposal is 3.75 W and some trips. So each silent proposer leaves a backlog that makes the next one dearer, up to 3 s at a full cut. The roll call finds a dead, paused or slow
+proposer whatever W is. What is left is one that answers and then wastes its turn.
+
+We compared the options in a throwaway model, **not on engines or machines**: 30,000 tx/s, a height of 75 ms and 15 µs a transaction, a third of the turns silent, and the medians of 400 runs.
+
+| Option | p99, s | Longest height, s | Runs with one over 10 s | Verdict |
+|---|---|---|---|---|
+| As it was | 9.7 | 8.5 | 25% | |
+| Cuts of 32,500 at most | 10.7 | 4.7 | 8% | Lost. A backlog drains a sixth more slowly, with or without a fault. |
+| Half the margin on the cut's work | 6.4 | 5.5 | 11% | Not built. On slower machines it would leave a large height no time for its bundles. It is worth measuring. |
+| **W follows the round's own cut** | 8.9 | 6.7 | 6% | Chosen, since it costs nothing. |
+| No growth at all, if that could be had | 3.8 | 2.9 | 1% | |
+
+Cuts already halved from the third round on, but every round's waits were those of the first round's cut. `TestTheWorkOfARoundIsThatOfItsOwnCut` guards that they now halve too.
+The size goes by the round's number and not by its failures, since the faulty can show a pass to some and not to others, and voters would then wait less than an honest proposer needs.
+
+Waiting longer only for a proposer that has announced its cut would not help: the faulty can announce one. **So the waits of a height's first rounds still grow with the backlog**, and a third that wastes its turns under full load
+costs several times what [proposers.md](proposers.md) found without load.
 
 ## Wrong guesses
 

@@ -50,10 +50,10 @@ type Lanes interface {
 	// Cut names batches that this node holds verified and that are not ordered
 	// yet, nor in the megablock below, [format.MaxCutBytes] at most. After some rounds
 	// have failed, it should keep to batches that others are known to hold.
-	Cut(failed int, below []*format.Batch) format.Cut
+	Cut(round, failed int, below []*format.Batch) format.Cut
 
-	// Waiting returns about how many transactions Cut would name in a first round.
-	Waiting(below []*format.Batch) int
+	// Waiting returns about how many transactions Cut would name in a round, at most.
+	Waiting(round int, below []*format.Batch) int
 
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from

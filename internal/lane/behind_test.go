@@ -21,8 +21,8 @@ func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
 		s.receiveBatch(2, other[0].Bytes)
 		expect := func(when string, lanes int) {
 			t.Helper()
-			if time.Sleep(time.Second); len(s.Cut(0, nil)) != lanes {
-				t.Errorf("%s, it would cut %v", when, s.Cut(0, nil))
+			if time.Sleep(time.Second); len(s.Cut(0, 0, nil)) != lanes {
+				t.Errorf("%s, it would cut %v", when, s.Cut(0, 0, nil))
 			}
 		}
 		expect("far behind", 0)

@@ -97,7 +97,7 @@ func benchmarkLanes(b *testing.B, rate int, badShare float64) {
 // decideAtOnce returns the size of a height, and how long its slowest voter took.
 func (n *network) decideAtOnce(height int) (txs int, took time.Duration) {
 	proposer, began := height%len(n.nodes), time.Now()
-	cut := n.nodes[proposer].Cut(0, nil)
+	cut := n.nodes[proposer].Cut(0, 0, nil)
 	results := make([][]*format.Batch, len(n.nodes))
 	var voters sync.WaitGroup
 	for i, node := range n.nodes {

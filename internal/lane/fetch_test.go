@@ -324,7 +324,7 @@ func TestBatchIsForgottenSoonUnlessItsOwnerSendsItAgain(t *testing.T) {
 			time.Sleep(time.Second)
 			s.Ordered((i+1)*s.limits.patience, nil)
 		}
-		if cut := s.Cut(0, nil); !slices.Equal(cut, want) {
+		if cut := s.Cut(0, 0, nil); !slices.Equal(cut, want) {
 			t.Errorf("it cuts %v", cut)
 		}
 	})

@@ -166,7 +166,7 @@ func TestAnOutageIsNotTakenForAPollsRoundTrip(t *testing.T) {
 	rs.hear(h, 1, true, healed)
 	rs.hear(h, 2, true, healed)
 	rs.note(3, report{1}, healed)
-	if len(p.cut(0, nil, rs, healed.Add(maxHedge))) == 0 {
+	if len(p.cut(0, 0, nil, rs, healed.Add(maxHedge))) == 0 {
 		t.Error("the batch is not cut")
 	}
 }

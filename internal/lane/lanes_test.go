@@ -128,7 +128,7 @@ func (n *network) submit(i int, txs []*format.Tx) []*format.Tx {
 func (n *network) decide(proposer int) {
 	n.Helper()
 	n.height++
-	cut := n.nodes[proposer].Cut(0, nil)
+	cut := n.nodes[proposer].Cut(0, 0, nil)
 	var batches []*format.Batch
 	for i := range n.genesis.Validators {
 		var err error
@@ -160,7 +160,7 @@ func (n *network) awaitCut(i, txs int) {
 		l, count := n.nodes[i], 0
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		for _, b := range l.pool.named(l.pool.cut(0, nil, l.reports, time.Now())) {
+		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.reports, time.Now())) {
 			count += len(b.Txs)
 		}
 		return count == txs
@@ -423,7 +423,7 @@ func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
 	n := newNetwork(t, 4, 0, 0)
 	n.nodes[0].receiveBatch(3, newChain(3, 1, n.newTxs(1))[0].Bytes)
 	n.awaitCut(0, 1)
-	cut := n.nodes[0].Cut(0, nil)
+	cut := n.nodes[0].Cut(0, 0, nil)
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, voter := range n.nodes[1:3] {
@@ -431,7 +431,7 @@ func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
 			t.Fatal("it was fetched in no time")
 		}
 	}
-	n.await("complaints", 0, func(l *Lanes) bool { return len(l.pool.cut(0, nil, l.reports, time.Now())) == 0 })
+	n.await("complaints", 0, func(l *Lanes) bool { return len(l.pool.cut(0, 0, nil, l.reports, time.Now())) == 0 })
 }
 
 func TestLaneCatchesUpAfterAPartition(t *testing.T) {
@@ -463,7 +463,7 @@ func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 3, 0, 0)
 	n.awaitCut(0, len(n.submit(1, n.newTxs(10))))
-	cut, transcript := n.nodes[0].Cut(0, nil), format.Transcript{{}}
+	cut, transcript := n.nodes[0].Cut(0, 0, nil), format.Transcript{{}}
 	n.nodes[0].Publish(transcript.Encode())
 	_, err := n.nodes[2].Batches(t.Context(), cut, 0)
 	n.must(err)
@@ -551,7 +551,7 @@ func TestOldBatchThatIsNamedAgainOutlivesPruning(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 1, 0, 0)
 	n.awaitCut(0, len(n.submit(0, n.newTxs(1))))
-	cut := n.nodes[0].Cut(0, nil)
+	cut := n.nodes[0].Cut(0, 0, nil)
 	n.decide(0)
 	n.height = 5000
 	n.restart(0)

@@ -31,7 +31,7 @@ func TestABatchIsClearedByAQuorumAndItsComplainersOrTheirDeadline(t *testing.T) 
 		p, rs := testPool(7)
 		p.addValid(newChain(3, 1, newTxs(1))...)
 		rs.note(c.complainer, report{3}, epoch)
-		if cut := p.cut(0, nil, rs, epoch); len(cut) > 0 {
+		if cut := p.cut(0, 0, nil, rs, epoch); len(cut) > 0 {
 			t.Errorf("%s: it is cut without a poll", name)
 		}
 		h := p.polled(rs, epoch)[0]
@@ -39,7 +39,7 @@ func TestABatchIsClearedByAQuorumAndItsComplainersOrTheirDeadline(t *testing.T) 
 			rs.hear(h, from, slices.Contains(c.holders, from), answered)
 		}
 		for _, after := range []time.Duration{0, roundTrip - 1, roundTrip, time.Second} {
-			if cut, want := len(p.cut(0, nil, rs, answered.Add(after))) > 0, c.cutAfter >= 0 && after >= c.cutAfter; cut != want {
+			if cut, want := len(p.cut(0, 0, nil, rs, answered.Add(after))) > 0, c.cutAfter >= 0 && after >= c.cutAfter; cut != want {
 				t.Errorf("%s: %v after the answers, cut is %t", name, after, cut)
 			}
 		}
@@ -70,7 +70,7 @@ func TestLiarsDelayAnHonestLaneByTwoRoundTripsAtMost(t *testing.T) {
 				rs.hear(h, from, h.Lane == lane, epoch.Add(roundTrip))
 			}
 		}
-		if cut := p.cut(0, nil, rs, epoch.Add(2*roundTrip)); !slices.Contains(cut, format.Run{Lane: lane, Tip: chain[9].Digest, Count: 10}) {
+		if cut := p.cut(0, 0, nil, rs, epoch.Add(2*roundTrip)); !slices.Contains(cut, format.Run{Lane: lane, Tip: chain[9].Digest, Count: 10}) {
 			t.Fatalf("it cuts %v", cut)
 		}
 	})
@@ -80,7 +80,7 @@ func TestOnlyAWindowOfALaneIsTakenOnTrust(t *testing.T) {
 	p, rs := testPool(4)
 	p.addValid(newChain(1, 10, newTxs(1))...)
 	p.limits.windowWeight = 4 * p.lanes[1].unordered[0].weight
-	if cut := p.cut(0, nil, rs, epoch); cut[0].Count != 4 {
+	if cut := p.cut(0, 0, nil, rs, epoch); cut[0].Count != 4 {
 		t.Errorf("it cuts %v", cut)
 	}
 	if polled := p.polled(rs, epoch); !slices.Equal(polled, p.lanes[1].unordered[4:8]) {
@@ -99,7 +99,7 @@ func TestNothingIsPolledUnlessItIsDoubtedOrOverdue(t *testing.T) {
 	if polled := p.polled(rs, late); !slices.Equal(polled, p.lanes[1].unordered[1:]) {
 		t.Errorf("it polls %d batches, of which one is overdue", len(polled))
 	}
-	if cut := p.cut(0, nil, rs, late); cut[0].Count != 2 {
+	if cut := p.cut(0, 0, nil, rs, late); cut[0].Count != 2 {
 		t.Errorf("the poll of a trusted batch delays it: %v", cut)
 	}
 }
@@ -224,7 +224,7 @@ func TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch(t *testing.T) {
 	}
 	rs.hear(h, 1, true, held)
 	rs.hear(h, 2, true, held)
-	if len(p.cut(0, nil, rs, held.Add(roundTrip-1))) > 0 || len(p.cut(0, nil, rs, held.Add(roundTrip))) == 0 {
+	if len(p.cut(0, 0, nil, rs, held.Add(roundTrip-1))) > 0 || len(p.cut(0, 0, nil, rs, held.Add(roundTrip))) == 0 {
 		t.Error("it is not cut one round trip after a quorum holds it")
 	}
 }

@@ -103,7 +103,7 @@ func TestGapsForksAndRestartsNeverWedgeALane(t *testing.T) {
 		p.addValid(arrived...)
 		seen := map[format.Hash]bool{}
 		for len(seen) < len(arrived) {
-			cut, err := format.ParseCut(p.cut(0, nil, rs, epoch).Append(nil))
+			cut, err := format.ParseCut(p.cut(0, 0, nil, rs, epoch).Append(nil))
 			if err != nil || len(cut) == 0 {
 				t.Fatalf("cut %v, %v, with %d batches left", cut, err, len(arrived)-len(seen))
 			}
@@ -135,17 +135,33 @@ func TestCutIsFair(t *testing.T) {
 		}
 		return counts
 	}
-	if got := counts(p.cut(0, nil, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
+	if got := counts(p.cut(0, 0, nil, rs, epoch)); !slices.Equal(got, []int{10, 3, 10}) {
 		t.Errorf("first round: %v", got)
 	}
-	if got := counts(p.cut(2, nil, rs, epoch)); got != nil {
+	if got := counts(p.cut(2, 2, nil, rs, epoch)); got != nil {
 		t.Errorf("a later round took fresh batches: %v", got)
 	}
-	if got := p.named(p.cut(1, nil, rs, epoch)); len(got) != 23 {
+	if got := p.named(p.cut(1, 1, nil, rs, epoch)); len(got) != 23 {
 		t.Errorf("the second round took %d batches", len(got))
 	}
-	if got := p.named(p.cut(2, nil, rs, epoch.Add(spread))); len(got) != 12 {
+	if got := p.named(p.cut(2, 2, nil, rs, epoch.Add(spread))); len(got) != 12 {
 		t.Errorf("the third round took %d batches", len(got))
+	}
+}
+
+// A round's waits grow with this, and a silent proposer costs all of them.
+func TestTheWorkOfARoundIsThatOfItsOwnCut(t *testing.T) {
+	p, rs := testPool(1)
+	p.addValid(newChain(0, 100, newTxs(4))...)
+	weight := p.lanes[0].unordered[0].weight
+	p.limits.cut = 32 * weight
+	l := &Lanes{pool: p, reports: rs}
+	for round, batches := range []int{32, 32, 16, 8, 4, 2, 2} {
+		// The rounds before were passed, so the newest batches are taken too.
+		cut := len(p.named(p.cut(round, 0, nil, rs, epoch)))
+		if waiting := l.Waiting(round, nil); cut != batches || waiting != batches*weight/txWeight {
+			t.Errorf("round %d cuts %d batches, and expects %d transactions", round, cut, waiting)
+		}
 	}
 }
 
@@ -174,7 +190,7 @@ func TestStrayBatchesDoNotHoldUpALane(t *testing.T) {
 	live := newChain(3, 5, newTxs(1))
 	p.addValid(live...)
 	cutsLive := func() bool {
-		return slices.Contains(p.cut(0, nil, rs, epoch), format.Run{Lane: 3, Tip: live[4].Digest, Count: 5})
+		return slices.Contains(p.cut(0, 0, nil, rs, epoch), format.Run{Lane: 3, Tip: live[4].Digest, Count: 5})
 	}
 	if !cutsLive() {
 		t.Error("they keep its chain out of a cut")
@@ -197,7 +213,7 @@ func TestRestrictedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
 	p.addValid(newChain(3, 100, txs)...)
 	p.lanes[3].restricted = p.judge(p.extend(newChain(3, 1, txs)[0], epoch), false)
 	p.limits.cut = honest * 80 / 100
-	if cut := p.cut(0, nil, rs, epoch); len(cut) != 2 || cut[0].Count != 70 || cut[1].Count != 10 {
+	if cut := p.cut(0, 0, nil, rs, epoch); len(cut) != 2 || cut[0].Count != 70 || cut[1].Count != 10 {
 		t.Errorf("cut %v", cut)
 	}
 	if got := p.others(0); got != honest {
@@ -302,7 +318,7 @@ func FuzzDecoders(f *testing.F) {
 			for from := range 3 {
 				rs.note(from, r, epoch)
 			}
-			p.named(p.cut(0, nil, rs, epoch))
+			p.named(p.cut(0, 0, nil, rs, epoch))
 			again = r.encode()
 		} else if wants, err := parseWants(b); err == nil {
 			again = encodeWants(wants)

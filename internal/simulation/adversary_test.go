@@ -237,7 +237,7 @@ type crookedChain struct {
 	executor *execute.Executor
 }
 
-func (crookedChain) Work(format.Height) time.Duration { return 0 }
+func (crookedChain) Work(format.Height, int) time.Duration { return 0 }
 
 func (crookedChain) MayVote(_, _ format.Height) bool { return true }
 
@@ -318,8 +318,8 @@ type crookedLanes struct {
 	adversary *adversary
 }
 
-func (l crookedLanes) Cut(round int, below []*format.Batch) format.Cut {
-	a, cut := l.adversary, l.Lanes.Cut(round, below)
+func (l crookedLanes) Cut(round, failed int, below []*format.Batch) format.Cut {
+	a, cut := l.adversary, l.Lanes.Cut(round, failed, below)
 	if a.does(censors, 2) {
 		cut = slices.DeleteFunc(cut, func(run format.Run) bool { return run.Lane != int(a.peer) })
 	}

@@ -170,7 +170,7 @@ func (a *adversary) drawCut() (cut format.Cut) {
 	if a.does(hoards, 2) {
 		cut = a.restock()
 	} else if !a.oneIn(8) {
-		cut = a.life.lanes.Cut(0, nil)
+		cut = a.life.lanes.Cut(0, 0, nil)
 	}
 	for range pick(a.dice, 0, 0, 1, 2, 4) {
 		var more format.Cut

@@ -97,9 +97,9 @@ type stage struct {
 	newest     atomic.Uint64
 }
 
-func (*stage) Waiting([]*format.Batch) int { return 0 }
+func (*stage) Waiting(int, []*format.Batch) int { return 0 }
 
-func (s *stage) Cut(int, []*format.Batch) format.Cut {
+func (s *stage) Cut(int, int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }
 
