@@ -48,10 +48,11 @@ precommitted nil, everyone precommits at once. The next proposer waits for the p
 therefore seeks that data until the height is decided, whatever becomes of the round (`pursuit`), and what it has found stays pinned in memory. Over a third of the power are honest
 and have the data on disk. Each of their replies brings 2 MB of what is missing, or all of it, and a request may take as long as the whole search has lasted. So the search ends on any link.
 
+**Only a few blocks are ever valid, and a voter fetches them all.** From the fifth round, a validator that knows a valid block prevotes for no block that comes without a polka. Once all know one, no further block gets its first polka, and
+honest proposers, who offer nothing else, lose no vote by it. The faulty can still choose which of those few is the latest. So a search is never dropped for another. It ends with the data in the log, and then the next begins.
+
 So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. All waits grow with the round, up to 20 s, also those that
 are skipped on a guess about who is present, and the wait for an answer to the [roll call](proposers.md). An honest proposer comes within twice as many rounds as there are faulty validators. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
-And a voter holds one megablock, so it drops its search when a later polka makes another block valid. Faulty proposers could keep that up against a voter that needs longer for a cut than
-the rounds between two of their turns: among four validators, a link under about 10 Mbit/s. That is by reasoning. Such a link cannot carry Tidewater's traffic, which is 50 Mbit/s.
 
 ## A valid block that is slow to fetch
 
@@ -66,8 +67,22 @@ And a request told the server to stop at the last batch that the asker held, so 
 | Log each batch as it is fetched | Not built. It would outlast a restart, but a transcript is one reply of up to 8 MB, and each round would read the cut again. | |
 | **The first, and a search that belongs to the height** | Decided in 2 s | Decided in 30 s; at 100 kB/s in 16 minutes, where the link needs 5 |
 
-Times are fake. The search follows the *latest* polka only. Were it to follow any, a faulty proposer could cancel it at each of its turns with an old one.
+Times are fake. A search is begun for the *latest* polka only.
 Pinning also keeps each batch's verdict. Before, a cut that outweighed the cache evicted its own batches, and their signatures were checked again in every round.
+
+## A new valid block at every turn
+
+At first a voter dropped its search when a later polka made another block valid. We knew by reasoning that this could be kept up, and excused it because such a link cannot carry Tidewater's traffic.
+Staged, it is a halt by one validator of four: against a voter that needs 200 s for a block, the height was open after an hour, 205 rounds and 52 valid blocks. The traitor completes each polka just after the others have
+precommitted nil, so nobody is locked, and they prevote for its next block too.
+
+| Option | Verdict |
+|---|---|
+| Keep what was fetched for earlier blocks | Not enough alone. The latest block is always one that the voter lacks. |
+| Let the waits grow without bound | It ends on any link, but after a time that goes with the square of the fetch's, and every long outage would leave long rounds behind. |
+| Bound a new cut by its round | It needs a second bound on transcripts, and two large blocks of early rounds can still be valid by turns. |
+| Treat the valid block as a lock, and refuse any earlier polka | A halt. Each failed round leaves a polka that only the traitor can complete, and it shows that to one voter just after the next proposer has chosen. |
+| **Refuse new blocks beside a valid one, and finish each search** | Chosen, and the only one built. That height takes 9 minutes, with one valid block. A voter still holds one megablock. |
 
 ## What the first version got wrong
 
