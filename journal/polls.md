@@ -91,6 +91,10 @@ a fetch picks peers by chance. That took 2.5 s, and 41 s with every honest peer 
 
 We kept shared claims among prefetches because a dozen proposers poll the same batch at once. Verifying nothing until a cut names it would have closed two of the rows, but puts the work back into the round.
 
+Polls of batches that do not exist also ran up the *victim's* debt at honest servers, and its fetch for a round queued behind them. By arithmetic we had put that at 2 s. With 99 victims at one server,
+in fake time, a vote took 9.7 s. A flag in the request would have parted the debts, but not the mesh's room, in which a fetch counts as 8 MB of 12. So prefetches have a topic of their own, with a
+smaller limit and a rate of its own, and half of a link's calls. The vote now takes its one round trip. The price is that peers can draw 64 MB a second from a node, and not 32.
+
 On 100 real machines at 7a313e5, `withhold` in `scattered.json` had a p99 of 3,240 ms, against 4,800 before and a limit of 1,500. Data was no longer the main cost: in 25 s, only two proposals
 were refused for want of batches by eight voters or more. That build also dropped some passes of absent proposers. With that mended, 28 real validators gave 1,175 ms. Each is one run.
 

@@ -407,7 +407,7 @@ func TestCutThatOutweighsTheCacheIsVerifiedOnce(t *testing.T) {
 
 func TestNoPeerWaitsForWhatOthersHaveCostTheServer(t *testing.T) {
 	onStage(t, 100, func(t *testing.T, s *stage) {
-		serve := s.source.newServer()
+		serve := s.source.newServer(newServingRate())
 		ctx, cancel := context.WithCancel(t.Context())
 		var hogs sync.WaitGroup
 		defer hogs.Wait()

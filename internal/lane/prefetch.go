@@ -32,6 +32,8 @@ const (
 	maxPrefetches = 8
 	prefetchBytes = 2 << 20
 	prefetchLife  = 2 * time.Second
+	// maxOpenPrefetches bounds the requests of all prefetches to one peer. It is half of the calls that the mesh allows.
+	maxOpenPrefetches = 8
 	// prefetchedBytesPerSecond bounds what all polls together can have this node fetch and verify.
 	// A transaction counts as signatureBytes more, which keeps them under a third of [DefaultCapacity].
 	prefetchedBytesPerSecond = 32 << 20

@@ -55,7 +55,7 @@ func (n network) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer,
 		if n.panel.In(workload.Withhold) {
 			return n.stall(ctx, workload.Withhold)
 		}
-		if topic == lane.TopicFetch {
+		if topic == lane.TopicFetch || topic == lane.TopicPrefetch {
 			if reply := n.offerPlanted(request); reply != nil {
 				return reply, nil
 			}
