@@ -307,3 +307,27 @@ func TestNineBytesCannotStallTheirHost(t *testing.T) {
 		}
 	})
 }
+
+// Each connection comes from a host of its own, so no share but the whole rate holds them back.
+func TestHandshakesArePaidForBeforeTheyAreMade(t *testing.T) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	synctest.Test(t, func(t *testing.T) {
+		const handshakes, perSecond = 25, 1250
+		l := Listen(nil, &tls.Config{Certificates: donor.TLS.Certificates}).(*listener)
+		l.work.Charge("", costBurst)
+		began := time.Now()
+		for host := range byte(handshakes) {
+			near, far := net.Pipe()
+			c := l.newConn(socketFrom{near, host})
+			go func() { _, _ = io.Copy(io.Discard, c) }()
+			if err := tls.Client(far, &tls.Config{InsecureSkipVerify: true}).HandshakeContext(t.Context()); err != nil {
+				t.Error(err)
+			}
+			_, _ = far.Close(), c.Close()
+		}
+		if took := time.Since(began); took < handshakes*time.Second/perSecond {
+			t.Errorf("%d handshakes took %v", handshakes, took)
+		}
+	})
+}

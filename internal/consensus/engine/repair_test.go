@@ -92,3 +92,23 @@ func TestAValidatorSignsNothingAtTheHeightWhereItFoundTheNetwork(t *testing.T) {
 		}
 	})
 }
+
+func TestEachPeerHasItsOwnAllowanceOfAsks(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		r, ask := newResponder(s.Engine), wire.Ask{Turn: wire.Turn{Height: 1}, ValidRound: -1}.Append(nil)
+		answered := 0
+		for range 2000 {
+			if _, err := r.answer(t.Context(), 1, ask); err == nil {
+				answered++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		// Two seconds' worth, and one that it had saved.
+		if answered < 2*40 || answered > 3*40 {
+			t.Errorf("it has answered %d asks in two seconds", answered)
+		}
+		if _, err := r.answer(t.Context(), 2, ask); err != nil {
+			t.Errorf("another peer's ask: %v", err)
+		}
+	})
+}
