@@ -95,6 +95,10 @@ Polls of batches that do not exist also ran up the *victim's* debt at honest ser
 in fake time, a vote took 9.7 s. A flag in the request would have parted the debts, but not the mesh's room, in which a fetch counts as 8 MB of 12. So prefetches have a topic of their own, with a
 smaller limit and a rate of its own, and half of a link's calls. The vote now takes its one round trip. The price is that peers can draw 64 MB a second from a node, and not 32.
 
+A poller could also steer blame. One invented batch in each honest lane left only the faulty to take hand-offs, and an honest server that was late because of the victim's debt was taken for silent.
+So a missing batch is now only reported, and a peer that is overtaken in a prefetch is asked last and no more. We tried not blaming it at all, which raised the p99 of `vouch` among 13 from 440 to 485 ms,
+and having only prefetches avoid it, which left 2.7% of verifications among seven waiting for data, and not 1.9%. A validator that withholds may thus get hand-offs, which then wait for a poll like the rest of its lane.
+
 On 100 real machines at 7a313e5, `withhold` in `scattered.json` had a p99 of 3,240 ms, against 4,800 before and a limit of 1,500. Data was no longer the main cost: in 25 s, only two proposals
 were refused for want of batches by eight voters or more. That build also dropped some passes of absent proposers. With that mended, 28 real validators gave 1,175 ms. Each is one run.
 

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
@@ -94,4 +95,39 @@ func TestPrefetchesLeaveARoundsFetchItsPlaceOnALink(t *testing.T) {
 	server.share(b)
 	_, err := asker.Batches(ctx, format.Cut{{Lane: 1, Tip: b.Digest, Count: 1}}, 1)
 	n.must(err)
+}
+
+// Batches are not signed, so a poller can name any in any lane.
+func TestPollsCannotTurnHandOffsAwayFromHonestValidators(t *testing.T) {
+	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
+		for lane := 2; lane < 7; lane++ {
+			s.polledBy(t, proposer, newChain(lane, 1, newTxs(1))...)
+		}
+		time.Sleep(prefetchLife + time.Millisecond)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		var takers []int
+		for turn := 0; len(takers) < 6; {
+			takers = append(takers, s.nextTaker(&turn))
+		}
+		if !slices.Equal(takers, []int{1, 2, 3, 4, 5, 6}) {
+			t.Errorf("it hands off to %v", takers)
+		}
+	})
+}
+
+// Polls can run up this node's debt at an honest peer, which is then as late with a prefetch as a silent one.
+func TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore(t *testing.T) {
+	onPrefetchingStage(t, 4, func(t *testing.T, s *stage) {
+		s.manners[2], s.helpful[2] = silent, true
+		chain, _ := s.withheld(3, 1)
+		s.polledBy(t, proposer, chain...)
+		time.Sleep(prefetchLife)
+		if asked := s.takeAsked(); asked[0] != 2 || s.polledBy(t, proposer, chain...)[0] != 1 {
+			t.Fatalf("the script has failed: it asked %v", asked)
+		}
+		if cost := s.blame.Cost(2); cost != blame.AskedLast {
+			t.Errorf("it pays %b", cost)
+		}
+	})
 }

@@ -34,9 +34,12 @@ const (
 	// Silence is a request that timed out, or that a later one to another peer
 	// overtook. The node that asked sees it.
 	Silence
+	// LatePrefetch is a request for polled batches that a later one overtook. The node that asked
+	// sees it. A faulty poller can bring it about, by running up that node's debt at an honest peer.
+	LatePrefetch
 	// MissingBatch is a batch that a proposer named and that its lane's owner had not
 	// delivered. Each voter that had to fetch it sees it. Batches are not signed,
-	// so the proposer may have invented it.
+	// so the proposer may have invented it, in any lane. That must not decide who gets hand-offs.
 	MissingBatch
 	// LostHandOff is transactions that were handed to a validator and not ordered in
 	// time. The validator that handed them off sees it.
@@ -90,7 +93,8 @@ var table = [offences]struct {
 	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited, laneTerm},
 	UnprovenClaim: {"unproven claim", false, AskedSeldom, Pause},
 	Silence:       {"silence", false, AskedLast | NoHandOffs, peerTerm},
-	MissingBatch:  {"missing batch", false, Reported | NoHandOffs, laneTerm},
+	LatePrefetch:  {"late prefetch", false, AskedLast, peerTerm},
+	MissingBatch:  {"missing batch", false, Reported, laneTerm},
 	// Trying a taker again puts transactions at risk of a delay of seconds.
 	LostHandOff: {"lost hand-off", false, NoHandOffs, 3 * peerTerm},
 }
