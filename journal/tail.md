@@ -21,7 +21,7 @@ A third of the proposers had some stalled copy. Their segments took 120 to 135 m
 | Option | Costs | Verdict |
 |---|---|---|
 | Wait for the reports. | Everyone 105 ms at that height. | Kept for when those applications have most of the singles. |
-| Pass the turn. | Everyone a trip or a build, whichever is longer. On the rig a passed turn came to about 110 ms. | Not built. It also needs a rule for a stall on every validator. |
+| Pass the turn. | Everyone a trip or a build, whichever is longer. By the heights of `lie` on 28 validators, that is about 55 ms. | Not built. It also needs a rule for a stall on every validator. |
 | **Leave the application to the next proposer.** | Its own users a height. | Chosen. No round can fail by it. |
 
 Three transactions in a hundred enter at a validator whose copy of their application has stalled, so those are the tail. That validator gave its copy 100 ms at every height before it asked a peer for the results.

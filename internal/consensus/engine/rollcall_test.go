@@ -305,7 +305,7 @@ func TestAPassedTurnDoesNotCountAsAFailedRound(t *testing.T) {
 	}
 }
 
-// Within a region a message takes no time, so a validator hears from peers that are a height ahead.
+// Within a region a message takes almost no time, so a validator hears from peers that are a height ahead.
 // With a third paused, a quorum needs the pass of every other validator. A slow one seems present
 // in its own region, so a quorum needs the passes of those who are slow too.
 func TestInRegionsNoRoundWaitsForAnAbsentProposer(t *testing.T) {
