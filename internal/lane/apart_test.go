@@ -131,3 +131,20 @@ func TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore(t *testing.T) {
 		}
 	})
 }
+
+// The first poller is faulty, and so are the others that its prefetch may ask.
+func TestAPrefetchThatAsksNoHelpfulPeerPutsOffNoOther(t *testing.T) {
+	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
+		s.upcoming = func(mesh.Peer, int) bool { return true }
+		s.manners = map[mesh.Peer]manner{1: silent, 3: silent, 4: silent, 5: silent, 6: silent}
+		s.blame.Charge(2, blame.Silence)
+		chain, _ := s.withheld(3, 1)
+		s.polledBy(t, 1, chain...)
+		time.Sleep(time.Millisecond)
+		s.polledBy(t, 2, chain...)
+		time.Sleep(maxGrace + roundTrip + time.Millisecond)
+		if s.polledBy(t, 2, chain...)[0] != 1 {
+			t.Errorf("it lacks the batch, after asking %v", s.takeAsked())
+		}
+	})
+}
