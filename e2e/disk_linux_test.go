@@ -133,7 +133,9 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 	v.configure(func(c *config.Config) { c.History.Retention = config.Retention{Bytes: retention} })
 	start(v)
 	awaitReady(v)
-	await(t, "pruning", func() bool { return v.dataMiB() < full-room/4>>20 })
+	// How much that frees varies: the slower the machine, the more of the room Pebble had only reserved.
+	const most = 1<<30 - room + retention*5/4
+	await(t, "pruning", func() bool { return v.dataMiB() < min(full, most>>20) })
 }
 
 func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {
