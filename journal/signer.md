@@ -73,7 +73,7 @@ copyable, so the last cannot be told from one. Such a validator counts toward th
 Then nobody can carry the chain past the abstention. Simply lifting it would be unsafe: the open height may already be decided, by precommits that the keys have forgotten.
 `signer.Recover` is the operator's statement that the faulty, the forgetful and those named as gone together hold under two thirds. Every quorum then includes a validator that remembers, so the key asks **all** of them:
 
-1. It bars the rounds up to one past the furthest shown, and round 0 of the next height. It signs a nil precommit just beyond, which draws the others there.
+1. It bars the rounds up to one past the furthest shown, and round 0 of the next height. It signs a nil precommit in the first odd round beyond, which draws the others there.
 2. Once each has voted past the barred rounds, it asks again, and locks on the latest valid block shown.
 
 We considered doing this without an operator whenever everyone answers. But if all disks are empty it would quietly start the chain again from the genesis.
@@ -90,7 +90,25 @@ since there an opening is a kind of vote of its own. A flag in the signed bytes 
 is enough: the signer gives that form to nothing else, whoever asks and whatever a remote key returns; every vote but a precommit for a block has this node's own time; and every conversion of a time saturates.
 Looking for more of the kind, we found that an equivocator could spoil the proof against it, by a precommit in a commit whose time wrapped in the same way.
 
-One limit stays. A key that is wiped and recovered twice at one height may later precommit a block in the round of its first nil precommit, if nobody shows it that. It looks like equivocation, and cannot split a decision.
+The [simulation](simulation.md#three-in-200000) found three more.
+
+**The sixth came from the fix for the fourth.** Openings no longer drew others to their round, and the same function told a recovery how far to bar. But an opening still counts toward the quorum that ends a round.
+A validator walked on with the help of one, was wiped, and barred too few rounds, because the only validator that remembered had nothing but its opening to show. A recovery now counts openings.
+An honest one can lie just beyond the 64 rounds that are believed, if a liar has sent it there. So the limit grows by a round for every 10 s that the recovery has waited.
+
+**The seventh we had known, and only written down.** A liar sends a recovery ahead, and its opening reaches nobody honest. The key is wiped again, resumes lower, and later precommits in that round. No bar can cover a round that nobody knows.
+
+| Option | Against |
+|---|---|
+| Bar all that a liar could have claimed | Every recovery would cost a walk of over 64 rounds. |
+| Leave the time out of every nil precommit | A precommit for a block would still contradict the opening. |
+| Make the opening a message of the node key, and no vote | It is the cleanest, and costs no round. But it is a second kind of statement in the inbox, repair and the witnesses. It was not built. |
+| **Open only in odd rounds, and at the two heights of a recovery precommit nothing else in any odd round** | Where the key is needed for a quorum, only the even rounds of those heights can decide. |
+
+The last is one rule in the signer, `Record.Reserves`. It is safe for the same reason that any nil precommit is.
+
+**The eighth was a halt.** A wiped validator was shown a certificate that no other honest one held, saved an abstention that rested on it, and lost the certificate in a restart. Its bar was then three heights above the chain,
+so its recovery refused for good. The certificate is now saved before the bar, as it is before a signature.
 
 ## Tests
 

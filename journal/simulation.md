@@ -193,6 +193,18 @@ Two limits stay. A validator that is a quorum by itself must not lose the certif
 
 A whole seed costs 270 to 460 ms of CPU, the higher figure at a load of 50 on 32 cores. Before, it cost 150 ms on idle cores. A bare one costs 60 to 70 ms.
 
+### Three in 200,000
+
+At `4fdb7a2` three bare seeds of the first 200,000 failed. Each needed an operator's recovery, and each was a fault of the product. [The signer's journal](signer.md#when-a-third-has-lost-its-records) has the cures.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 28219 | A double signature | A recovery ignored another key's opening, which had helped to lead this key on. |
+| 137997 | A double signature | A key that was recovered twice precommitted in the round of its forgotten opening. |
+| 154341 | No quorum after the recoveries | An abstention was saved, and the certificate that it rested on was not. |
+
+The lemma on what a restored record bars should have caught the first long before. But it left openings out of a quorum, just as the product did. It now counts them.
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300

@@ -37,6 +37,16 @@ func (a *ahead) newest() format.Height {
 	return max(a.highest, a.store.height())
 }
 
+// last returns the certificate of the newest height, or nil.
+func (a *ahead) last() *certificate.Certificate {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.highest > a.store.height() {
+		return a.held[a.highest]
+	}
+	return a.store.tip()
+}
+
 // wants reports whether the certificate of a height would be news.
 func (a *ahead) wants(height format.Height) bool {
 	a.mu.Lock()

@@ -217,13 +217,13 @@ func TestCurrentIsAtLeastWhatWasDecidedBeforeTheStart(t *testing.T) {
 func TestARecoveredKeyIsLockedOnTheValidBlock(t *testing.T) {
 	recovering := func(fs vfs.FS, dir string) error { return signer.Recover(fs, dir, nil) }
 	onStageAfter(t, 4, recovering, func(t *testing.T, s *stage) {
-		s.expect(t, 2, signer.Precommit, none)
+		s.expect(t, 3, signer.Precommit, none)
 		x := s.proposal(wire.Turn{Height: 1}, nil)
 		s.showValid(t, 0, x)
-		s.vote(2, signer.Precommit, none, 1, 2, 3)
-		s.propose(3)
+		s.vote(4, signer.Precommit, none, 1, 2, 3) // round 4 is its own turn
+		s.propose(5)
 		s.pass(2 * linkPoll)
-		s.expect(t, 3, signer.Prevote, x.Block)
+		s.expect(t, 5, signer.Prevote, x.Block)
 	})
 }
 

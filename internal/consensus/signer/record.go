@@ -36,7 +36,7 @@ type Record struct {
 	// Abstain is the height up to which every position is barred.
 	Abstain format.Height
 	// BarredRounds is how many rounds are barred at each of the two heights after that.
-	// In the next round the key signs only its [Record.Opening].
+	// In the next round, which is odd, the key signs only its [Record.Opening].
 	BarredRounds [2]int
 
 	// Signed holds the last statement of each step. One without a signature was put
@@ -80,6 +80,14 @@ func (r *Record) Opening(height format.Height) (opening Statement, ok bool) {
 	return Statement{Position: Position{Height: height, Round: round, Step: Precommit}}, round > 0
 }
 
+// Reserves reports whether a position is kept for openings. A key may have made one in any
+// round, which nobody who answers its next recovery has seen, so no bar is sure to cover it.
+// Hence openings lie in odd rounds, and at the heights of a recovery the key's precommit in
+// every odd round has their form: if it has signed there before, it signs the same again.
+func (r *Record) Reserves(p Position) bool {
+	return r.barredRounds(p.Height) > 0 && p.Round%2 == 1 && p.Step == Precommit
+}
+
 // Bars reports whether the key will never sign at a position, because it may have done
 // so before an earlier record was lost.
 func (r *Record) Bars(p Position) bool {
@@ -98,8 +106,8 @@ func (r *Record) explains(p Position) bool {
 func (r *Record) decide(want Statement, released bool) (say Statement, repeat bool, err error) {
 	opening, ok := r.Opening(want.Height)
 	opens := ok && want.Position == opening.Position
-	if opens {
-		want = opening
+	if r.Reserves(want.Position) {
+		want = Statement{Position: want.Position}
 	} else if want.IsOpening() {
 		want.Time = 1
 	}
@@ -141,6 +149,7 @@ func (r *Record) resumed(height format.Height, barredRounds [2]int) (Record, err
 				barredRounds[i] = max(barredRounds[i], known.Round+1)
 			}
 		}
+		barredRounds[i] |= 1 // see Reserves
 	}
 	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock}, nil
 }

@@ -95,7 +95,7 @@ type Statement struct {
 func (s Statement) HasSignature() bool { return s.Signature != [ed25519.SignatureSize]byte{} }
 
 // IsOpening reports whether s has the form of a [Record.Opening]. A [Signer] gives that form
-// to nothing else, whatever it is asked.
+// only to the positions that its record [Record.Reserves], whatever it is asked.
 func (s Statement) IsOpening() bool { return s.Step == Precommit && s.Block.IsNil() && s.Time == 0 }
 
 // TimeOf returns the time of a statement that is made at a moment. A moment before 1970 or
