@@ -1,5 +1,7 @@
 # Adversaries, and what they broke
 
+The client's four draws have since been replaced by [routing](client-routing.md) and [surveys](client-survey.md), the doubting of lanes by [polls](polls.md), and the retries of costly bundles by [the scheduler](scheduler.md).
+
 ## How to build one
 
 1. **A second implementation that speaks the protocol.** It can do anything, but must first do everything that a validator does,

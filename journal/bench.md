@@ -1,6 +1,6 @@
 # Proposers that fail lose their turns
 
-**The bench lost**, to [a draw and a roll call](proposers.md), where its figures stand beside theirs. It is last whole in eb1145c. This entry is as it was written.
+**The bench lost**, to [a draw and a roll call](proposers.md), where its figures stand beside theirs. It is last whole in eb1145c.
 
 ## The problem
 
@@ -22,7 +22,7 @@ Only the last was built. Package `rotation` had the rule.
 - **A term begins two heights after the failure**, since proposals for the next height are checked, and built, before this one is decided.
 - **Terms are 4, 16 and 64 of the validator's own turns**, and strikes are forgotten 16 turns after a term. A term in seconds would end before
   the next turn among 100 validators. A dead proposer ends up failing one turn in 65, and one that times its failures one in 21.
-- **A third of the power at most.** Those with the fewest strikes are let off first. By age alone, every honest accident would free a dead one.
+- **A third of the power at most.** Those with the fewest strikes are let off first. If the longest benched were let off first, each honest validator that failed once would push a dead one off a full bench.
 - **Substitutes take only the benched turns.** Were the whole order drawn again from the rest, every change of the bench would be a new
   throw of the dice for all coming heights. This way an honest validator that is not benched keeps every height that it owns.
   The price is that a substitute may be a neighbour of the proposer before it, or the same validator.
@@ -55,7 +55,7 @@ Failed rounds a height by the rule alone, with a third dead at random. A turn is
 ## What a faulty third gains
 
 It cannot fail a round while the honest are a timely quorum. It can once one of them is late, and a proposer can make the next one late by keeping
-its block from it. So `TestAFaultyThirdCannotKeepTheTurn` grants it every round of a third of the honest, and the choice of both thirds: owners of consecutive heights.
+its block from it. So `TestAFaultyThirdCannotKeepTheTurn` lets it fail every round of a third of the honest. It also chooses who is faulty and who is a victim, and picks the owners of consecutive heights.
 
 | Validators | Honest heights: unattacked | Attacked | Faulty heights in a row: unattacked | Attacked |
 |---|---|---|---|---|
@@ -81,7 +81,7 @@ A proposer that was left out could still lose its round by asking a silent peer 
 - **Withholding makes an honest proposer look absent**, since it has then not voted lately, and its round is given up at once.
   Six of 19 that kept blocks and votes from the proposers of the next three heights failed 17 honest rounds in 60 heights, and built 38 of them.
   The victims change with each height, which the table above does not cover. With absence ignored they failed none, and 2 at most among 7 or 40.
-  A word from the victim after each height that it had missed came too late: they still built 29.
+  We had the victim tell everyone that it was present, after each height that it had missed. That came too late for its round, and they still built 29.
   Among 7 to 13 validators one height is enough: by withholding from the next proposers alone, 2 of 7 built up to 27 of 60 heights.
 - **A block that wins a polka and is decided a round later blames nobody.** A traitor that arranges this at each turn is never benched, and costs
   one more round each time: up to 0.69 s in `TestATraitorCannotChaseLocksFromRoundToRound`. Nor is one benched that proposes late but in time.

@@ -1,5 +1,8 @@
 # One record of who misbehaves
 
+The record and its table stand. The rule for doubting a lane has since been replaced by [polls](polls.md), and the bench by [a draw and a roll call](proposers.md).
+A fetch [no longer says where to stop](termination.md#a-valid-block-that-is-slow-to-fetch).
+
 ## The problem
 
 There were five memories of bad peers, with no type in common: the engine's pauses (10 s and 2 s), probation, the lanes' shunning (30 s) and
@@ -38,7 +41,7 @@ That is bearable only because a fetch is now one round trip:
 ### What went wrong
 
 **We took out too much.** Holders used to doubt a lane whose batches cuts had passed over. Without that, validators that had invented batches in `inject`
-went on proposing them in `lie`, and a height took 217 ms instead of 138. An honest owner sends an unordered batch again every 2 s of heights, so a receiver
+went on proposing them in `lie`, and a height took 217 ms instead of 138. An honest owner sends an unordered batch again whenever two seconds' worth of heights have passed it over, so a receiver
 now forgets one that is not sent again within twice that. It also clears forks and invalid batches four times sooner than before.
 
 **Stray batches wedged a lane after its owner had mended.** Cuts and reports took its four oldest chains. They now take three, and the one that grew last.
@@ -57,10 +60,10 @@ explain most of the gain. The figures are the p99 and the time of a height, in m
 | After | even | 1,500 | 3,480; 146 | 585; 135 | 3,120; 130 | 432; 129 |
 | After | shipped | 3,000 | 945; 150 | 460; 132 | 356; 129 | 380; 134 |
 
-The even client waits 3 s before it tries another validator. So small a network never showed the slow `after` of 100 validators, and cannot show its cure.
+The even client spreads its first attempts evenly over all validators, and waits 3 s before it tries another validator. So small a network never showed the slow `after` of 100 validators, and cannot show its cure.
 
 ### What is left
 
 An owner that withholds from just under a third is never doubted, since that looks like slander. They all fetch from the proposer, which serves 128 MB/s
 at most, so a large backlog released that way can still fail an honest round. A proposer can frame up to half of the lanes a turn, which costs them a trip for 5 s.
-Signed batches would end that. [Polls](polls.md) have since replaced this rule for doubt.
+Signed batches would end that.

@@ -1,8 +1,10 @@
 # One budget for a round
 
+The budget stands. The bench, which this entry sets beside it, has since been replaced by [a draw and a roll call](proposers.md).
+
 ## The problem
 
-On the target rig a calm height takes 150 ms, and a round that failed took 1.4 to 2.5 s. The waits were constants, chosen for the largest
+On the target rig (100 four-core validators, 80 ms apart) a calm height takes 150 ms, and a round that failed took 1.4 to 2.5 s. The waits were constants, chosen for the largest
 megablock on the slowest machine: 1,400 ms for a proposal, 800 for prevotes, 200 for precommits. [Probation](probation.md) had added a second, brief set.
 The executor had its own: 600 ms for an application in the first round, and 1,300 for a vote. Nothing tied one to another, so a proposer
 that waited out two applications in turn missed the voters' wait and lost its round.

@@ -1,5 +1,7 @@
 # Bundles: a transcript, found by passes and verified in one call
 
+The transcript and its check stand. [Scouting](scouting.md) has since changed how the passes guess, and [the scheduler](scheduler.md) how their windows are chosen.
+
 ## The problem
 
 A bundle's legs run in different processes, each leg needs the purse that the one before left, and a late
@@ -21,7 +23,7 @@ validator, before the vote.
 
 | Option | Why it lost, or won |
 |---|---|
-| Two-phase commit between applications (Canton, Chainspace, GPACT) | A second commit point under consensus, with locks that outlive a crash. Rule 5 of the design forbids it. |
+| Two-phase commit between applications (Canton, Chainspace, GPACT) | A second commit point under consensus, with locks that outlive a crash. We allow only one commit point. |
 | Simulate, then abort on conflict (Fabric, Aria) | One hot pool turns into mass failures. |
 | The node owns all state (Fabric, Avalanche) | Every read of a leg crosses a socket, or applications stop being separate programs. |
 | One call a leg | Built, as the baseline of the benchmark below. |

@@ -39,7 +39,7 @@ validator is needed, heights still commit. With 100 validators and no faults, ea
 messages a height, against a floor of 199 (198 votes and its share of the proposal).
 
 **CometBFT's state is a function of one certificate.** The validators are fixed, and the
-proposer order is ours ([pacing](pacing.md)). So there is no state store and no block store, only a log of
+proposer order is ours (now [a draw](proposers.md)). So there is no state store and no block store, only a log of
 certificates. A jump over two hours is one verified certificate (2.2 ms and 10 KB at 100
 validators) and one synced append. There is no trusted height to paste, nothing for a peer to
 lie about, and no second write for a crash to come before. The replay of proposer rotation in

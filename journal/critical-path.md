@@ -1,5 +1,7 @@
 # What the engine adds to a height
 
+Steps 4 and 6 have since gone with [CometBFT's log](termination.md), and the order of proposers has been replaced by [a draw](proposers.md).
+
 ## The problem
 
 With 100 validators 80 ms apart, a proposal took 145 ms to be decided. Three trips are 120 of them, and the rest was put down to

@@ -1,5 +1,8 @@
 # Keeping a slow application from the others
 
+The three choices stand. The fixed waits have since been replaced by the [budget](budget.md), and the retries of costly bundles by [the scheduler](scheduler.md).
+[returning.md](returning.md) and [tail.md](tail.md) have later rules for copies that stall.
+
 ## The problem
 
 Each of twelve applications spikes for 3 s once in a hundred seconds, so one second in nine begins a stall somewhere.
@@ -42,8 +45,8 @@ The loser is `d105dab`: it leaves a slow application out, but a validator whose 
 | `local` on 31 validators at 45,000 tx/s: p99 | 3,000 | 5,400 | **1,720** |
 | The same: mean block interval | | 1,176 | **1,000** |
 
-What reports give up: a late validator's vote says "more than two thirds told me this", not "I computed this". Rule 1
-still holds, since those two thirds claim to have computed it, and a wrong result needs a third of liars either way.
+What reports give up: a late validator's vote says "more than two thirds told me this", not "I computed this". A result
+still commits only if a quorum computed it, since those two thirds claim to have computed it, and a wrong result needs a third of liars either way.
 
 ## One call a leg, or passes
 

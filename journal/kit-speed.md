@@ -1,5 +1,7 @@
 # The speed of executing and sealing
 
+The routine for AVX-512 [has since been deleted](own-less.md). The rest stands.
+
 ## The problem
 
 The time to build a megablock is a part of every receipt's wait, and it limits the rate: the ledger executes and then
@@ -46,7 +48,7 @@ Versions ran side by side on the busy machine, so only the figures within a line
 
 **Hashing.** No library hashes many short messages of free length: `gohashtree` takes exactly 64 bytes, and
 `sha256-simd` hands each message to a goroutine, for long streams. So `internal/base/multisum` has two small routines in assembly. Tests
-compare each with `crypto/sha256`, for every pair of sizes. The node's tree of results uses them too. (The one for AVX-512 [has since been deleted](own-less.md).)
+compare each with `crypto/sha256`, for every pair of sizes. The node's tree of results uses them too.
 
 | ns a sum, on Zen 5 | 41 bytes | 74 bytes |
 |---|---|---|

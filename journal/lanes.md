@@ -1,5 +1,7 @@
 # Lanes: gaps, reports, credit and hand-offs
 
+[Polls](polls.md) have since replaced the rules under [Reports](#reports). The rest stands.
+
 ## Gaps
 
 A lane is a hash chain, and the obvious receiver accepts batch n+1 only after batch n. Then every lost message,
@@ -23,7 +25,7 @@ Copies were most of the link's bytes, and no transaction applied in 230 s, thoug
 | Own tips; every batch carries all lanes' tips | 100 tips of 10 bytes on a 4 KB batch, by arithmetic | See below |
 | **Own tips; report only lanes that someone complains of** | No bytes and no delay | One fetch in 15 s |
 
-The design said that a proposer falls back to reported tips for lanes that have caused fetches. But those who fetch
+Our first plan was that a proposer falls back to reported tips for lanes that have caused fetches. But those who fetch
 and those who hold the data are different validators. The one who got the withheld batch never fetches, and would
 go on proposing it. The suspicion has to travel, and once it does, tips are needed only for the suspected lanes.
 

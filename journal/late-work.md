@@ -49,4 +49,5 @@ One iterator for all of a megablock's copies halved the time, to 3 µs a bundle.
 
 - A height's own cut is loaded whole if it settles anything from it.
 - A snapshot or a backfill fetches every cut that left work waiting, since only a whole cut can be checked against a certificate. It holds eight full ones at most, but its time grows with their size.
-- Looking up a bundle that was ordered before a snapshot, and may still wait, loads its cut. That can happen for one window after the snapshot.
+
+At first, looking up a bundle that was ordered before a snapshot loaded its cut too. It now searches the copies.

@@ -19,7 +19,7 @@ every quorum may count. For `locks`, which goes round by round from the start:
 |---|---|---|
 | each validator's votes kept, restarts through any old rounds | 35.7 million | stopped at 28 million |
 | votes only counted, a restart as one step, useless polkas forgotten | 347,000 | stopped at 23 million |
-| validators sorted, and an unlocked valid block chosen only when calm begins | 46,000 | 2.8 million |
+| validators sorted; and the valid block of one without a lock is not tracked, but picked when the calm begins | 46,000 | 2.8 million |
 
 Two keys that recover at once, with blocks, were stopped at 121 million states. But a traitor can do all that the
 second key can, so that search now has no blocks, and checks only that the recovery ends.

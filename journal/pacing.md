@@ -1,5 +1,7 @@
 # The block interval, and dead proposers
 
+The order of proposers, and the guess at who is absent, have since been replaced by [a draw and a roll call](proposers.md), and the fixed waits by the [budget](budget.md). The timer and the cadence stand.
+
 ## The problem
 
 One dead validator in 100 proposes one height in 100, so whatever its turn costs is the p99.

@@ -1,6 +1,6 @@
 # A faulty third under load
 
-Probation has since been replaced by the [budget](budget.md) and the [bench](bench.md). What this entry says of lanes, credit and fetches still holds, but for [blame.md](blame.md).
+Probation has since been replaced by the [budget](budget.md) and [a draw and a roll call](proposers.md), and the rules for doubted lanes by [blame](blame.md) and [polls](polls.md). What this entry says of credit still holds.
 
 ## The problem
 

@@ -43,7 +43,7 @@ The last three faults answer the roll call, and give nothing away before their o
 
 **Why the seats made a scattered pause worse** (965 against 650 ms on real machines). A paused validator's link looks sound for a second. In that second the trial called one proposer after another, each as its
 round opened, and each cost the whole wait and two trips. A run of three took 935 ms, and one of four 1,215, against 370 and 450 with the same validators killed. The bench gave up on them once they had missed two heights, which
-is the guess that could be abused. So the roll is now called for eight turns at once, and the whole run is found out in one wait.
+is the guess that could be abused. So the roll is now called for eight turns at once ([since then, ten](tail.md#slow-links)), and the whole run is found out in one wait.
 
 ## Why each rule is there
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On the target rig a third that woke together after 30 s took 20 s to come back, and the goal is 7 s on four cores. An application that stalled on every validator
+On the target rig (100 four-core validators, 80 ms apart) a third that woke together after 30 s took 20 s to come back, and the goal is 7 s on four cores. An application that stalled on every validator
 cost the users of the others up to 700 ms in one height. A prototype had shown where both went. This page says which of its rules were kept, and why.
 
 ## Coming back

@@ -4,7 +4,7 @@
 
 ## The problem
 
-Past about 12,000 bundles a second on the target rig the network collapsed, and stayed so after the load had gone. Three attacks starved other people's bundles cheaply.
+Past about 12,000 bundles a second on the target rig (100 four-core validators, 80 ms apart) the network collapsed, and stayed so after the load had gone. Three attacks starved other people's bundles cheaply.
 
 | What we saw at `c808963` | Cause |
 |---|---|

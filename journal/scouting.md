@@ -2,7 +2,7 @@
 
 ## The problem
 
-The proposer's passes took about 60 µs a bundle on the target rig, and the next proposer cannot start until they end. That capped the network at 12,000 bundles a second.
+The proposer's passes took about 60 µs a bundle on the target rig (100 four-core validators, 80 ms apart), and the next proposer cannot start until they end. That capped the network at 12,000 bundles a second.
 Each leg ran five or six times, since a window takes the passes of its longest bundle and each pass ran all of it. Most of those runs only found out that a placeholder was wrong.
 
 ## Options

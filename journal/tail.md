@@ -2,7 +2,7 @@
 
 ## The problem
 
-On the target rig, at 7a313e5, `local` had a p99 of 935 ms against a limit of 800, and `slow_links` 1,300 against 1,000. Heights took 188 and 236 ms, and 223 in `lie`, where 156 were usual in that run.
+On the target rig (100 four-core validators, 80 ms apart), at 7a313e5, `local` had a p99 of 935 ms against a limit of 800, and `slow_links` 1,300 against 1,000. Heights took 188 and 236 ms, and 223 in `lie`, where 156 were usual in that run.
 The p99 of 25 s is their worst quarter of a second, so we first cut each phase into half seconds, and counted its rounds.
 
 | Phase | Heights | Rounds | What the record showed |

@@ -68,6 +68,7 @@ And a request told the server to stop at the last batch that the asker held, so 
 | **The first, and a search that belongs to the height** | Decided in 2 s | Decided in 30 s; at 100 kB/s in 16 minutes, where the link needs 5 |
 
 Times are fake. A search is begun for the *latest* polka only.
+Since [polls](polls.md), a fetched batch is also verified and logged as it comes, so the third option holds too.
 Pinning also keeps each batch's verdict. Before, a cut that outweighed the cache evicted its own batches, and their signatures were checked again in every round.
 
 ## A new valid block at every turn

@@ -19,7 +19,7 @@ A proposer has little time for its passes, and the first unsettled bundle holds 
    runs out of time is charged too. Whoever owes too much goes to the back, and once only such bundles are left the passes end at a quarter of the block interval.
 3. **Finished work stands.** A call that is cut short ends the window where it got to, and one that fails gives up only its application's unsettled bundles.
    Behind a backlog no window opens after 150 ms, no pass begins after 350, and a window that would not finish by then is halved.
-   In a calm first round on the target rig the deadline cuts those times to 66 and 99 ms, and at most 49 more can be earned.
+   In a calm first round on the target rig (100 four-core validators, 80 ms apart) the deadline cuts those times to 66 and 99 ms, and at most 49 more can be earned.
    Work earns more: 8 µs for each transaction of the cut and 400 µs for each bundle settled, up to two thirds of what is left of the round.
 4. **No bound refuses a bundle for what others sent.** A payer has 8 MiB of its own. Past 64 MiB in all, those that have waited longest are refused, so a new one always has its turn.
 

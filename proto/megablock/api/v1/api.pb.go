@@ -1390,7 +1390,7 @@ type QueryResponse struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Empty if the key is absent.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// The value in readable form, if the question was.
+	// The value in readable form, if the question was and the value has at most 64 KiB.
 	ValueText string `protobuf:"bytes,3,opt,name=value_text,json=valueText,proto3" json:"value_text,omitempty"`
 	// With proof: every key that was read.
 	Reads         []*Read      `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
