@@ -1,5 +1,7 @@
 # What a client believes
 
+The rules of belief stand. The way back [after a blackout](#after-a-blackout) has since been replaced by [probes](client-routing.md).
+
 ## The problem
 
 A third of the validators may lie to clients. Receipts, roots and reads prove themselves. But three unprovable replies can do harm: "never ordered"

@@ -1,6 +1,6 @@
 # Verifying signatures
 
-The equation of our own that this entry chose [has since been deleted](own-less.md) for the library's. The rest stands.
+The equation of our own that this entry chose [has since been deleted](own-less.md) for the library's, and a lane that has sent a bad batch is now verified alone [only for 5 s](blame.md). The rest stands.
 
 ## The problem
 
