@@ -90,7 +90,7 @@ since there an opening is a kind of vote of its own. A flag in the signed bytes 
 is enough: the signer gives that form to nothing else, whoever asks and whatever a remote key returns; every vote but a precommit for a block has this node's own time; and every conversion of a time saturates.
 Looking for more of the kind, we found that an equivocator could spoil the proof against it, by a precommit in a commit whose time wrapped in the same way.
 
-The [simulation](simulation.md#three-in-200000) found three more.
+The [simulation](simulation.md#three-in-200000) found four more.
 
 **The sixth came from the fix for the fourth.** Openings no longer drew others to their round, and the same function told a recovery how far to bar. But an opening still counts toward the quorum that ends a round.
 A validator walked on with the help of one, was wiped, and barred too few rounds, because the only validator that remembered had nothing but its opening to show. A recovery now counts openings.
@@ -110,6 +110,9 @@ The last is one rule in the signer, `Record.Reserves`. It is safe for the same r
 
 **The eighth was a halt.** A wiped validator was shown a certificate that no other honest one held, saved an abstention that rested on it, and lost the certificate in a restart. Its bar was then three heights above the chain,
 so its recovery refused for good. The certificate is now saved before the bar, as it is before a signature.
+
+**The ninth kept a validator out.** A traitor helped the chain along and never vouched, and on a slow link no answer was ever about the open height. So neither an abstention nor a recovery could begin.
+But on the operator's word, answers from all who are not gone bound the heights just as a vouching quorum does. Once the chain has passed that bound, the key now simply votes again.
 
 ## Tests
 

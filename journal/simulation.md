@@ -204,6 +204,7 @@ At `4fdb7a2` three bare seeds of the first 200,000 failed. Each needed an operat
 | 154341 | No quorum after the recoveries | An abstention was saved, and the certificate that it rested on was not. |
 
 The lemma on what a restored record bars should have caught the first long before. But it left openings out of a quorum, just as the product did. It now counts them.
+With those cures, 1 of 24,000 bare seeds failed: at `54137fb`, seed 12793 had a recovery that the chain kept running ahead of. That too was the product's fault.
 
 ## Wrong guesses
 
