@@ -26,12 +26,28 @@ One program had a switch for each piece, and the variants ran in turn. The highe
 
 The one run under 55 was the first on that machine, and its cores waited four times as long for the host as any other's.
 
-## Signatures: ours is deleted
+## Signatures: ours was deleted, and is back
 
 Alone, on senders skewed as Tidewater's are, ours took 11.0 µs a signature and the library 12.4. With 5% bad ones they took 29 and 35.
-In the node that is about a tenth more CPU at 70,000 tx/s, and no change in the highest rate that these runs can show. The reason is that heights
-stop keeping up when the builds do, one after another, and signatures are not part of a build.
-So the equation, its cache of keys and the search for a culprit are gone. What is left chooses the size of a group. `41828f7` is a commit that has ours.
+In the node that was about a tenth more CPU at 70,000 tx/s, and no change in the highest rate that the runs above can show. So `711d94c` deleted ours.
+
+Then 16 validators on four-core virtual machines, 80 ms apart, held less than they had before: about 71,000 tx/s within 1 s, against 78,000 at `c808963`, in one run each.
+Much else had changed, so the two verifiers then ran alternately on those machines, in `6f54e72`, with a yardstick of 52 to 54 µs.
+The clients' records of these runs were lost, so there are no latencies. The validators' own records give the length of a height, in ms:
+
+| | At 70,000 tx/s | At 80,000 | At 90,000 |
+|---|---|---|---|
+| Ours, two runs | 207, 188 | 353, 222 | 600, 500 |
+| The library's, two runs | 250, 231 | 462, 375 | 600, 500 |
+
+The library's heights at 70,000 are about what ours would be at 77,000 or 78,000, and a p99 is about three and a half heights. So on the kind of machine that the network is meant for,
+ours gives about a tenth, which is just at the line. It stays, since the highest rate is far below its goal. That rests on two runs each, and should be measured again with latencies.
+Our guess at the difference is that a virtual machine's four cores are shared more than the large machine's, so that checking signatures slows the build beside it.
+
+## The codec: not decided
+
+Generated code cost 7% of the highest rate, which is under the line. But that variant checked no bounds on what an application can make the node allocate, which the hand-written decoder does,
+and it was not tried on a surge of bundles, where each leg crosses the codec several times. Ours stays until both have been measured.
 
 ## AVX-512: deleted
 
@@ -41,5 +57,5 @@ That is at most 0.2 µs a write, or 1% of a transaction's cost. The routine for 
 
 ## Wrong guesses
 
-- That the piece with the most CPU would matter most to the highest rate. The codec takes a third of the CPU that the equation saves, and costs more of the rate, because it runs inside a build.
+- That one quiet machine would stand for the virtual ones. We concluded from it that signatures do not bear on the highest rate, because they are not part of a build.
 - That the machine for the comparison had AVX-512. Three runs "without it" were therefore three more of the unchanged program, and are in the first row. They show the noise.

@@ -1,7 +1,5 @@
 # Verifying signatures
 
-The equation of our own that this entry chose [has since been deleted](own-less.md) for the library's, and a lane that has sent a bad batch is now verified alone [only for 5 s](blame.md). The rest stands.
-
 ## The problem
 
 Every validator verifies every transaction, and that is the node's largest cost. It is also on the path to a

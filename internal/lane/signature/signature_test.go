@@ -216,11 +216,22 @@ func BenchmarkVerify(b *testing.B) {
 				}
 			})
 		}
-		v := signature.NewVerifier()
+		library, v := voi.NewBatchVerifier(), signature.NewVerifier()
+		options := &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+		viaLibrary := func(txs []*format.Tx) {
+			library.Reset().ForceNoPublicKeyExpansion()
+			for _, tx := range txs {
+				sender := tx.Sender()
+				library.AddWithOptions(sender[:], tx.Signed(), tx.Signature(), options)
+			}
+			library.Verify(nil)
+		}
 		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
 		for _, size := range []int{16, 64, 128, 256, 1024} {
-			run("together", txs, size, func(txs []*format.Tx) { v.All(txs) })
+			run("library", txs, size, viaLibrary)
+			run("ours", txs, size, func(txs []*format.Tx) { v.All(txs) })
 		}
-		run("5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(txs) })
+		run("library-5%-bad", mixed, 256, viaLibrary)
+		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(txs) })
 	}
 }
