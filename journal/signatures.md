@@ -1,5 +1,7 @@
 # Verifying signatures
 
+The equation of our own was [deleted once, and restored](own-less.md). A lane that has sent a bad batch is now verified alone [only for 5 s](blame.md).
+
 ## The problem
 
 Every validator verifies every transaction, and that is the node's largest cost. It is also on the path to a
