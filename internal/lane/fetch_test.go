@@ -47,6 +47,7 @@ const (
 	silent
 	lying
 	emptyHanded
+	distant  // it is honest, and takes a second longer
 	dawdling // it is empty-handed too, and takes a fifth of the stage's age to say so
 )
 
@@ -66,8 +67,10 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 		running.Go(func() { _ = s.verify(ctx) })
 		running.Go(func() { _ = s.chores(ctx) })
 		running.Go(func() { _ = s.log.Run(ctx) })
+		running.Go(func() { _ = s.runLateReplies(ctx) })
 		defer running.Wait()
 		defer cancel()
+		defer s.end()
 		test(t, s)
 	})
 }
@@ -99,6 +102,9 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []
 	s.guard.Unlock()
 	if manner == silent {
 		<-ctx.Done()
+	}
+	if manner == distant {
+		wait.Sleep(ctx, time.Second)
 	}
 	if manner == dawdling {
 		wait.Sleep(ctx, time.Since(s.began)/5)
@@ -134,14 +140,14 @@ func (s *stage) withheld(lane, length int) ([]*format.Batch, format.Cut) {
 // vote gets a cut's batches within limit, and returns the time taken and who was asked.
 func (s *stage) vote(t *testing.T, cut format.Cut, limit time.Duration) (time.Duration, []mesh.Peer) {
 	t.Helper()
-	s.asked = nil
+	s.takeAsked()
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	if _, err := s.Batches(ctx, cut, proposer); err != nil {
-		t.Fatalf("after asking %v: %v", s.asked, err)
+		t.Fatalf("after asking %v: %v", s.takeAsked(), err)
 	}
-	return time.Since(began), s.asked
+	return time.Since(began), s.takeAsked()
 }
 
 func TestWithheldBatchesCostOneRoundTripHoweverManyGapsTheyLeave(t *testing.T) {
@@ -349,11 +355,10 @@ func TestSearchesForDataThatNobodyHasAreCheap(t *testing.T) {
 		defer cancel()
 		phantom := format.Cut{{Lane: 3, Tip: format.Hash{1}, Count: 1}}
 		_, _ = s.Batches(ctx, phantom, proposer)
-		if len(s.asked) > int(limit/(2*roundTrip)) || slices.Contains(s.asked[1:], proposer) {
-			t.Errorf("it asked %v", s.asked)
+		if asked := s.takeAsked(); len(asked) > int(limit/(2*roundTrip)) || slices.Contains(asked[1:], proposer) {
+			t.Errorf("it asked %v", asked)
 		}
 
-		s.asked = nil
 		s.manners[proposer] = honest
 		_, cut := s.withheld(3, 1)
 		var searches sync.WaitGroup
@@ -361,8 +366,8 @@ func TestSearchesForDataThatNobodyHasAreCheap(t *testing.T) {
 			searches.Go(func() { _, _ = s.Batches(t.Context(), cut, proposer) })
 		}
 		searches.Wait()
-		if len(s.asked) != 1 {
-			t.Errorf("three searches at once asked %v", s.asked)
+		if asked := s.takeAsked(); len(asked) != 1 {
+			t.Errorf("three searches at once asked %v", asked)
 		}
 	})
 }

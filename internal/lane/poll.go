@@ -92,7 +92,8 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 	for lane, complainers := range rs.complainers(now) {
 		trust := p.limits.trust(complainers)
 		weight, count := p.limits.windowWeight, p.limits.windowBatches
-		for _, h := range p.lanes[lane].unordered {
+		spent := p.spent(lane)
+		for i, h := range p.lanes[lane].unordered {
 			if weight <= 0 || count == 0 {
 				break
 			}
@@ -100,7 +101,7 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 				continue
 			}
 			trust -= h.weight
-			if trust >= 0 && (h.named || now.Sub(h.arrived) < p.limits.overdue) {
+			if i < spent || trust >= 0 && (h.named || now.Sub(h.arrived) < p.limits.overdue) {
 				continue
 			}
 			if h.poll == nil {

@@ -1,7 +1,11 @@
 package lane
 
 import (
+	"context"
+	"crypto/ed25519"
+	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -41,5 +45,56 @@ func TestOnlyItsOwnersReminderKeepsABatch(t *testing.T) {
 				t.Errorf("after reminders from %d it answers %v", from, reply)
 			}
 		})
+	}
+}
+
+// forgetful is a network whose peers say that they lack so many batches.
+type forgetful struct {
+	mesh.Network
+	batches int
+}
+
+func (f forgetful) Call(context.Context, mesh.Peer, mesh.Topic, []byte) ([]byte, error) {
+	return make([]byte, f.batches), nil
+}
+
+// A whole lane can take a slow link longer than its peer keeps a batch without a reminder.
+func TestAReminderHasOneWindowSentAgainAtMost(t *testing.T) {
+	l := &Lanes{network: forgetful{batches: 20}, limits: newLimits(4, time.Second, DefaultCapacity)}
+	var lane []*held
+	for range 20 {
+		lane = append(lane, &held{weight: l.limits.windowWeight / 4})
+	}
+	if lost := l.remind(t.Context(), 1, nil, lane); !slices.Equal(lost, lane[:4]) {
+		t.Errorf("it sends %d batches, and the oldest window is 4", len(lost))
+	}
+}
+
+func TestAnOwnerLetsGoOfExpiredBatchesButLeavesNoGap(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		key, last := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), new(format.Batch)
+		for _, expiries := range [][]format.Height{{1}, {1, 3}, {2}, {9}} {
+			for _, expiry := range expiries {
+				draft := format.Draft{Genesis: s.genesisHash, Salt: salt.Add(1), Expiry: expiry, Legs: []format.Leg{{App: "a"}}}
+				s.intake.admit([]*format.Tx{must.Get(draft.Sign(key))}, []error{nil}, false)
+			}
+			last = s.seal(last).Batch
+		}
+		for i, want := range []int{3, 3, 1, 1} {
+			s.Ordered(format.Height(i+1), nil)
+			if kept := len(s.ownUnordered()); kept != want || len(s.intake.bound) > 0 {
+				t.Errorf("at height %d it keeps %d batches, not %d, and batches %d transactions anew", i+1, kept, want, len(s.intake.bound))
+			}
+		}
+	})
+}
+
+func TestExpiredBatchesAtTheFrontOfALaneAreNotPolled(t *testing.T) {
+	p, rs := testPool(4)
+	p.addValid(newChain(1, 3, newTxs(1))...)
+	lane := p.lanes[1].unordered
+	p.height, lane[0].expiry, lane[2].expiry = 1, 1, 1
+	if polled := p.polled(rs, epoch.Add(time.Minute)); !slices.Equal(polled, lane[1:]) {
+		t.Errorf("it polls %d batches", len(polled))
 	}
 }

@@ -1,0 +1,105 @@
+package lane
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// maxLateReplies bounds the late replies that wait to be verified. More are dropped.
+const maxLateReplies = waveRequests
+
+// mayAsk reports whether a peer may be sent a request that begins with a want. The caller holds l.mu.
+//
+// A request stays open after its fetch has ended, because nothing can call back a reply that is
+// queued on a slow link. If every round asked anew, and threw away what the last had asked for,
+// those copies would fill the link, and no data would arrive in time again.
+//
+// So a peer is not asked twice at once for the same, nor at all while its reply to another fetch is
+// overdue. Only the requests of the same source count, for the reason given at [claim]. But for a
+// prefetch all do, unless it asks its poller. Otherwise faulty lanes could fill an honest link by
+// giving their batches to one end of it.
+func (f *fetcher) mayAsk(to mesh.Peer, first want, now time.Time) bool {
+	yields, ours := f.background && to != f.holder, 0
+	for _, r := range f.lanes.requests[to] {
+		same := r.by.source == f.source
+		overdue := r.by != f && now.Sub(r.began) >= maxHedge
+		if (same || yields) && (overdue || r.wants[0] == first) {
+			return false
+		}
+		if same {
+			ours++
+		}
+	}
+	return ours < maxRequests
+}
+
+// isFree is mayAsk for a caller that does not hold l.mu.
+func (f *fetcher) isFree(to mesh.Peer, first want) bool {
+	f.lanes.mu.Lock()
+	defer f.lanes.mu.Unlock()
+	return f.mayAsk(to, first, time.Now())
+}
+
+// enter opens a request, if its peer may be asked.
+func (l *Lanes) enter(r *request) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !r.by.mayAsk(r.to, r.wants[0], r.began) {
+		return false
+	}
+	l.requests[r.to] = append(l.requests[r.to], r)
+	return true
+}
+
+// leave closes a request.
+func (l *Lanes) leave(r *request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requests[r.to] = slices.DeleteFunc(l.requests[r.to], func(other *request) bool { return other == r })
+}
+
+// keepLate takes a reply whose fetch has ended. The next proposal is likely to name the same
+// batches, but not the same transcript. A prefetch may bring only what it has been charged for.
+func (l *Lanes) keepLate(r *request) {
+	if len(r.offered) == 0 || r.by.background || isForTranscript(r.wants) {
+		return
+	}
+	select {
+	case l.late <- r:
+	default:
+	}
+}
+
+// runLateReplies verifies and logs the batches that came too late for their round.
+func (l *Lanes) runLateReplies(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case r := <-l.late:
+			if err := l.storeLate(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// storeLate fails only if the log does.
+func (l *Lanes) storeLate(ctx context.Context, r *request) error {
+	var runs []format.Run
+	for _, w := range r.wants {
+		runs = append(runs, format.Run{Lane: w.lane, Tip: w.digest, Count: w.count})
+	}
+	w := l.newWalk(runs, maxReplyBytes)
+	_, invalid := w.advance(r.offered)
+	found := w.batches()
+	defer l.unpin(found)
+	if invalid == nil && l.awaitValid(ctx, found) == nil {
+		return l.store(found)
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package lane
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// try gives a cut one round's time, and reports whether its batches came.
+func (s *stage) try(t *testing.T, cut format.Cut, from source) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), budget)
+	defer cancel()
+	_, err := s.gather(ctx, s.newWalk(cut, format.MaxCutBytes), from)
+	synctest.Wait()
+	return err == nil
+}
+
+func TestAReplyThatMissesItsRoundServesALaterOne(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = distant
+		_, cut := s.withheld(1, 3)
+		for rounds := 1; !s.try(t, cut, source{holder: proposer}); rounds++ {
+			if rounds == 10 {
+				t.Fatal("every round has begun afresh")
+			}
+		}
+	})
+}
+
+func TestAPeerWhoseReplyIsOverdueIsAskedForNoMore(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = silent
+		for range 20 {
+			_, cut := s.withheld(1, 1)
+			s.try(t, cut, source{holder: proposer})
+		}
+		if asked := s.takeAsked(); len(asked) > int(maxHedge/budget)+1 {
+			t.Errorf("twenty rounds made %d requests", len(asked))
+		}
+	})
+}
+
+// Whoever can make a request overdue must not thereby keep a round, or a poller, from its own holder.
+func TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest(t *testing.T) {
+	const busy = 1
+	for from, asks := range map[source]bool{
+		{holder: 2, background: true}:    false,
+		{holder: 2}:                      true,
+		{holder: busy, background: true}: true,
+	} {
+		onStage(t, 3, func(t *testing.T, s *stage) {
+			s.manners[busy], s.manners[2] = silent, emptyHanded
+			s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{1}, Count: 1}}, source{holder: busy})
+			time.Sleep(maxHedge)
+			s.takeAsked()
+			s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{2}, Count: 1}}, from)
+			if asked := s.takeAsked(); slices.Contains(asked, mesh.Peer(busy)) != asks {
+				t.Errorf("a fetch from %+v asked %v", from, asked)
+			}
+		})
+	}
+}
+
+func TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.manners[1] = distant
+		_, cut := s.withheld(1, 1)
+		for _, poller := range []mesh.Peer{2, 3} {
+			f := s.newFetcher(t.Context(), source{holder: poller, background: true})
+			f.send(t.Context(), 1, []want{{lane: 1, digest: cut[0].Tip, count: 1}})
+		}
+		if synctest.Wait(); len(s.takeAsked()) != 1 {
+			t.Error("both have asked")
+		}
+	})
+}
