@@ -9,8 +9,14 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// maxLateReplies bounds the late replies that wait to be verified. More are dropped.
-const maxLateReplies = waveRequests
+const (
+	// maxLateReplies bounds the late replies that wait to be verified. More are dropped.
+	maxLateReplies = waveRequests
+	// After a reply that took slowReply or longer, prefetches rest from that peer for restFactor times
+	// as long. They would otherwise take all that the lanes leave of its link, and its queue would never drain.
+	slowReply  = time.Second
+	restFactor = 4
+)
 
 // mayAsk reports whether a peer may be sent a request that begins with a want. The caller holds l.mu.
 //
@@ -23,6 +29,9 @@ const maxLateReplies = waveRequests
 // prefetch all do, unless it asks its poller. Otherwise faulty lanes could fill an honest link by
 // giving their batches to one end of it.
 func (f *fetcher) mayAsk(to mesh.Peer, first want, now time.Time) bool {
+	if f.background && now.Before(f.lanes.resting[to]) {
+		return false
+	}
 	yields, ours := f.background && to != f.holder, 0
 	for _, r := range f.lanes.requests[to] {
 		same := r.by.source == f.source
@@ -60,6 +69,9 @@ func (l *Lanes) leave(r *request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.requests[r.to] = slices.DeleteFunc(l.requests[r.to], func(other *request) bool { return other == r })
+	if took := time.Since(r.began); took >= slowReply && len(r.offered) > 0 {
+		l.resting[r.to] = time.Now().Add(min(restFactor*took, fetchTimeout))
+	}
 }
 
 // keepLate takes a reply whose fetch has ended. The next proposal is likely to name the same

@@ -79,3 +79,20 @@ func TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = distant
+		_, cut := s.withheld(1, 1)
+		took, _ := s.vote(t, cut, time.Minute)
+		asks := func(background bool) bool {
+			return s.newFetcher(t.Context(), source{proposer, background}).isFree(proposer, want{})
+		}
+		if asks(true) || !asks(false) {
+			t.Errorf("a prefetch asks: %t; a round asks: %t", asks(true), asks(false))
+		}
+		if time.Sleep(restFactor * took); !asks(true) {
+			t.Error("the rest does not end")
+		}
+	})
+}
