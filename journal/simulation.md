@@ -206,6 +206,32 @@ At `4fdb7a2` three bare seeds of the first 200,000 failed. Each needed an operat
 The lemma on what a restored record bars should have caught the first long before. But it left openings out of a quorum, just as the product did. It now counts them.
 With those cures, 1 of 24,000 bare seeds failed: at `54137fb`, seed 12793 had a recovery that the chain kept running ahead of. That too was the product's fault.
 
+### Five in 50,000
+
+In the same run five whole seeds failed: heights went on for minutes, and no new transaction applied. Each had a thin link between two honest validators that every quorum needed, and transactions
+that lived for six heights. That link's queue was from 1 to 35 s long and never drained, so every batch arrived expired. The clients offered about half of what it could carry, and the lanes made up the rest.
+
+| What kept the link full | Plainest in | Now |
+|---|---|---|
+| Each round asked for the batches, gave up, and threw the reply away when it came. | 97080, 117200 | A request outlasts its fetch, and a late reply is logged. A peer is not asked twice for the same, nor while it is overdue. |
+| A lane was sent again whole. That held up its reminders until the peer had forgotten it again. | 152044 | A reminder has one window sent again at most. |
+| Prefetches of faulty lanes took all that was left of the link. | 167684, 183576 | They spare an overdue peer. After a reply that took a second or more they rest from it four times as long, up to 10 s. |
+| Expired batches were polled, fetched and sent again ahead of live ones. | 183576 | Those at the front of a lane are not polled, and their owner lets go of them. |
+
+A cure changes a seed's history, so a seed that passes with it shows nothing. We replayed each at `4fdb7a2`, and switched the cures on at 30, 40, 50 or 60 s, in the midst of the congestion.
+
+| Cures | Replays that recover, of 20 |
+|---|---|
+| The first two rows, and sparing an overdue peer | 17 |
+| Also, expired batches give way to a live one of their own lane | 18 |
+| Or to a live one of any lane | 18 |
+| Also, prefetches rest | 20 |
+
+Letting go of expired batches even when none is live gave 20 without the rest, probably by luck. It failed the sieges, whose load is expired transactions, and was not kept. The rest was not tried without the rule on expiry.
+
+The cures were made while watching these five. The rest has a price that is not measured: polls that make an honest peer slow to serve prefetches now put off all prefetches from it for up to 10 s.
+A round's fetch never rests. And a lane still takes no account of its links, so clients that offer more than one carries can fill it.
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
