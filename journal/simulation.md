@@ -213,7 +213,7 @@ that lived for six heights. That link's queue was from 1 to 35 s long and never 
 
 | What kept the link full | Plainest in | Now |
 |---|---|---|
-| Each round asked for the batches, gave up, and threw the reply away when it came. | 97080, 117200 | A request outlasts its fetch, and a late reply is logged. A peer is not asked twice for the same, nor while it is overdue. |
+| Each round asked for the batches, gave up, and threw the reply away when it came. | 97080, 117200 | A request outlasts its fetch, and a late reply is kept. A peer is not asked twice for the same, nor while it is overdue. |
 | A lane was sent again whole. That held up its reminders until the peer had forgotten it again. | 152044 | A reminder has one window sent again at most. |
 | Prefetches of faulty lanes took all that was left of the link. | 167684, 183576 | They spare an overdue peer. After a reply that took a second or more they rest from it four times as long, up to 10 s. |
 | Expired batches were polled, fetched and sent again ahead of live ones. | 183576 | Those at the front of a lane are not polled, and their owner lets go of them. |
@@ -228,6 +228,9 @@ A cure changes a seed's history, so a seed that passes with it shows nothing. We
 | Also, prefetches rest | 20 |
 
 Letting go of expired batches even when none is live gave 20 without the rest, probably by luck. It failed the sieges, whose load is expired transactions, and was not kept. The rest was not tried without the rule on expiry.
+
+At first a late reply was also verified and logged. That is done ahead of every lane, so a proposer that held back its replies could have hundreds of thousands of signatures checked
+during the rounds of others. It now only goes to the cache. The twenty replays are from before that change, and were not repeated.
 
 The cures were made while watching these five. The rest has a price that is not measured: polls that make an honest peer slow to serve prefetches now put off all prefetches from it for up to 10 s.
 A round's fetch never rests. And a lane still takes no account of its links, so clients that offer more than one carries can fill it.

@@ -67,7 +67,6 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 		running.Go(func() { _ = s.verify(ctx) })
 		running.Go(func() { _ = s.chores(ctx) })
 		running.Go(func() { _ = s.log.Run(ctx) })
-		running.Go(func() { _ = s.runLateReplies(ctx) })
 		defer running.Wait()
 		defer cancel()
 		defer s.end()

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// maxLateReplies bounds the late replies that wait to be verified. More are dropped.
-	maxLateReplies = waveRequests
 	// After a reply that took slowReply or longer, prefetches rest from that peer for restFactor times
 	// as long. They would otherwise take all that the lanes leave of its link, and its queue would never drain.
 	slowReply  = time.Second
@@ -74,44 +71,20 @@ func (l *Lanes) leave(r *request) {
 	}
 }
 
-// keepLate takes a reply whose fetch has ended. The next proposal is likely to name the same
-// batches, but not the same transcript. A prefetch may bring only what it has been charged for.
+// keepLate leaves a reply whose fetch has ended to the cache. The next proposal is likely to name the
+// same batches, but not the same transcript. A prefetch may bring only what it has been charged for.
+//
+// The batches are verified once a round names them. That is done ahead of every lane, so a
+// proposer must not be able to have it go on after its turn.
 func (l *Lanes) keepLate(r *request) {
 	if len(r.offered) == 0 || r.by.background || isForTranscript(r.wants) {
 		return
 	}
-	select {
-	case l.late <- r:
-	default:
-	}
-}
-
-// runLateReplies verifies and logs the batches that came too late for their round.
-func (l *Lanes) runLateReplies(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case r := <-l.late:
-			if err := l.storeLate(ctx, r); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// storeLate fails only if the log does.
-func (l *Lanes) storeLate(ctx context.Context, r *request) error {
 	var runs []format.Run
 	for _, w := range r.wants {
 		runs = append(runs, format.Run{Lane: w.lane, Tip: w.digest, Count: w.count})
 	}
 	w := l.newWalk(runs, maxReplyBytes)
-	_, invalid := w.advance(r.offered)
-	found := w.batches()
-	defer l.unpin(found)
-	if invalid == nil && l.awaitValid(ctx, found) == nil {
-		return l.store(found)
-	}
-	return nil
+	_, _ = w.advance(r.offered)
+	l.unpin(w.batches())
 }

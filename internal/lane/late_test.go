@@ -96,3 +96,34 @@ func TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow(t *testing.T) {
 		}
 	})
 }
+
+// What a round names is verified ahead of every lane, so a proposer must not have that go on after its round.
+func TestLateRepliesTakeLittleOfTheVerifiers(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = distant
+		txs := newTxsFor(s.genesisHash, 1000)
+		var cut format.Cut
+		var all []*format.Batch
+		for range 2*waveRequests - 1 {
+			chain := newChain(1, 10, txs)
+			for _, b := range chain {
+				s.source.share(b)
+			}
+			all, cut = append(all, chain...), append(cut, format.Run{Lane: 1, Tip: chain[9].Digest, Count: 10})
+		}
+		if s.try(t, cut, source{holder: proposer}) {
+			t.Fatal("the replies were not late")
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		verified := 0
+		for _, b := range all {
+			if _, err := s.log.Get(b.Digest); err == nil {
+				verified += len(b.Txs)
+			}
+		}
+		if verified > DefaultCapacity/3 {
+			t.Errorf("%d transactions were verified at once, after the round", verified)
+		}
+	})
+}
