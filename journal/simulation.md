@@ -24,6 +24,10 @@ so a new Go fails with the name of the edit rather than running unseeded. A proc
 and no garbage collection within a seed. The same mechanism shrinks a dozen constants of the product (caches, the distance
 between checkpoints, the least history), so that 20 heights reach replay, pruning and snapshots. The product has no hook.
 
+A seed does not quite always give one history. At 322ba83 seed 160 had two, which both pass: alone it gave the same one in 96 runs of 96, and after seeds 145 to 159 in one process
+the other in 8 of 100. They part at one place, in a burst of prefetches, and `TestOneSeedGivesOneHistory` failed on that. The cause is not known. It is neither the scavenger's
+waking nor the order in which a `select` locks its channels: both were taken out, and both histories remained.
+
 ## What runs
 
 A whole node is the real engine, signer, lanes, batch log, history on Pebble, catch-up and executor, with real signatures
