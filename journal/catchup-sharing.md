@@ -83,3 +83,21 @@ An importer asks for it only after the newest height has failed, and never waits
 - **The plan of an ABCI export, 140 bytes, took 133 MiB to make** at the height of a full block, and the peer paid only for the 140. The journal now keeps each block's hash and size apart from its content.
 - **Each peer had four reads, and all of them together had no bound.** A read is charged afterwards, so 33 peers began 132 at once, each of which may hold 27 MB. Eight now run at each rate.
 - **A minute bounded a whole reply.** Beside 33 hostile peers, the seven pages of the largest results take 67 s of a share, so no backfill could pass them. The minute now bounds a page.
+
+## Full cuts
+
+A faulty third can commit a cut of 32 MB at each of its turns, and use up its shares at every server. A node fetched such a cut whole, from one of eight neighbours, three heights ahead.
+We staged it in simulated time: 100 validators 80 ms apart, 90 heights that the chain commits in 12.6 s, and a thirty-fourth of each server's rate. The figures are seconds to fetch them, by what the faulty do when they are asked.
+
+| Design | Serve | Lie | Stall | Dawdle |
+|---|---|---|---|---|
+| One peer for each cut (one run) | 285 to 1,612 over the four | | | |
+| Eight stripes, from any validator, 9 heights ahead (one run) | 4.7 | 11.7 | 13 | 13 |
+| And 24 heights ahead, into the log, with slow peers passed over (12 runs) | 4.6 to 6.9 | 8.8 to 18 | 9.9 to over 60 | 7.4 to 9.5 |
+| **And every request goes to the peer that should answer soonest** (12 runs) | 3.4 to 4.0 | 5.4 to 7.5 | 5.5 to 7.2 | 5.3 to 6.3 |
+
+- **A batch can be verified only after its successor.** So pages now run from the tip backwards, which makes a lone page verifiable at once, and lets the log supply what lies behind it.
+  Stripes are held on their senders' word until the walk reaches them, and a false one names its sender. A list of digests from one peer would have been simpler, but a mismatch would not say who lied.
+- **Stripes are dealt at random.** The asker knows no sizes, and a proposer could put all the bytes into any fixed stripe.
+- **Our wrong guess** was that only the stripes had to leave the neighbours. Certificates then waited behind pages there, which lengthened the usual time, and with it the patience for a peer that stalls.
+- **The backfill does not use stripes**, since its pace may be charged only for what is verified. A height that fits in a page is still one request to a neighbour.

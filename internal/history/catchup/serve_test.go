@@ -3,6 +3,7 @@ package catchup
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,9 +142,11 @@ func FuzzParsePage(f *testing.F) {
 func FuzzParseBatches(f *testing.F) {
 	chain := historytest.NewChain(historytest.Genesis(2, 3, window))
 	h := chain.Next(chain.Traffic(3))
-	f.Add(codec.AppendBytes(nil, h.Batches[0].Bytes), codec.AppendBytes(nil, h.Batches[1].Bytes))
+	f.Add(codec.AppendBytes(nil, h.Batches[1].Bytes), codec.AppendBytes(nil, h.Batches[0].Bytes))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		if batches, err := parseBatches([][]byte{first, second}, h.Manifest.Cut); err == nil {
+		g := newGathering(h.Manifest)
+		if batches, err := g.parse(slices.Concat(first, second), g.deal(1)[0]); err == nil {
+			slices.Reverse(batches)
 			block := *h.Megablock
 			block.Batches = batches
 			if err := same(&block, h.Megablock); err != nil {
