@@ -100,4 +100,5 @@ We staged it in simulated time: 100 validators 80 ms apart, 90 heights that the 
   Stripes are held on their senders' word until the walk reaches them, and a false one names its sender. A list of digests from one peer would have been simpler, but a mismatch would not say who lied.
 - **Stripes are dealt at random.** The asker knows no sizes, and a proposer could put all the bytes into any fixed stripe.
 - **Our wrong guess** was that only the stripes had to leave the neighbours. Certificates then waited behind pages there, which lengthened the usual time, and with it the patience for a peer that stalls.
+- **A fixed bound on a slow call was wrong too.** With 240 ms to move a page, every honest peer was passed over, and the 90 heights took 57 s. The bound now grows with the bytes. The last row is from before that.
 - **The backfill does not use stripes**, since its pace may be charged only for what is verified. A height that fits in a page is still one request to a neighbour.
