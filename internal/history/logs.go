@@ -28,8 +28,9 @@ func (l Logs) Get(digest format.Hash) (batchlog.Entry, error) {
 // Put adds entries of heights that are decided.
 func (l Logs) Put(entries ...batchlog.Entry) error { return l.late.Put(entries...) }
 
-// Sync makes durable all that Put has added.
-func (l Logs) Sync() error { return l.late.Sync() }
+// Sync makes durable all that Get can find. That includes the live log, since
+// whoever finds an entry there does not put it again.
+func (l Logs) Sync() error { return errors.Join(l.live.Sync(), l.late.Sync()) }
 
 func (l Logs) size() int64 { return l.live.Size() + l.late.Size() }
 
