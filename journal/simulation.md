@@ -239,6 +239,12 @@ during the rounds of others. It now only goes to the cache. The twenty replays a
 The cures were made while watching these five. The rest has a price that is not measured: polls that make an honest peer slow to serve prefetches now put off all prefetches from it for up to 10 s.
 A round's fetch never rests. And a lane still takes no account of its links, so clients that offer more than one carries can fill it.
 
+### Two more at `e291f94`
+
+In 52324 a backfill found some of a height's data in the live log, not yet synced, and then synced only the log of late arrivals. It now syncs both; the history is the same up to that sync.
+In 102836 the check was wrong. A peer asked for one batch of a cut of about 300, and was rightly charged for the whole list of digests, while the check counted only the reply.
+Where that list is longer than the reply, the check now counts it, and demands a whole share for it in place of a half.
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
