@@ -263,6 +263,11 @@ Where that list is longer than the reply, the check now counts it, and demands a
 - A retention of one second with a round trip of two lets no snapshot arrive. Those two are no longer drawn together.
 - A forged signature differed from the true one by a bit, and one echo in some thousands nudged it back. The oracle took that for a forgery which had been ordered.
 
+Two late seeds each kept a validator from voting again, and both were faults of catch-up. In 90920 the peers had pruned its next height, and it
+refused a snapshot for as long as a singles-only application was down and could not say that it imports one; it now waits 10 s, at the price that
+an application which truly cannot import is left behind if it starts later than that. In 50640 one validator had a quorum alone, and the others asked only
+that signer, whose 16 calls over a link of a second brought heights no faster than it decided them; a request that would wait now tries one other peer first.
+
 ## Left out
 
 The mesh, the API, the client, a remote signer and the kit's store are not simulated, nor are honest validators' wrong clocks.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -156,6 +157,37 @@ func TestANodeThatCannotImportGoesOnAskingForAPrunedHeight(t *testing.T) {
 	if o.nextSurvey.IsZero() {
 		t.Error("the survey is still due")
 	}
+}
+
+func TestAnApplicationThatIsDownDelaysASnapshotOnlyForAWhile(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.outrun()
+	o := n.restart(0, vfs.NewMem(), Config{})
+	g := *n.genesis
+	g.Applications = slices.Clone(g.Applications)
+	g.Applications[0].SinglesOnly = true
+	for _, c := range []struct {
+		app    protocol.Application
+		waited time.Duration
+		want   bool
+	}{
+		{down{}, -time.Hour, false},
+		{down{}, 2 * infoPatience, true},
+		{unable{}, 2 * infoPatience, false},
+	} {
+		s := &Source{config: o.config, prunedAt: time.Now().Add(-c.waited)}
+		s.config.Genesis, s.config.Snapshots, s.config.Applications = &g, true, []protocol.Application{c.app}
+		if got := s.wantSnapshot(n.ctx, 1, true); got != c.want {
+			t.Errorf("with %T after %v, a snapshot is wanted: %t", c.app, c.waited, got)
+		}
+	}
+}
+
+type down struct{ protocol.Application }
+
+func (down) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{}, context.DeadlineExceeded
 }
 
 type unable struct{ protocol.Application }
