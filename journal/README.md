@@ -65,6 +65,7 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | [kit-speed](kit-speed.md) | Where does the time to execute and seal go, and what shortened it? |
 | [early-build](early-build.md) | Can a megablock be built while the one below is voted on, and when should that begin? |
 | [own-less](own-less.md) | Which code of our own gains enough over a library to stay? |
+| [bad-day](bad-day.md) | What did 100 real machines show that fake time had not? |
 | **Testing** | |
 | [disks-and-clocks](disks-and-clocks.md) | Does a slow disk or a wrong clock slow the rest, and what does a full or damaged disk do? |
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |

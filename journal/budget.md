@@ -59,6 +59,6 @@ Waits at first grew from the third round. They now grow from the fifth, since a 
 ## What is left
 
 - The measures are medians of 15 heights. From 16 validators up, a third can own 8 of them in a row, and so move the trip for a while, within its bound of 1 s.
-- On 100 validators a failed round is still too dear for a p99 of 800 ms: [docs/performance.md](../docs/performance.md#a-bad-day) has the misses.
+- On 100 validators a failed round is still too dear for a p99 of 800 ms. [docs/performance.md](../docs/performance.md#a-bad-day) has the newest misses.
 - A burst of 3,500 bundles takes three heights, because the deadline ends the passes.
 - With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline. That costs its turns, not its votes.

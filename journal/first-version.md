@@ -1,6 +1,6 @@
 # The first version
 
-Tag `v0.1.0`, commit `09f6d9e7c706bd682275552bb6503c9aee623931`, with one-second blocks. The question was whether the
+Commit `09f6d9e7c706bd682275552bb6503c9aee623931`, with one-second blocks. The question was whether the
 design scales at all. A miss was expected.
 
 ## On the target rig

@@ -47,6 +47,9 @@ The last window had 1,024 bundles at least, whatever time was left. And a cut le
 On 28 validators the same code settled 15,818 in heights of 336 ms, of which 157 were passes, and payments had 1,060. Their p99 is about three heights, so 800 ms needs passes of 90.
 Both faults are mended, and above a busy megablock the pace is 82 ms. That trades bundles for the payments' wait.
 
+The shorter pace has since run on a slow set of 100 machines. It held heights to 260 ms and payments to 915, but settled only 7,748 bundles a second in `frenzy`, and 5,100 of the 6,750 in `busy`.
+So it may give up too many bundles on slow machines. It has not been compared with the longer pace on one set.
+
 **The target of 22,000 a second on the rig is not met.** A bundle costs the loop from one build to the next about 39 µs there in the passes, and 13 to confirm. That allows about 19,000, even if a height had nothing else to do.
 
 On 4 validators of 2 cores, on a shared machine, with `surge.json`'s `frenzy` cut to 20 s. Only the last row has those mends, with a pace of 112 ms.
