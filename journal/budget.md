@@ -53,6 +53,9 @@ But a faulty proposer decides who votes late, and could [frame the next one](ben
 - **Links that turned slow at once took minutes to learn.** [The simulation](simulation.md) raised every link from a few milliseconds to nearly a second. Each of the next eight heights
   then took 20 to 45 s, since the median turned only after them, and the roll call made that 17 to 22 rounds a height: every proposer looked absent until Answer had grown twelvefold.
   Answer now doubles, and a height counts once more for each late round. The third height is then decided in its first round. A faulty third brings about a late round at 1 height in 81.
+- **Waits that grow alike never catch up with each other.** In the simulation two validators had measured trips several times those of a third, whom every quorum needed. As proposers they waited for locks
+  for longer than it waited for their proposals, round after round, for minutes. Proposal now doubles too. The price: a proposer that answers the roll call and then sends nothing costs
+  2, 4 and 8 times the usual wait in the fifth, sixth and seventh round, where it cost 1.5, 2 and 2.5 times.
 
 Waits at first grew from the third round. They now grow from the fifth, since a faulty third [has three rounds in a row](proposers.md) too often.
 

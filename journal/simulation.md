@@ -245,6 +245,10 @@ In 52324 a backfill found some of a height's data in the live log, not yet synce
 In 102836 the check was wrong. A peer asked for one batch of a cut of about 300, and was rightly charged for the whole list of digests, while the check counted only the reply.
 Where that list is longer than the reply, the check now counts it, and demands a whole share for it in place of a half.
 
+### Two later halts
+
+At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks, and [it now doubles](budget.md).
+
 ## Wrong guesses
 
 - I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
