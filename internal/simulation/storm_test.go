@@ -1,9 +1,17 @@
 package simulation
 
 import (
+	"encoding/binary"
+	"io"
+	"path"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 )
 
 // storm strikes with one fault after another. Each seed has its own few kinds,
@@ -184,7 +192,52 @@ func (n *node) holdsLastCopy() bool {
 	return known+1 < n.auditor.decided // the signer keeps the newest
 }
 
+// outlastsOtherCopies reports whether a whole node's engine has a certificate that no other
+// honest engine has, and no honest history has synced. Only a loss of over a third of the
+// disks within moments can take them all.
+func (n *node) outlastsOtherCopies() bool {
+	if n.bare || !n.honest() {
+		return false
+	}
+	alone := n.certificatesOnDisk()
+	for _, other := range n.nodes {
+		if !other.honest() {
+			continue
+		}
+		var held []format.Height
+		if other != n {
+			held = other.certificatesOnDisk()
+		}
+		alone = slices.DeleteFunc(alone, func(h format.Height) bool { return h <= other.durable() || slices.Contains(held, h) })
+	}
+	return len(alone) > 0 && slices.Min(alone) < n.auditor.decided // the signer keeps the newest
+}
+
+// certificatesOnDisk returns the heights in the engine's files, synced or not.
+func (n *node) certificatesOnDisk() (heights []format.Height) {
+	const headerBytes = 8 // a length and a checksum
+	dir := path.Join(engineDir, "certificates")
+	names, _ := n.engineDisk.List(dir) // The directory may have been lost.
+	for _, name := range names {
+		file := must.Get(n.engineDisk.Open(path.Join(dir, name)))
+		data := must.Get(io.ReadAll(file))
+		_ = file.Close()
+		for len(data) > headerBytes {
+			end := min(headerBytes+int(binary.BigEndian.Uint32(data)), len(data))
+			if c, err := certificate.Parse(data[headerBytes:end]); err == nil {
+				heights = append(heights, c.Height)
+			}
+			data = data[end:]
+		}
+	}
+	return heights
+}
+
 func (w *world) loseEngineDir(n *node) {
+	if n.outlastsOtherCopies() {
+		w.count("last copies of a certificate spared")
+		return
+	}
 	if n.holdsLastCopy() {
 		return
 	}
