@@ -247,7 +247,7 @@ Where that list is longer than the reply, the check now counts it, and demands a
 
 ### Two later halts
 
-At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks, and [in late rounds it now grows faster](budget.md).
+At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks. That is [still open](budget.md).
 Seed 124236 went beyond promise 1. Both honest validators lost their engine's directory within a second, before either history had synced height 6, so only the adversary still had that certificate.
 The chain then halts for as long as nobody supplies it, and that limit stays. The fault is now withheld when it would take the last honest copy of a certificate below the newest, and a run counts how often.
 
