@@ -55,7 +55,7 @@ But a faulty proposer decides who votes late, and could [frame the next one](ben
   Answer now doubles, and a height counts once more for each late round. The third height is then decided in its first round. A faulty third brings about a late round at 1 height in 81.
 - **Waits that grow alike never catch up with each other.** In the simulation two validators had measured trips several times those of a third, whom every quorum needed. As proposers they waited for locks
   for longer than it waited for their proposals, round after round, for minutes. **This is not mended.** Two cures made Proposal grow faster, and both were withdrawn.
-  Doubling it from the fifth round (`0fa9253`) let a silent third keep honest builders out for over 10 s once an hour, failed four seeds, and left a gap of 20 s in `workloads/audit/flicker.json`.
+  Doubling it from the fifth round (`0fa9253`) let a silent third keep honest builders out for over 10 s once an hour, and failed four seeds. One run of `workloads/audit/flicker.json` with it also went 20 s without a receipt, but heights still committed, and the cause is unknown.
   Growing it eightfold from the ninth (`ee4d926`) still failed two seeds, in which no honest validator signed for 45 s. The next thing to try is to bound the proposer's wait for locks instead.
 
 Waits at first grew from the third round. They now grow from the fifth, since a faulty third [has three rounds in a row](proposers.md) too often.

@@ -274,6 +274,8 @@ refused a snapshot for as long as a singles-only application was down and could 
 an application which truly cannot import is left behind if it starts later than that. In 50640 one validator had a quorum alone, and the others asked only
 that signer, whose 16 calls over a link of a second brought heights no faster than it decided them; a request that would wait now tries one other peer first.
 
+At `398472e`, seeds 1 to 200,000 pass except 163700, which shows [a stall that is not mended](budget.md).
+
 ## Left out
 
 The mesh, the API, the client, a remote signer and the kit's store are not simulated, nor are honest validators' wrong clocks.
