@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxCalls bounds our calls in progress to one peer in one class. More wait.
-	maxCalls = 16
+	// MaxCalls bounds our calls in progress to one peer in one class. More wait.
+	MaxCalls = 16
 	// maxFailureBytes bounds the text of a remote error.
 	maxFailureBytes = 512
 )

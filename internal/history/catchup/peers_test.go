@@ -15,7 +15,7 @@ func TestRequestsThatWouldWaitForTheOnlySignerGoToOthers(t *testing.T) {
 	p := newPeers(Config{Genesis: historytest.Genesis(validators, 1, window), Network: crowdMember{}}, nil)
 	p.record = blame.New(p.genesis, nil, nil)
 	p.noted, p.standings[signer].signed = 100, 100
-	for range callsAtOnce {
+	for range mesh.MaxCalls {
 		if peer, _ := p.take(50, nil); peer != signer {
 			t.Fatalf("peer %d is asked while the signer has a call free", peer)
 		}
