@@ -274,6 +274,9 @@ refused a snapshot for as long as a singles-only application was down and could 
 an application which truly cannot import is left behind if it starts later than that. In 50640 one validator had a quorum alone, and the others asked only
 that signer, whose 16 calls over a link of a second brought heights no faster than it decided them; a request that would wait now tries one other peer first.
 
+Both cures have a hole that is not mended. One peer that did not sign and answers "not yet" at once sends 63 of 64 requests back to the signer.
+And the 10 s count from the pruning, not from the application's silence, so one missed answer after that takes a snapshot which the application has said it cannot import.
+
 At `398472e`, seeds 1 to 200,000 pass except 163700, which shows [a stall that is not mended](budget.md).
 
 ## Left out
