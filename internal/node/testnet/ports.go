@@ -3,35 +3,25 @@ package testnet
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"sync"
+	"syscall"
 )
 
-// Ports are taken from below the range that kernels give to outgoing
-// connections. A port from that range could go to one of the mesh's thousands
-// of connections before its node listens, or while that node restarts.
+// Ports are taken from below the range that most kernels give to outgoing connections,
+// so that they are likely to be free still when a network is started another day.
 const (
 	firstPort = 10_000
 	portCount = 16_000
 )
 
-// reserved keeps a UDP socket on each port that was handed out. Networks that are
-// laid out at the same time, by any process, then cannot pick the same port while
-// its node is down.
-var reserved struct {
-	sync.Mutex
-	sockets []net.PacketConn
-}
-
-// FreeAddresses returns count loopback addresses on which nothing listens now,
-// and which it gives to nobody else for as long as this process lives.
+// FreeAddresses returns count loopback addresses on which nothing listens now. On Linux they
+// are reserved for as long as this process lives, also while their nodes are down: neither
+// another caller, in any process, nor a socket that leaves its port to the kernel gets one.
 func FreeAddresses(count int) ([]string, error) {
 	var free []string
 	start := rand.IntN(portCount)
 	for i := 0; i < portCount && len(free) < count; i++ {
-		address := fmt.Sprint("127.0.0.1:", firstPort+(start+i)%portCount)
-		if reserve(address) {
-			free = append(free, address)
+		if port := firstPort + (start+i)%portCount; reserve(port) {
+			free = append(free, fmt.Sprint("127.0.0.1:", port))
 		}
 	}
 	if len(free) < count {
@@ -40,21 +30,40 @@ func FreeAddresses(count int) ([]string, error) {
 	return free, nil
 }
 
-func reserve(address string) bool {
-	socket, err := net.ListenPacket("udp", address)
+// reserve binds a socket to a port that nobody has, and never listens on it. Linux lets
+// a listener share such a port if both sockets have SO_REUSEADDR, as Go's listeners do.
+func reserve(port int) bool {
+	keeper, err := bind(port, false)
 	if err != nil {
 		return false
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		socket.Close()
-		return false
+	_ = syscall.SetsockoptInt(keeper, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) // the next step tests it
+	if guest, err := bind(port, true); err == nil {
+		syscall.Close(guest)
+	} else {
+		syscall.Close(keeper) // on this system it would keep the node out too
 	}
-	listener.Close()
-	reserved.Lock()
-	defer reserved.Unlock()
-	reserved.sockets = append(reserved.sockets, socket)
 	return true
+}
+
+// bind returns a TCP socket with a port on loopback.
+func bind(port int, shared bool) (socket int, err error) {
+	syscall.ForkLock.RLock() // so that no child inherits it
+	defer syscall.ForkLock.RUnlock()
+	if socket, err = syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0); err != nil {
+		return 0, err
+	}
+	syscall.CloseOnExec(socket)
+	if shared {
+		err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	}
+	if err == nil {
+		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+	}
+	if err != nil {
+		syscall.Close(socket)
+	}
+	return socket, err
 }
 
 // LocalNodes returns one node on free ports of this machine for each power.
