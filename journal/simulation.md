@@ -234,7 +234,7 @@ A cure changes a seed's history, so a seed that passes with it shows nothing. We
 Letting go of expired batches even when none is live gave 20 without the rest, probably by luck. It failed the sieges, whose load is expired transactions, and was not kept. The rest was not tried without the rule on expiry.
 
 At first a late reply was also verified and logged. That is done ahead of every lane, so a proposer that held back its replies could have hundreds of thousands of signatures checked
-during the rounds of others. It now only goes to the cache. The twenty replays are from before that change, and were not repeated.
+during the rounds of others. It now only goes to the cache. An attack on that found two more: a poll took a batch in the cache for held, though it was neither verified nor logged, and a batch of 200 bytes there kept its whole reply of 8 MB in memory. The twenty replays are from before that change, and were not repeated.
 
 The cures were made while watching these five. The rest has a price that is not measured: polls that make an honest peer slow to serve prefetches now put off all prefetches from it for up to 10 s.
 A round's fetch never rests. And a lane still takes no account of its links, so clients that offer more than one carries can fill it.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -74,17 +73,22 @@ func (l *Lanes) leave(r *request) {
 // keepLate leaves a reply whose fetch has ended to the cache. The next proposal is likely to name the
 // same batches, but not the same transcript. A prefetch may bring only what it has been charged for.
 //
-// The batches are verified once a round names them. That is done ahead of every lane, so a
-// proposer must not be able to have it go on after its turn.
+// The batches are verified once a round or a poll names them. That is done ahead of every lane,
+// so a proposer must not be able to have it go on after its turn.
 func (l *Lanes) keepLate(r *request) {
 	if len(r.offered) == 0 || r.by.background || isForTranscript(r.wants) {
 		return
 	}
-	var runs []format.Run
+	offers := parseBatches(r.offered)
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, w := range r.wants {
-		runs = append(runs, format.Run{Lane: w.lane, Tip: w.digest, Count: w.count})
+		for ; w.count > 0 && offers[w.digest] != nil; w.count-- {
+			b := offers[w.digest]
+			delete(offers, w.digest)
+			l.pool.keep(b)
+			w.digest = b.Prev
+		}
 	}
-	w := l.newWalk(runs, maxReplyBytes)
-	_, _ = w.advance(r.offered)
-	l.unpin(w.batches())
+	l.changed.Fire()
 }

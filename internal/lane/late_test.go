@@ -2,12 +2,15 @@ package lane
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -122,8 +125,55 @@ func TestLateRepliesTakeLittleOfTheVerifiers(t *testing.T) {
 				verified += len(b.Txs)
 			}
 		}
-		if verified > DefaultCapacity/3 {
+		if verified > 0 {
 			t.Errorf("%d transactions were verified at once, after the round", verified)
 		}
 	})
+}
+
+// A faulty proposer can leave any batch in the cache unverified. If that passed a poll, an honest
+// proposer would cut it, and every voter would have to verify it within the round, or fetch it again.
+func TestAPollHasABatchVerifiedThatIsOnlyInTheCache(t *testing.T) {
+	onPrefetchingStage(t, 2, func(t *testing.T, s *stage) {
+		s.manners[proposer] = distant
+		chain, cut := s.withheld(1, 1)
+		s.try(t, cut, source{holder: proposer})
+		time.Sleep(2 * time.Second)
+		if holds := s.polledBy(t, proposer, chain...); holds[0] != 1 {
+			t.Fatal("the late reply was not kept")
+		}
+		time.Sleep(time.Second)
+		if _, err := s.log.Get(chain[0].Digest); err != nil {
+			t.Error("it says that it holds a batch which it has neither verified nor logged")
+		}
+		if s.mu.Lock(); s.prefetched[proposer] != len(chain[0].Bytes) {
+			t.Errorf("the poller was charged %d bytes", s.prefetched[proposer])
+		}
+		s.mu.Unlock()
+	})
+}
+
+// The pool counts a batch by its own weight, so that must be all that it keeps alive.
+func TestABatchDoesNotKeepThePaddingOfItsReply(t *testing.T) {
+	padding := slices.Repeat([][]byte{make([]byte, format.MaxBatchBytes)}, 7)
+	for name, take := range map[string]func(*stage, *request){
+		"late": func(s *stage, r *request) { s.keepLate(r) },
+		"in time": func(s *stage, r *request) {
+			w := s.newWalk(format.Cut{{Lane: 1, Tip: r.wants[0].digest, Count: 1}}, format.MaxCutBytes)
+			must.Get(w.advance(r.offered))
+			s.unpin(w.batches())
+		},
+	} {
+		onStage(t, 2, func(t *testing.T, s *stage) {
+			b := newChain(1, 1, newTxsFor(s.genesisHash, 1))[0]
+			wants := []want{{lane: 1, digest: b.Digest, count: 1}}
+			reply := encodeOffers(append([][]byte{b.Bytes}, padding...), maxReplyBytes)
+			buffer := weak.Make(&reply[0])
+			take(s, &request{by: new(fetcher), wants: wants, offered: must.Get(parseReply(reply, wants))})
+			runtime.GC()
+			if kept, _ := s.find(b.Digest, false); kept == nil || buffer.Value() != nil {
+				t.Errorf("%s: it keeps the batch: %t; and the reply of 7 MB: %t", name, kept != nil, buffer.Value() != nil)
+			}
+		})
+	}
 }

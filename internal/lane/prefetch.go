@@ -123,9 +123,12 @@ func (l *Lanes) answerPoll(ctx context.Context, from mesh.Peer, request []byte) 
 	var lacking []format.Run
 	l.mu.Lock()
 	for i, run := range runs {
-		if l.pool.all[run.Tip] != nil || l.pool.wasOrdered(run.Tip) {
+		h := l.pool.all[run.Tip]
+		if h != nil || l.pool.wasOrdered(run.Tip) {
 			reply[i] = 1
-		} else if len(lacking) < maxWants {
+		}
+		// A stray needs no fetch, but the rest of a prefetch: to be verified and logged.
+		if (reply[i] == 0 || h != nil && h.isStray()) && len(lacking) < maxWants {
 			lacking = append(lacking, run)
 		}
 	}
@@ -179,7 +182,7 @@ func (l *Lanes) prefetch(ctx context.Context, p prefetch) (cost int) {
 		if from != fromMemory {
 			cost += len(h.Bytes) + signatureBytes*len(h.Txs)
 		}
-		if from == fromPeer {
+		if from == fromPeer || from == fromCache {
 			l.prefetched[p.holder] += len(h.Bytes)
 		}
 	}

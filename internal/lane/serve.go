@@ -64,7 +64,8 @@ func encodeOffers(offers [][]byte, size int) []byte {
 func parseOffers(b []byte) ([][]byte, error) {
 	return codec.Parse(b, func(r *codec.Reader) [][]byte {
 		return codec.List(r, format.MaxCutBatches, 1, "offers", func(r *codec.Reader) []byte {
-			return r.Bytes(format.MaxBatchBytes, "offer")
+			// A copy, or one tiny batch in the pool could keep a whole reply of padding alive.
+			return slices.Clone(r.Bytes(format.MaxBatchBytes, "offer"))
 		})
 	})
 }

@@ -33,6 +33,7 @@ type origin uint8
 
 const (
 	fromMemory origin = iota
+	fromCache         // where it was left unverified
 	fromLog
 	fromPeer
 )
@@ -73,12 +74,7 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 			w.lanes.checkable.Ring()
 		}
 	}()
-	offers := make(map[format.Hash]*format.Batch, len(offered))
-	for _, encoded := range offered {
-		if b, err := format.ParseBatch(encoded); err == nil {
-			offers[b.Digest] = b
-		}
-	}
+	offers := parseBatches(offered)
 	for i := range w.runs {
 		t := &w.runs[i]
 		for t.Count > 0 {
@@ -96,6 +92,17 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 		}
 	}
 	return wants, nil
+}
+
+// parseBatches returns by digest those offers that are batches.
+func parseBatches(offered [][]byte) map[format.Hash]*format.Batch {
+	batches := make(map[format.Hash]*format.Batch, len(offered))
+	for _, encoded := range offered {
+		if b, err := format.ParseBatch(encoded); err == nil {
+			batches[b.Digest] = b
+		}
+	}
+	return batches
 }
 
 // add counts the next batch of a run, and fails if the cut cannot have it.
@@ -140,6 +147,9 @@ func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *hel
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if h := l.pool.all[digest]; h != nil && h.isStray() && from == fromMemory {
+		from = fromCache
+	}
 	h := l.pool.pin(b)
 	// What is in the log was verified or decided before it got there.
 	if until > 0 {
