@@ -84,6 +84,9 @@ func TestSocketInADeepHome(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
+	if err := os.WriteFile(home.ApplicationPIDFile("ledger"), nil, 0o600); err != nil {
+		t.Error(err)
+	}
 
 	if err := os.Chmod(filepath.Dir(path), 0o777); err != nil {
 		t.Fatal(err)

@@ -72,8 +72,8 @@ func (h Home) ApplicationPIDFile(name string) string { return h.Path("run/app." 
 const maxSocketPath = 103
 
 // Socket returns the path at which a supervised application listens, and
-// creates its directory, which only this user can enter. If the home's path is
-// too long for a socket, the directory is in /tmp.
+// creates [Home.RunDir] and the socket's directory, which only this user can enter.
+// They are the same, unless the home's path is too long for a socket: then the latter is in /tmp.
 func (h Home) Socket(name string) (string, error) {
 	dir, err := filepath.Abs(h.RunDir())
 	if err != nil {
@@ -81,6 +81,9 @@ func (h Home) Socket(name string) (string, error) {
 	}
 	file := name + ".sock"
 	if len(filepath.Join(dir, file)) > maxSocketPath {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return "", err
+		}
 		digest := sha256.Sum256([]byte(dir))
 		dir = fmt.Sprintf("/tmp/megablock-%x", digest[:8])
 	}
