@@ -22,6 +22,7 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | [budget](budget.md) | Where do the waits of a round come from, and what does a failed one cost? |
 | [bench](bench.md) | How did proposers that failed lose their turns? It has been replaced. |
 | [proposers](proposers.md) | Who proposes, what does an absent proposer cost, and how long can a faulty third keep honest builders out? |
+| [lost-rounds](lost-rounds.md) | How could a faulty third fail the round of a timely honest proposer? |
 | [signer](signer.md) | How does a key never sign twice, even with an empty disk or an old one? |
 | [model](model.md) | How can every run of the real lock, round and recovery rules be searched, and what did that find? |
 | **Transactions on their way** | |

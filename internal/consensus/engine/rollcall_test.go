@@ -328,3 +328,29 @@ func TestInRegionsNoRoundWaitsForAnAbsentProposer(t *testing.T) {
 		})
 	}
 }
+
+// A validator refuses the call before its turn, and then has no other for a long time. Were it
+// absent until then, nobody would wait for its vote, which a quorum needs if a third refuses a block.
+func TestAValidatorIsTakenForAbsentOnlyUntilItAnswers(t *testing.T) {
+	onStage(t, 100, func(t *testing.T, s *stage) {
+		others := make([]int, 99)
+		for i := range others {
+			others[i] = i + 1
+		}
+		enter := func(round int) {
+			s.vote(round, signer.Prevote, none, others[:40]...)
+			s.pass(time.Millisecond)
+		}
+		back := s.proposers.of(wire.Turn{Height: 1, Round: 10})
+		s.refusing.Store(int64(back))
+		enter(10)
+		if !s.rollCall.absent(back) {
+			t.Fatal("one that refuses is not absent")
+		}
+		s.refusing.Store(0)
+		enter(11)
+		if s.rollCall.absent(back) {
+			t.Error("it is still absent")
+		}
+	})
+}

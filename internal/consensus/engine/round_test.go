@@ -198,3 +198,18 @@ func TestAnOverdueHeightAsksEveryoneWhateverArrives(t *testing.T) {
 		}
 	})
 }
+
+// Validator 3 refuses the block, so a polka needs the prevote of validator 2. That comes after its
+// precommit, as when it has been lost and asked for. A nil precommit would now fail the round.
+func TestAPrevoteIsWaitedForThoughItsPrecommitHasCome(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.vote(0, signer.Prevote, x.Block, 1)
+		s.vote(0, signer.Prevote, none, 3)
+		s.vote(0, signer.Precommit, x.Block, 2)
+		s.pass(linkPoll)
+		s.expect(t, 0, signer.Prevote, x.Block)
+		s.vote(0, signer.Prevote, x.Block, 2)
+		s.expect(t, 0, signer.Precommit, x.Block)
+	})
+}
