@@ -3,6 +3,8 @@ package lane
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -97,4 +99,34 @@ func TestExpiredBatchesAtTheFrontOfALaneAreNotPolled(t *testing.T) {
 	if polled := p.polled(rs, epoch.Add(time.Minute)); !slices.Equal(polled, lane[1:]) {
 		t.Errorf("it polls %d batches", len(polled))
 	}
+}
+
+// No rate limits reminders, so each must cost about as little as reading it did.
+func TestTheLargestReminderCostsAboutItsSize(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		const reminders = 100
+		var named []*held
+		for i := range maxPolled {
+			named = append(named, &held{Batch: &format.Batch{Lane: 3, Digest: format.Sum(fmt.Append(nil, i))}})
+		}
+		request := encodePoll(named)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range reminders {
+			must.Get(s.answerReminder(t.Context(), 3, request))
+		}
+		runtime.ReadMemStats(&after)
+		if each := int(after.TotalAlloc-before.TotalAlloc) / reminders; each > 2*len(request) {
+			t.Errorf("a reminder of %d bytes allocates %d", len(request), each)
+		}
+		time.Sleep(time.Second)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if asked := s.takeAsked(); len(s.pool.all)+len(asked)+len(s.prefetches) > 0 {
+			t.Errorf("it holds %d batches, has asked %v, and has %d prefetches to make", len(s.pool.all), asked, len(s.prefetches))
+		}
+		if _, err := s.answerReminder(t.Context(), 3, encodePoll(append(named, named[0]))); err == nil {
+			t.Error("a larger one is answered")
+		}
+	})
 }

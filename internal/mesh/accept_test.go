@@ -9,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // A port is a listener in memory, which can be dialled from any address.
@@ -108,4 +111,59 @@ func TestAFullLobbyEvictsTheBusiestHostsOldest(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each comes from a host of its own, so no share but the whole rate holds them back.
+func TestHandshakesAreMadeNoFasterThanTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakes = 25
+		m, p := hundred(), port{arrivals: make(chan net.Conn), closed: t.Context().Done()}
+		m.strangers.handshakes.Charge("", maxGuests)
+		go m.accept(t.Context(), p)
+		config := m.identity.dialConfig(m.peers[0].links[Votes])
+		config.CurvePreferences = []tls.CurveID{tls.X25519}
+		greeting, from, began := hello(config), netip.MustParseAddr("198.51.0.1"), time.Now()
+		for range handshakes {
+			from = from.Next()
+			socket := p.dial(from)
+			must.Get(socket.Write(greeting))
+			must.Get(io.ReadFull(socket, make([]byte, 1)))
+			_ = socket.Close()
+		}
+		if took := time.Since(began); took < handshakes*time.Second/handshakesPerSecond {
+			t.Errorf("%d handshakes took %v", handshakes, took)
+		}
+	})
+}
+
+// A peer may dial from another address than it listens on, and a follower has none.
+func TestTheHostThatAPeerLastCameFromIsFamiliar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := hundred()
+		for _, host := range []string{"203.0.113.1", "203.0.113.2"} {
+			near, far := net.Pipe()
+			_ = far.Close()
+			_ = m.welcome(t.Context(), &conn{link: m.peers[0].links[Votes], socket: near, stream: near}, host)
+		}
+		if m.lobbyFor("203.0.113.1") != m.strangers || m.lobbyFor("203.0.113.2") != m.familiar {
+			t.Error("the former host is familiar, or the latter is not")
+		}
+	})
+}
+
+func TestTheHostOfAPeersNameIsFamiliarOnceDialled(t *testing.T) {
+	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	go func() {
+		if socket, err := listener.Accept(); err == nil {
+			_ = socket.Close()
+		}
+	}()
+	m, host := hundred(), fair.HostOf(listener.Addr().String())
+	m.peers[0].address = listener.Addr().String() // as if that were what its name stands for
+	before := m.lobbyFor(host)
+	_, _ = m.peers[0].links[Votes].dial(t.Context())
+	if before != m.strangers || m.lobbyFor(host) != m.familiar {
+		t.Error("the host was familiar before, or is not after")
+	}
 }

@@ -182,3 +182,20 @@ func TestAPeerHasOneLargeMessageUnfinished(t *testing.T) {
 		}
 	})
 }
+
+// Room for the largest reply is needed only until the real one is built.
+func TestASmallUnreadReplyLeavesRoomForTheNextCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Batches, MaxBytes: 8 << 20}
+		var built atomic.Int64
+		m.Serve(topic, func(context.Context, Peer, []byte) ([]byte, error) {
+			built.Add(1)
+			return make([]byte, 100), nil
+		})
+		ask(t, m.peers[0], topic, 1, nil)
+		ask(t, m.peers[0], topic, 1, nil)
+		if built.Load() != 2 {
+			t.Errorf("%d replies of two were built", built.Load())
+		}
+	})
+}

@@ -3,6 +3,7 @@ package standing
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -195,5 +196,26 @@ func TestLinksThatAreDownCutANodeOffAtOnce(t *testing.T) {
 		nodes[4].down.Store(true)
 		expect(t, 2*glance, ErrCutOff, nodes[3:]...)
 		expect(t, 0, nil, nodes[:3]...)
+	})
+}
+
+// No rate limits these requests, so each must cost about as little as reading it did.
+func TestARequestForTheNewestHeightCostsOneSmallReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1, 0)
+		commit(time.Second, nodes...)
+		n := nodes[0]
+		n.newest.Store(math.MaxUint64)
+		calls := n.calls.Load()
+		for _, from := range []mesh.Peer{1, 4} {
+			allocations := testing.AllocsPerRun(1000, func() {
+				if reply, err := n.serve(t.Context(), from, nil); err != nil || len(reply) > topicNewest.MaxBytes {
+					t.Fatalf("%d bytes, %v", len(reply), err)
+				}
+			})
+			if allocations > 2 || n.calls.Load() > calls {
+				t.Errorf("a request makes %v allocations, and all made %d calls", allocations, n.calls.Load()-calls)
+			}
+		}
 	})
 }

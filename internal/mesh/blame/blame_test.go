@@ -57,3 +57,12 @@ func TestTheDocumentHasEveryRow(t *testing.T) {
 		}
 	}
 }
+
+// An honest validator must not lose its turns, and one that is caught must not keep them.
+func TestTheProvenFaultyAndNoOthersAreNotAwaited(t *testing.T) {
+	for _, row := range table {
+		if row.faulty != row.cost.Has(NotAwaited) {
+			t.Errorf("%s proves a fault: %t; it costs %b", row.name, row.faulty, row.cost)
+		}
+	}
+}
