@@ -28,6 +28,7 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | **Transactions on their way** | |
 | [lanes](lanes.md) | How do batches reach everyone, through gaps, withholding and overload? |
 | [polls](polls.md) | How is withheld data fetched before the round that needs it, when anyone may lie about it? |
+| [doubt](doubt.md) | Whose complaint should put a lane on the slow path? |
 | [blame](blame.md) | Who remembers misbehaviour, for how long, and what should a withheld batch cost? |
 | [signatures](signatures.md) | How cheap can the node's largest cost be made? |
 | [mesh](mesh.md) | How do votes stay ahead of batches, and who counts as up? |

@@ -1,5 +1,7 @@
 # Polls: taking withheld data out of the round
 
+One complaint is no longer enough to put a lane in doubt: see [doubt](doubt.md). The rest stands.
+
 ## The problem
 
 On 100 validators, a third that sent its batches to only some gave a p99 of 14.5 s, against a limit of 1.5. A batch stayed in the cuts until over a third of the power lacked it,

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,7 +13,8 @@ type metrics struct {
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
-	polled                        prometheus.Counter
+	polled, doubted               prometheus.Counter
+	complaints                    *prometheus.CounterVec
 	unordered                     prometheus.Gauge
 	verifySeconds                 prometheus.Histogram
 }
@@ -36,8 +38,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		overCredit:   counter("over_credit_batches_total", "Batches dropped because their lane had no credit."),
 		resent:       counter("resent_batches_total", "Our batches sent again to a peer that may have lost them."),
 		polled:       counter("polled_batches_total", "Batches about which a peer was asked before they could be cut."),
+		doubted:      counter("doubted_seconds_total", "Time that lanes have been in doubt, summed over the lanes."),
 		fetchedBytes: counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:  counter("served_bytes_total", "Bytes that peers fetched from us."),
+		complaints: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "complaint_seconds_total", Help: "Time that a validator has complained of lanes, summed over the lanes.",
+		}, []string{"validator"}),
 		unordered: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "unordered_weight", Help: "Weight, about bytes, that the last cut left in all lanes.",
 		}),
@@ -60,4 +66,18 @@ func (m *metrics) count(verdicts []error) {
 	m.admitted.Add(float64(admitted))
 	m.overloaded.Add(float64(overloaded))
 	m.refused.Add(float64(len(verdicts) - admitted - overloaded))
+}
+
+// countDoubt counts the reports as they stand for one [choresPeriod].
+func (m *metrics) countDoubt(rs *reports, now time.Time) {
+	for _, complainers := range rs.complainers(now) {
+		if rs.needs(complainers) {
+			m.doubted.Add(choresPeriod.Seconds())
+		}
+	}
+	for i, validator := range rs.genesis.Validators {
+		if lanes := len(rs.current(i, now)); lanes > 0 {
+			m.complaints.WithLabelValues(validator.Name).Add(float64(lanes) * choresPeriod.Seconds())
+		}
+	}
 }

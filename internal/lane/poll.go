@@ -8,7 +8,7 @@ import (
 // A poll is what a validator that is about to propose has heard from the others of one batch.
 //
 // A proposer cuts at its own tips, which costs no trip, and is wrong only if a lane's owner
-// withholds. So it trusts a lane that nobody complains of, up to a window of weight. Of any
+// withholds. So it takes each lane on trust, as far as [reports.risk] allows. Of any
 // other batch it first asks everyone whether they hold it. Whoever does not fetches it at
 // once, outside any round. The batch is cleared for cuts when a quorum holds it, and either
 // the lane's complainers do too, or they have had a round trip more to fetch it.
@@ -74,13 +74,20 @@ func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 	return h.cleared
 }
 
-// trust returns the weight of a lane's batches that one cut may take without a poll. The
-// window bounds what an owner can make voters fetch by surprise, before anyone complains.
-func (l limits) trust(complainers []int) int {
-	if len(complainers) > 0 {
-		return 0
+// risk returns how much of a window a batch uses up if it is cut before it is cleared. One cut takes
+// one window of each lane in this way, which bounds what an owner can make voters fetch by surprise.
+//
+// A batch that a needed voter may lack never fits. Any other counts once more for each complainer
+// that may lack it. The faulty can pass for voters and then abstain, so that a round does wait for
+// the complainers. All of those together then fetch less than a window of the lane.
+func (rs *reports) risk(h *held, complainers []int, limits limits) int {
+	if p := h.poll; p != nil && p.holding >= rs.quorum {
+		complainers = slices.DeleteFunc(slices.Clone(complainers), func(validator int) bool { return p.answers[validator].holds })
 	}
-	return l.windowWeight
+	if rs.needs(complainers) {
+		return limits.windowWeight + 1
+	}
+	return h.weight * (1 + len(complainers))
 }
 
 // polled returns the batches to ask about, and begins the polls that are new. Of each lane they
@@ -90,7 +97,7 @@ func (l limits) trust(complainers []int) int {
 // finds out a withholder before its batches have piled up behind a failed round.
 func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 	for lane, complainers := range rs.complainers(now) {
-		trust := p.limits.trust(complainers)
+		trust := p.limits.windowWeight
 		weight, count := p.limits.windowWeight, p.limits.windowBatches
 		spent := p.spent(lane)
 		for i, h := range p.lanes[lane].unordered {
@@ -100,7 +107,7 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 			if h.status != valid || rs.clear(h, complainers, now) {
 				continue
 			}
-			trust -= h.weight
+			trust -= rs.risk(h, complainers, p.limits)
 			if i < spent || trust >= 0 && (h.named || now.Sub(h.arrived) < p.limits.overdue) {
 				continue
 			}

@@ -17,8 +17,8 @@ const (
 // A report is the lanes of which a validator complains, in ascending order. It has lately
 // needed a batch of each that the lane's owner had not delivered.
 //
-// One complaint puts a lane in doubt, because while the faulty do not vote a quorum needs every
-// honest validator. That is safe because doubt costs an honest lane so little: see [poll].
+// A lane is in doubt when the voters that do not complain of it are no quorum. While the faulty do
+// not vote, one complaint does that. While most validators vote, a few that are slow or lie do not.
 type report []int
 
 func (r report) encode() []byte {
@@ -48,14 +48,34 @@ type reports struct {
 	latest  []report
 	heard   []time.Time
 	alarm   time.Time // until when this validator complains of every lane
+
+	voters []bool // by validator: it has lately voted
+	spare  int64  // the power of the voters beyond a quorum; negative if they are none
 }
 
 func newReports(g *genesis.Genesis, self int) *reports {
 	n := len(g.Validators)
-	return &reports{genesis: g, quorum: g.Quorum(), self: self, latest: make([]report, n), heard: make([]time.Time, n)}
+	rs := &reports{genesis: g, quorum: g.Quorum(), self: self, latest: make([]report, n), heard: make([]time.Time, n)}
+	rs.noteVoters(make([]bool, n))
+	return rs
 }
 
 func (rs *reports) note(from int, r report, now time.Time) { rs.latest[from], rs.heard[from] = r, now }
+
+func (rs *reports) noteVoters(voters []bool) {
+	rs.voters, rs.spare = voters, rs.power(voters)-rs.quorum
+}
+
+// needs reports whether a round would wait for any of these validators.
+func (rs *reports) needs(validators []int) bool {
+	spare := rs.spare
+	for _, validator := range validators {
+		if rs.voters[validator] {
+			spare -= rs.genesis.Validators[validator].Power
+		}
+	}
+	return len(validators) > 0 && spare < 0
+}
 
 // surprise notes the weight of a cut that this validator had to fetch. Over a window of it can
 // fail the round, and lanes could take turns at that, each before anyone has complained of it.
@@ -66,14 +86,20 @@ func (rs *reports) surprise(weight int, limits limits, now time.Time) {
 	}
 }
 
+// current returns a validator's report, unless that has lapsed.
+func (rs *reports) current(validator int, now time.Time) report {
+	if now.Sub(rs.heard[validator]) >= reportLife {
+		return nil
+	}
+	return rs.latest[validator]
+}
+
 // complainers returns, by lane, the validators that complain of it.
 func (rs *reports) complainers(now time.Time) [][]int {
 	byLane := make([][]int, len(rs.latest))
-	for validator, r := range rs.latest {
-		if now.Sub(rs.heard[validator]) < reportLife {
-			for _, lane := range r {
-				byLane[lane] = append(byLane[lane], validator)
-			}
+	for validator := range rs.latest {
+		for _, lane := range rs.current(validator, now) {
+			byLane[lane] = append(byLane[lane], validator)
 		}
 	}
 	return byLane
@@ -81,11 +107,15 @@ func (rs *reports) complainers(now time.Time) [][]int {
 
 // isMinority reports whether the lanes that are marked have under half of the power.
 func (rs *reports) isMinority(marked []bool) bool {
-	var power int64
-	for lane, v := range rs.genesis.Validators {
-		if marked[lane] {
+	return 2*rs.power(marked) < rs.genesis.TotalPower()
+}
+
+// power returns that of the validators that are marked.
+func (rs *reports) power(marked []bool) (power int64) {
+	for i, v := range rs.genesis.Validators {
+		if marked[i] {
 			power += v.Power
 		}
 	}
-	return 2*power < rs.genesis.TotalPower()
+	return power
 }

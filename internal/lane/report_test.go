@@ -1,0 +1,96 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"tidewater.example/megablock/format"
+)
+
+// votersAmong marks the first so many validators.
+func votersAmong(validators, voters int) []bool {
+	return slices.Concat(slices.Repeat([]bool{true}, voters), make([]bool, validators-voters))
+}
+
+// A quorum is five of seven.
+func TestALaneIsInDoubtOnlyIfTheOtherVotersAreNoQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters      int
+		complainers []int
+		doubted     bool
+	}{
+		"a third complain, and all vote":         {7, []int{1, 2}, false},
+		"over a third complain":                  {7, []int{1, 2, 4}, true},
+		"those who complain do not vote":         {5, []int{5, 6}, false},
+		"one complains, and a third abstain":     {5, []int{1}, true},
+		"nobody complains, and too few vote":     {2, nil, false},
+		"one complains, and too few vote":        {2, []int{6}, true},
+		"two complain, and only one is to spare": {6, []int{1, 2}, true},
+	} {
+		p, rs := testPool(7)
+		p.addValid(newChain(3, 1, newTxs(1))...)
+		rs.noteVoters(votersAmong(7, c.voters))
+		for _, from := range c.complainers {
+			rs.note(from, report{3}, epoch)
+		}
+		cut, polled := p.cut(0, 0, nil, rs, epoch), p.polled(rs, epoch)
+		if (len(cut) == 0) != c.doubted || (len(polled) > 0) != c.doubted {
+			t.Errorf("%s: it cuts %v, and polls %d batches", name, cut, len(polled))
+		}
+	}
+}
+
+func TestComplainersTogetherFetchLessThanAWindowOfALane(t *testing.T) {
+	p, rs := testPool(10)
+	p.addValid(newChain(9, 20, newTxs(1))...)
+	p.limits.windowWeight = 12 * p.lanes[9].unordered[0].weight
+	rs.noteVoters(votersAmong(10, 10))
+	for complainers, want := range []int{12, 6, 4, 3} {
+		if complainers > 0 {
+			rs.note(complainers, report{9}, epoch)
+		}
+		if cut := p.cut(0, 0, nil, rs, epoch); cut[0].Count != want {
+			t.Errorf("with %d complainers it cuts %v", complainers, cut)
+		}
+	}
+}
+
+// Validators 4 to 6 complain, which puts the lane in doubt. Only the last of them lacks the batch.
+func TestAPollDoesNotWaitForAComplainerThatIsNotNeeded(t *testing.T) {
+	p, rs := testPool(7)
+	p.addValid(newChain(3, 1, newTxs(1))...)
+	rs.noteVoters(votersAmong(7, 7))
+	for from := 4; from < 7; from++ {
+		rs.note(from, report{3}, epoch)
+	}
+	h, answered := p.polled(rs, epoch)[0], epoch.Add(roundTrip)
+	for from := 5; from > 1; from-- {
+		if len(p.cut(0, 0, nil, rs, answered)) > 0 {
+			t.Error("it is cut before a quorum holds it")
+		}
+		rs.hear(h, from, true, answered)
+	}
+	if len(p.cut(0, 0, nil, rs, answered)) == 0 {
+		t.Error("it is not cut once a quorum holds it")
+	}
+}
+
+func TestAValidatorThatTrailsTheChainComplainsOfNobody(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		synctest.Wait()
+		s.newest = func() format.Height { return 2 }
+		s.limits.windowWeight = 1
+		_, cut := s.withheld(3, 2)
+		s.vote(t, cut, budget)
+		if said := s.said(0); len(said) > 0 {
+			t.Errorf("two heights behind, it complains of %v", said)
+		}
+		s.Ordered(1, nil)
+		_, cut = s.withheld(3, 2)
+		s.vote(t, cut, budget)
+		if said := s.said(0); len(said) == 0 {
+			t.Error("one height behind, it does not complain")
+		}
+	})
+}
