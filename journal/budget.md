@@ -53,12 +53,32 @@ But a faulty proposer decides who votes late, and could [frame the next one](ben
 - **Links that turned slow at once took minutes to learn.** [The simulation](simulation.md) raised every link from a few milliseconds to nearly a second. Each of the next eight heights
   then took 20 to 45 s, since the median turned only after them, and the roll call made that 17 to 22 rounds a height: every proposer looked absent until Answer had grown twelvefold.
   Answer now doubles, and a height counts once more for each late round. The third height is then decided in its first round. A faulty third brings about a late round at 1 height in 81.
-- **Waits that grow alike never catch up with each other.** In the simulation two validators had measured trips several times those of a third, whom every quorum needed. As proposers they waited for locks
-  for longer than it waited for their proposals, round after round, for minutes. **This is not mended.** Two cures made Proposal grow faster, and both were withdrawn.
-  Doubling it from the fifth round (`0fa9253`) let a silent third keep honest builders out for over 10 s once an hour, and failed four seeds. One run of `workloads/audit/flicker.json` with it also went 20 s without a receipt, but heights still committed, and the cause is unknown.
-  Growing it eightfold from the ninth (`ee4d926`) still failed two seeds, in which no honest validator signed for 45 s. The next thing to try is to bound the proposer's wait for locks instead.
+- **Waits that grow alike never catch up with each other.** The next section has that.
 
 Waits at first grew from the third round. They now grow from the fifth, since a faulty third [has three rounds in a row](proposers.md) too often.
+
+## Validators whose measures differ
+
+In seed 163700 of the simulation one validator had slow links, and every quorum needed it. It got each proposal late and the decision soon after, so it measured a short trip. The other two waited for its votes,
+and measured one several times as long. As proposers they waited for locks for longer than it waited for their proposals. One factor scaled both waits, so that stayed so for minutes. A build can be late in the same way.
+
+| Option | Verdict |
+|---|---|
+| Double Proposal from the fifth round (`0fa9253`) | Withdrawn. A silent third kept honest builders out for over 10 s once an hour, and four seeds failed. |
+| Grow it eightfold from the ninth (`ee4d926`) | Withdrawn. In two seeds no honest validator signed for 45 s. |
+| Exchange the measures, and take quantiles | Not built. It would hold from the first round, but needs a message from all to all. |
+| Ignore the measures in late rounds | Not built. A third that is absent brings the fifth round at 1 height in 81, and its build would be too short for a backlog. |
+| A common allowance, within which the proposer's times grow (`2fada8c`) | It ends every such stall, but a long wait for locks is overtaken only after up to 12 late rounds. |
+| **The same, and the wait for locks is the common one** | Chosen. |
+
+A change gives a seed another history, so we replayed this one and switched each cure on at 15, 30, 60 and 85 s. Both pass all four. The first of the seed's two stalls took 63 s without a cure, 60 s with the allowance alone, and 30 s with the common wait for locks.
+Giving each engine a random fixed trip of 25 to 1,000 ms told the three apart in nothing: 1,800 bare seeds passed with each. On the target rig the wait for an honest builder exceeds 10 s twice in 13 hours of a silent third.
+
+**The argument.** Let k count the late rounds. Every voter waits at least 500k ms, up to 20 s. The wait for locks is 200k ms at every validator, so it fits at once, with 300k ms for two trips and a build.
+A proposer's build is bounded by 8.1 s and its wait for locks by 4 s more than the voters rest. With two trips of a second that is 14.1 s, which the allowance reaches in the 33rd round. Two property tests check this over all pairs of measures.
+
+**The price.** Where a trip really takes over 50 ms, the wait for locks is too short in the first late rounds: for 2 of them at 150 ms, and for 14 at a second. A traitor that times its votes exactly could use those to [chase locks](termination.md),
+once four rounds have failed. We have not staged that. The stall that we cured needs only a validator that answers the roll call and does not vote.
 
 ## What is left
 

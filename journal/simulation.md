@@ -247,7 +247,7 @@ Where that list is longer than the reply, the check now counts it, and demands a
 
 ### Two later halts
 
-At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks. That is [still open](budget.md).
+At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks. Late rounds now have [one allowance for all](budget.md#validators-whose-measures-differ).
 Seed 124236 went beyond promise 1. Both honest validators lost their engine's directory within a second, before either history had synced height 6, so only the adversary still had that certificate.
 The chain then halts for as long as nobody supplies it, and that limit stays. The fault is now withheld when it would take the last honest copy of a certificate below the newest, and a run counts how often.
 
@@ -277,7 +277,7 @@ that signer, whose 16 calls over a link of a second brought heights no faster th
 Both cures have a hole that is not mended. One peer that did not sign and answers "not yet" at once sends 63 of 64 requests back to the signer.
 And the 10 s count from the pruning, not from the application's silence, so one missed answer after that takes a snapshot which the application has said it cannot import.
 
-At `398472e`, seeds 1 to 200,000 pass except 163700, which shows [a stall that is not mended](budget.md).
+At `398472e`, seeds 1 to 200,000 pass except 163700, whose stall has been [mended since](budget.md#validators-whose-measures-differ).
 
 ## Left out
 
