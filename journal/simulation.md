@@ -269,13 +269,18 @@ The chain then halts for as long as nobody supplies it, and that limit stays. Th
 - A retention of one second with a round trip of two lets no snapshot arrive. Those two are no longer drawn together.
 - A forged signature differed from the true one by a bit, and one echo in some thousands nudged it back. The oracle took that for a forgery which had been ordered.
 
-Two late seeds each kept a validator from voting again, and both were faults of catch-up. In 90920 the peers had pruned its next height, and it
-refused a snapshot for as long as a singles-only application was down and could not say that it imports one; it now waits 10 s, at the price that
-an application which truly cannot import is left behind if it starts later than that. In 50640 one validator had a quorum alone, and the others asked only
-that signer, whose 16 calls over a link of a second brought heights no faster than it decided them; a request that would wait now tries one other peer first.
+Two late seeds each kept a validator from voting again, and both were faults of catch-up. The first cure of each had a hole, which an attack found.
 
-Both cures have a hole that is not mended. One peer that did not sign and answers "not yet" at once sends 63 of 64 requests back to the signer.
-And the 10 s count from the pruning, not from the application's silence, so one missed answer after that takes a snapshot which the application has said it cannot import.
+| Seed | The fault | The first cure, and its hole | Now |
+|---|---|---|---|
+| 90920 | The peers had pruned the next height. The node refused a snapshot for as long as a singles-only application was down and could not say that it imports one. | Silence meant yes, from 10 s after the pruning. So one missed answer overrode an application that had just said no. | An application is taken at its last word. Only one that has never answered is presumed able after 10 s. |
+| 50640 | One validator had a quorum alone, and the others asked only that signer. Its 16 calls over a link of a second brought heights no faster than it decided them. | A request that would wait tried one other peer. A peer that said "not yet" at once always looked idle, was that one, and sent 63 of 64 requests back. | That rule is gone. A missed height is one call, where it was up to three in two trips. |
+
+The first has a price: an application which truly cannot import is left behind if it starts over 10 s after its node.
+
+For 50640 I first mended the hole, so that a request tried every peer with a call free. That passed the attack's test and **failed the seed**: the other peers were as far behind, each
+request lost 1.4 s with them, and the signer's calls stood idle meanwhile. So the first cure had passed by chance. One call for each height then passed only because it changed the seed's storm.
+With it switched on after the storm, the seed failed for as long as requests went to the laggards, and without that all three vote again 24 s into the calm.
 
 At `398472e`, seeds 1 to 200,000 pass except 163700, whose stall has been [mended since](budget.md#validators-whose-measures-differ).
 

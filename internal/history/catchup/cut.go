@@ -205,3 +205,22 @@ func (g *gathering) parse(payload []byte, stripe []int) (batches []*format.Batch
 	}
 	return batches, r.Close()
 }
+
+// parseCut decodes and verifies all the batches of a cut, which end a reply and come from the last backwards.
+func parseCut(r *codec.Reader, cut format.Cut) (batches []*format.Batch, err error) {
+	for _, run := range slices.Backward(cut) {
+		digest := run.Tip
+		for range run.Count {
+			batch, err := format.ParseBatch(r.Bytes(format.MaxBatchBytes, "batch"))
+			if err != nil {
+				return nil, err
+			}
+			if batch.Digest != digest {
+				return nil, errWrongBatches
+			}
+			batches, digest = append(batches, batch), batch.Prev
+		}
+	}
+	slices.Reverse(batches)
+	return batches, r.Close()
+}

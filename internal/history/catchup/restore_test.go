@@ -184,6 +184,24 @@ func TestAnApplicationThatIsDownDelaysASnapshotOnlyForAWhile(t *testing.T) {
 	}
 }
 
+func TestAnApplicationThatFallsSilentIsTakenAtItsLastWord(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	for _, singlesOnly := range []bool{true, false} {
+		g := *n.genesis
+		g.Applications = slices.Clone(g.Applications)
+		g.Applications[0].SinglesOnly = singlesOnly
+		s := &Source{config: n.nodes[0].config, prunedAt: time.Now().Add(-2 * infoPatience), nextSurvey: time.Now().Add(time.Hour)}
+		s.config.Genesis, s.config.Snapshots = &g, true
+		for _, app := range []protocol.Application{unable{}, down{}} {
+			s.config.Applications = []protocol.Application{app}
+			if s.wantSnapshot(n.ctx, 1, true) {
+				t.Errorf("a snapshot is wanted for an application that said it cannot import one, and is now %T (singles only: %t)", app, singlesOnly)
+			}
+		}
+	}
+}
+
 type down struct{ protocol.Application }
 
 func (down) Info(context.Context) (protocol.Info, error) {

@@ -63,7 +63,7 @@ func TestReplayUsesEveryPeer(t *testing.T) {
 		t.Error("a snapshot was taken for a short gap")
 	}
 	for i, o := range n.nodes[1:validators] {
-		if o.face.asked[kindCertificate].Load() == 0 {
+		if o.face.asked[kindMegablock].Load() == 0 {
 			t.Errorf("validator %d was not asked", i+1)
 		}
 	}

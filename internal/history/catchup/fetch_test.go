@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history/historytest"
+)
+
+// A peer takes 16 calls at once. Over a link of a second, two or three for
+// each height would bring fewer heights than the chain decides.
+func TestAMissedHeightCostsOneCall(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(10, 20)
+	for _, h := range n.heights[:len(n.heights)-1] { // The engine holds the newest certificate.
+		if err := same(must.Get(n.nodes[0].megablock(n.ctx, h.Manifest.Height)), h.Megablock); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, o := range n.nodes[1:validators] {
+		for _, k := range []kind{kindCertificate, kindBatches, kindTranscript} {
+			if calls := o.face.asked[k].Load(); calls > 0 {
+				t.Errorf("%d calls for %s", calls, k)
+			}
+		}
+	}
+}
+
+func TestAMegablockWithFalseOrPartialDataIsRefused(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(5, 20)
+	h := n.heights[slices.IndexFunc(n.heights, func(h *historytest.Height) bool { return h.Transcript != nil })]
+	reply, _, err := newServer(n.nodes[1].config, nil).megablock(h.Manifest.Height)
+	n.check(err)
+	parse := func(payload []byte, height format.Height) bool {
+		block, err := n.nodes[0].parseMegablock(payload, height)
+		return err == nil && len(logEntries(block)) > 0
+	}
+	if !parse(reply.payload, h.Manifest.Height) || parse(reply.payload, h.Manifest.Height+1) {
+		t.Fatal("a true reply must pass for its height, and for no other")
+	}
+	for i := len(h.Certificate) + lengthBytes; i < len(reply.payload); i += 23 {
+		damaged := slices.Clone(reply.payload)
+		damaged[i] ^= 1
+		if parse(damaged, h.Manifest.Height) || parse(reply.payload[:i], h.Manifest.Height) {
+			t.Fatalf("data that is damaged or cut off at byte %d has passed", i)
+		}
+	}
+}
