@@ -94,7 +94,7 @@ func (s *stage) Send(to mesh.Peer, _ mesh.Topic, _ []byte) {
 	}
 }
 
-func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
+func (s *stage) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
 	s.guard.Lock()
 	s.asked = append(s.asked, to)
 	manner := s.manners[to]
@@ -111,6 +111,8 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []
 	switch {
 	case !wait.Sleep(ctx, roundTrip):
 		return nil, ctx.Err()
+	case topic == TopicPoll:
+		return s.source.answerPoll(ctx, 0, request)
 	case manner == lying:
 		return encodeOffers([][]byte{{1}}, 1), nil
 	case manner == emptyHanded || manner == dawdling:

@@ -8,14 +8,14 @@ import (
 // A poll is what a validator that is about to propose has heard from the others of one batch.
 //
 // A proposer cuts at its own tips, which costs no trip, and is wrong only if a lane's owner
-// withholds. So it takes each lane on trust, as far as [reports.risk] allows. Of any
+// withholds. So it takes each lane on trust, as far as [reports.trust] allows. Of any
 // other batch it first asks everyone whether they hold it. Whoever does not fetches it at
-// once, outside any round. The batch is cleared for cuts when a quorum holds it, and either
-// the lane's complainers do too, or they have had a round trip more to fetch it.
+// once, outside any round. The batch is cleared for cuts when a quorum holds it, and those
+// of the lane's complainers that are needed do too, or have had a round trip more to fetch it.
 //
-// The honest validators are a quorum, so liars delay an honest lane by two round trips at
-// most. And whatever an owner does, each honest voter has been told of a batch, and over a
-// third of the power can serve it, a round trip before an honest proposer names it.
+// The honest validators are a quorum, so liars delay an honest lane by two round trips at most,
+// and by one while all honest validators vote. And whatever an owner does, each honest voter has
+// been told of a batch, and over a third of the power can serve it, before an honest proposer names it.
 type poll struct {
 	began     time.Time
 	answers   []answer      // by validator
@@ -66,29 +66,46 @@ func (h *held) giveUp(on int) {
 // clear ends a batch's poll if it has succeeded, and reports whether the batch is cleared.
 func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 	if p := h.poll; p != nil && !p.deadline.IsZero() {
-		lacks := func(validator int) bool { return !p.answers[validator].holds }
-		if !now.Before(p.deadline) || !slices.ContainsFunc(complainers, lacks) {
+		holds := func(validator int) bool { return p.answers[validator].holds }
+		if !now.Before(p.deadline) || !rs.needs(slices.DeleteFunc(slices.Clone(complainers), holds)) {
 			h.poll, h.cleared = nil, true
 		}
 	}
 	return h.cleared
 }
 
-// risk returns how much of a window a batch uses up if it is cut before it is cleared. One cut takes
-// one window of each lane in this way, which bounds what an owner can make voters fetch by surprise.
+// trust returns the weight of a lane's batches that one cut may take without a poll. The window
+// bounds what an owner can make voters fetch by surprise. A lane that is in doubt has none.
 //
-// A batch that a needed voter may lack never fits. Any other counts once more for each complainer
-// that may lack it. The faulty can pass for voters and then abstain, so that a round does wait for
-// the complainers. All of those together then fetch less than a window of the lane.
-func (rs *reports) risk(h *held, complainers []int, limits limits) int {
-	if p := h.poll; p != nil && p.holding >= rs.quorum {
-		complainers = slices.DeleteFunc(slices.Clone(complainers), func(validator int) bool { return p.answers[validator].holds })
-	}
+// The faulty can pass for voters and then abstain, so that a round waits for complainers who seemed
+// not to be needed. So those share the window, unless they are deaf and a poll would not help them.
+func (rs *reports) trust(window int, complainers []int, now time.Time) int {
 	if rs.needs(complainers) {
-		return limits.windowWeight + 1
+		return 0
 	}
-	return h.weight * (1 + len(complainers))
+	shares := 1
+	for _, validator := range complainers {
+		if !rs.isDeaf(validator, now) {
+			shares++
+		}
+	}
+	return window / shares
 }
+
+// isDeaf reports whether a validator has long left this node's polls without any reply.
+func (rs *reports) isDeaf(validator int, now time.Time) bool {
+	since := rs.owing[validator]
+	return !since.IsZero() && now.Sub(since) >= maxHedge
+}
+
+// ask notes that a poll goes to a validator, and release that one has ended, with or without a reply.
+func (rs *reports) ask(validator int, now time.Time) {
+	if rs.owing[validator].IsZero() {
+		rs.owing[validator] = now
+	}
+}
+
+func (rs *reports) release(validator int) { rs.owing[validator] = time.Time{} }
 
 // polled returns the batches to ask about, and begins the polls that are new. Of each lane they
 // are the oldest window of those that need one, so that no lane can crowd out another.
@@ -97,7 +114,7 @@ func (rs *reports) risk(h *held, complainers []int, limits limits) int {
 // finds out a withholder before its batches have piled up behind a failed round.
 func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 	for lane, complainers := range rs.complainers(now) {
-		trust := p.limits.windowWeight
+		trust := rs.trust(p.limits.windowWeight, complainers, now)
 		weight, count := p.limits.windowWeight, p.limits.windowBatches
 		spent := p.spent(lane)
 		for i, h := range p.lanes[lane].unordered {
@@ -107,7 +124,7 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 			if h.status != valid || rs.clear(h, complainers, now) {
 				continue
 			}
-			trust -= rs.risk(h, complainers, p.limits)
+			trust -= h.weight
 			if i < spent || trust >= 0 && (h.named || now.Sub(h.arrived) < p.limits.overdue) {
 				continue
 			}

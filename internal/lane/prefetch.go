@@ -69,13 +69,15 @@ func (l *Lanes) runPolls(ctx context.Context) {
 			continue
 		}
 		l.mu.Lock()
-		polled := l.pool.polled(l.reports, time.Now())
+		now := time.Now()
+		polled := l.pool.polled(l.reports, now)
 		for peer := range open {
 			if len(polled) == 0 || open[peer] == maxOpenPolls || !l.network.Up(mesh.Peer(peer)) {
 				continue
 			}
 			if batches := questions(polled, peer); len(batches) > 0 {
 				open[peer]++
+				l.reports.ask(peer, now)
 				calls.Go(func() {
 					l.pollPeer(ctx, peer, batches)
 					l.mu.Lock()
@@ -98,6 +100,7 @@ func (l *Lanes) pollPeer(ctx context.Context, peer int, batches []*held) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.reports.release(peer)
 	for i, h := range batches {
 		if answered {
 			l.reports.hear(h, peer, reply[i] == 1, now)

@@ -51,11 +51,16 @@ type reports struct {
 
 	voters []bool // by validator: it has lately voted
 	spare  int64  // the power of the voters beyond a quorum; negative if they are none
+
+	owing []time.Time // by validator: since when it has been polled and has not replied
 }
 
 func newReports(g *genesis.Genesis, self int) *reports {
 	n := len(g.Validators)
-	rs := &reports{genesis: g, quorum: g.Quorum(), self: self, latest: make([]report, n), heard: make([]time.Time, n)}
+	rs := &reports{
+		genesis: g, quorum: g.Quorum(), self: self,
+		latest: make([]report, n), heard: make([]time.Time, n), owing: make([]time.Time, n),
+	}
 	rs.noteVoters(make([]bool, n))
 	return rs
 }

@@ -1,11 +1,15 @@
 package lane
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 // votersAmong marks the first so many validators.
@@ -91,6 +95,32 @@ func TestAValidatorThatTrailsTheChainComplainsOfNobody(t *testing.T) {
 		s.vote(t, cut, budget)
 		if said := s.said(0); len(said) == 0 {
 			t.Error("one height behind, it does not complain")
+		}
+	})
+}
+
+func TestComplainersThatAnswerNoPollDoNotShrinkTheWindow(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		s.manners[5], s.manners[6] = silent, distant
+		s.source.upcoming = func(mesh.Peer, int) bool { return false }
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { s.runPolls(ctx) })
+		defer running.Wait()
+		defer cancel()
+		trust := func() int {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.reports.noteVoters(votersAmong(7, 7))
+			return s.reports.trust(6, []int{5, 6}, time.Now())
+		}
+
+		s.receiveReport(5, report{3}.encode())
+		s.receiveBatch(3, newChain(3, 1, newTxsFor(s.genesisHash, 1))[0].Bytes)
+		for _, want := range []int{2, 6, 3} { // none is deaf, then both, and then one has replied
+			if time.Sleep(maxHedge); trust() != want {
+				t.Errorf("after %v it trusts %d of 6", time.Since(s.began), trust())
+			}
 		}
 	})
 }
