@@ -72,7 +72,9 @@ func (o *oracle) overhear(topic mesh.Topic, message []byte) {
 			o.batches[b.Digest] = b
 		}
 	case lane.TopicTranscript:
-		o.transcripts[format.Sum(message)] = message
+		if transcript, err := lane.UnpackTranscript(message); err == nil {
+			o.transcripts[format.Sum(transcript)] = transcript
+		}
 	}
 }
 

@@ -1,0 +1,35 @@
+package lane
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/snappy"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// mostShrinkage bounds what a byte from a peer can cost. A transcript usually shrinks to a quarter.
+const mostShrinkage = 8
+
+// PackTranscript returns the message that publishes an encoded transcript. A proposer sends it to
+// every validator at once, while the chain waits, so it is compressed.
+func PackTranscript(transcript []byte) []byte {
+	message := codec.AppendBytes(nil, snappy.Encode(nil, transcript))
+	padding := max(len(transcript)/mostShrinkage+1-len(message), 0)
+	return append(message, make([]byte, padding)...)
+}
+
+// UnpackTranscript returns the bytes that were given to [PackTranscript]. It does not parse them.
+func UnpackTranscript(message []byte) ([]byte, error) {
+	// A message that is cut short gives an empty block, which does not decode.
+	block := codec.NewReader(message).Bytes(len(message), "block")
+	size, err := snappy.DecodedLen(block)
+	if err != nil {
+		return nil, err
+	}
+	if size > min(mostShrinkage*len(message), format.MaxTranscriptBytes) {
+		return nil, fmt.Errorf("a message of %d bytes claims a transcript of %d", len(message), size)
+	}
+	return snappy.Decode(nil, block)
+}
