@@ -75,6 +75,10 @@ func byBirth(children map[canceler]int) []canceler {
 	swap("runtime/proc.go", "if retake(now) != 0 {", "if false {"),
 	swap("runtime/proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"),
 	{"runtime/sema.go", `(func internal_sync_nanotime\(\) int64 \{\s+return) nanotime\(\)`, "${1} 1"},
+	// The runtime's own goroutines wake by real time. Each would take a place in the run queue, and
+	// so change which of a burst spill over into the global one. This queue is too long to spill.
+	swap("runtime/runtime2.go", "runq     [256]guintptr", "runq [1 << 14]guintptr"),
+	swap("runtime/proc.go", "batch *[256]guintptr", "batch *[1 << 14]guintptr"),
 	// Fake time passes while a goroutine waits for a lock, as it does behind a slow disk.
 	swap("runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"${0} waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"),

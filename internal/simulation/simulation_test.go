@@ -34,7 +34,9 @@ var (
 const (
 	// workerVariable holds the seeds that a process runs for its parent.
 	workerVariable = "SIMULATION_SEEDS"
-	reportPrefix   = "report: "
+	// noiseVariable, if set, gives the process a goroutine that wakes by real time.
+	noiseVariable = "SIMULATION_NOISE"
+	reportPrefix  = "report: "
 	// workerSeeds is the most seeds that one process is given.
 	workerSeeds = 100
 	// seedTimeout is when a seed, which takes a fraction of a second, is taken to spin.
@@ -76,7 +78,8 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// The second run has other processes, and in each a seed follows other seeds.
+// The second run has other processes, and in each a seed follows other seeds. They
+// also have a goroutine that keeps waking by real time, as the runtime's own seldom do.
 func TestOneSeedGivesOneHistory(t *testing.T) {
 	binary, seeds := seededBinary(t), chosenSeeds(t)
 	histories := map[uint64]string{}
@@ -88,7 +91,7 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 		t.Errorf("%d seeds gave %d histories", len(seeds), distinct)
 	}
 	slices.Reverse(seeds)
-	runSeeds(binary, seeds, nil, func(r report) bool {
+	runSeeds(binary, seeds, []string{noiseVariable + "=1"}, func(r report) bool {
 		if r.History != histories[r.Seed] {
 			t.Errorf("seed %d gave the history %s, and then %s", r.Seed, histories[r.Seed], r.History)
 		}
@@ -213,6 +216,13 @@ func TestWorker(t *testing.T) {
 	// A collection would reorder the goroutines. Only a run that is out of hand gets one.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(2 << 30)
+	if os.Getenv(noiseVariable) != "" {
+		go func() {
+			for {
+				time.Sleep(100 * time.Microsecond)
+			}
+		}()
+	}
 	for _, seed := range parseSeeds(t, os.Getenv(workerVariable)) {
 		var r report
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
