@@ -177,24 +177,8 @@ func (w *world) wipe(*node) {
 	}
 }
 
-// holdsLastCopy reports whether a whole node's engine alone has a certificate that its
-// history needs. A validator that is a quorum by itself can decide heights that nobody hears of.
-func (n *node) holdsLastCopy() bool {
-	if n.bare || n.power < n.quorum() || n.life.store == nil {
-		return false
-	}
-	known := n.life.store.Durable()
-	for _, other := range n.validators() {
-		if other != n && other.honest() && other.running() {
-			known = max(known, other.life.engine.Newest())
-		}
-	}
-	return known+1 < n.auditor.decided // the signer keeps the newest
-}
-
 // outlastsOtherCopies reports whether a whole node's engine has a certificate that no other
-// honest engine has, and no honest history has synced. Only a loss of over a third of the
-// disks within moments can take them all.
+// honest engine has, and no honest history has synced.
 func (n *node) outlastsOtherCopies() bool {
 	if n.bare || !n.honest() {
 		return false
@@ -234,13 +218,13 @@ func (n *node) certificatesOnDisk() (heights []format.Height) {
 }
 
 func (w *world) loseEngineDir(n *node) {
-	if n.outlastsOtherCopies() {
+	// No promise covers that loss if over a third of the power is then without its data.
+	bereft := w.power(func(other *node) bool { return other.honest() && (other == n || other.bereft) })
+	if bereft > w.genesis.TotalPower()-w.quorum() && n.outlastsOtherCopies() {
 		w.count("last copies of a certificate spared")
 		return
 	}
-	if n.holdsLastCopy() {
-		return
-	}
+	n.bereft = true
 	w.strike("engine's directory lost", n)
 	n.kill()
 	replaceDir(n.engineDisk, vfs.NewMem(), engineDir)

@@ -53,6 +53,11 @@ func (n *node) Release(h format.Height)      { n.released = h }
 func (n *node) Last() (format.Height, int64) { return n.last, 0 }
 func (n *node) Durable() format.Height       { return n.last - n.unsynced }
 
+func (n *node) Sync() error {
+	n.unsynced = 0
+	return nil
+}
+
 func (n *node) Await(_ context.Context, height format.Height) (*certificate.Certificate, error) {
 	return &certificate.Certificate{Manifest: &format.Manifest{Height: height}}, nil
 }
@@ -142,5 +147,24 @@ func TestTheEngineKeepsEveryCertificateThatHistoryHasNotSynced(t *testing.T) {
 	}
 	if n.released != last-unsynced {
 		t.Errorf("it may forget the certificates below %d, and history is synced up to %d", n.released, last-unsynced)
+	}
+}
+
+// No application commits, so nothing else syncs history.
+func TestAValidatorSyncsWhatItHasReplayedBeforeItGetsTheNewestHeight(t *testing.T) {
+	n := &node{newest: 10, lanes: works, replay: works}
+	f := n.feed()
+	for height := format.Height(1); height <= n.newest; height++ {
+		if n.Durable() > 0 {
+			t.Fatalf("it has synced at height %d, far from the tip", n.last)
+		}
+		if _, err := f.Next(t.Context(), height); err != nil {
+			t.Fatal(err)
+		}
+		n.last++
+		n.unsynced++
+	}
+	if n.Durable() != n.newest-1 {
+		t.Errorf("history is durable at height %d", n.Durable())
 	}
 }
