@@ -19,14 +19,15 @@ lies between them, in shells made of goroutines, locks and timers. So the shells
 | **`synctest` on a runtime that takes a seed** | The product runs as it is, and the seed also varies the order of goroutines | It depends on some lines of Go's own sources. |
 
 Only the last was built. `go test -overlay` replaces files for one build and changes none on disk, so the tests build
-themselves again with 15 one-line edits to the standard library and two small files. Each edit must match exactly once,
+themselves again with 17 one-line edits to the standard library and two small files. Each edit must match exactly once,
 so a new Go fails with the name of the edit rather than running unseeded. A process has one processor, no preemption,
 and no garbage collection within a seed. The same mechanism shrinks a dozen constants of the product (caches, the distance
 between checkpoints, the least history), so that 20 heights reach replay, pruning and snapshots. The product has no hook.
 
-A seed does not quite always give one history. At 322ba83 seed 160 had two, which both pass: alone it gave the same one in 96 runs of 96, and after seeds 145 to 159 in one process
-the other in 8 of 100. They part at one place, in a burst of prefetches, and `TestOneSeedGivesOneHistory` failed on that. The cause is not known. It is neither the scavenger's
-waking nor the order in which a `select` locks its channels: both were taken out, and both histories remained.
+For a while a seed did not always give one history. At 322ba83 seed 160 had a second in 8 runs of 100, but only after seeds 145 to 159 in one process. We suspected the scavenger's waking, the order in which
+a `select` locks its channels, and maps keyed by addresses. A trace of every goroutine switch showed the cause. The runtime's sweeper and scavenger wake by real time, and so one or two of them sat in a run queue.
+That changes no order, until a burst of over 256 goroutines spills into the global queue and comes back in batches of 128. The queue now holds 16,384. `TestOneSeedGivesOneHistory` also adds a goroutine
+that wakes every 100 µs, so that it no longer finds such a cause only by luck.
 
 ## What runs
 
@@ -249,7 +250,14 @@ Where that list is longer than the reply, the check now counts it, and demands a
 
 At `e291f94`, seed 163700 was a fault of the product: a voter's wait for the proposal stayed shorter than the proposers' wait for locks. Late rounds now have [one allowance for all](budget.md#validators-whose-measures-differ).
 Seed 124236 went beyond promise 1. Both honest validators lost their engine's directory within a second, before either history had synced height 6, so only the adversary still had that certificate.
-The chain then halts for as long as nobody supplies it, and that limit stays. The fault is now withheld when it would take the last honest copy of a certificate below the newest, and a run counts how often.
+The chain then halts for as long as nobody supplies it, and that limit stays.
+
+No protocol could go on safely there. What is lost is not a lock but a decided manifest, whose receipts may be out. The height above holds only its hash, and deciding it again would be a fork.
+Another copy beside the signer's record would only move the limit to that disk. And it takes more than a third: a quorum has precommitted at the height above, and each honest member had synced this certificate first.
+
+That argument had a gap. It counts a validator as whole again once it votes, but what it had replayed was synced only when an application next committed. With the applications down, disks that were lost
+one at a time, and then a power loss, could take the last copy. The narrowed fault hid this, since it spared any last copy. A validator now syncs what it has replayed before it gets the newest height, and a lemma checks that.
+The fault is withheld only if it takes the last honest copy while over a third of the power has yet to accept a megablock after such a loss. A run counts how often. The node [tells its operator](../docs/operations.md#a-third-has-lost-its-data).
 
 ## Wrong guesses
 

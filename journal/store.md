@@ -91,13 +91,16 @@ a compaction of our own. A restart rebuilds the trie in key order and refuses a 
 The test crashes before every write, with 0 to 100% of unsynced data surviving. It fails without the guard in
 `internal/base/pebblefs`, which history's test found the need for; with fewer samples of the surviving data, ours had missed it.
 
-Two things were found only by running whole networks:
+Three things were found only by running whole networks:
 
 - We saved one height and thought it enough. When all validators restarted, no node could answer at heights that all had
   served a moment before. Each save now carries undo records for the recent heights, which sealing writes while the old
   leaf is in the cache. They become trees again only when somebody reads one.
 - An idle application used 3.8 ms of CPU a second, which matters with 1,200 on a machine. Pebble's compaction scheduler
   polls ten times a second. Without that it uses 1.3 ms.
+- The first save came 2.5 to 7.5 s after a start. In `workloads/audit/flicker.json` all power fails every 5 s, so on a slow machine no application ever saved, and each start had more to replay.
+  One run went 20 s without a receipt while heights committed. On four cores a ledger started from the same height in all seven lives. The first save now comes 32 times sooner, and the time doubles with each.
+  Each life then began higher than the last, and that phase settled 848 transactions a second where it had settled 464. That is one run each, of the phases `warmup` and `everybody`.
 
 An archive stores every node under its hash. That is simple, and survives imports and restarts, but at 40,000 writes a
 second it needs one and a half cores. Keying nodes by height, as Jellyfish does, would make its writes sequential.

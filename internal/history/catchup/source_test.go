@@ -3,7 +3,10 @@ package catchup
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -208,4 +211,26 @@ func (n *network) expectNoneUnknown(o *node) {
 			}
 		}
 	}
+}
+
+func TestANodeNamesTheHeightThatNoPeerSupplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := historytest.Genesis(validators, 2, window)
+		chain, tip := historytest.NewChain(g), newEngine()
+		chain.Next(nil)
+		tip.Learn(must.Get(certificate.Parse(chain.Next(nil).Certificate)))
+		c := &crowd{answers: make([]func(context.Context, mesh.Peer, []byte) ([]byte, error), validators), served: make([]atomic.Int64, validators)}
+		var s *Source
+		for i := range validators {
+			config := Config{Genesis: g, Network: crowdMember{crowd: c, self: mesh.Peer(i)}, Engine: tip}
+			config.History, config.Log = openInMemory(t, g)
+			s = New(config)
+			defer s.replay.close()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), unsuppliedAfter+time.Second)
+		defer cancel()
+		if _, err := s.Replay(ctx, 1); err == nil || !strings.Contains(s.Status().Detail, "no peer has supplied height 1") {
+			t.Errorf("after %v the status is %+v", err, s.Status())
+		}
+	})
 }
