@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -42,6 +43,14 @@ func takeSlot(t *testing.T) {
 	t.Parallel()
 	networkSlots <- struct{}{}
 	t.Cleanup(func() { <-networkSlots })
+}
+
+var largeDisk sync.Mutex
+
+// takeDisk lets the tests that write gigabytes take turns, so that all fit where the largest does.
+func takeDisk(t *testing.T) {
+	largeDisk.Lock()
+	t.Cleanup(largeDisk.Unlock)
 }
 
 // A network is a test's nodes, none of which may end unless the test ends it.

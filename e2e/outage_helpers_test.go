@@ -48,6 +48,7 @@ type outage struct {
 
 func startOutage(t *testing.T, retention config.Retention, powers ...int64) *outage {
 	n := newNetworkOf(t, append(builtIn("ledger"), genesis.Application{Name: "counter"}), powers...)
+	takeDisk(t)
 	n.setPace(100)
 	o := &outage{network: n, gate: filepath.Join(t.TempDir(), "gate")}
 	o.mend()
