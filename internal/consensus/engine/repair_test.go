@@ -81,6 +81,7 @@ func TestAValidatorSignsNothingAtTheHeightWhereItFoundTheNetwork(t *testing.T) {
 		s.chain.unready.Store(true)
 		s.vote(0, signer.Precommit, s.propose(0).Block, 1, 2, 3)
 		must.Get(s.Await(t.Context(), 1))
+		s.pass(0) // or the voter could look at the greeting before these two changes, and at the chain after them
 		s.greeting.reopen()
 		s.chain.unready.Store(false)
 		s.pass(5 * time.Second)
