@@ -69,16 +69,23 @@ We wanted a bound of 10 s. **No rule can give one for sure:** if the faulty know
 With 100 real engines, a third that was chosen with all that could be known, let its rounds run out, kept its blocks from the next proposers and refused all honest ones, failed no honest round, and kept honest builders out for 4.3 s
 (`TestAChosenThirdCannotKeepHonestBuildersOut`). Longer stretches come from the order alone, with each faulty round charged its budget:
 
-| The faulty | Waits over 10 s | Longest |
-|---|---|---|
-| let their rounds run out | none in 13 hours | 10 s |
-| also build at the last moment | one in 100 minutes | 14 s |
-| split the vote, and use every wait to its end | one in 3 minutes | 29 s |
+| The faulty | Waits over 10 s, exactly | If they also steer the lot | If they move the measures | Both |
+|---|---|---|---|---|
+| let their rounds run out | one in 5 h 55 min | too few to count | no change | too few to count |
+| also build at the last moment | one in 74 min | one in 53 min; 16 s at worst | one in 15 min; 21 s | one in 8 min; 23 s |
+| split the vote, and use every wait to its end | one in 190 s | one in 147 s; 33 s at worst | one in 68 s; 3 min 56 s | one in 52 s; 4 min 28 s |
 
-The last row is a miss. It assumes perfect timing, and nobody has staged it. Smaller waits do little for it: if they never grew, or if later rounds had no time for locks, it would be a fifth rarer.
-What would help most is one sequence of proposers that runs on across heights, so that a run cannot be continued by a new draw. The next height's proposer would then be unknown until this height's block is. That was not built.
+The first column is a sum over the lengths of runs, and the others are a model of 200,000 heights with the real order, budget and meter (`rotation/odds_test.go`). The last row assumes perfect timing, and nobody has staged it.
+**The bound of 10 s is missed**, and we found no simple rule that meets it:
 
-These figures leave out that a builder can give up its turn to let the next one draw, and that the faulty move the measures while they have 8 of the last 15 heights.
+| Option | Verdict |
+|---|---|
+| Any order, with one proposer a round. | A third can behave until it strikes, so only 34 turns surely have an honest one. Within 10 s each would get under 300 ms, and the wait for a proposal alone is 445. |
+| Smaller waits. | If they never grew, or if later rounds had no time for locks, the last row would be a fifth rarer. |
+| One sequence of proposers that runs on across heights, so that a new draw cannot continue a run. | By arithmetic one in 14 min in place of 190 s. Not built: the next height's proposer would be unknown until this height's block is, and the roll call and prefetches look further ahead. |
+| Count a height that was decided in its first four rounds as at most 1.5 times the measure of a trip. | In the model, one in 72 s in place of 52, and 58 s at worst in place of 268. At twice the measure, 69 and 111 s. Not adopted yet: it slows the learning of honest changes too, and validators whose measures differ [already stall heights](budget.md). |
+
+We had first left the measures out, and reported 29 s as the worst. They matter more than the order: a median of 15 is the faulty's 9% of the time, and each height that they drag out then lets them drag out the next further.
 
 ## The price
 
