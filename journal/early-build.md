@@ -49,6 +49,30 @@ The credit is not all its own. The same machines were a tenth faster by then, an
 at 30,000 tx/s fell from 58 to 32 ms, more than the machines explain, and the runs differ in length. On 4 validators
 at 45,000 tx/s, where a build takes about one trip, the two rules cannot be told apart: 525, 474 and 464 ms against 470, 468 and 466.
 
+## Past skipped turns
+
+Only the proposer of a height's first round built early. With a third absent, a third of the heights are another's, which began one trip before its round. That hid a build of 50 ms, which was all that fake time had been tried with.
+On 100 slow machines a build took 219 ms in `lie`, where a height took 463, and its votes 116.
+
+Turns are [passed](proposers.md) up to two heights ahead, so the early build is now that of the first proposer whose turn is not skipped. `TestFigures -figures 22 -regions 4 -build D` gives, for three faulty thirds:
+
+| They | Build | p99 before, ms | After | Heights in 26 s before | After |
+|---|---|---|---|---|---|
+| are killed | 50 ms | 534; 500; 525 | 528; 481; 517 | 151; 156; 153 | 151; 156; 153 |
+| | 150 ms | 675; 671; 676 | 628; 579; 587 | 111; 104; 108 | 118; 118; 118 |
+| send 200 ms late, and lose 2% | 50 ms | 653; 587; 600 | 564; 573; 619 | 146; 150; 148 | 148; 149; 146 |
+| | 150 ms | 703; 678; 713 | 681; 663; 727 | 107; 103; 99 | 116; 115; 113 |
+| spoil two answers in five to the roll call | 50 ms | 446; 486; 543 | 497; 488; 486 | 169; 165; 162 | 163; 164; 165 |
+| | 150 ms | 701; 727; 701 | 717; 757; 799 | 109; 110; 110 | 113; 115; 108 |
+
+Builds here do not grow with the height's length, as real ones do. **Against liars it gains next to nothing.** Their passes trickle in, and often make a quorum only as the round opens, too late for an early build.
+The last row looks like a loss, but each of its figures is one height: over 200 s with 16 validators the p99 was 728 ms before and 705 after.
+
+So rounds explain 500 to 750 ms of the p99 of 1,800 to 2,600 that `slow_links`, `inject` and `lie` had on those machines. The rest is outside this rig, which has no lanes and no execution.
+
+The proposer of a skipped turn used to build all the same, and voters fetched and ran the cut that it announced. In `inject` that cut has invented batches in every lane's name, so an offender whose turn had been passed could still
+put all lanes in doubt. Its notices are now ignored (`TestTheProposerOfASkippedTurnIsNotHeeded`). That was found by reading, and has no measurement.
+
 ## A batch just in time: no gain
 
 With 100 validators a transaction waits up to 50 ms for its batch. The next cut comes about one trip after a proposal arrives, so we had each

@@ -354,3 +354,58 @@ func TestAValidatorIsTakenForAbsentOnlyUntilItAnswers(t *testing.T) {
 		}
 	})
 }
+
+// The build takes almost as long as a height. Begun only as the turn before it is skipped, it
+// would hold its height up by two trips. It cannot begin before the slot, which may cost under one.
+func TestTheFirstProposerThatIsPresentBuildsDuringTheHeightBelow(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		const build, calm = 3 * rigTrip, 3*rigTrip + rigVerify
+		r.work.Store(int64(build))
+		r.strike(fault{killed: true}, 2, 5)
+		// A validator expects a build to take as long as its last.
+		r.watch(time.Second)
+		for builders := map[int]bool{}; len(builders) < 5; {
+			builders[r.watch(time.Nanosecond)[0].builder] = true
+		}
+		heights, skipping := r.watch(6*time.Second), 0
+		for i, h := range heights[1:] {
+			if h.round == 0 {
+				continue
+			}
+			skipping++
+			if took, most := h.decided.Sub(heights[i].decided), calm+time.Duration(h.round+1)*rigTrip; took > most {
+				t.Errorf("a height of %d rounds took %v, and not %v at most", h.round+1, took, most)
+			}
+		}
+		if skipping == 0 {
+			t.Error("no height began with an absent proposer")
+		}
+	})
+}
+
+// Voters fetch and run what a coming proposer announces. One that has been passed could make
+// them fetch what nobody has sent, and so put honest lanes in doubt.
+func TestTheProposerOfASkippedTurnIsNotHeeded(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.passBy(1, 1, 2, 3)
+		for round, heeded := range []bool{true, false, true, false} {
+			proposer := s.proposers.of(wire.Turn{Height: 1, Round: round})
+			if s.Proposes(mesh.Peer(proposer), 1, round) != heeded {
+				t.Errorf("the proposer of round %d is heeded: %t", round, !heeded)
+			}
+		}
+	})
+}
+
+// Validator 0 proposes in round 2. Its votes would wait for the build, and nobody would verify that.
+func TestNothingIsBuiltForASkippedTurn(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.passBy(2, 1, 2, 3)
+		s.failRound(0)
+		s.failRound(1)
+		s.expect(t, 2, signer.Precommit, none)
+		if built := s.chain.proposals.Load(); built > 0 {
+			t.Errorf("it has built %d manifests", built)
+		}
+	})
+}
