@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // votersAmong marks the first so many validators.
@@ -121,6 +122,23 @@ func TestComplainersThatAnswerNoPollDoNotShrinkTheWindow(t *testing.T) {
 			if time.Sleep(maxHedge); trust() != want {
 				t.Errorf("after %v it trusts %d of 6", time.Since(s.began), trust())
 			}
+		}
+	})
+}
+
+func TestAValidatorThatIsCaughtPutsNoLaneInDoubt(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		s.blame.Charge(proposer, blame.InvalidBatch)
+		s.receiveReport(proposer, report{2}.encode())
+		_, invented := s.withheld(3, 1)
+		s.vote(t, invented, budget)
+		if said := s.said(0); len(said) > 0 {
+			t.Errorf("on its word this node complains of %v", said)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if complainers := s.reports.complainers(time.Now())[2]; len(complainers) > 0 {
+			t.Errorf("the complaints of %v count", complainers)
 		}
 	})
 }

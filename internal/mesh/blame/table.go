@@ -66,6 +66,8 @@ const (
 	Restricted
 	// NotAwaited makes the engine pass its turns to propose, and wait for none of its votes.
 	NotAwaited
+	// Disbelieved makes the lanes ignore its complaints, and complain of no batch that it names.
+	Disbelieved
 )
 
 // Has reports whether c includes another cost.
@@ -88,9 +90,9 @@ var table = [offences]struct {
 	cost   Cost
 	term   time.Duration
 }{
-	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs | NotAwaited, peerTerm},
-	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs | NotAwaited, peerTerm},
-	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited, laneTerm},
+	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs | NotAwaited | Disbelieved, peerTerm},
+	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs | NotAwaited | Disbelieved, peerTerm},
+	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited | Disbelieved, laneTerm},
 	UnprovenClaim: {"unproven claim", false, AskedSeldom, Pause},
 	Silence:       {"silence", false, AskedLast | NoHandOffs, peerTerm},
 	LatePrefetch:  {"late prefetch", false, AskedLast, peerTerm},
