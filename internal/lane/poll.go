@@ -66,8 +66,10 @@ func (h *held) giveUp(on int) {
 // clear ends a batch's poll if it has succeeded, and reports whether the batch is cleared.
 func (rs *reports) clear(h *held, complainers []int, now time.Time) bool {
 	if p := h.poll; p != nil && !p.deadline.IsZero() {
-		holds := func(validator int) bool { return p.answers[validator].holds }
-		if !now.Before(p.deadline) || !rs.needs(slices.DeleteFunc(slices.Clone(complainers), holds)) {
+		awaited := slices.DeleteFunc(slices.Clone(complainers), func(validator int) bool {
+			return p.answers[validator].holds || rs.isDeaf(validator, now)
+		})
+		if !now.Before(p.deadline) || !rs.needs(awaited) {
 			h.poll, h.cleared = nil, true
 		}
 	}

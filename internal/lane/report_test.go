@@ -81,6 +81,19 @@ func TestAPollDoesNotWaitForAComplainerThatIsNotNeeded(t *testing.T) {
 	}
 }
 
+func TestAPollDoesNotWaitForADeafComplainer(t *testing.T) {
+	p, rs := testPool(4)
+	p.addValid(newChain(1, 1, newTxs(1))...)
+	rs.note(3, report{1}, epoch)
+	h, answered := p.polled(rs, epoch)[0], epoch.Add(roundTrip)
+	rs.ask(3, answered.Add(-maxHedge))
+	rs.hear(h, 1, true, answered)
+	rs.hear(h, 2, true, answered)
+	if len(p.cut(0, 0, nil, rs, answered)) == 0 {
+		t.Error("it is not cut once a quorum holds it")
+	}
+}
+
 func TestAValidatorThatTrailsTheChainComplainsOfNobody(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		synctest.Wait()
