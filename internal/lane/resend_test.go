@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -110,6 +111,7 @@ func TestTheLargestReminderCostsAboutItsSize(t *testing.T) {
 			named = append(named, &held{Batch: &format.Batch{Lane: 3, Digest: format.Sum(fmt.Append(nil, i))}})
 		}
 		request := encodePoll(named)
+		synctest.Wait() // The stage allocates as it starts.
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for range reminders {
