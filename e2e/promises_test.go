@@ -24,6 +24,7 @@ import (
 
 func TestEveryHeightIsTheSameEverywhere(t *testing.T) {
 	n := newNetwork(t, 1, 1, 1, 1)
+	takeDisk(t) // each application of an archive reserves 35 MB
 	for _, v := range n.nodes {
 		v.configure(func(c *config.Config) { c.History.Archive = true }) // to read every height
 	}

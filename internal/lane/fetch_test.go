@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -407,6 +408,35 @@ func TestCutThatOutweighsTheCacheIsVerifiedOnce(t *testing.T) {
 		before := groups()
 		if _, asked := s.vote(t, cut, budget); len(asked) > 0 || groups() != before {
 			t.Errorf("in the next round it asked %v, and verified %d groups", asked, groups()-before)
+		}
+	})
+}
+
+// A proposer may name the same batches at every height, which costs it nothing.
+func TestACutThatIsOrderedAgainAndAgainIsSeldomLoggedAgain(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		txs := slices.Repeat(newTxsFor(s.genesisHash, 1), 1000)
+		chain := newChain(3, cacheWeight/weighAll(txs)+5, txs)
+		cut := format.Cut{{Lane: 3, Tip: chain[len(chain)-1].Digest, Count: len(chain)}}
+		// The first copy is too old to last, and has a file of its own.
+		var old []batchlog.Entry
+		for _, b := range chain {
+			old = append(old, batchlog.Entry{Digest: b.Digest, Bytes: b.Bytes, Until: 1})
+		}
+		for range 1 + batchlog.DefaultFileBytes/(len(chain)*len(chain[0].Bytes)) {
+			if err := s.log.Put(old...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		synctest.Wait()
+		var once int64
+		for height := range format.Height(4) {
+			s.Ordered(height+1, must.Get(s.Batches(t.Context(), cut, proposer)))
+			synctest.Wait()
+			once = cmp.Or(once, s.log.Size())
+		}
+		if more := s.log.Size() - once; more > 0 {
+			t.Errorf("the later heights have written %d MB", more>>20)
 		}
 	})
 }

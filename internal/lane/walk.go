@@ -178,7 +178,8 @@ func (l *Lanes) find(digest format.Hash, inLog bool) (_ *format.Batch, until for
 		return h.Batch, 0
 	}
 	if inLog {
-		if entry, err := l.log.Get(digest); err == nil {
+		// An older copy would be put again at every height that names it.
+		if entry, err := l.log.GetLatest(digest); err == nil {
 			if b, err := format.ParseBatch(entry.Bytes); err == nil && b.Digest == digest {
 				return b, entry.Until
 			}

@@ -266,19 +266,20 @@ func (l *Log) rotate() error {
 // Get returns an entry, or [ErrNotFound]. If it was put more than once, any of
 // the copies may come back.
 func (l *Log) Get(digest format.Hash) (Entry, error) {
-	l.mu.RLock()
-	files := l.files
-	l.mu.RUnlock()
-	hint := l.lastHit.Load()
-	if hint != nil {
+	if hint := l.lastHit.Load(); hint != nil {
 		if entry, ok := l.read(hint, digest); ok {
 			return entry, nil
 		}
 	}
+	return l.GetLatest(digest)
+}
+
+// GetLatest is [Log.Get] for the copy that was put last. It is slower for old entries.
+func (l *Log) GetLatest(digest format.Hash) (Entry, error) {
+	l.mu.RLock()
+	files := l.files
+	l.mu.RUnlock()
 	for _, f := range slices.Backward(files) {
-		if f == hint {
-			continue
-		}
 		if entry, ok := l.read(f, digest); ok {
 			l.lastHit.Store(f)
 			return entry, nil
