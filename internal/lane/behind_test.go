@@ -14,7 +14,7 @@ func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
 		synctest.Wait()
 		var newest atomic.Uint64
 		s.newest = func() format.Height { return format.Height(newest.Load()) }
-		newest.Store(uint64(2*s.limits.patience + 1))
+		newest.Store(liveLag + 1)
 		wanted, cut := s.withheld(1, 1)
 		other, _ := s.withheld(2, 1)
 		s.receiveBatch(1, wanted[0].Bytes)

@@ -120,7 +120,7 @@ func (f *fetcher) verify(g *gathering) bool {
 	return len(next) == 0
 }
 
-// find returns the i-th batch, which has that digest, if it was offered or is in the log.
+// find returns the i-th batch, which has that digest, if it was offered, or is in the log or the lanes.
 func (f *fetcher) find(g *gathering, i int, digest format.Hash) *format.Batch {
 	o, height := g.unproven[i], g.manifest.Height
 	g.unproven[i] = offer{}
@@ -132,16 +132,19 @@ func (f *fetcher) find(g *gathering, i int, digest format.Hash) *format.Batch {
 		g.liars = append(g.liars, o.from)
 		f.peers.blame(o.from, lied("batches of height %d: %w", height, errWrongBatches))
 	}
-	entry, err := f.log.Get(digest)
-	if err != nil {
-		return nil
+	var batch *format.Batch
+	if f.held != nil {
+		batch = f.held(digest)
 	}
-	batch, err := format.ParseBatch(entry.Bytes)
-	if err != nil || batch.Digest != digest {
+	entry, err := f.log.Get(digest)
+	if batch == nil && err == nil {
+		batch, _ = format.ParseBatch(entry.Bytes)
+	}
+	if batch == nil || batch.Digest != digest {
 		return nil
 	}
 	if entry.Until < height {
-		g.unlogged = append(g.unlogged, batchlog.Entry{Digest: digest, Bytes: entry.Bytes, Until: height})
+		g.unlogged = append(g.unlogged, batchlog.Entry{Digest: digest, Bytes: batch.Bytes, Until: height})
 	}
 	return batch
 }
