@@ -134,3 +134,15 @@ func TestACopyThatHangsDoesNotCostAReturningProposerEveryTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestAProposerThatLacksTwoHeightsPassesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		round, began := c.round(0), time.Now()
+		round.Height += 2
+		if _, err := c.nodes[0].Propose(t.Context(), round); err == nil || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}

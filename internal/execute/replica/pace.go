@@ -1,0 +1,39 @@
+package replica
+
+import "time"
+
+// A copy is given leastPatience, and paceMargin times what it would need at its recent pace.
+// The least is above a calm round's whole patience, so only a round with a large cut is affected.
+const (
+	leastPatience = 150 * time.Millisecond
+	paceMargin    = 4
+)
+
+// A pace is how long a copy has lately taken for how many items. Each step makes
+// those before it count an eighth less.
+type pace struct {
+	took  time.Duration
+	items int
+}
+
+func (p *pace) note(took time.Duration, items int) {
+	p.took += took - p.took/8
+	p.items += items - p.items/8
+}
+
+// Patience returns how long to wait for this node's copy to run tasks before taking it for stalled,
+// given the round's patience. That one grows with the whole cut, of which most applications have
+// little, so each stall would cost more the more an earlier one had left waiting.
+func (r *Replica) Patience(tasks []*Task, most time.Duration) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.pace.items == 0 {
+		return most
+	}
+	items := 0
+	for _, t := range tasks {
+		items += t.Size()
+	}
+	expected := r.pace.took / time.Duration(r.pace.items) * time.Duration(items)
+	return min(leastPatience+paceMargin*expected, most)
+}
