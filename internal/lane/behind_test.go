@@ -32,3 +32,21 @@ func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
 		expect("a height nearer", 2)
 	})
 }
+
+func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		synctest.Wait()
+		behind := 10 * s.limits.patience
+		s.newest = func() format.Height { return behind }
+		s.checkable.Ring()
+		synctest.Wait()
+		batches, _ := s.withheld(1, 1)
+		s.receiveBatch(1, batches[0].Bytes)
+		if s.Ordered(behind, nil); s.Held(batches[0].Digest) == nil {
+			t.Error("it is forgotten before the node has reached the height at which it arrived")
+		}
+		if s.Ordered(behind+2*s.limits.patience, nil); s.Held(batches[0].Digest) != nil {
+			t.Error("it never grows stale")
+		}
+	})
+}

@@ -51,3 +51,22 @@ func TestAMegablockWithFalseOrPartialDataIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesThatTheLanesHoldAreLoggedAndNotFetched(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(1, 20)
+	n.cluster.Isolate(0)
+	h, f := n.heights[0], n.nodes[0].fetcher
+	f.held = func(digest format.Hash) *format.Batch {
+		return h.Batches[slices.IndexFunc(h.Batches, func(b *format.Batch) bool { return b.Digest == digest })]
+	}
+	if got := must.Get(f.batches(n.ctx, h.Manifest)); !slices.Equal(got, h.Batches) {
+		t.Errorf("it returns %v", got)
+	}
+	for _, batch := range h.Batches {
+		if entry, err := f.log.Get(batch.Digest); err != nil || entry.Until < h.Manifest.Height {
+			t.Errorf("the log keeps a batch until height %d: %v", entry.Until, err)
+		}
+	}
+}
