@@ -146,3 +146,28 @@ func TestAProposerThatLacksTwoHeightsPassesAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Nobody votes on those heights any more, and a third that returns together would send each validator thousands.
+func TestAReturningNodeSendsNoReportsOfTheHeightsThatItMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		n.stop()
+		for range c.genesis.PromisedHeights() {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		var reports atomic.Int64
+		n.alterStandings(func(to mesh.Peer, s *report.Standing) {
+			if to == 0 {
+				reports.Add(int64(len(s.Reports)))
+			}
+		})
+		n.start()
+		time.Sleep(time.Second)
+		c.audit(n)
+		if got := reports.Load(); got > 2*int64(c.genesis.MaxLag()) {
+			t.Errorf("%d reports", got)
+		}
+	})
+}
