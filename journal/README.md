@@ -13,6 +13,7 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | [turns](turns.md) | Whose bundle goes next, when one can hold up all behind it and keys are free? |
 | [scheduler](scheduler.md) | How do heights keep their pace under a surge of bundles, with nobody starved? |
 | [scouting](scouting.md) | What does a bundle cost its proposer, and can a rehearsal or shared memory make that less? |
+| [rehearsal](rehearsal.md) | Why did a surge leave cores idle, and why did the rehearsal win at its second try? |
 | [isolation](isolation.md) | Wait for a slow application or leave it out? Trust only oneself, or reports too? |
 | **Consensus** | |
 | [consensus-engine](consensus-engine.md) | How much of CometBFT to use, and at what price? |

@@ -1,5 +1,7 @@
 # What a bundle costs its proposer
 
+The rehearsal, which lost here, has [since been built another way](rehearsal.md) and won. The pace in a surge changed with it.
+
 ## The problem
 
 The proposer's passes took about 60 µs a bundle on the target rig (100 four-core validators, 80 ms apart), and the next proposer cannot start until they end. That capped the network at 12,000 bundles a second.

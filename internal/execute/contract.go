@@ -33,7 +33,7 @@ type Config struct {
 	Network mesh.Network
 	Lanes   Lanes
 	// Proposes reports whether a validator is the proposer of a round that is
-	// under way or about to be. Only its cuts are worth running ahead.
+	// under way or about to be. Only its cuts are worth running ahead, and only its bundles rehearsing.
 	Proposes func(validator mesh.Peer, height format.Height, round int) bool
 
 	// HaltHeight, unless it is zero, is the last height that an application commits.
@@ -54,6 +54,9 @@ type Lanes interface {
 
 	// Waiting returns about how many transactions Cut would name in a round, at most.
 	Waiting(round int, below []*format.Batch) int
+
+	// Coming returns the batches that Cut would name now in a first round, in no order.
+	Coming(below []*format.Batch) []*format.Batch
 
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from

@@ -15,14 +15,15 @@ const (
 	heavyBundles = 64
 	// A gate starts to narrow when narrowAt heights' worth of its flow wait. It then aims to
 	// leave aimAt heights' worth, and to get there in drainHeights.
-	narrowAt     = 1.5
+	narrowAt     = 1
 	aimAt        = 0.25
-	drainHeights = 4
+	drainHeights = 6
 	// leastBundles a height are always admitted of a flow, unless that is under leastShare of it.
 	leastBundles = 4
 	leastShare   = 1.0 / 1024
-	// reopening is how fast a gate widens while heights have time to spare.
-	reopening = 1.5
+	// reopening is how fast a gate widens while heights have time to spare. What it admits shows only
+	// two or three heights later, so a faster one overshoots.
+	reopening = 1.3
 	// longestRetry bounds the wait that a refusal advises.
 	longestRetry = 5 * time.Second
 )

@@ -18,12 +18,21 @@ type Below struct {
 	Settlement *order.Settlement
 }
 
-// busyBundles is how many bundles make a megablock busy, though it had time for them all. The
+// BusyBundles is how many bundles make a megablock busy, though it had time for them all. The
 // door keeps a surge near what there is time for, so only some of its megablocks are full.
-const busyBundles = 512
+// Fewer are not worth a [Rehearsal].
+const BusyBundles = 512
 
 func (b Below) isBusy() bool {
-	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= busyBundles)
+	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= BusyBundles)
+}
+
+// LikelyLeft returns what the next megablock may leave of an ordering, before its transcript is known.
+func (b Below) LikelyLeft(o *order.Ordering) order.Backlog {
+	if b.Settlement != nil && b.Settlement.Waiting().Len() >= BusyBundles {
+		return o.Backlog
+	}
+	return order.Backlog{Holdings: o.Holdings}
 }
 
 // needsTime reports whether the megablock has left bundles that can run, and that are known to

@@ -76,8 +76,11 @@ type Scheduler struct {
 	retries  *line
 	turn     turn
 
+	rehearsed map[format.ID]*bundle.Attempt
+
 	waiting         int // at the start
 	elapsed, wasted time.Duration
+	confirming      time.Duration // how long the settled bundles will hold up the chain after the passes
 	size            int           // of a window, where its line allows
 	unitTime        time.Duration // for each unit of that, in the last window that finished
 	owed            bundle.Set    // the applications that have had neither a whole turn nor a bundle settled
@@ -92,14 +95,16 @@ type Scheduler struct {
 
 // A turn is one window of one line.
 type turn struct {
-	line     *line // nil between turns
-	window   []*bundle.Attempt
-	sifted   bool // the window is what a wasted turn left of its own
-	longest  int  // the most legs of any bundle
-	passes   int
-	took     time.Duration
-	lastPass time.Duration
-	calling  []time.Duration // its passes that made a call
+	line       *line // nil between turns
+	window     []*bundle.Attempt
+	sifted     bool // the window is what a wasted turn left of its own
+	onlyScouts bool // it ends once every leg has been seen
+	longest    int  // the most legs of any bundle
+	passes     int
+	took       time.Duration
+	paceLeft   time.Duration // at its start
+	lastPass   time.Duration
+	calling    []time.Duration // its passes that made a call
 }
 
 // variable returns how much of the turn's time a larger window would multiply. That is taken
@@ -118,6 +123,8 @@ func (t *turn) variable() time.Duration {
 func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Scheduler {
 	if below.isBusy() {
 		limits.Pace = limits.SurgePace
+	} else {
+		limits.LeastPace = limits.Pace
 	}
 	s := &Scheduler{
 		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready, waiting: o.Waiting.Len(),
@@ -150,6 +157,9 @@ func (s *Scheduler) job(b *bundle.Bundle) *job {
 	j := s.jobs[b]
 	if j == nil {
 		j = &job{Attempt: bundle.Attempt{Bundle: b}}
+		if rehearsed := s.rehearsed[b.Tx.ID]; rehearsed != nil {
+			j.TakeGuess(rehearsed)
+		}
 		s.jobs[b] = j
 	}
 	return j
@@ -248,13 +258,17 @@ func (s *Scheduler) nextLine() (next *line) {
 	return next
 }
 
+func (s *Scheduler) paceLeft() time.Duration {
+	return max(s.limits.Pace-s.confirming, s.limits.LeastPace) - s.elapsed
+}
+
 // affordable returns the size of a window that would end with the pace, at the speed of the
 // last one that finished.
 func (s *Scheduler) affordable() int {
 	if s.unitTime == 0 {
 		return mostWindow
 	}
-	return max(int((s.limits.Pace-s.elapsed)/s.unitTime), firstWindow/2)
+	return max(int(s.paceLeft()/s.unitTime), firstWindow/2)
 }
 
 // groupByLegs puts the bundles with equally many legs together, since those settle in the same
@@ -269,6 +283,7 @@ func (s *Scheduler) open(t turn) {
 	for _, a := range t.window {
 		t.longest = max(t.longest, len(a.Parts))
 	}
+	t.paceLeft = s.paceLeft()
 	s.turn = t
 	s.resolver.Open(t.window...)
 }
@@ -277,7 +292,7 @@ func (s *Scheduler) mayGo(l *line) bool {
 	switch {
 	case l.closed || l.rank == done || l.wasted && s.wasted >= s.limits.Waste:
 		return false
-	case s.elapsed < s.limits.Pace:
+	case s.paceLeft() > 0:
 		return true
 	case l == s.retries:
 		return l.used == 0
@@ -347,6 +362,7 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 		}
 	}
 	s.ready &^= failed
+	window, settledBefore := s.resolver.Window(), len(s.Transcript())
 	for _, a := range s.resolver.Observe(pass.Calls, results) {
 		// A failed call is the application's fault, and no bundle's.
 		if j := s.jobs[a.Bundle]; a.Apps&failed == 0 {
@@ -356,9 +372,12 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 			j.least = done
 		}
 	}
+	for _, a := range window[:len(s.Transcript())-settledBefore] {
+		s.confirming += time.Duration(len(a.Parts)) * legWork
+	}
 
 	switch open := s.resolver.Window(); {
-	case failed != 0:
+	case failed != 0, t.onlyScouts && (s.resolver.IsScouted() || s.slowApps != wereSlow):
 		s.turn = turn{}
 	case len(open) == 0 || t.passes == max(leastLap, t.longest+lapSlack):
 		s.endTurn()
@@ -387,12 +406,13 @@ func (s *Scheduler) endTurn() {
 		size += t.window[settled].Cost
 		s.owed &^= t.window[settled].Apps
 	}
+	spent := t.paceLeft - s.paceLeft()
 	finished := settled == len(t.window)
 	wasted := !finished && settled < leastYield*t.passes
 	switch {
 	case t.sifted:
 	case finished:
-		s.unitTime = t.variable() / time.Duration(size)
+		s.unitTime = (spent - t.took + t.variable()) / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
 		l.most = min(2*l.most, mostWindow)
 	default:
@@ -403,7 +423,7 @@ func (s *Scheduler) endTurn() {
 	if l == s.common && finished && !t.sifted {
 		// With time for all there is nothing to share, and its windows are fuller than the lines'.
 		rest := s.waiting - len(s.Transcript())
-		l.closed = s.waiting > maxBundles || t.took*time.Duration(rest)/time.Duration(settled) > s.limits.Pace-s.elapsed
+		l.closed = s.waiting > maxBundles || spent*time.Duration(rest)/time.Duration(settled) > s.paceLeft()
 	}
 	if !wasted {
 		return

@@ -26,16 +26,18 @@ const everyApp = bundle.Set(0b1111)
 
 // A world is a chain with one proposer, whose applications take made-up time.
 type world struct {
-	state    *order.State
-	below    schedule.Below
-	cut      []*format.Tx
-	salt     uint64
-	callTime [4]time.Duration
-	stalled  bundle.Set
-	failing  bundle.Set // their calls end in an error
+	state     *order.State
+	below     schedule.Below
+	cut       []*format.Tx
+	salt      uint64
+	callTime  [4]time.Duration
+	stalled   bundle.Set
+	failing   bundle.Set         // their calls end in an error
+	rehearsal schedule.Rehearsal // for the next height
 
 	settledAt map[format.ID]format.Height
 	took      time.Duration // by the last height's passes
+	passes    int           // likewise
 	items     int           // of all calls
 	mostBytes int           // of any call
 	failures  int           // the calls that failed
@@ -110,28 +112,33 @@ func (w *world) skip(hints format.Manifest) { w.commit(w.order(), &hints, nil) }
 func (w *world) decide() *order.Settlement {
 	ordered, o := len(w.cut), w.order()
 	s := schedule.New(o, everyApp&^w.stalled, w.below, schedule.LimitsFor(interval, ordered, time.Hour))
+	rehearsal := w.rehearsal
+	s.StartFrom(&rehearsal)
 	toys := []toy{{0}, {0}, {0}, {0}}
-	w.took = 0
+	w.rehearsal, w.took, w.passes = schedule.Rehearsal{}, 0, 0
 	for pass, ok := s.Next(); ok; pass, ok = s.Next() {
-		var (
-			replies []schedule.Reply
-			longest time.Duration
-		)
-		for _, call := range pass.Calls {
-			reply := toys[call.Part].run(call, pass.Budget)
-			if w.failing.Has(call.Part) {
-				reply = schedule.Reply{Failed: true}
-				w.failures++
-			}
-			reply.Took += w.callTime[call.Part]
-			replies, longest = append(replies, reply), max(longest, reply.Took)
-			w.items += len(call.Items)
-			w.mostBytes = max(w.mostBytes, callBytes(call))
-		}
+		replies, longest := w.run(toys, pass)
 		w.took += longest
+		w.passes++
 		s.Observe(pass, replies, w.took)
 	}
 	return w.commit(o, &format.Manifest{Overruns: s.Overruns(), Full: s.Full()}, s.Transcript())
+}
+
+// run makes the calls of a pass, and returns how long the longest took.
+func (w *world) run(toys []toy, pass schedule.Pass) (replies []schedule.Reply, longest time.Duration) {
+	for _, call := range pass.Calls {
+		reply := toys[call.Part].run(call, pass.Budget)
+		if w.failing.Has(call.Part) {
+			reply = schedule.Reply{Failed: true}
+			w.failures++
+		}
+		reply.Took += w.callTime[call.Part]
+		replies, longest = append(replies, reply), max(longest, reply.Took)
+		w.items += len(call.Items)
+		w.mostBytes = max(w.mostBytes, callBytes(call))
+	}
+	return replies, longest
 }
 
 func callBytes(call bundle.Call) (size int) {

@@ -77,6 +77,25 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 		for _, b := range bundles {
 			left = append(left, &bundle.Attempt{Bundle: b})
 		}
+		// Some start from what a few passes have made of them on another state.
+		var rehearsed []*bundle.Attempt
+		for _, b := range bundles[:rapid.IntRange(0, len(bundles)).Draw(t, "rehearsed")] {
+			rehearsed = append(rehearsed, &bundle.Attempt{Bundle: newBundle(b.Payer()[0], -1, b.Tx.Legs...)})
+		}
+		for range rapid.IntRange(0, 6).Draw(t, "passes") {
+			scout := bundle.NewResolver(holdings)
+			scout.Open(rehearsed...)
+			calls := scout.Pass()
+			var results [][]protocol.Result
+			for _, call := range calls {
+				results = append(results, (&toy{5}).run(0, call.Items))
+			}
+			scout.Observe(calls, results)
+		}
+		for i, a := range rehearsed {
+			left[i].TakeGuess(a)
+		}
+
 		for len(left) > 0 {
 			if reopen || len(r.Window()) == 0 || rapid.IntRange(0, 20).Draw(t, "interruption") == 20 {
 				reopen = false

@@ -99,6 +99,8 @@ type stage struct {
 
 func (*stage) Waiting(int, []*format.Batch) int { return 0 }
 
+func (*stage) Coming([]*format.Batch) []*format.Batch { return nil }
+
 func (s *stage) Cut(int, int, []*format.Batch) format.Cut {
 	return format.Cut{{Tip: s.batches[len(s.batches)-1].Digest, Count: len(s.batches)}}
 }

@@ -1,0 +1,107 @@
+package schedule_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute/schedule"
+	"tidewater.example/megablock/internal/rules/bundle"
+)
+
+// rehearse scouts what waits and what has been sent so far, and returns how long that took.
+func (w *world) rehearse() (took time.Duration) {
+	backlog := w.state.Backlog()
+	w.rehearsal.Follow(&backlog, w.below)
+	for _, tx := range w.cut {
+		b, _ := bundle.New(network, format.Position{}, tx)
+		w.rehearsal.Expect(b)
+	}
+	for pass, ok := w.rehearsal.Next(everyApp); ok; pass, ok = w.rehearsal.Next(everyApp) {
+		replies, longest := w.run([]toy{{0}, {0}, {0}, {0}}, pass)
+		w.rehearsal.Observe(pass, replies)
+		took += longest
+	}
+	return took
+}
+
+// busyWorld returns a world above a megablock that has run many bundles.
+func busyWorld() *world {
+	w := newWorld()
+	w.crowd(3000, "a b")
+	w.decide()
+	return w
+}
+
+const long = "a:give b c d a:take"
+
+func TestRehearsedBundlesTakeOnePassAWindow(t *testing.T) {
+	w := busyWorld()
+	ids := w.crowd(1200, long)
+	w.rehearse()
+	if w.decide(); !w.hasSettled(ids...) || w.passes > 3 {
+		t.Errorf("they took %d passes", w.passes)
+	}
+}
+
+func TestBundlesThatMissedTheRehearsalAreScoutedTogether(t *testing.T) {
+	w := busyWorld()
+	var ids []format.ID
+	// Each payer is heavier than the last, so the late bundles lie all over the windows.
+	for payer := range 48 {
+		ids = append(ids, w.send(payer, payer+1, long)...)
+	}
+	w.rehearse()
+	for payer := range 48 {
+		ids = append(ids, w.send(payer, 1, long)...)
+	}
+	if w.decide(); !w.hasSettled(ids...) || w.passes > 5+3 {
+		t.Errorf("they took %d passes", w.passes)
+	}
+}
+
+func TestARehearsalPaysForOneCostlyBundleOfAnApplicationAtMost(t *testing.T) {
+	w := newWorld()
+	w.crowd(100, "c d:3s")
+	ids := w.crowd(100, ordinary)
+	if took := w.rehearse(); took > 60*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+	if w.decide(); !w.hasSettled(ids...) {
+		t.Error("the others wait")
+	}
+}
+
+func TestARehearsalLeavesListedOverrunsAlone(t *testing.T) {
+	w := newWorld()
+	w.send(1, 1, "a b:3s")
+	w.decide()
+	if took := w.rehearse(); took > 0 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestWhatAHeightMayLeaveIsRehearsedOnlyIfTheOneBelowLeftMany(t *testing.T) {
+	for left, want := range map[int]int{10: 0, schedule.BusyBundles: 1000 + schedule.BusyBundles} {
+		w := newWorld()
+		w.crowd(left, ordinary)
+		w.skip(format.Manifest{})
+		w.crowd(1000, ordinary)
+		if backlog := w.below.LikelyLeft(w.order()); backlog.Waiting.Len() != want {
+			t.Errorf("above %d, %d are rehearsed", left, backlog.Waiting.Len())
+		}
+	}
+}
+
+// These take the passes no time, but each must still be sent, run again and hashed.
+func TestThePaceOfASurgeCountsTheConfirmation(t *testing.T) {
+	w := busyWorld()
+	for part := range w.callTime {
+		w.callTime[part] = 8 * time.Millisecond
+	}
+	w.crowd(15_000, long)
+	w.rehearse()
+	if run := len(w.decide().Run); run < 2000 || run > 5000 {
+		t.Errorf("%d ran", run)
+	}
+}

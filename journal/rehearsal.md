@@ -1,0 +1,87 @@
+# Taking the scouting out of the build
+
+[docs/scheduling.md](../docs/scheduling.md#the-rehearsal) has the rules.
+
+## The problem
+
+On a slow set of 100 machines only 5,100 of the 6,750 bundles a second of `surge.json`'s `busy` settled, with half the cores idle. The rest were refused again and again, and 0.9% of the requests lost the door's lot at every try.
+The proposers' own timings said why. Their passes took 46 ms for 350 bundles, 92 for 1,320 and 96 for 2,000. So much of the time did not follow the bundles.
+
+We logged every call of a real network. **A call with a single item took 1 to 25 ms**, where the benchmark takes a fraction of one. A build begins just as twelve applications run and hash their segments and the height below is committed,
+so the cores are idle on average and crowded then. A height made 14 to 25 such passes one after another, five of every six only to scout, and the short pace of a surge left time for little else.
+
+## Options
+
+4 validators of 3 cores, 80 ms apart, `--client shipped`, with `frenzy` cut to 15 s and `--rate 20000`, which offers 18,000 bundles a second. One run each, on a shared machine.
+
+| | Yardstick | Bundles a second | Refused | Passes, ms a height | Crowd's p99 | CPU µs a transaction |
+|---|---|---|---|---|---|---|
+| Before | 63 | 13,390 | 57,600 | 90 | 1,620 | 57 |
+| One turn scouts for all windows, and a pace of 150 ms | 58 | 14,853 | 37,217 | 91 | 1,720 | 53 |
+| **That, and a rehearsal** | 56 | 17,572 | 0 | 50 | 690 | 51 |
+
+A rehearsed height takes 4 to 7 passes. [The first rehearsal](scouting.md) had gained nothing on a real network, and neither had our first two tries now. Three things made the difference.
+
+- **A window waits for its last straggler.** Five bundles that came too late cost a window of a thousand all its scouting passes. They are now scouted together, once.
+  That turn at first took up to 1,500, and so made a backlog of slow legs drain a third more slowly: a window that scouts for itself need not call an application again whose items stay the same. It now takes 512 at most.
+- **The rehearsal's window slides.** Each pass takes in what has arrived, so all applications have work in it, and the build takes over half-finished guesses and waits for nothing.
+- **Half of a surge's bundles are what the height below has left,** and that is known late. So the rehearsal begins at that height's cut, with its heaviest payers.
+
+**Where prices move it gains less.** A guess from an old state then has the wrong amounts, and only the passes can mend those.These are ms in the build for about 2,000 bundles, as medians of three alternate runs of `go test ./internal/execute -run '^$' -bench 'Crowd|Bundles'`.
+The rehearsal there runs them in reverse, so every price is wrong, and nothing else wants the cores.
+
+| Traffic | Unrehearsed | Rehearsed | The rehearsal itself |
+|---|---|---|---|
+| The crowd's shapes, in shallow pools | 41, in 21 passes | 27, in 11 | 18 |
+| Large swaps, and none fails | 21, in 12 | 27, in 6 | 26 |
+| A fifth fail in the last leg | 47, in 18 | 32, in 9 | 26 |
+| The last leg fails by the pool's price | 95, in 34 | 97, in 36 | 27 |
+
+So traffic by price gains nothing. The pools of `surge.json` are so deep that its prices hardly move, and **the figures for real networks here are the rehearsal's best case.**
+
+## The pace
+
+A surge had a pace of its own, 82 ms of passes. That was too short where each pass is slow. With a rehearsal it would be too long, since confirming 10,000 bundles takes longer than finding them.
+So one pace now covers both, at 5 µs a leg. With 150 ms and `--rate 28000`, 18,708 bundles settled a second where 12,804 had, but the payments' p99 was 955 ms where it had been 825.
+It is therefore 120 ms. A slow proposer gets about 90 ms of passes, and a quick one stops near 4,500 bundles.
+We first measured the confirmation by the pass that settled them. But that pass calls no application whose items have not changed, and may take no time at all.
+
+In a model of a surge with 2% of chained bundles, 1,416 of 4,000 settle a height where 1,282 did, and the passes take 133 ms where they took 105.
+
+## The door
+
+Under `--rate 28000` the backlog swung between none and three heights' worth. What a gate admits shows two or three heights later, so widening by half at each height overshot. A deep backlog outruns the rehearsal, and then less settles.
+In a model whose heights settle 240 to 560 bundles, with two heights from the door to a cut:
+
+| Offered | Before: settled, and the p95 of what waits | Narrow at one height's worth, drain in six, widen by a quarter |
+|---|---|---|
+| 440 | 386, 764 | 388, 566 |
+| 800 | 376, 1,633 | 384, 870 |
+| 1,600 | 378, 1,447 | 385, 847 |
+
+A proposer that lies gains nothing by it: 12% are refused if one in three does, where 15% were. We widen by three tenths, since a quarter took over twelve heights to open after a tenfold surge.
+
+**Not built: a lot that favours those who have waited.** The door knows a bundle's age only by its expiry, which the sender chooses, so the favour would be free for the asking.
+A ticket in the refusal would do, and needs a secret that all nodes share. While more are offered than settle, some clients still run out of tries.
+
+## After a stall
+
+4 validators of 2 cores took 12,000 tx/s, a fifth of them bundles, and half were paused for 15 s. Six seconds after they woke, 3,752 and 3,181 requests were unanswered in two runs, which is normal.
+With `c808963`, from before the scheduler, 24,544 were in one run. The door refused nothing.
+
+## The transcript
+
+It has 58 bytes a bundle, so at 5,000 bundles a proposer sent 29 MB to its 99 peers while the chain waited. With 5,300 bundles, a height on 100 validators took 145 ms more than its build, and 75 on 28.
+
+| For 5,000 bundles, 289 kB | Packed | Packing and unpacking |
+|---|---|---|
+| **Snappy** | 76 kB | 0.3 and 0.2 ms |
+| Deflate | 57 kB | 1.4 and 0.8 ms |
+| Zstandard | 49 kB | 0.9 and 0.2 ms |
+
+Snappy has no state to keep or to bound. Only the message is packed, so no hash depends on a compressor. What this gains on 100 validators has not been measured.
+
+## What is left
+
+Confirming now takes as long as the passes: about 9 µs a bundle, of which the node's own rules are under 2. The rest is the applications' run and their hashing, which the next proposer needs too.
+To hide it, voters would have to run each window as it settles.
