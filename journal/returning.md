@@ -12,7 +12,7 @@ cost the users of the others up to 700 ms in one height. A prototype had shown w
 | Ask the signers of the newest certificate, in an order of the node's own | The woken ask each other. The last of 33 is back after 8.6 s, with 19,420 requests in vain, and one peer serves 1,579 pages. | All after 5.1 s, of which 4.9 are their own work. None in vain, and 686 pages. | `TestAThirdThatWakesTogetherDoesNotWaitForItself`, in simulated time |
 | [Wait for no application](catchup-sharing.md#the-node-no-longer-waits-for-its-applications) | The node votes when its slowest application is done. | It votes when its own state is, on the reports of others. | `TestASlowApplicationDoesNotKeepItsNodeFromCatchingUp` |
 | Of the heights that the node missed, hash only the last 64 | An absence of 30 s is shorter than reads reach, so every height is hashed and committed. | Checkpoints cover the rest. | `TestAReturningNodeHashesOnlyTheHeightsThatArePromised` |
-| Over 32 heights behind, verify only the batches that somebody waits for | In the prototype's runs, 153,000 to 210,000 signatures, of batches that came again under certificates. | 17,000 to 34,000 there. | `TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor` |
+| Over 32 heights behind ([now 3](#where-the-time-goes-on-real-machines)), verify only the batches that somebody waits for | In the prototype's runs, 153,000 to 210,000 signatures, of batches that came again under certificates. | 17,000 to 34,000 there. | `TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor` |
 
 **What is given up:** a node that has just returned proves reads 64 heights back, which is the promise, and not 30 s back. An application that was late on a node that was
 not still keeps the 30 s, since it may have been late everywhere.
@@ -68,6 +68,35 @@ A copy that replays is also called late, so that no other proposer counts on it.
 **One lag.** How far a node may trail stood in three packages. `Genesis.MaxLag` now decides when it stops voting, when it stops answering, and when it counts as having been away.
 The lanes' patience has the same value, but is about when to send a batch again, and need not agree.
 
+## Where the time goes on real machines
+
+Nine of 28 four-core validators were away for 30 s at 30,000 tx/s. They were back 15 s after a pause, and 22 to 26 s after a kill or a power loss. Profiles, and samples of every process, showed this:
+
+- **It is CPU, and nothing else.** The cores were 87% busy. The node waited for peers for 1 to 2 s in all, nearly all at the start, and the disk's share was under 1%. No server's rate was reached.
+- **Two fifths of that was the kernel's,** mostly for memory that was touched for the first time: 16 to 20 µs a page in these virtual machines, against 2 µs for one that has been used. A pause cost 1.5 GB, and a restart 2.5.
+- **The rest is flat.** The first 10.5 s took 8.6 s in the node's own code and 7.3 in the applications', or 13 µs a transaction. At that price 7 s leave no room for the kernel or for the live load.
+- **Every saving began at a distance in heights,** and heights are slow just when a third is away. On the target rig 30 s were 43 to 110 heights, not 215. Within 32 of the tip a node verified every signature,
+  though it could not vote, and then fetched the same batches under certificates. One on a slow machine applied heights no faster than the chain made them, and took 96 s. That this was its cause is inferred.
+
+| Change | Effect |
+|---|---|
+| Over 3 heights behind, verify only what somebody waits for | After a kill, 800 signatures until the node's own state was at the tip, where it had been 62,000. |
+| The lanes keep what arrives meanwhile, and the replay takes it from them | 230 MB fetched, where it had been 290. |
+| A missed height is hashed once, and no report of it is sent | Before, a third that returned sent every validator reports of 50 heights that nobody voted on. |
+| A proposer that lacks two heights passes at once | Before, it held its round until its deadline, and one height of `overlap-quorum.json` took 2.5 s. |
+| The batch log writes a cut in pieces | Growing its buffer anew for each height was 5% of the node's CPU. |
+
+**The goal of 7 s is still missed.** The second run had slower machines, and a pause took 15 s again with the first two changes. The others have not run on real machines. Two more were tried in it, side by side on three validators each:
+
+| After a pause | Seconds until all applications are at the tip | The node's CPU seconds, own and kernel's | Pages touched |
+|---|---|---|---|
+| Neither | 14.7 to over 16 | 13.1 and 9.4 | 275,000 |
+| The heap grows by half, not threefold, during a replay (`ae9c949`) | 14.9 to over 16 | 16.6 and 6.6 | 95,000 |
+| That, and only the last 8 heights are hashed one by one | 9.7 to 11.2 | 11.7 and 5.2 | 95,000 |
+
+I expected the smaller heap to save 3 s. It did, and the collections cost as much, so it is gone. The last row gains a third when heights are slow, and little after a kill. But a node that has just returned
+would then not prove reads 60 heights back, which is a promise, so it is not kept. To have both, an application would have to keep a replayed height's writes, and hash them only when somebody asks.
+
 ## A stall on every validator
 
 `TestAStalledApplicationCostsBystandersOneShortWait` stalls one application on four whole nodes, 80 ms apart in simulated time, at each moment of a height in turn. A calm height takes 143 ms.
@@ -91,3 +120,12 @@ A stall in a pass looks like a costly leg, and with that rule alone it still cos
 make a proposer wait for reports, which come two trips after its cut left.
 
 Liars cannot make a voter give up whose own copy is on time. Beside a copy that is late by more than a patience, a third of them can end its wait two trips sooner.
+
+### The wait grew with the cut
+
+`overlap-quorum.json` gave bystanders a p99 of 13 s on 16 machines. Its heights took 450 ms without any stall, at 45,000 tx/s. A patience was 50 ms and twice the work of the whole cut, so one long height
+made the next cut full, and its patience 1.4 s. Two applications with 2% of the traffic each, which need 20 ms, then stalled in a row, and that height took 5 s.
+
+A copy now gets 150 ms and four times what its tasks would take at its own recent pace, if that is less than the round's patience. A fixed share of the cut would have been simpler, but would always leave out an application
+with few and costly transactions. A stall inflates the pace, which only brings back the old wait for some heights. In fake time, with a patience of 1.4 s, proposer and voters give up within 300 ms.
+Waits for other validators' reports, and a voter's in later rounds, are as long as before. Nor does this shorten the 450 ms, so that workload's limit of 1.5 s is probably still out of reach.

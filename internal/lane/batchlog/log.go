@@ -32,6 +32,9 @@ import (
 // DefaultFileBytes is ten seconds of Tidewater's traffic.
 const DefaultFileBytes = 64 << 20
 
+// writeBytes is from what size a Put is written in pieces, so that one small buffer serves for a whole cut.
+const writeBytes = 512 << 10
+
 // ErrNotFound means that an entry was never put, or is pruned or damaged.
 var ErrNotFound = errors.New("not in the batch log")
 
@@ -157,15 +160,14 @@ func (l *Log) Put(entries ...Entry) error {
 		return err
 	}
 	f := l.newest()
-	l.buffer = l.buffer[:0]
-	for _, entry := range entries {
-		l.buffer = appendRecord(l.buffer, f.salt, entry)
-	}
-	if _, err := l.active.Write(l.buffer); err != nil {
-		return l.fail(err)
-	}
-	if cap(l.buffer) > maxRecordBytes {
-		l.buffer = nil
+	for i, entry := range entries {
+		if l.buffer = appendRecord(l.buffer, f.salt, entry); len(l.buffer) < writeBytes && i < len(entries)-1 {
+			continue
+		}
+		if _, err := l.active.Write(l.buffer); err != nil {
+			return l.fail(err)
+		}
+		l.buffer = l.buffer[:0]
 	}
 
 	l.mu.Lock()

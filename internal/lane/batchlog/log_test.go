@@ -87,6 +87,25 @@ func TestConcurrentUseAndReopening(t *testing.T) {
 	}
 }
 
+func TestAPutOfManyWritesIsWhole(t *testing.T) {
+	const many = 3 * writeBytes / headerBytes
+	var entries []Entry
+	for i := range many {
+		entries = append(entries, entry(i))
+	}
+	dir := t.TempDir()
+	l := open(t, dir, Options{})
+	must(t, l.Put(entries...))
+	if cap(l.buffer) > 2*writeBytes {
+		t.Errorf("its buffer has grown to %d bytes", cap(l.buffer))
+	}
+	before := count(t, l, 0, many)
+	must(t, l.Close())
+	if after := count(t, open(t, dir, Options{}), 0, many); before != many || after != many {
+		t.Errorf("of %d entries it has %d, and %d once it is opened again", many, before, after)
+	}
+}
+
 func TestPruneKeepsWhatIsStillNeeded(t *testing.T) {
 	l := open(t, t.TempDir(), Options{FileBytes: 4 << 10})
 	fill(t, l, 0, 300)
