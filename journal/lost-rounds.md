@@ -39,6 +39,25 @@ It also cost a returning validator its first turn, which was passed on the old v
 Now whoever has not answered is called at every turn (`TestAValidatorIsTakenForAbsentOnlyUntilItAnswers`). In a calm that is nobody, and a validator whose link is down is not called.
 At worst it is 33 small calls a height. Believing any recent vote instead would cost no call, but validators on slow links vote too, and every split round would wait for them.
 
+## What held
+
+With both mended, the same attack failed no honest round in 28,000 heights among 10 validators (with the first cure alone), nor in 8,000 among 10 and 25 when the faulty also answered no ask.
+
+We also tried to give one honest validator a head start. The faulty let it alone decide each of their blocks, so that its wait for the next proposal ran while that proposer was a height behind,
+and all claimed to be ahead, to hide whom to ask. With 7 to 100 validators that failed no honest round in some 470 such heights. **The margin is thin, and no rule guarantees it:**
+in one trace the proposal came 351 ms into a wait of about 400. A validator that is left behind finds a certificate only by asking peers in turn.
+
+## The other tests in fake time
+
+Each of the quick ones was run 150 times on a crowded machine, and 25 with the race detector. The slower ones were run 4 to 200 times, and the two slowest only once. Two failed, once each:
+
+| Test | Cause | Mended in |
+|---|---|---|
+| `TestALaterWaitForOtherValidatorsBuysALiarNoRounds` | Each attempt at a recovery cleared its obstacle before it found the same one again. For that moment the status gave the operator the wrong reason. | The engine |
+| `TestAValidatorSignsNothingAtTheHeightWhereItFoundTheNetwork` | It changed two things that the voter reads, while the voter could be between them. | The test, which now lets the engine come to rest first |
+
+Most of them vary little, because the order of proposers follows from the genesis and from who built. A change to the genesis's encoding draws them all anew, and may then fail one that needs, say, two absent proposers in a row. It would fail every time.
+
 ## Wrong guesses
 
 - That the proposer had come too late to its height. It had proposed in time in both traces.
