@@ -25,7 +25,7 @@ On one slow set of machines, `c808963` against `322ba83`: `waking` 1,070 against
   So we suspect that a slow but honest validator does what polls were designed to let one liar do. That is a guess: the records do not say who complained.
 - **`power` follows from `waking`.** Its quorum needs every woken validator, and the last of them was back only as it began.
 
-The next thing to try is that a validator which is behind makes no complaint, or that the complaint of one which has not lately voted counts for nothing.
+The logs bore that guess out, and [doubt](doubt.md) has the cure.
 
 ## Wrong guesses
 

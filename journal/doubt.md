@@ -6,7 +6,7 @@
 for most of a [bad day](bad-day.md), also in phases without a fault, and the median went from 440 to 810 ms.
 
 The records of that run do not say who complained, but its logs say who lacked data. In nearly every phase, one to three validators on overloaded machines refused
-proposal after proposal for want of batches or of the height below. They were seldom the same for long. Validator 2 was up to nine heights behind, and charged 5,562 missing batches in 25 s.
+proposal after proposal for want of batches or of the height below. Validator 2 was up to nine heights behind, and charged 5,562 missing batches in 25 s.
 No round waited for any of them. In `paused`, where the chain did wait for every validator, nobody fell behind and there were hardly any polls.
 
 So among 100 machines there is always a laggard, and it does what we had allowed one liar to do. The sieges `laggard` and `liar` show it in fake time.
@@ -21,7 +21,7 @@ So among 100 machines there is always a laggard, and it does what we had allowed
 We had rejected the first rule, because the faulty choose when to vote. That is true: they can precommit and never prevote, and so have victims ignored that every round needs.
 The second rule bounds what that gains. All complainers together fetch less than a window of each lane, so the height takes one round trip more. That is less than they could do before by lying.
 
-Ten whole nodes in fake time, 80 ms apart, from the sending of an honest batch until it is ordered, as median and p99 in ms:
+That is `997e03a`. Ten whole nodes in fake time, 80 ms apart, from the sending of an honest batch until it is ordered, as median and p99 in ms:
 
 | Siege | One complaint is enough | The rule |
 |---|---|---|
@@ -38,3 +38,45 @@ Ten whole nodes in fake time, 80 ms apart, from the sending of an honest batch u
 | Ignore a report of over a third of the lanes | The liars would each name a third. And a proposer can make an honest victim's report long, by inventing batches. |
 | Ignore minorities until a round fails | The waits grow with the measured trip, so the faulty could slow every height and never fail one. |
 | A victim has a peer relay the lane to it | It costs no trip, but is a second way to spread batches, with its own choice of peers and its own limits. |
+
+## A third that complains of everything
+
+The rule did little for `withhold` and `inject` among 100. There 33 validators complain of every lane, and a 34th of a window is less than a batch. In `inject` they mean to. In `withhold` they
+answer no call, so they prefetch nothing, are surprised by every cut, and raise the alarm without end. The records show it: the worst seconds were those in which their messages reached the most proposers,
+and the best those in which they reached one. Each batch then waited for the slowest honest answer, and as long again for complainers who would never reply.
+
+4. **A poll waits only for complainers that are needed.** That leaves one round trip of the two.
+5. **A validator that has left polls unanswered for 400 ms is deaf.** A poll cannot help it, so none waits for it, and it takes no share of the window.
+6. **The word of a validator that has been caught counts for nothing.** A real run showed the need. In `inject` the *honest* validators complained of every lane, because faulty proposers
+   invent batches in their names. On ten real validators its median and p99 went from 448 and 625 ms to 328 and 480, where a calm has 322 and about 440. Each is one run.
+
+| Siege, as median and p99 in ms | Validators | Before `997e03a` | At `09b8f0e` |
+|---|---|---|---|
+| A third withholds everything, as in `trial` | 19 | 365, 604 | 271, 467 |
+| The same | 64 | 429, 721 | 283, 544 |
+| A third complains of every lane, and a quorum needs it | 19 | 453, 529 | 335, 452 |
+| A third passes for voters, and withholds four times the usual load from a third | 19 | 338, 447 | 293, 437 |
+| One proposer invents batches in a third of the lanes | 19 | 279, 442 | 279, 436 |
+
+In the fourth row there were 59 heights where there had been 66, and no round failed.
+
+## On 100 real machines
+
+One run at `59898a8`, which has rules 1 to 4 and half of the fifth. Its machines were slower than any before, with a calm p99 of 1,350 ms, so its latencies compare with no others.
+At two validators, lanes were in doubt for under 9% of the time while a third was paused, without power or returning, and afterwards. In `inject` it was 65 to 80%, which is what the sixth rule is for.
+
+`withhold` had heights of 1.5 s there, and a p99 of 17 s. A node used about a tenth more CPU than in other phases. A quorum needed the slowest honest machine, and a longer height makes a larger cut, which takes longer to build and verify.
+No rule of the lanes breaks that loop.
+
+## Wrong guesses
+
+- **That polls fed on their own cost.** In a profile of the siege among 100, asking and answering took 2% of a core at the average node, and prefetching under 2%. On the rig, CPU a transaction was the same with and without doubt.
+  A poller's work is validators times batches, and the batches are 2,000 a second in a network of any size from 100 up. We left the messages as they are.
+- **That the validator which took 96 s to return was the cause.** Doubt began before that validator went down, and outlasted its return.
+
+## What is left
+
+- **One faulty proposer that is not caught can still have lanes doubted,** by inventing batches for them. That costs one round trip and up to 50 ms, for 5 s after each of its turns.
+  The cure is that owners sign their batches. A proposer would check the tips that it names, and a voter only those that it had to fetch, so the CPU is small. It changes the format, and is not built.
+- **Seven complainers or more that answer polls** shrink the window to under a height's traffic at 30,000 tx/s, and so cost up to one round trip. That is by arithmetic.
+- What a complainer fetches within its share counts as a surprise. A few victims of many lanes may therefore keep their alarm up.

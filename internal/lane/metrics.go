@@ -8,6 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
+// samplePeriod spaces out the count of complaints, which may be validators times lanes.
+const samplePeriod = time.Second
+
 type metrics struct {
 	admitted, overloaded, refused prometheus.Counter
 	handedOff, signatures         prometheus.Counter
@@ -17,6 +20,8 @@ type metrics struct {
 	complaints                    *prometheus.CounterVec
 	unordered                     prometheus.Gauge
 	verifySeconds                 prometheus.Histogram
+
+	sampled time.Time // guarded by the lanes' lock
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -68,16 +73,20 @@ func (m *metrics) count(verdicts []error) {
 	m.refused.Add(float64(len(verdicts) - admitted - overloaded))
 }
 
-// countDoubt counts the reports as they stand for one [choresPeriod].
-func (m *metrics) countDoubt(rs *reports, now time.Time) {
+// sampleDoubt counts the reports as they stand for one [samplePeriod], unless it has just done so.
+func (m *metrics) sampleDoubt(rs *reports, now time.Time) {
+	if now.Sub(m.sampled) < samplePeriod {
+		return
+	}
+	m.sampled = now
 	for _, complainers := range rs.complainers(now) {
 		if rs.needs(complainers) {
-			m.doubted.Add(choresPeriod.Seconds())
+			m.doubted.Add(samplePeriod.Seconds())
 		}
 	}
 	for i, validator := range rs.genesis.Validators {
 		if lanes := len(rs.current(i, now)); lanes > 0 {
-			m.complaints.WithLabelValues(validator.Name).Add(float64(lanes) * choresPeriod.Seconds())
+			m.complaints.WithLabelValues(validator.Name).Add(float64(lanes) * samplePeriod.Seconds())
 		}
 	}
 }
