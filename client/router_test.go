@@ -346,3 +346,39 @@ func TestAvoidanceEarnsNoTrust(t *testing.T) {
 		t.Errorf("they got %v of the retries, want under a 40th", again)
 	}
 }
+
+func TestAnEndpointThatLosesATransactionLosesItsTrafficAtOnce(t *testing.T) {
+	b := newRig(8)
+	for _, status := range b.statuses {
+		status.Missing = []uint32{0}
+	}
+	b.nominate(4, format.ID{1})
+	b.run(spread, 1000, nil)
+	if share := b.run(time.Second, 1000, nil)[4]; share > 0.02 {
+		t.Errorf("it took %v", share)
+	}
+}
+
+func TestAClientWithFewRequestsStillSurveys(t *testing.T) {
+	b := newRig(100)
+	b.probes = 0
+	b.now = b.now.Add(idleAfter)
+	if b.run(time.Second, 1, nil); b.probes != 100 {
+		t.Errorf("%d probes", b.probes)
+	}
+}
+
+func TestAnEndpointThatIsDownIsProbedBetweenSurveysAndEverMoreSeldom(t *testing.T) {
+	b := newRig(100)
+	b.statuses[0] = nil
+	b.failed(0, false, b.now)
+	b.probes = 0
+	b.surveyed = b.routed + 1000 // no survey is earned
+	b.run(time.Second, 20, nil)
+	early := b.probes
+	b.run(30*time.Second, 20, nil)
+	b.probes = 0
+	if b.run(6*time.Second, 20, nil); early < 3 || b.probes != 2 {
+		t.Errorf("%d probes in the first second, and %d in six later ones", early, b.probes)
+	}
+}

@@ -58,6 +58,8 @@ type modelNode struct {
 	trip    time.Duration
 	conduct atomic.Int32
 	held    []modelTx
+
+	askedForRoots atomic.Bool
 }
 
 type modelTx struct {
@@ -99,6 +101,7 @@ func (n *modelNode) GetStatus(ctx context.Context, request *connect.Request[apiv
 }
 
 func (n *modelNode) GetRoots(context.Context, *connect.Request[apiv1.GetRootsRequest]) (*connect.Response[apiv1.GetRootsResponse], error) {
+	n.askedForRoots.Store(true)
 	return nil, &Error{Code: apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED}
 }
 

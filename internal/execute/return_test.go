@@ -171,3 +171,24 @@ func TestAReturningNodeSendsNoReportsOfTheHeightsThatItMissed(t *testing.T) {
 		}
 	})
 }
+
+func TestAReturningProposerDoesNotPassForACopyThatTakesNoBundles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Applications[partOf("a")].SinglesOnly = true
+		g.Applications[partOf("a")].Holdings = nil
+		c := newCluster(t, g)
+		n := c.nodes[3]
+		n.stop()
+		for range 2 * g.MaxLag() {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		n.process("a").stall(10 * time.Second)
+		n.start()
+		synctest.Wait()
+		if _, err := n.Propose(t.Context(), c.laterRound(3, 0)); err != nil {
+			t.Error(err)
+		}
+	})
+}

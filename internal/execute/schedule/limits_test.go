@@ -1,0 +1,33 @@
+package schedule_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/execute/schedule"
+	"tidewater.example/megablock/internal/rules/bundle"
+)
+
+// The legs must run once more before the deadline, which may take as long as finding them did.
+func TestThePassesLeaveHalfOfTheTimeUntilTheDeadline(t *testing.T) {
+	const left = 100 * time.Millisecond
+	if limits := schedule.LimitsFor(interval, 100_000, left); limits.Most > left/2 {
+		t.Errorf("they may take %v", limits.Most)
+	}
+}
+
+func TestARefusalAdvisesAWaitOfSecondsHoweverLongTheQueue(t *testing.T) {
+	d := newDoorway(1, 0)
+	for range 5 {
+		d.offer(-1, 200, ordinary)
+		d.height(func(full bool) bool { return full })
+	}
+	var apps bundle.Set
+	for _, leg := range legs(ordinary) {
+		part, _ := network.Part(leg.App)
+		apps = apps.With(part)
+	}
+	if retryAfter, ok := d.door.Admit(apps, address(1), 0.999); ok || retryAfter != 5*time.Second {
+		t.Errorf("admitted: %t; the wait is %v", ok, retryAfter)
+	}
+}
