@@ -112,8 +112,13 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 func deliver[T any](ctx context.Context, l *link, timeout time.Duration, do call[T], replies chan<- reply[T]) {
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result, err := do(limited, l)
-	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+	var result T
+	done, err := l.reads.Take(limited, struct{}{}, maxReads)
+	if err == nil {
+		result, err = do(limited, l)
+		done()
+	}
+	if done == nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		err = ErrSilent
 	}
 	select {

@@ -3,6 +3,8 @@ package client_test
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -13,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewater.example/megablock/client"
@@ -156,4 +159,38 @@ func TestMoreReadsAtOnceThanAConnectionCarries(t *testing.T) {
 	apitest.Await(t, "all are sent", func() bool { return sent.Load() >= 2500 })
 	n.Commit(apitest.Plan{})
 	reads.Wait()
+}
+
+// Until a node's settings have come, a connection takes only a hundred calls.
+func TestABurstOfReadsDoesNotUseUpTheConnectionsToAFarNode(t *testing.T) {
+	n := newNetwork(t, 1)
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	n.Genesis.Validators[0].API = "http://" + listener.Addr().String()
+	go func() {
+		for down, err := listener.Accept(); err == nil; down, err = listener.Accept() {
+			up, err := net.Dial("tcp", strings.TrimPrefix(n.nodes[0].URL, "http://"))
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(up, down); up.Close() }()
+			time.AfterFunc(time.Second, func() { _, _ = io.Copy(down, up); down.Close() })
+		}
+	}()
+	c := must.Get(client.New(client.Config{Genesis: n.Genesis, Retry: client.Retry{After: time.Minute, Tries: 1}}))
+	defer c.Close()
+	var reads errgroup.Group
+	for range 1000 {
+		reads.Go(func() error {
+			_, err := c.Roots(t.Context(), client.ReadOptions{})
+			if err != nil && strings.Contains(err.Error(), "connections") {
+				c.Close()
+				return err
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		t.Error(err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -40,6 +41,7 @@ type link struct {
 	transport *http.Transport
 	service   apiv1connect.NodeServiceClient
 	bulk      apiv1connect.NodeServiceClient // the same, with room for megablocks
+	reads     fair.Turns[struct{}]           // of [maxReads]
 
 	// mu guards session and its queues. A shard's lock may be held already.
 	mu      sync.Mutex
