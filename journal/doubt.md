@@ -54,11 +54,16 @@ and the best those in which they reached one. Each batch then waited for the slo
 |---|---|---|---|
 | A third withholds everything, as in `trial` | 19 | 365, 604 | 271, 467 |
 | The same | 64 | 429, 721 | 283, 544 |
+| The same, but one commit earlier, at `d3147bf` | 100 | 423, 911 | 375, 739 |
 | A third complains of every lane, and a quorum needs it | 19 | 453, 529 | 335, 452 |
 | A third passes for voters, and withholds four times the usual load from a third | 19 | 338, 447 | 293, 437 |
 | One proposer invents batches in a third of the lanes | 19 | 279, 442 | 279, 436 |
 
-In the fourth row there were 59 heights where there had been 66, and no round failed.
+Each is one run of 8 s. Against the third that passes for voters there were 59 heights where there had been 66, and no round failed.
+
+**Among 100 the honest raise the alarm too.** The first cut of an attack withholds a third of a height's traffic in a network of any size, while a window shrinks as the network grows.
+So in a large network that cut is over a window, and every lane is in doubt for the first 5 s. With the alarm switched off the row for 100 had 282 and 682 ms.
+We kept it, since without it lanes can take turns at failing honest rounds. Forgiving the first surprise of a term would gain about as much, and let the faulty fail two rounds in a row where they now fail one.
 
 ## On 100 real machines
 
