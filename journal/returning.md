@@ -84,6 +84,7 @@ Nine of 28 four-core validators were away for 30 s at 30,000 tx/s. They were bac
 | The lanes keep what arrives meanwhile, and the replay takes it from them | 230 MB fetched, where it had been 290. |
 | A missed height is hashed once, and no report of it is sent | Before, a third that returned sent every validator reports of 50 heights that nobody voted on. |
 | A proposer that lacks two heights passes at once | Before, it held its round until its deadline, and one height of `overlap-quorum.json` took 2.5 s. |
+| A validator whose applications still replay passes its turns up to two heights ahead | It answered the roll call, and passed only at its turn, from a saturated machine, so nobody had built ahead. That was 4 of the 10 lost rounds in one `waking` on the target rig. A mere lag of two heights is not announced ahead, since withholding could bring that about. |
 | The batch log writes a cut in pieces | Growing its buffer anew for each height was 5% of the node's CPU. |
 
 **The goal of 7 s is still missed.** The second run had slower machines, and a pause took 15 s again with the first two changes. The others have not run on real machines. Two more were tried in it, side by side on three validators each:

@@ -239,6 +239,8 @@ type crookedChain struct {
 
 func (crookedChain) Work(format.Height, int) time.Duration { return 0 }
 
+func (crookedChain) Declines(int) bool { return false }
+
 func (crookedChain) MayVote(_, _ format.Height) bool { return true }
 
 // Verify accepts whatever is wrong, and what is right only now and then.

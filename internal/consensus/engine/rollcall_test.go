@@ -409,3 +409,21 @@ func TestNothingIsBuiltForASkippedTurn(t *testing.T) {
 		}
 	})
 }
+
+// The next proposer can build ahead only if it knows of the pass before the turn comes.
+func TestAValidatorThatDeclinesPassesItsTurnAheadOfTime(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		const own = 2 // the round in which validator 0 proposes
+		if s.passBy(1, 1, 2, 3); !s.Proposes(0, 1, own) {
+			t.Fatal("its turn is passed for no reason")
+		}
+		s.chain.declining.Store(true)
+		time.Sleep(2 * linkPoll)
+		if s.Proposes(0, 1, own) {
+			t.Error("it keeps a turn that it would refuse")
+		}
+		if other := s.proposers.of(wire.Turn{Height: 1, Round: own + 1}); !s.Proposes(mesh.Peer(other), 1, own+1) {
+			t.Error("the next proposer is not heeded")
+		}
+	})
+}
