@@ -74,4 +74,5 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | [trial](trial.md) | How does one program judge a run on one machine or on a hundred? |
 | [checker](checker.md) | How is every receipt and read checked while a run goes on? |
 | [adversaries](adversaries.md) | How are dishonest validators built, and what did they break? |
+| [flaky-tests](flaky-tests.md) | Which tests failed by chance, and which rules had no test? |
 | [simulation](simulation.md) | How does one seed repeat a whole network's faults exactly? |

@@ -53,7 +53,7 @@ than that must wait for the others to come back, and keep its own halt height an
 
 - **Free ports were not free.** Asking the kernel for port 0 was ruled out from the start: it answers from the range of outgoing connections, and 100 validators open about 20,000
   of those. Probing a random block below that range seemed enough, but it collided within the first few dozen test networks, because a port looks free until its node has
-  started, and again whenever that node is down. Now whoever lays out a network holds a UDP socket on each of its ports.
+  started, and again whenever that node is down. Whoever laid out a network then held a UDP socket on each of its ports, and [now holds a TCP one](flaky-tests.md).
 - **A wiped validator could halt the chain.** The first test on real processes wiped one of four, waited for it to vote again, and killed another. It hung in all six runs that got that far.
   The validator reported that it was voting, yet had signed nothing: a vote for the last height of its abstention, which could never be signed, stood at the head of its queue until the chain
   moved on, and the chain needed the vote behind it. The fault shows only if the quorum needs the validator at the very first height at which it may vote.

@@ -1,0 +1,41 @@
+# Tests that fail by chance, and rules that no test holds
+
+`.ci/run` runs once, so a test that fails one time in fifty stops a release. We ran the packages again and again, with and
+without the race detector, on 18 cores at a load of 50 to 110, and read the newer tests for assertions on the clock.
+
+| What failed, or nearly | Cause | Now |
+|---|---|---|
+| A start of `trial`, on a port in use | Not seen again, so this is inferred. That machine's kernel gave outgoing connections ports from 16,384 up, which overlaps our range, and our UDP socket kept only other networks off a port. | A TCP socket stays bound to the port and never listens. Linux then gives it only to a listener that names it. |
+| `TestMoreReadsAtOnceThanAConnectionCarries`, about one time in 70 on starved cores | The client's. A new connection takes 100 calls until the node's settings have come, so a burst used up all eight, and an honest node was avoided for 10 s. | At most 600 reads are under way at one node. |
+| `TestTheApplicationGuide` | `megablock conform`'s. If the temporary directory had a long path, nothing made the directory for its PID files. | It is made. |
+| Two tests of imports, under the race detector | Signing 10,000 heights used up their two minutes before they began. | The two minutes count from the end of that. |
+| Two tests of the lanes' lock | They allowed 50 ms by the clock. Neither was seen to fail. | One counts batches, and one takes its thread's time. |
+| `TestReadingASmallMegablockTakesLittleMemory` wrote 4 GB, and took 230 s of the 240 that any wait has | The lanes'. They logged a repeated cut of 33 MB again at every height. | It writes 0.7 GB, and each cut has a patience of its own. |
+
+Three of the six were faults of the product, which a longer limit would have hidden.
+
+For the ports we also weighed handing each node its listener as a descriptor. That leaves no gap on any system, but the tests would no longer start
+nodes as operators do. For the client we weighed trying a call again when it meets the cap. That needs a transport of our own which keeps the request's body open.
+
+## Taking out each rule
+
+A rule about timing or blame should exist only with a test that fails without it. We took out 168 such rules, one at a time, and ran
+those tests of the rule's own package that take under 4 s. The list was made by reading the code, so it is not complete.
+
+| | Rules | No test failed |
+|---|---|---|
+| Client | 51 | 16 |
+| Catch-up | 44 | 27 |
+| Execution and the scheduler | 34 | 6 |
+| The API's door | 19 | 11 |
+| Mesh and blame | 14 | 7 |
+| `fair` | 6 | 0 |
+
+Slower tests caught two of those 67, and the other 65 got a test, each of which we saw fail without its rule. None was deleted.
+Most of the new tests show that a rule does what it says, and not that a network is faster for it. In catch-up above all, a whole siege
+passes without any one of several rules for choosing peers, so some may be worth less than their lines.
+
+## What is left
+
+Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
+The tests that write gigabytes take turns, and the largest needs 4.7 GB.
