@@ -44,12 +44,12 @@ At worst it is 33 small calls a height. Believing any recent vote instead would 
 With both mended, the same attack failed no honest round in 28,000 heights among 10 validators (with the first cure alone), nor in 8,000 among 10 and 25 when the faulty also answered no ask.
 
 We also tried to give one honest validator a head start. The faulty let it alone decide each of their blocks, so that its wait for the next proposal ran while that proposer was a height behind,
-and all claimed to be ahead, to hide whom to ask. With 7 to 100 validators that failed no honest round in some 470 such heights. **The margin is thin, and no rule guarantees it:**
+and all claimed to be ahead, to hide whom to ask. With 7 to 100 validators that failed no honest round in over 400 such heights. **The margin is thin, and no rule guarantees it:**
 in one trace the proposal came 351 ms into a wait of about 400. A validator that is left behind finds a certificate only by asking peers in turn.
 
 ## The other tests in fake time
 
-Each of the quick ones was run 150 times on a crowded machine, and 25 with the race detector. The slower ones were run 4 to 200 times, and the two slowest only once. Two failed, once each:
+Each of the quick ones was run 150 times on a crowded machine, and 25 with the race detector. The slower ones were run 4 to 200 times, and the two slowest twice. Two failed, once each:
 
 | Test | Cause | Mended in |
 |---|---|---|
