@@ -32,6 +32,7 @@ The *target rig* is 100 validators on four-core virtual machines, in 4 regions 8
 | [doubt](doubt.md) | Whose complaint should put a lane on the slow path? |
 | [blame](blame.md) | Who remembers misbehaviour, for how long, and what should a withheld batch cost? |
 | [signatures](signatures.md) | How cheap can the node's largest cost be made? |
+| [spare-time](spare-time.md) | How are signatures kept from slowing a build? |
 | [mesh](mesh.md) | How do votes stay ahead of batches, and who counts as up? |
 | [batch-log](batch-log.md) | How are millions of batches found by digest, without an index in memory? |
 | **History and clients** | |

@@ -1,0 +1,30 @@
+package lane
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyBatchesThatNobodyWaitsForAreVerifiedInSpareTime(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		synctest.Wait()
+		var groups atomic.Int32
+		s.inSpareTime = func(compute func()) {
+			groups.Add(1)
+			compute()
+		}
+		_, cut := s.withheld(1, 1)
+		s.vote(t, cut, time.Second)
+		if groups.Load() != 0 {
+			t.Error("a vote waited for spare time")
+		}
+		unhurried, _ := s.withheld(2, 1)
+		s.receiveBatch(2, unhurried[0].Bytes)
+		time.Sleep(time.Second)
+		if groups.Load() != 1 {
+			t.Errorf("%d groups were verified in spare time, want 1", groups.Load())
+		}
+	})
+}
