@@ -80,9 +80,31 @@ A proposer's build is bounded by 8.1 s and its wait for locks by 4 s more than t
 **The price.** Where a trip really takes over 50 ms, the wait for locks is too short in the first late rounds: for 2 of them at 150 ms, and for 14 at a second. A traitor that times its votes exactly could use those to [chase locks](termination.md),
 once four rounds have failed. We have not staged that. The stall that we cured needs only a validator that answers the roll call and does not vote.
 
+## A third that bends the measures
+
+A faulty builder chooses when each validator gets its proposal, and when the decision comes. A third has 8 of the last 15 heights 9% of the time, and the median is then its to choose, in either direction.
+
+**Upwards,** it fed on itself. Eight heights that were dragged out as far as the waits allowed took the trip from 50 ms to 390, and the next ones to its bound. But a height that needed no late round suggests that the waits are long enough.
+
+**Downwards,** it frames honest proposers. The builder sends its proposal two trips late to as many honest validators as a quorum can spare, who then measure no time at all. Once half of the honest have done so, their roll call
+allows 125 ms. Where a round trip takes longer, their passes and those of the faulty are a quorum against every honest proposer. We staged that with 16 engines 100 ms apart, of which 5 were faulty. Unaided it did not happen in 600 heights,
+so four times we made the honest pass for ten heights in a row. The last column is of those 600 heights. At 40 ms apart the options do not differ, and nobody is framed.
+
+| A height decided in its first four rounds counts as at most | Longest wait for an honest builder, in [the model](proposers.md#how-long-honest-builders-can-be-kept-out) | Heights that the faulty built, against a short measure |
+|---|---|---|
+| No limit | 268 s | 215 |
+| 1.5 T | 56 s | 240 |
+| 1.25 T | 48 s | Not run |
+| T + 25 ms | 51 s | Not run |
+| **1.5 T, or 100 ms if that is more** | 69 s | 215 |
+
+We had meant to take the second. But it also holds down a measure that the faulty have made too short, and honest proposers were passed for two to three times as long. The chosen one changes nothing where a trip is under 100 ms.
+Limiting late rounds too gained nothing in the model, and they are how links that turn slow are learned in two heights. A node that has just started has no measure to go by, so its first 15 heights are not limited.
+The price is paid by a node whose vote is not needed while its trips grow: from 25 ms to a second it now takes 56 heights, where it took 8.
+
 ## What is left
 
-- The measures are medians of 15 heights. From 16 validators up, a third can own 8 of them in a row, and so move the trip for a while, within its bound of 1 s.
+- From 16 validators up, a third can own 8 of 15 heights, and so move the trip for a while: up by half for each such run, or down to its least at once.
 - On 100 validators a failed round is still too dear for a p99 of 800 ms. [docs/performance.md](../docs/performance.md#a-bad-day) has the newest misses.
 - A burst of 3,500 bundles takes three heights, because the deadline ends the passes.
 - With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline. That costs its turns, not its votes.

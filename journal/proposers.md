@@ -83,7 +83,7 @@ The first column is a sum over the lengths of runs, and the others are a model o
 | Any order, with one proposer a round. | A third can behave until it strikes, so only 34 turns surely have an honest one. Within 10 s each would get under 300 ms, and the wait for a proposal alone is 445. |
 | Smaller waits. | If they never grew, or if later rounds had no time for locks, the last row would be a fifth rarer. |
 | One sequence of proposers that runs on across heights, so that a new draw cannot continue a run. | By arithmetic one in 14 min in place of 190 s. Not built: the next height's proposer would be unknown until this height's block is, and the roll call and prefetches look further ahead. |
-| Count a height that was decided in its first four rounds as at most 1.5 times the measure of a trip. | In the model, one in 72 s in place of 52, and 58 s at worst in place of 268. At twice the measure, 69 and 111 s. Not adopted yet: it slows the learning of honest changes too, and validators whose measures differ [already stall heights](budget.md). |
+| Count a height that was decided in its first four rounds as at most 1.5 times the measure of a trip. | In the model, one in 72 s in place of 52, and 58 s at worst in place of 268. At twice the measure, 69 and 111 s. [Adopted since](budget.md#a-third-that-bends-the-measures) in a milder form, which makes the last cell above one in 70 s, and 69 s at worst. |
 
 We had first left the measures out, and reported 29 s as the worst. They matter more than the order: a median of 15 is the faulty's 9% of the time, and each height that they drag out then lets them drag out the next further.
 

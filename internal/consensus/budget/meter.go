@@ -25,8 +25,14 @@ type Meter struct {
 //
 // A height that had to wait for the waits to grow suggests that the measures are wrong. It counts
 // once more for each such round, so that two of them can turn a median, and one cannot.
+//
+// Any other height suggests that they are long enough, and a faulty builder can drag it out as far as
+// they allow. So once the window is full, it counts as half more than the measure at most, or as untried.
 func (m *Meter) Decided(round int, proposal, votes time.Duration) {
 	trip := votes / 2
+	if lateness(round) == 0 && m.samples >= window {
+		trip = min(trip, max(m.median(m.trips)*3/2, untried))
+	}
 	for range min(1+lateness(round), window/2) {
 		m.trips[m.samples%window] = trip
 		m.builds[m.samples%window] = proposal - trip

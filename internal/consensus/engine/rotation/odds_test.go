@@ -161,5 +161,5 @@ func Example_longWaitsForAnHonestBuilder() {
 	// one in 1h14m30s
 	// one in 3m10s
 	// bent: one in 8m10s and at most 23s
-	// bent: one in 50s and at most 4m28s
+	// bent: one in 1m10s and at most 1m9s
 }
