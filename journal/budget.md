@@ -78,7 +78,8 @@ Giving each engine a random fixed trip of 25 to 1,000 ms told the three apart in
 A proposer's build is bounded by 8.1 s and its wait for locks by 4 s more than the voters rest. With two trips of a second that is 14.1 s, which the allowance reaches in the 33rd round. Two property tests check this over all pairs of measures.
 
 **The price.** Where a trip really takes over 50 ms, the wait for locks is too short in the first late rounds: for 2 of them at 150 ms, and for 14 at a second. A traitor that times its votes exactly could use those to [chase locks](termination.md),
-once four rounds have failed. We have not staged that. The stall that we cured needs only a validator that answers the roll call and does not vote.
+once four rounds have failed. Staged with one traitor of four, the latest deciding round of 40 heights was the 7th at 40 ms, the 8th at 150 ms, and the 15th at a second, where that height took 198 s.
+With each validator's own wait for locks it was the 7th at all three, and 54 s. But that wait brings back the stall, which needs no four failed rounds. It needs only a validator that answers the roll call and does not vote.
 
 ## A third that bends the measures
 

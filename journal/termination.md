@@ -30,7 +30,7 @@ certificate is saved before the proposal is signed.
 
 ## The argument
 
-Suppose that more than two thirds of the power are honest, whole and connected, with delays under Δ.
+Suppose that more than two thirds of the power are honest, whole and connected, with delays under Δ. An ask is given up after 3 s, so Δ is at most 1.5 s.
 
 **They reach one height.** A key that has signed at a height has the certificate below it in its justification, and repair hands that on.
 

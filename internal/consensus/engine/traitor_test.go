@@ -33,11 +33,22 @@ import (
 type chaser struct {
 	*plug
 	honest []int
+	// from is the round in which the chase begins. Before it, each polka is kept for later.
+	// One that begins late is careful not to equivocate, since its votes would then not be waited for.
+	from int
 
 	mu       sync.Mutex
 	prevotes map[wire.Turn]map[int]signer.Statement
 	contents map[signer.Block][]byte
 	last     wire.Polka // the one that it completed last
+}
+
+func newChaser(a *arena, from int) *chaser {
+	c := &chaser{plug: a.traitor(3), honest: []int{0, 1, 2}, from: from}
+	c.prevotes, c.contents = map[wire.Turn]map[int]signer.Statement{}, map[signer.Block][]byte{}
+	c.Handle(wire.VoteTopic, c.hearVote)
+	c.Handle(wire.ProposalTopic, c.hearProposal)
+	return c
 }
 
 func (c *chaser) hearProposal(_ mesh.Peer, message []byte) {
@@ -82,11 +93,17 @@ func (c *chaser) play(turn wire.Turn, prevotes map[int]signer.Statement) {
 		if c.proposer(next) == victim {
 			victim = pair[1]
 		}
-		c.showLast(next)
-		// With three prevotes in, the wait has begun. This is the least that it can last.
-		time.Sleep(budget.For(budget.Measures{Trip: a.delay}, turn.Round).Prevotes - 3*a.delay - votePoll)
-		own := c.vote(turn, signer.Prevote, block, victim)
-		c.vote(turn, signer.Prevote, signer.Block{}, without(c.honest, victim)...)
+		var shown []int
+		if turn.Round >= c.from {
+			shown = []int{victim}
+			c.showLast(next)
+			// With three prevotes in, the wait has begun. This is the least that it can last.
+			time.Sleep(budget.For(budget.Measures{Trip: a.delay}, turn.Round).Prevotes - 3*a.delay - votePoll)
+		}
+		own := c.vote(turn, signer.Prevote, block, shown...)
+		if c.from == 0 {
+			c.vote(turn, signer.Prevote, signer.Block{}, without(c.honest, victim)...)
+		}
 		c.vote(turn, signer.Precommit, signer.Block{}, c.honest...)
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -140,9 +157,7 @@ func TestATraitorCannotChaseLocksFromRoundToRound(t *testing.T) {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
 				a.delay = delay
-				c := &chaser{plug: a.traitor(3), honest: []int{0, 1, 2}, prevotes: map[wire.Turn]map[int]signer.Statement{}, contents: map[signer.Block][]byte{}}
-				c.Handle(wire.VoteTopic, c.hearVote)
-				c.Handle(wire.ProposalTopic, c.hearProposal)
+				c := newChaser(a, 0)
 				a.start(c.honest...)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
@@ -162,6 +177,32 @@ func TestATraitorCannotChaseLocksFromRoundToRound(t *testing.T) {
 					t.Fatal("the traitor has split no round")
 				}
 				if slices.Max(rounds) > 3 {
+					t.Errorf("one traitor has kept a height open until round %d", slices.Max(rounds))
+				}
+			})
+		})
+	}
+}
+
+// The first late rounds wait for locks for less than a slow network needs. One validator refuses
+// every block until then, so at each height the traitor comes to them with polkas in hand.
+//
+// The first round that waits for over three trips is the last that it can spoil. The next two may be its own.
+func TestAChaseInLateRoundsEndsOnceTheWaitForLocksSuffices(t *testing.T) {
+	const calm, chased = 10, 12 // heights
+	for delay, suffices := range map[time.Duration]int{40 * time.Millisecond: 4, 150 * time.Millisecond: 6, time.Second: 19} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+				a.delay = delay
+				c := newChaser(a, budget.BriskRounds)
+				a.seats[0].chain.doubts = func(r Round) bool { return r.Height > calm && r.Number <= c.from }
+				a.start(c.honest...)
+				var rounds []int
+				for i := range format.Height(chased) {
+					rounds = append(rounds, must.Get(a.seats[0].Await(t.Context(), calm+1+i)).Round)
+				}
+				t.Logf("deciding rounds %v", rounds)
+				if slices.Max(rounds) > suffices+3 {
 					t.Errorf("one traitor has kept a height open until round %d", slices.Max(rounds))
 				}
 			})
