@@ -394,6 +394,15 @@ func TestTheProposerOfASkippedTurnIsNotHeeded(t *testing.T) {
 				t.Errorf("the proposer of round %d is heeded: %t", round, !heeded)
 			}
 		}
+		// A height's first round is skipped before it opens.
+		first := wire.Turn{Height: 2}
+		proposer := s.proposers.of(first)
+		for _, validator := range []int{1, 2, 3} {
+			s.deliver(validator, wire.PassTopic, first.Append(nil))
+		}
+		if s.Proposes(mesh.Peer(proposer), first.Height, first.Round) {
+			t.Error("the proposer of the next height's first round is heeded")
+		}
 	})
 }
 
