@@ -20,12 +20,11 @@ so the cores are idle on average and crowded then. A height made 14 to 25 such p
 | One turn scouts for all windows, and a pace of 150 ms | 58 | 14,853 | 37,217 | 91 | 1,720 | 53 |
 | **That, and a rehearsal** | 56 | 17,572 | 0 | 50 | 690 | 51 |
 
-A rehearsed height takes 4 to 7 passes. [The first rehearsal](scouting.md) had gained nothing on a real network, and neither had our first two tries now. Three things made the difference.
+A rehearsed height takes 4 to 7 passes. [The first rehearsal](scouting.md) had gained nothing on a real network, and neither had our first two tries now. Two things made the difference.
 
 - **A window waits for its last straggler.** Five bundles that came too late cost a window of a thousand all its scouting passes. They are now scouted together, once.
   That turn at first took up to 1,500, and so made a backlog of slow legs drain a third more slowly: a window that scouts for itself need not call an application again whose items stay the same. It now takes 512 at most.
 - **The rehearsal's window slides.** Each pass takes in what has arrived, so all applications have work in it, and the build takes over half-finished guesses and waits for nothing.
-- **Half of a surge's bundles are what the height below has left,** and that is known late. So the rehearsal begins at that height's cut, with its heaviest payers.
 
 **Where prices move it gains less.** A guess from an old state then has the wrong amounts, and only the passes can mend those.These are ms in the build for about 2,000 bundles, as medians of three alternate runs of `go test ./internal/execute -run '^$' -bench 'Crowd|Bundles'`.
 The rehearsal there runs them in reverse, so every price is wrong, and nothing else wants the cores.
@@ -38,6 +37,30 @@ The rehearsal there runs them in reverse, so every price is wrong, and nothing e
 | The last leg fails by the pool's price | 95, in 34 | 97, in 36 | 27 |
 
 So traffic by price gains nothing. The pools of `surge.json` are so deep that its prices hardly move, and **the figures for real networks here are the rehearsal's best case.**
+
+## Under a deep backlog
+
+Much of what a height runs in a surge is what the one below has left, and that is known late. So at first (`90f609c`) the rehearsal also scouted all that the height below might leave.
+On 8 slow four-core machines (yardstick 71), with the whole of `surge.json`, one run each:
+
+| | `busy`: settled a second | Never answered | `frenzy`: settled a second | A height, ms |
+|---|---|---|---|---|
+| Before | 5,259 | 17,055 | 6,252 | 274 |
+| With that rehearsal | 6,664 | 0 | 7,763 | 396 |
+
+So it mended `busy`, and made `frenzy` slower for payments, whose p99 was 1,510 ms. A log of our own network showed 10,000 bundles rehearsed for 4,000 that ran, and half of the windows still scouted for themselves.
+That work took the cores from the validator that the chain was waiting for. These are builds under `--rate 28000`, on 4 validators of 3 cores:
+
+| | Bundles a second | A build, ms |
+|---|---|---|
+| No rehearsal | 12,804, 14,475 and 8,021 | 145, 137 and 206 |
+| All that may be left is rehearsed | 12,968, 15,722 and 13,116 | 156, 159 and 166 |
+| That, but it stops when the segments begin | 14,066 | 161 |
+| Only what is known to be left | 14,991 | 156 |
+| **That, and nothing under a deep backlog** | X1 |
+
+The machine's noise is as large as the differences, so we chose the last for wasting least. Windows that pass over unscouted bundles were tried too, and settled 15,440 against 15,646.
+**Far past its capacity the network therefore settles little more than before.** The gain is in how much it takes before the door narrows.
 
 ## The pace
 
@@ -59,7 +82,7 @@ In a model whose heights settle 240 to 560 bundles, with two heights from the do
 | 800 | 376, 1,633 | 384, 870 |
 | 1,600 | 378, 1,447 | 385, 847 |
 
-A proposer that lies gains nothing by it: 12% are refused if one in three does, where 15% were. We widen by three tenths, since a quarter took over twelve heights to open after a tenfold surge.
+We widen by three tenths, since a quarter took over twelve heights to open after a tenfold surge. And we drain in four heights as before, since the model does not know that a deep backlog settles more slowly.
 
 **Not built: a lot that favours those who have waited.** The door knows a bundle's age only by its expiry, which the sender chooses, so the favour would be free for the asking.
 A ticket in the refusal would do, and needs a secret that all nodes share. While more are offered than settle, some clients still run out of tries.
@@ -67,7 +90,7 @@ A ticket in the refusal would do, and needs a secret that all nodes share. While
 ## After a stall
 
 4 validators of 2 cores took 12,000 tx/s, a fifth of them bundles, and half were paused for 15 s. Six seconds after they woke, 3,752 and 3,181 requests were unanswered in two runs, which is normal.
-With `c808963`, from before the scheduler, 24,544 were in one run. The door refused nothing.
+With `c808963`, from before the scheduler, 24,544 were in one run. The door refused nothing. Those runs still rehearsed under a deep backlog.
 
 ## The transcript
 

@@ -17,7 +17,7 @@ const (
 	// leave aimAt heights' worth, and to get there in drainHeights.
 	narrowAt     = 1
 	aimAt        = 0.25
-	drainHeights = 6
+	drainHeights = 4
 	// leastBundles a height are always admitted of a flow, unless that is under leastShare of it.
 	leastBundles = 4
 	leastShare   = 1.0 / 1024

@@ -18,21 +18,21 @@ type Below struct {
 	Settlement *order.Settlement
 }
 
-// BusyBundles is how many bundles make a megablock busy, though it had time for them all. The
+// busyBundles is how many bundles make a megablock busy, though it had time for them all. The
 // door keeps a surge near what there is time for, so only some of its megablocks are full.
 // Fewer are not worth a [Rehearsal].
-const BusyBundles = 512
+const busyBundles = 512
 
 func (b Below) isBusy() bool {
-	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= BusyBundles)
+	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= busyBundles)
 }
 
-// LikelyLeft returns what the next megablock may leave of an ordering, before its transcript is known.
-func (b Below) LikelyLeft(o *order.Ordering) order.Backlog {
-	if b.Settlement != nil && b.Settlement.Waiting().Len() >= BusyBundles {
-		return o.Backlog
-	}
-	return order.Backlog{Holdings: o.Holdings}
+// IsWorthRehearsing reports whether a rehearsal pays after the next megablock, if that has so many
+// bundles to choose from. Under a deep backlog it does not. Most of what it scouts would not run
+// at its height, and it would take the cores from what does.
+func (b Below) IsWorthRehearsing(bundles int) bool {
+	isDeep := b.Settlement != nil && b.Settlement.Waiting().Len() > max(len(b.Settlement.Run), busyBundles)
+	return bundles >= busyBundles && !isDeep
 }
 
 // needsTime reports whether the megablock has left bundles that can run, and that are known to

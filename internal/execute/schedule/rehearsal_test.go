@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
 )
 
@@ -81,14 +80,12 @@ func TestARehearsalLeavesListedOverrunsAlone(t *testing.T) {
 	}
 }
 
-func TestWhatAHeightMayLeaveIsRehearsedOnlyIfTheOneBelowLeftMany(t *testing.T) {
-	for left, want := range map[int]int{10: 0, schedule.BusyBundles: 1000 + schedule.BusyBundles} {
+func TestNothingIsRehearsedUnderADeepBacklog(t *testing.T) {
+	for sent, want := range map[int]bool{1000: true, 30_000: false} {
 		w := newWorld()
-		w.crowd(left, ordinary)
-		w.skip(format.Manifest{})
-		w.crowd(1000, ordinary)
-		if backlog := w.below.LikelyLeft(w.order()); backlog.Waiting.Len() != want {
-			t.Errorf("above %d, %d are rehearsed", left, backlog.Waiting.Len())
+		w.crowd(sent, ordinary)
+		if w.decide(); w.below.IsWorthRehearsing(1000) != want {
+			t.Errorf("after %d bundles it is not %t", sent, want)
 		}
 	}
 }
@@ -103,5 +100,29 @@ func TestThePaceOfASurgeCountsTheConfirmation(t *testing.T) {
 	w.rehearse()
 	if run := len(w.decide().Run); run < 2000 || run > 5000 {
 		t.Errorf("%d ran", run)
+	}
+}
+
+// All at once they would outlast a call, and the rehearsal would give up on their application.
+func TestARehearsalTakesBundlesInALittleAtATime(t *testing.T) {
+	w := newWorld()
+	w.crowd(3000, "a:give b:40us a:take")
+	if took := w.rehearse(); took < 3000*40*time.Microsecond {
+		t.Errorf("it ended after %v", took)
+	}
+}
+
+func TestManyStragglersAreLeftToTheirOwnWindows(t *testing.T) {
+	var took [2]time.Duration
+	for rehearsed := range took {
+		w := newWorld()
+		w.crowd(rehearsed, ordinary)
+		w.rehearse()
+		w.crowd(2000, ordinary)
+		w.decide()
+		took[rehearsed] = w.took
+	}
+	if took[1] > took[0]*11/10 {
+		t.Errorf("the passes took %v after a rehearsal of one bundle, and %v without", took[1], took[0])
 	}
 }
