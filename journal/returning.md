@@ -129,4 +129,7 @@ made the next cut full, and its patience 1.4 s. Two applications with 2% of the 
 
 A copy now gets 150 ms and four times what its tasks would take at its own recent pace, if that is less than the round's patience. A fixed share of the cut would have been simpler, but would always leave out an application
 with few and costly transactions. A stall inflates the pace, which only brings back the old wait for some heights. In fake time, with a patience of 1.4 s, proposer and voters give up within 300 ms.
-Waits for other validators' reports, and a voter's in later rounds, are as long as before. Nor does this shorten the 450 ms, so that workload's limit of 1.5 s is probably still out of reach.
+Waits for other validators' reports, and a voter's in later rounds, are as long as before.
+
+**The workload still fails, and no run shows a gain.** At `64f163c` its bystanders had 19 s, on slower machines (75 µs of CPU a transaction in the warm-up, against 53).
+Only four rounds were refused for a late result. The heights took a second by their work alone, 650 ms to build and 380 to decide, so the cuts stayed large, and a backlog stood throughout.
