@@ -57,7 +57,7 @@ That work took the cores from the validator that the chain was waiting for. Thes
 | All that may be left is rehearsed | 12,968, 15,722 and 13,116 | 156, 159 and 166 |
 | That, but it stops when the segments begin | 14,066 | 161 |
 | Only what is known to be left | 14,991 | 156 |
-| **That, and nothing under a deep backlog** | X1 |
+| **That, and nothing under a deep backlog** | 15,111 and 9,988 | 140 and 173 |
 
 The machine's noise is as large as the differences, so we chose the last for wasting least. Windows that pass over unscouted bundles were tried too, and settled 15,440 against 15,646.
 **Far past its capacity the network therefore settles little more than before.** The gain is in how much it takes before the door narrows.
@@ -83,6 +83,7 @@ In a model whose heights settle 240 to 560 bundles, with two heights from the do
 | 1,600 | 378, 1,447 | 385, 847 |
 
 We widen by three tenths, since a quarter took over twelve heights to open after a tenfold surge. And we drain in four heights as before, since the model does not know that a deep backlog settles more slowly.
+The p95s are then 639, 1,264 and 977. If one proposer in three lies, 19% are refused where 15% were, and if one in four does, 4% as before.
 
 **Not built: a lot that favours those who have waited.** The door knows a bundle's age only by its expiry, which the sender chooses, so the favour would be free for the asking.
 A ticket in the refusal would do, and needs a secret that all nodes share. While more are offered than settle, some clients still run out of tries.
