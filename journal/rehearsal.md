@@ -105,6 +105,9 @@ It has 58 bytes a bundle, so at 5,000 bundles a proposer sent 29 MB to its 99 pe
 
 Snappy has no state to keep or to bound. Only the message is packed, so no hash depends on a compressor. What this gains on 100 validators has not been measured.
 
+Packing at first let any validator spend the others' CPU: a message of 1 MB that unpacks to 8 took 11 ms, so a link of 1 Gbit/s kept more than a core busy. Peers now share 16 MB a second.
+One that owes is made to wait, not dropped, since every voter would then fetch an honest proposer's transcript from it.
+
 ## What is left
 
 Confirming now takes as long as the passes: about 9 µs a bundle, of which the node's own rules are under 2. The rest is the applications' run and their hashing, which the next proposer needs too.

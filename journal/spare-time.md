@@ -33,6 +33,10 @@ Package `spare` has the threads. Only the arithmetic runs there, with no lock he
 Heights are about an eighth shorter on busy machines, for about 2% more CPU. **On the virtual machines the p99 of singles did not move**, but for one bad run.
 The garbage collector must stop those threads too, and so waits for them to get a core. We suspect that this costs the tail what the builds gain, and have not measured it.
 
+Spare time alone can be starved. With 33 busy goroutines on four cores, a computation of 8 ms took 110 at the median, and a third as many were done as at the usual priority.
+A cut names only what is verified, so a backlog that has not been empty for 200 ms now gets the usual priority. The tables above are from before that rule.
+In the same trial the collector's longest pause grew from 0.7 ms to 5.
+
 ## What failed
 
 An earlier series on those machines, at 50,000 tx/s, showed nothing. The unchanged program had a p99 of 3,780, 1,100 and 1,005 ms in it, as the hosts grew quieter, and with spare time 3,280, 2,780 and 945.

@@ -9,8 +9,12 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 )
 
-// mostShrinkage bounds what a byte from a peer can cost. A transcript usually shrinks to a quarter.
-const mostShrinkage = 8
+const (
+	// mostShrinkage bounds what a byte from a peer can cost. A transcript usually shrinks to a quarter.
+	mostShrinkage = 8
+	// packedBytesPerSecond bounds what all peers together can have this node unpack, to a sixth of a core.
+	packedBytesPerSecond = 16 << 20
+)
 
 // PackTranscript returns the message that publishes an encoded transcript. A proposer sends it to
 // every validator at once, while the chain waits, so it is compressed.

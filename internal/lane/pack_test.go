@@ -2,7 +2,10 @@ package lane
 
 import (
 	"bytes"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -31,6 +34,30 @@ func TestASmallMessageCannotUnpackToALargeTranscript(t *testing.T) {
 			t.Errorf("%s, and is accepted", name)
 		}
 	}
+}
+
+// Unchecked, a link of 1 Gbit/s that is full of these would keep more than a core busy.
+func TestPeersShareTheRateAtWhichTranscriptsAreUnpacked(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		// The rate goes by a message's size. This one is padded, so that the test has little to unpack.
+		junk := append(PackTranscript([]byte("junk")), make([]byte, 1<<20)...)
+		var flood sync.WaitGroup
+		flood.Go(func() {
+			for range 64 {
+				s.handleTranscript(3, junk)
+			}
+		})
+		synctest.Wait()
+		honest := []byte("a transcript")
+		s.handleTranscript(proposer, PackTranscript(honest))
+		if _, held := s.recentTranscript(format.Sum(honest)); !held || time.Since(s.began) > 0 {
+			t.Errorf("another peer's transcript is held: %t, after %v", held, time.Since(s.began))
+		}
+		flood.Wait()
+		if took := time.Since(s.began); took < 3*time.Second {
+			t.Errorf("64 MB were unpacked in %v", took)
+		}
+	})
 }
 
 func FuzzPackedTranscript(f *testing.F) {

@@ -28,3 +28,25 @@ func TestOnlyBatchesThatNobodyWaitsForAreVerifiedInSpareTime(t *testing.T) {
 		}
 	})
 }
+
+// A cut names only what is verified, so whoever kept the cores busy could otherwise stop every lane.
+func TestABacklogThatSpareTimeDoesNotClearIsVerifiedAtOnce(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		synctest.Wait()
+		var groups atomic.Int32
+		s.inSpareTime = func(compute func()) {
+			groups.Add(1)
+			time.Sleep(spread)
+			compute()
+		}
+		chain := newChain(2, 6, newTxsFor(s.genesisHash, groupTxs))
+		for _, b := range chain {
+			s.receiveBatch(2, b.Bytes)
+		}
+		time.Sleep(2 * spread)
+		if verified := len(s.Coming(nil)); verified < len(chain) || groups.Load() != 1 {
+			t.Errorf("%d batches are verified, and %d groups waited for spare time", verified, groups.Load())
+		}
+		time.Sleep(time.Second)
+	})
+}
