@@ -244,14 +244,17 @@ func (m *model) submit(s *stretch, serial uint64) {
 // admit has a node answer all that it has been sent.
 func (m *model) admit(n *modelNode) {
 	s, c := n.session, conduct(n.conduct.Load())
-	if c == paused || len(s.unanswered) == 0 {
+	s.link.mu.Lock()
+	answered, unanswered := s.answered, slices.Clone(s.unanswered)
+	s.link.mu.Unlock()
+	if c == paused || len(unanswered) == 0 {
 		return
 	}
 	s.nextBatch()
-	reply := &apiv1.SubmitStreamResponse{Answered: s.answered + uint64(len(s.unanswered))}
-	for i, sent := range s.unanswered {
+	reply := &apiv1.SubmitStreamResponse{Answered: answered + uint64(len(unanswered))}
+	for i, sent := range unanswered {
 		if reason := m.refusal(c, sent.flight.id); reason != nil {
-			reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: reason, Ordinals: []uint64{s.answered + uint64(i)}})
+			reply.Refusals = append(reply.Refusals, &apiv1.Refusal{Error: reason, Ordinals: []uint64{answered + uint64(i)}})
 		} else {
 			m.take(n, c, sent.flight.id)
 		}

@@ -114,9 +114,9 @@ func TestASubmissionIsSeldomReviewedInALongStall(t *testing.T) {
 func TestTheNewestHeightIsNotAskedInTheOrderOfTheGenesis(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 100)
-		time.Sleep(10 * time.Second)
-		if !slices.ContainsFunc(m.nodes[33:], func(n *modelNode) bool { return n.askedForRoots.Load() }) {
-			t.Error("only the first third has been asked")
+		m.run(2 * time.Second)
+		if !slices.ContainsFunc(m.nodes[12:], func(n *modelNode) bool { return n.askedForRoots.Load() }) {
+			t.Error("only the first dozen have been asked")
 		}
 	})
 }
