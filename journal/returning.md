@@ -129,6 +129,8 @@ made the next cut full, and its patience 1.4 s. Two applications with 2% of the 
 
 A copy now gets 150 ms and four times what its tasks would take at its own recent pace, if that is less than the round's patience. A fixed share of the cut would have been simpler, but would always leave out an application
 with few and costly transactions. A stall inflates the pace, which only brings back the old wait for some heights. In fake time, with a patience of 1.4 s, proposer and voters give up within 300 ms.
+At first only finished work counted. But legs that outlast the patience are dropped, so an application that had come to need 500 ms for a hash, and had no singles, settled no bundle in 100 rounds.
+The time of dropped work now counts too, and its bundles settle in the 17th round, as they did with the round's whole patience.
 Waits for other validators' reports, and a voter's in later rounds, are as long as before.
 
 **The workload still fails, and no run shows a gain.** At `64f163c` its bystanders had 19 s, on slower machines (75 µs of CPU a transaction in the warm-up, against 53).
