@@ -24,6 +24,8 @@ A rehearsed height takes 4 to 7 passes. [The first rehearsal](scouting.md) had g
 
 - **A window waits for its last straggler.** Five bundles that came too late cost a window of a thousand all its scouting passes. They are now scouted together, once.
   That turn at first took up to 1,500, and so made a backlog of slow legs drain a third more slowly: a window that scouts for itself need not call an application again whose items stay the same. It now takes 512 at most.
+  It also ended early only if one application had become slow. In the model, 60 late bundles a height with 0.4 ms in each of four applications then took the whole pace, and 1,024 of 3,600 others settled in six heights.
+  It now stops after 50 ms in all, and all 3,600 settle. With late legs that overrun a call the rehearsal still does harm: 1,928 settled at worst, and 3,096 without it.
 - **The rehearsal's window slides.** Each pass takes in what has arrived, so all applications have work in it, and the build takes over half-finished guesses and waits for nothing.
 
 **Where prices move it gains less.** A guess from an old state then has the wrong amounts, and only the passes can mend those.These are ms in the build for about 2,000 bundles, as medians of three alternate runs of `go test ./internal/execute -run '^$' -bench 'Crowd|Bundles'`.

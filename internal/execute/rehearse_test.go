@@ -45,3 +45,33 @@ func TestGuessesFromAnotherStateChangeNoResult(t *testing.T) {
 		c.audit(c.nodes[0])
 	})
 }
+
+func TestOnlyTheNextProposerRehearsesAndOnlyForItsTurn(t *testing.T) {
+	for name, test := range map[string]struct {
+		before func(*cluster, *format.Manifest)
+		want   bool
+	}{
+		"it is next":        {func(*cluster, *format.Manifest) {}, true},
+		"it is not next":    {nil, false},
+		"its turn is late":  {func(*cluster, *format.Manifest) { time.Sleep(2 * time.Second) }, false},
+		"its turn has gone": {func(c *cluster, m *format.Manifest) { c.commit(m); c.decide(0) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newTimedCluster(t, shortInterval, 0)
+				n := c.nodes[1]
+				n.neverProposes.Store(test.before == nil)
+				c.submitAs(keyOf(1), copies(600, touching("a", "b")...)...)
+				m := c.propose(0)
+				if c.votes(0, m); test.before != nil {
+					test.before(c, m)
+				}
+				c.submit(touching("b", "c"))
+				time.Sleep(linkDelay)
+				if got := n.process("c").legCalls.Load() > 0; got != test.want {
+					t.Errorf("it rehearses: %t", got)
+				}
+			})
+		})
+	}
+}

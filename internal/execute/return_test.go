@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,8 @@ import (
 
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/consensus/budget"
+	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/replica"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/report"
@@ -189,6 +192,22 @@ func TestAReturningProposerDoesNotPassForACopyThatTakesNoBundles(t *testing.T) {
 		synctest.Wait()
 		if _, err := n.Propose(t.Context(), c.laterRound(3, 0)); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// Its lag may be everyone's, and late rounds must not all be passed.
+func TestAProposerThatLacksTwoHeightsPassesOnlyBriskRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		for number := range budget.BriskRounds + 1 {
+			round := c.laterRound(0, number)
+			round.Height += 2
+			_, err := c.nodes[0].Propose(t.Context(), round)
+			if errors.Is(err, execute.ErrCatchingUp) != (number < budget.BriskRounds) {
+				t.Errorf("round %d: %v", number, err)
+			}
 		}
 	})
 }

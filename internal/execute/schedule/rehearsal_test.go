@@ -59,6 +59,27 @@ func TestBundlesThatMissedTheRehearsalAreScoutedTogether(t *testing.T) {
 	}
 }
 
+// No one application takes a whole call for these, but together they would take the pace.
+func TestCostlyBundlesThatMissTheRehearsalHoldUpNoOthers(t *testing.T) {
+	w := busyWorld()
+	for range 4 {
+		ids := w.crowd(600, "a:give b a:take")
+		w.rehearse()
+		w.crowd(60, "a:give c:400us d:400us b:400us a:400us a:take")
+		if w.decide(); !w.hasSettled(ids...) {
+			t.Fatalf("they wait at height %d", w.state.Height())
+		}
+	}
+}
+
+func TestARehearsalTakesInNoMoreThanATranscriptHolds(t *testing.T) {
+	w := newWorld()
+	w.crowd(25_000, "a b")
+	if w.rehearse(); w.items >= 2*25_000 {
+		t.Errorf("it ran %d legs", w.items)
+	}
+}
+
 func TestARehearsalPaysForOneCostlyBundleOfAnApplicationAtMost(t *testing.T) {
 	w := newWorld()
 	w.crowd(100, "c d:3s")

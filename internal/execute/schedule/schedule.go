@@ -98,7 +98,7 @@ type turn struct {
 	line       *line // nil between turns
 	window     []*bundle.Attempt
 	sifted     bool // the window is what a wasted turn left of its own
-	onlyScouts bool // it ends once every leg has been seen
+	onlyScouts bool // it ends once every leg has been seen, or has taken [Limits.Call]
 	longest    int  // the most legs of any bundle
 	passes     int
 	took       time.Duration
@@ -377,7 +377,7 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 	}
 
 	switch open := s.resolver.Window(); {
-	case failed != 0, t.onlyScouts && (s.resolver.IsScouted() || s.slowApps != wereSlow):
+	case failed != 0, t.onlyScouts && (s.resolver.IsScouted() || t.took >= s.limits.Call):
 		s.turn = turn{}
 	case len(open) == 0 || t.passes == max(leastLap, t.longest+lapSlack):
 		s.endTurn()
