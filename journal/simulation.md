@@ -22,7 +22,7 @@ Only the last was built. `go test -overlay` replaces files for one build and cha
 themselves again with 17 one-line edits to the standard library and two small files. Each edit must match exactly once,
 so a new Go fails with the name of the edit rather than running unseeded. A process has one processor, no preemption,
 and no garbage collection within a seed. The same mechanism shrinks a dozen constants of the product (caches, the distance
-between checkpoints, the least history), so that 20 heights reach replay, pruning and snapshots. The product has no hook.
+between checkpoints, the least history), so that 20 heights reach replay, pruning, snapshots and rehearsals. The product has no hook.
 
 For a while a seed did not always give one history. At 322ba83 seed 160 had a second in 8 runs of 100, but only after seeds 145 to 159 in one process. We suspected the scavenger's waking, the order in which
 a `select` locks its channels, and maps keyed by addresses. A trace of every goroutine switch showed the cause. The runtime's sweeper and scavenger wake by real time, and so one or two of them sat in a run queue.

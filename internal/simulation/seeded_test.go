@@ -98,6 +98,7 @@ var scaleEdits = []edit{
 	constant("genesis/genesis.go", "leastReadTime", "time.Duration(0)"),
 	constant("internal/execute/replica/session.go", "sealApartItems", "3"),
 	constant("internal/execute/decided.go", "maxHeldBlocks", "8"),
+	constant("internal/execute/schedule/overruns.go", "busyBundles", "2"),
 	constant("internal/history/prune.go", "minHeights", "8"),
 	constant("internal/history/catchup/restore.go", "snapshotTime", "400 * time.Millisecond"),
 	constant("internal/consensus/engine/store.go", "minKept", "4"),
