@@ -74,7 +74,7 @@ A proposal for a round that has not begun waits in the inbox, and moves nobody t
 **A proposer that is late must still be waited for.** For a while the voters gave up at once on a proposer whose prevote of the turn before had
 not come. But a faulty proposer decides who gets its block. By keeping it from the next proposers, one validator of 4 failed 14 honest rounds in
 60 heights, and three of 10 failed 40 and built 36 of the heights in place of 18. Without that rule the figures were 0 and 4, so it is gone.
-A proposer that was left out could still lose its round by asking a silent peer first, so it now asks three at once.
+A proposer that was left out could still lose its round by asking a silent peer first, so it now asks [several at once](proposers.md#a-decision-that-only-one-honest-validator-sees).
 
 ## What is left
 

@@ -87,6 +87,18 @@ The first column is a sum over the lengths of runs, and the others are a model o
 
 We had first left the measures out, and reported 29 s as the worst. They matter more than the order: a median of 15 is the faulty's 9% of the time, and each height that they drag out then lets them drag out the next further.
 
+## A decision that only one honest validator sees
+
+A faulty builder can show its polka to just enough honest validators, and the faulty's precommits to one of them. That one opens the next height, and its wait for the proposal runs. The next proposer must find it among 33 liars that
+also claim to be ahead, or it prevotes nil, which fails the round if the faulty do too. We staged this for 30 s on 100 engines 40 ms apart, with liars that stall or refuse every ask.
+
+| The next proposer asks, every 50 ms | Honest rounds that failed, in each run of about 95 heights |
+|---|---|
+| 3 peers | 6; 2 |
+| **12 peers** | 0; 0; 0 |
+
+With 31 engines three sufficed. Twelve are sized for 100 validators, so many more would bring the fault back. The faulty's own heights still take 0.5 to 1.4 s.
+
 ## The price
 
 - A manifest has 304 bytes more, and a voter checks one proof a height, in 0.1 ms. The node key now also makes that proof, with a nonce that no signature can share.

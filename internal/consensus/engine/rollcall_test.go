@@ -161,8 +161,27 @@ func TestARollCallTellsALaggardWhomToAsk(t *testing.T) {
 			must.Get(s.rollCall.answer(context.Background(), 1+mesh.Peer(caller), wire.Turn{Height: 3}.Append(nil)))
 		}
 		s.pass(repairTick)
-		if asked := s.takeAsked(); len(asked) != proposerAsks || slices.Contains(asked, 5) {
+		if asked := s.takeAsked(); len(asked) != 4 || slices.Contains(asked, 5) {
 			t.Errorf("it has asked %v", asked)
+		}
+	})
+}
+
+// The faulty have let one honest validator decide, which now waits for this node's proposal, and they
+// all claim to be ahead too. On the target rig that wait leaves three ticks beside the trips and the build.
+func TestTheNextProposerSoonFindsOneValidatorThatIsAheadAmongAThirdOfLiars(t *testing.T) {
+	const validators, claimants = 97, 1 + 97/3
+	onStage(t, validators, func(t *testing.T, s *stage) {
+		s.takeAsked()
+		for caller := range mesh.Peer(claimants) {
+			must.Get(s.rollCall.answer(t.Context(), 1+caller, wire.Turn{Height: 2}.Append(nil)))
+		}
+		s.pass(3 * repairTick)
+		asked := s.takeAsked()
+		for caller := range mesh.Peer(claimants) {
+			if !slices.Contains(asked, 1+caller) {
+				t.Fatalf("it has asked only %v", asked)
+			}
 		}
 	})
 }
