@@ -63,6 +63,7 @@ That work took the cores from the validator that the chain was waiting for. Thes
 
 The machine's noise is as large as the differences, so we chose the last for wasting least. Windows that pass over unscouted bundles were tried too, and settled 15,440 against 15,646.
 **Far past its capacity the network therefore settles little more than before.** The gain is in how much it takes before the door narrows.
+Even that is unsure near the edge: under `--rate 20000`, one run with this last rule settled 14,767 a second, where 17,529 had settled without it. A network that has once fallen behind may stay at the lower speed.
 
 ## The pace
 
@@ -93,7 +94,7 @@ A ticket in the refusal would do, and needs a secret that all nodes share. While
 ## After a stall
 
 4 validators of 2 cores took 12,000 tx/s, a fifth of them bundles, and half were paused for 15 s. Six seconds after they woke, 3,752 and 3,181 requests were unanswered in two runs, which is normal.
-With `c808963`, from before the scheduler, 24,544 were in one run. The door refused nothing. Those runs still rehearsed under a deep backlog.
+With `c808963`, from before the scheduler, 24,544 were in one run. The door refused nothing. Those two runs still rehearsed under a deep backlog. One without had 4,350.
 
 ## The transcript
 
