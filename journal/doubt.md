@@ -73,6 +73,20 @@ At two validators, lanes were in doubt for under 9% of the time while a third wa
 `withhold` had heights of 1.5 s there, and a p99 of 17 s. A node used about a tenth more CPU than in other phases. A quorum needed the slowest honest machine, and a longer height makes a larger cut, which takes longer to build and verify.
 No rule of the lanes breaks that loop.
 
+## An ambush
+
+A complaint binds a cut at once, and a poll takes a round trip. So the faulty can complain to each proposer alone, just before its cut. That was so under the first rule too, and the sieges had only liars that complain steadily.
+Only the poll of overdue batches bounds it, and that left out any batch that a cut had named, which a faulty proposer can arrange. Such a batch now has twice as long, and is then polled too.
+
+| 31 validators in fake time, one run each. The faulty order nothing themselves | Median and p99 in ms |
+|---|---|
+| They ambush, and a quorum needs them | 780, 1,235 |
+| They also name every batch | 802, 2,402 |
+| The same, and named batches are polled in the end (the siege `ambush`) | 806, 1,443 |
+| They ambush and name, and no quorum needs them, before that change | 570, 993 |
+
+Letting a new complaint start polls at once, and bind cuts only after two round trips, would end it. It would also let each real withholding surprise a height or two more, so it is not built.
+
 ## Wrong guesses
 
 - **That polls fed on their own cost.** In a profile of the siege among 100, asking and answering took 2% of a core at the average node, and prefetching under 2%. On the rig, CPU a transaction was the same with and without doubt.

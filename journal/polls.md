@@ -28,7 +28,7 @@ Three smaller rules keep the *first* fetch of an attack small. Each came from a 
 | Rule | Without it |
 |---|---|
 | A cut takes only a **window** of a lane on trust: half a second of its share at capacity. | A lane gives its whole credit to the next proposer alone, which is 4 MB for each of 66 voters. |
-| A batch that no cut has named for 400 ms is polled, though it stays trusted. | An attack that begins with failed rounds goes unnoticed while its batches pile up. Among 16, 2 runs of 15 then had under 30 heights in 8 s, instead of about 50. With the rule, none of 9 had under 48. |
+| A batch that no cut has named for 400 ms is polled, though it stays trusted. ([Later](doubt.md#an-ambush) also a named one, after 800 ms.) | An attack that begins with failed rounds goes unnoticed while its batches pile up. Among 16, 2 runs of 15 then had under 30 heights in 8 s, instead of about 50. With the rule, none of 9 had under 48. |
 | A voter that has fetched over a window of one cut complains of every lane for 5 s. | Lanes take turns, three at a time, and each turn fails an honest round: 11 in a term, by arithmetic. Now it is one. |
 
 ## Options

@@ -50,3 +50,13 @@ func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise a long replay would fill every lane, and leave no room for the batches of the tip.
+func TestANodeThatIsFarBehindKeepsNoBatchUntilItHasCaughtUp(t *testing.T) {
+	p, _ := testPool(4)
+	p.newest = 1000 * p.limits.patience
+	p.addValid(newChain(1, 1, newTxs(1))...)
+	if _, stale := p.order(p.newest/2, nil); len(stale) != 1 {
+		t.Error("it is still in its lane halfway there")
+	}
+}

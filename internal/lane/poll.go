@@ -112,7 +112,7 @@ func (rs *reports) release(validator int) { rs.owing[validator] = time.Time{} }
 // polled returns the batches to ask about, and begins the polls that are new. Of each lane they
 // are the oldest window of those that need one, so that no lane can crowd out another.
 //
-// A trusted batch that no cut has named for a while is polled too. That delays nothing, and
+// A trusted batch that is overdue is polled too. That delays nothing, and
 // finds out a withholder before its batches have piled up behind a failed round.
 func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 	for lane, complainers := range rs.complainers(now) {
@@ -127,7 +127,7 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 				continue
 			}
 			trust -= h.weight
-			if i < spent || trust >= 0 && (h.named || now.Sub(h.arrived) < p.limits.overdue) {
+			if i < spent || trust >= 0 && !p.isOverdue(h, now) {
 				continue
 			}
 			if h.poll == nil {
@@ -138,6 +138,15 @@ func (p *pool) polled(rs *reports, now time.Time) (batches []*held) {
 		}
 	}
 	return batches
+}
+
+// isOverdue reports whether a batch should have been ordered by now. One that a cut has named has longer,
+// but not for ever: a faulty proposer can name it, and complaints can come just before each honest cut.
+func (p *pool) isOverdue(h *held, now time.Time) bool {
+	if h.named {
+		return now.Sub(h.arrived) >= 2*p.limits.overdue
+	}
+	return now.Sub(h.arrived) >= p.limits.overdue
 }
 
 // questions returns those polled batches about which a validator should be asked now.

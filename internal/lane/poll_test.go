@@ -104,6 +104,22 @@ func TestNothingIsPolledUnlessItIsDoubtedOrOverdue(t *testing.T) {
 	}
 }
 
+// A faulty proposer names a batch and orders nothing. Its accomplice complains too late for a poll.
+func TestAComplaintJustBeforeACutCannotKeepOutAnOldBatch(t *testing.T) {
+	p, rs := testPool(4)
+	p.addValid(newChain(1, 1, newTxs(1))...)
+	p.lanes[1].unordered[0].named = true
+	late := epoch.Add(2 * p.limits.overdue)
+	for _, h := range p.polled(rs, late) {
+		rs.hear(h, 1, true, late.Add(roundTrip))
+		rs.hear(h, 2, true, late.Add(roundTrip))
+	}
+	now := late.Add(2 * roundTrip)
+	if rs.note(3, report{1}, now); len(p.cut(0, 0, nil, rs, now)) == 0 {
+		t.Error("it is not cut")
+	}
+}
+
 func TestALargeSurprisePutsEveryLaneInDoubt(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		chain, cut := s.withheld(3, 2)

@@ -46,6 +46,25 @@ func TestALaneIsInDoubtOnlyIfTheOtherVotersAreNoQuorum(t *testing.T) {
 	}
 }
 
+// A quorum is seven of ten.
+func TestAComplaintWeighsAsMuchAsItsPower(t *testing.T) {
+	g := testGenesis(7, time.Second)
+	g.Validators[1].Power = 4
+	rs := newReports(g, 0)
+	rs.noteVoters(votersAmong(7, 7))
+	if heavy, light := rs.needs([]int{1}), rs.needs([]int{2, 3, 4}); !heavy || light {
+		t.Errorf("it needs one with four tenths: %t; and three with a tenth each: %t", heavy, light)
+	}
+}
+
+func TestAProposerCountsItselfAmongTheVoters(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		if voters := s.voters(); !slices.Equal(voters, votersAmong(4, 1)) {
+			t.Errorf("the voters are %v", voters)
+		}
+	})
+}
+
 func TestComplainersTogetherFetchLessThanAWindowOfALane(t *testing.T) {
 	p, rs := testPool(10)
 	p.addValid(newChain(9, 20, newTxs(1))...)
@@ -87,6 +106,7 @@ func TestAPollDoesNotWaitForADeafComplainer(t *testing.T) {
 	rs.note(3, report{1}, epoch)
 	h, answered := p.polled(rs, epoch)[0], epoch.Add(roundTrip)
 	rs.ask(3, answered.Add(-maxHedge))
+	rs.ask(3, answered) // a further poll gives it no more time
 	rs.hear(h, 1, true, answered)
 	rs.hear(h, 2, true, answered)
 	if len(p.cut(0, 0, nil, rs, answered)) == 0 {
@@ -140,18 +160,20 @@ func TestComplainersThatAnswerNoPollDoNotShrinkTheWindow(t *testing.T) {
 }
 
 func TestAValidatorThatIsCaughtPutsNoLaneInDoubt(t *testing.T) {
-	onStage(t, 7, func(t *testing.T, s *stage) {
-		s.blame.Charge(proposer, blame.InvalidBatch)
-		s.receiveReport(proposer, report{2}.encode())
-		_, invented := s.withheld(3, 1)
-		s.vote(t, invented, budget)
-		if said := s.said(0); len(said) > 0 {
-			t.Errorf("on its word this node complains of %v", said)
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if complainers := s.reports.complainers(time.Now())[2]; len(complainers) > 0 {
-			t.Errorf("the complaints of %v count", complainers)
-		}
-	})
+	for _, offence := range []blame.Offence{blame.Forgery, blame.Equivocation, blame.InvalidBatch} {
+		onStage(t, 7, func(t *testing.T, s *stage) {
+			s.blame.Charge(proposer, offence)
+			s.receiveReport(proposer, report{2}.encode())
+			_, invented := s.withheld(3, 1)
+			s.vote(t, invented, budget)
+			if said := s.said(0); len(said) > 0 {
+				t.Errorf("%v: on its word this node complains of %v", offence, said)
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if complainers := s.reports.complainers(time.Now())[2]; len(complainers) > 0 {
+				t.Errorf("%v: the complaints of %v count", offence, complainers)
+			}
+		})
+	}
 }
