@@ -83,8 +83,11 @@ func (l *Lanes) keepLate(r *request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, w := range r.wants {
-		for ; w.count > 0 && offers[w.digest] != nil; w.count-- {
+		for ; w.count > 0; w.count-- {
 			b := offers[w.digest]
+			if b == nil || len(b.Txs) == 0 {
+				break
+			}
 			delete(offers, w.digest)
 			l.pool.keep(b)
 			w.digest = b.Prev

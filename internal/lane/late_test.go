@@ -177,3 +177,21 @@ func TestABatchDoesNotKeepThePaddingOfItsReply(t *testing.T) {
 		})
 	}
 }
+
+// An empty batch weighs 64 bytes and takes several times that, so the cache would hold half a million.
+func TestALateReplyBringsNoEmptyBatchIntoThePool(t *testing.T) {
+	onStage(t, 2, func(t *testing.T, s *stage) {
+		r := &request{by: new(fetcher)}
+		chain := newChain(1, 100, nil)
+		for _, b := range chain {
+			r.offered = append(r.offered, b.Bytes)
+		}
+		r.wants = []want{{lane: 1, digest: chain[len(chain)-1].Digest, count: len(chain)}}
+		s.keepLate(r)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.pool.all) > 0 {
+			t.Errorf("it has taken in %d", len(s.pool.all))
+		}
+	})
+}
