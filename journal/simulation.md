@@ -304,3 +304,11 @@ power loss touches.
 
 A seed names one history only for one commit and one Go. The go command refuses to overlay files in its module cache,
 so the toolchain must be an installed one, not one that it downloaded.
+
+### One in 200,000, where the check was wrong
+
+At `753a0a0`, seed 121565 failed: no honest validator signed at height 8 for 45 s. For the auditor, height 7 was decided, by two honest precommits and one that an adversary kept to itself.
+No honest validator could learn that, so they had to decide it again. They were in round 50, where a silent proposer costs 20 s, and they did decide the same block in round 54.
+
+The check gave such a height a fixed time, and counted none of its signatures or turns. It now holds a hidden decision to the same bounds as any open height. A decision that honest validators
+can put together from what they remember keeps the fixed time. About one calm in thirty begins with a hidden decision.
