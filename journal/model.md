@@ -32,9 +32,9 @@ On one core of a busy machine. All are exhaustive. The times in CI include compi
 |---|---|---|---|
 | `locks`, 3 rounds | 2.8 million | 8 s | yes |
 | `locks`, 4 rounds | 147 million | 380 s, in 12 GB | no |
-| `rounds`, 4 rounds | 5.9 million | 11 s | yes |
-| `greeting`, 2 lost records | 7.5 million | 15 s | yes |
-| `greeting`, 3 lost records | 65 million | 187 s, in 5 GB | no |
+| `rounds`, 4 rounds | 7.1 million | 16 s | yes |
+| `greeting`, 2 lost records | 4.9 million | 10 s | yes |
+| `greeting`, 3 lost records | 37 million | 109 s, in 3 GB | no |
 | `recovery`, 4 rounds, 2 losses | 7.5 million | 20 s | yes |
 | `recovery`, 5 rounds, 1 loss | 49 million | 169 s, in 4 GB | no |
 | `recovery`, two keys | 321,000 | 4 s | yes |
@@ -43,7 +43,7 @@ On one core of a busy machine. All are exhaustive. The times in CI include compi
 |---|---|---|
 | holding back later votes | a halt on a stale lock | 139,000 states |
 | the justification | a halt on a lock whose block is gone | 2,700 |
-| vouching | a fork | 3.1 million |
+| vouching | a fork | 2.9 million |
 
 Eight more rules are taken out in the same way. All sixteen searches take about 40 s, three at a time.
 
