@@ -1,6 +1,6 @@
 // Package comet states a genesis and a certificate in CometBFT's types. It is
 // shared by the engine, which makes certificates, and by the package that checks
-// them. Nothing else should import it.
+// them. Nothing else in the node should import it.
 package comet
 
 import (
