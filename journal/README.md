@@ -3,7 +3,8 @@
 Why the system is as it is. Each entry gives a problem, the options, what was measured, and what went wrong.
 [docs/architecture.md](../docs/architecture.md) has the result, and the words that are used here.
 An entry is history: its figures are of its time, and if its mechanism has been replaced, its first lines say so.
-The *target rig* is 100 validators on four-core virtual machines, in 4 regions 80 ms apart.
+The *target rig* is 100 validators on four-core virtual machines, in 4 regions 80 ms apart. A run's *yardstick* is the µs that one ed25519 verification took on its machines.
+The *earlier research* and *early measurements* that some entries cite are not in this repository.
 
 | Entry | Question |
 |---|---|

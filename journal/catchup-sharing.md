@@ -58,7 +58,7 @@ Nobody had measured what that saved. `BenchmarkReplay`, on four cores of a busy 
 | 200 heights of 30,000, of which memory holds 13 | 422,000, 411,000, 422,000 | 406,000, 384,000, 412,000 |
 
 So it saved at most 4%, and it is gone. A validator with a slow application now votes 0.6 s after its start. A wait of a quarter of the block interval gave 2.2 s in the same test,
-and would let one stalled application add 31 ms to each of over a hundred heights. I expected to need some rule, such as waiting for the median application, and was wrong.
+and would let one stalled application add 31 ms to each of over a hundred heights. We expected to need some rule, such as waiting for the median application, and were wrong.
 
 ## Leases and landmarks
 

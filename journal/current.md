@@ -24,7 +24,7 @@ stopped, if no other node has assembled its certificate yet. A client's `min_hei
 
 ## Applications
 
-My first plan was to remember, for each application, the highest height that it had answered at. That misses an old copy after a restart of the node, and `GetRoots` followed by a `Query`. Instead a read of the newest state
+Our first plan was to remember, for each application, the highest height that it had answered at. That misses an old copy after a restart of the node, and `GetRoots` followed by a `Query`. Instead a read of the newest state
 takes the node's own height as its `min_height`. That needs no state, and is what the Go client did to itself already. The refusal blames the application and not the node, so a hung one costs only its own users.
 
 ## Ready

@@ -1,6 +1,6 @@
 # Lanes: gaps, reports, credit and hand-offs
 
-[Polls](polls.md) have since replaced the rules under [Reports](#reports). The rest stands.
+[Polls](polls.md) have since replaced the rules under [Reports](#reports), and verification now runs [in spare time](spare-time.md). The rest stands.
 
 ## Gaps
 

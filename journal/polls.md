@@ -1,6 +1,6 @@
 # Polls: taking withheld data out of the round
 
-One complaint is no longer enough to put a lane in doubt: see [doubt](doubt.md). The rest stands.
+One complaint is no longer enough to put a lane in doubt, and a poll now waits only for complainers that are needed: see [doubt](doubt.md). The rest stands.
 
 ## The problem
 

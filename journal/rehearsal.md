@@ -28,7 +28,7 @@ A rehearsed height takes 4 to 7 passes. [The first rehearsal](scouting.md) had g
   It now stops after 50 ms in all, and all 3,600 settle. With late legs that overrun a call the rehearsal still does harm: 1,928 settled at worst, and 3,096 without it.
 - **The rehearsal's window slides.** Each pass takes in what has arrived, so all applications have work in it, and the build takes over half-finished guesses and waits for nothing.
 
-**Where prices move it gains less.** A guess from an old state then has the wrong amounts, and only the passes can mend those.These are ms in the build for about 2,000 bundles, as medians of three alternate runs of `go test ./internal/execute -run '^$' -bench 'Crowd|Bundles'`.
+**Where prices move it gains less.** A guess from an old state then has the wrong amounts, and only the passes can mend those. These are ms in the build for about 2,000 bundles, as medians of three alternate runs of `go test ./internal/execute -run '^$' -bench 'Crowd|Bundles'`.
 The rehearsal there runs them in reverse, so every price is wrong, and nothing else wants the cores.
 
 | Traffic | Unrehearsed | Rehearsed | The rehearsal itself |

@@ -37,7 +37,7 @@ had done the same work, but the slowest's node had used 17 CPU seconds more, and
 That is the one that a lagging application needs next. After a crash the twelve start up to 40 heights apart, so each read every height for itself, and its reads pushed out the others'.
 All then moved at the pace of the reading, so the gaps never closed. One of four validators on one machine read 155 heights 422 times, which was 31% of its node's CPU.
 
-The node now drops the megablock that is farthest ahead of every application. I compared the choices on the real cache in simulated time, with a model of the rig's restart:
+The node now drops the megablock that is farthest ahead of every application. We compared the choices on the real cache in simulated time, with a model of the rig's restart:
 twelve applications, 194 heights missed, and 15 to 80 ms for a read. Each row is 18 runs, of three speeds of application.
 
 | It drops | Transactions held | Reads from history | Seconds until all are at the tip |
@@ -61,7 +61,7 @@ The log's line `caught up` says how long the node's own state took, and how much
 - *Voting only at the very tip after an absence.* A node that waits for no application crosses its last 16 heights in a moment.
 - *A lead over the applications that narrows from 40 heights to 6.* There is no lead any more.
 
-**It votes before it proposes.** A proposer runs bundles only in its own copies. I first let a returning one propose all the same, taking a thin megablock to be better than an empty turn.
+**It votes before it proposes.** A proposer runs bundles only in its own copies. We first let a returning one propose all the same, taking a thin megablock to be better than an empty turn.
 With four whole nodes in simulated time, up to 8 bundles of 20 a second then waited while its copies replayed. When it passes its first rounds instead, none waits, and a height takes 169 ms either way, against 156.
 A copy that replays is also called late, so that no other proposer counts on it.
 
@@ -95,7 +95,7 @@ Nine of 28 four-core validators were away for 30 s at 30,000 tx/s. They were bac
 | The heap grows by half, not threefold, during a replay (`ae9c949`) | 14.9 to over 16 | 16.6 and 6.6 | 95,000 |
 | That, and only the last 8 heights are hashed one by one | 9.7 to 11.2 | 11.7 and 5.2 | 95,000 |
 
-I expected the smaller heap to save 3 s. It did, and the collections cost as much, so it is gone. The last row gains a third when heights are slow, and little after a kill. But a node that has just returned
+We expected the smaller heap to save 3 s. It did, and the collections cost as much, so it is gone. The last row gains a third when heights are slow, and little after a kill. But a node that has just returned
 would then not prove reads 60 heights back, which is a promise, so it is not kept. To have both, an application would have to keep a replayed height's writes, and hash them only when somebody asks.
 
 ## A stall on every validator

@@ -1,6 +1,6 @@
 # One scheduler for a height
 
-[docs/scheduling.md](../docs/scheduling.md) has the rules. This is why.
+[docs/scheduling.md](../docs/scheduling.md) has the rules. This is why. The door's figures are from before it was [tuned again](rehearsal.md#the-door).
 
 ## The problem
 

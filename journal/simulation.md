@@ -262,7 +262,7 @@ The fault is withheld only if it takes the last honest copy while over a third o
 
 ## Wrong guesses
 
-- I expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
+- We expected the scheduler, `select`, timers and the maps' seeds to be all the randomness there is. Then 8 seeds of 300
   gave two histories, and only when other seeds had run before them. A context cancels its children in the order of a
   map keyed by their addresses. They are now cancelled in the order of their birth, and 300 of 300 repeated.
 - In fake time "exactly at the deadline" is common. One loop ran until `Before` was false and its caller until `After`
@@ -287,7 +287,7 @@ Two late seeds each kept a validator from voting again, and both were faults of 
 
 The first has a price: an application which truly cannot import is left behind if it starts over 10 s after its node.
 
-For 50640 I first mended the hole, so that a request tried every peer with a call free. That passed the attack's test and **failed the seed**: the other peers were as far behind, each
+For 50640 we first mended the hole, so that a request tried every peer with a call free. That passed the attack's test and **failed the seed**: the other peers were as far behind, each
 request lost 1.4 s with them, and the signer's calls stood idle meanwhile. So the first cure had passed by chance. One call for each height then passed only because it changed the seed's storm.
 With it switched on after the storm, the seed failed for as long as requests went to the laggards, and without that all three vote again 24 s into the calm.
 

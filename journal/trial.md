@@ -1,7 +1,7 @@
 # The trial: one judge for one machine and for a hundred
 
-Nothing counts until it is measured on a running network, and the network that matters has 100 machines that can be
-given a command and asked for one small file, and no more. The figures here were taken on one 32-core machine that
+Nothing counts until it is measured on a running network, and the network that matters has 100 machines. The trial should
+ask no more of each than to run one command and return one small file. The figures here were taken on one 32-core machine that
 other work kept at a load of 18 to 70, where one `crypto/ed25519` verification took 70 to 81 µs (46 when it is quiet).
 
 ## No conductor
