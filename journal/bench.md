@@ -55,7 +55,7 @@ Failed rounds a height by the rule alone, with a third dead at random. A turn is
 ## What a faulty third gains
 
 It cannot fail a round while the honest are a timely quorum. It can once one of them is late, and a proposer can make the next one late by keeping
-its block from it. So `TestAFaultyThirdCannotKeepTheTurn` lets it fail every round of a third of the honest. It also chooses who is faulty and who is a victim, and picks the owners of consecutive heights.
+its block from it. So a test, which went with the bench, let it fail every round of a third of the honest. It also chose who was faulty and who was a victim, and picked the owners of consecutive heights.
 
 | Validators | Honest heights: unattacked | Attacked | Faulty heights in a row: unattacked | Attacked |
 |---|---|---|---|---|
