@@ -82,3 +82,11 @@ A peer could have 32 replies unwritten in a class, whatever their size. Four slo
 
 The rooms of a faulty third of 100 still add up to 2 GiB, and waiting calls keep their requests. So the node has a pool as well, which is too large for honest peers to fill.
 Reserving made calls that wait for the next height hold up the peer's others, so those give their room back meanwhile (`Idle`).
+
+## Handlers that wait
+
+A peer's connections take turns at a handler, and the mesh bounded those that were open. That was enough until the handler of transcripts began to wait for a rate.
+A validator could then send 8 MB on each of many new connections. The older ones were closed, but their readers kept their messages and their places in the queue.
+On loopback one traitor made a node hold 930 MB after 3 s, without a bound. A reader now gives up when its connection is closed, and the same attack leaves the node at 41 MB.
+
+Having that one handler drop what it cannot pay for would have left the trap for the next that waits.

@@ -96,7 +96,7 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 		return nil, errors.Join(err, socket.Close())
 	}
 	limitRetransmission(socket)
-	return &conn{link: l, socket: socket, stream: stream}, nil
+	return newConn(l, socket, stream), nil
 }
 
 // welcome serves a connection that a peer has dialled from a host, until it fails.

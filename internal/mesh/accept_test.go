@@ -143,7 +143,7 @@ func TestTheHostThatAPeerLastCameFromIsFamiliar(t *testing.T) {
 		for _, host := range []string{"203.0.113.1", "203.0.113.2"} {
 			near, far := net.Pipe()
 			_ = far.Close()
-			_ = m.welcome(t.Context(), &conn{link: m.peers[0].links[Votes], socket: near, stream: near}, host)
+			_ = m.welcome(t.Context(), newConn(m.peers[0].links[Votes], near, near), host)
 		}
 		if m.lobbyFor("203.0.113.1") != m.strangers || m.lobbyFor("203.0.113.2") != m.familiar {
 			t.Error("the former host is familiar, or the latter is not")

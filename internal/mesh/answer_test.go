@@ -30,7 +30,7 @@ func ask(t *testing.T, p *peer, topic Topic, calls int, body []byte) (far net.Co
 	near, far := net.Pipe()
 	closed = new(atomic.Bool)
 	go func() {
-		_ = (&conn{link: p.links[topic.Class], socket: near, stream: near}).read(t.Context())
+		_ = newConn(p.links[topic.Class], near, near).read(t.Context())
 		closed.Store(true)
 	}()
 	for call := range uint32(calls) {
@@ -198,4 +198,35 @@ func TestASmallUnreadReplyLeavesRoomForTheNextCall(t *testing.T) {
 			t.Errorf("%d replies of two were built", built.Load())
 		}
 	})
+}
+
+// A handler may make its peer wait, as that of transcripts does. The peer can then send one message on
+// each of many new connections, and closing those would free nothing while their readers waited too.
+func TestAClosedConnectionKeepsNoMessageWaitingForItsHandler(t *testing.T) {
+	for size, want := range map[int]int64{chunkBytes: maxAccepted, 8 << 20: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			m, topic := hundred(), Topic{ID: 1, Class: Batches, MaxBytes: size}
+			l, paid := m.peers[0].links[topic.Class], make(chan struct{})
+			var handled, readers atomic.Int64
+			m.Handle(topic, func(Peer, []byte) { <-paid; handled.Add(1) })
+			message := frame{kind: kindMessage, topic: topic.ID, body: make([]byte, size)}
+			for range 5 * maxAccepted {
+				near, far := net.Pipe()
+				readers.Add(1)
+				go func() {
+					defer readers.Add(-1)
+					_ = l.listen(t.Context(), newConn(l, near, near))
+				}()
+				must.Get(far.Write(append(message.appendHeader(nil, 0), message.body...)))
+				synctest.Wait()
+			}
+			if waiting := readers.Load() - 1; waiting != want {
+				t.Errorf("%d messages of %d bytes wait for the handler, want %d", waiting, size, want)
+			}
+			close(paid)
+			if synctest.Wait(); handled.Load() != 1+want {
+				t.Errorf("%d messages were handled, want the first and the last %d", handled.Load(), want)
+			}
+		})
+	}
 }

@@ -57,7 +57,7 @@ func FuzzFrames(f *testing.F) {
 		waiting := &call{maxBytes: topic.MaxBytes, done: make(chan callResult, 1)}
 		l.addCall(waiting)
 		stream := script{says: bytes.NewReader(input)}
-		_ = l.carry(t.Context(), &conn{link: l, socket: stream, stream: stream})
+		_ = l.carry(t.Context(), newConn(l, stream, stream))
 		check((<-waiting.done).reply)
 		if m.tasks.Wait(); len(l.answering) > 0 {
 			t.Error("a call's token was not returned")
