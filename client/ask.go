@@ -110,21 +110,29 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 
 // deliver makes one call, and sends what came of it unless ctx ends first.
 func deliver[T any](ctx context.Context, l *link, timeout time.Duration, do call[T], replies chan<- reply[T]) {
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var result T
-	done, err := l.reads.Take(limited, struct{}{}, maxReads)
-	if err == nil {
-		result, err = do(limited, l)
-		done()
-	}
-	if done == nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-		err = ErrSilent
-	}
+	result, err := do.inTurn(ctx, l, timeout)
 	select {
 	case replies <- reply[T]{l.index, result, callError(err)}:
 	case <-ctx.Done():
 	}
+}
+
+// inTurn makes the call once the endpoint has room for it. The wait and the call have
+// the whole timeout each, since the endpoint answers only for the call.
+func (do call[T]) inTurn(ctx context.Context, l *link, timeout time.Duration) (result T, _ error) {
+	waiting, cancel := context.WithTimeout(ctx, timeout)
+	done, err := l.reads.Take(waiting, struct{}{}, maxReads)
+	cancel()
+	if err != nil {
+		return result, ErrQueued
+	}
+	defer done()
+	ctx, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if result, err = do(ctx, l); connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		err = ErrSilent
+	}
+	return result, err
 }
 
 // An errand decides when and where one read is sent. It never reads the clock.

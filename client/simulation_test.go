@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -579,4 +580,59 @@ func TestReadsGoToANodeThatCanAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// burst makes many reads at once. It returns how many were answered, and how many calls were taken for silence.
+func (m *model) burst(count int, o ReadOptions, do call[struct{}]) (answered, silences int64) {
+	var (
+		reads         sync.WaitGroup
+		sound, silent atomic.Int64
+	)
+	o.Setback = func(s Setback) {
+		if errors.Is(s.Err, ErrSilent) {
+			silent.Add(1)
+		}
+	}
+	for range count {
+		reads.Go(func() {
+			if _, err := ask(m.t.Context(), m.Client, o, do); err == nil {
+				sound.Add(1)
+			}
+		})
+	}
+	reads.Wait()
+	return sound.Load(), silent.Load()
+}
+
+// The node answers each call in under a third of its time, but the burst takes ten turns.
+func TestAWaitInTheClientsOwnQueueIsNotTheNodesSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1)
+		answered, silences := m.burst(10*maxReads, ReadOptions{}, func(ctx context.Context, _ *link) (struct{}, error) {
+			if !wait.Sleep(ctx, defaultAfter*3/10) {
+				return struct{}{}, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+			}
+			return struct{}{}, nil
+		})
+		if failed := !m.router.view(0).notBefore.IsZero(); answered < 10*maxReads || silences > 0 || failed {
+			t.Errorf("%d were answered, and %d taken for silence; the node was avoided: %t", answered, silences, failed)
+		}
+	})
+}
+
+func TestReadsDoNotWaitOutTheQueueOfASilentNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 4)
+		began, o := time.Now(), ReadOptions{Route: Route{Entry: []int{0}}}
+		answered, silences := m.burst(10*maxReads, o, func(ctx context.Context, l *link) (struct{}, error) {
+			if l.index == 0 {
+				<-ctx.Done()
+				return struct{}{}, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+			}
+			return struct{}{}, nil
+		})
+		if took := time.Since(began); answered < 10*maxReads || silences == 0 || took > 2*defaultAfter {
+			t.Errorf("%d were answered in %v, and %d taken for silence", answered, took, silences)
+		}
+	})
 }
