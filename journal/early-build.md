@@ -68,6 +68,9 @@ Turns are [passed](proposers.md) up to two heights ahead, so the early build is 
 Builds here do not grow with the height's length, as real ones do. **Against liars it gains next to nothing.** Their passes trickle in, and often make a quorum only as the round opens, too late for an early build.
 The last row looks like a loss, but each of its figures is one height: over 200 s with 16 validators the p99 was 728 ms before and 705 after.
 
+The build also allows a trip for each skipped turn, twice. It begins that much later if they come before its own, and a last height that had them does not count as slow.
+With 2 of 7 killed and builds of 10 and 50 ms, the mean latency is 285 and 297 ms. Without the first it is 296 and 311, and without the second 292 and 300. At 120 ms neither matters.
+
 So rounds explain 500 to 750 ms of the p99 of 1,800 to 2,600 that `slow_links`, `inject` and `lie` had on those machines. The rest is outside this rig, which has no lanes and no execution.
 
 The proposer of a skipped turn used to build all the same, and voters fetched and ran the cut that it announced. In `inject` that cut has invented batches in every lane's name, so an offender whose turn had been passed could still

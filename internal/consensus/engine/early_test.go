@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 )
 
 func TestEarlyBuildEndsAtTheDecision(t *testing.T) {
@@ -23,4 +26,36 @@ func TestEarlyBuildEndsAtTheDecision(t *testing.T) {
 			t.Errorf("%s: the build begins at %v, want %v", c.name, got, c.begin)
 		}
 	}
+}
+
+// A slow height foretells a long build, but one that was slow for its skipped turns does not.
+func TestSkippedTurnsDoNotAdvanceTheNextEarlyBuild(t *testing.T) {
+	const calm = 130 * time.Millisecond
+	var begins []time.Duration
+	for skipped := range 3 {
+		e := early{decision: time.Unix(1, 0), trip: rigTrip}
+		e.decided(wire.Turn{Height: 1, Round: skipped}, e.decision.Add(calm+time.Duration(skipped)*rigTrip))
+		begins = append(begins, e.begin(e.decision).Sub(e.decision))
+	}
+	if slices.Min(begins) != slices.Max(begins) {
+		t.Errorf("after 0, 1 and 2 skipped turns the build begins at %v", begins)
+	}
+}
+
+// The build is followed by three trips and a verification. Each skipped turn would add a trip.
+func TestACutDoesNotAgeWhileTheTurnsBeforeItAreSkipped(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		r.strike(fault{killed: true}, 2, 5)
+		r.watch(time.Second)
+		var ages []time.Duration
+		for len(ages) < 15 {
+			if h := r.watch(time.Nanosecond)[0]; h.round > 0 {
+				ages = append(ages, h.decided.Sub(h.began))
+			}
+		}
+		slices.Sort(ages)
+		if ages[len(ages)/2] > rigBuild+3*rigTrip+rigVerify+rigTrip/2 {
+			t.Errorf("the cuts were decided at the ages %v", ages)
+		}
+	})
 }
