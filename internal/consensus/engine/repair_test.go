@@ -69,7 +69,7 @@ func TestOnlyTheNextProposerAsksSeveralPeersAtOnce(t *testing.T) {
 		}
 		s.vote(0, signer.Precommit, s.propose(0).Block, 1, 2, 3, 4, 5)
 		must.Get(s.Await(t.Context(), 1))
-		if most := mostAtOnce(); most != min(proposerAsks, 5) {
+		if most := mostAtOnce(); most != 5 {
 			t.Errorf("about height 2 it asks %d at once", most)
 		}
 	})

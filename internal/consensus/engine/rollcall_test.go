@@ -176,8 +176,13 @@ func TestTheNextProposerSoonFindsOneValidatorThatIsAheadAmongAThirdOfLiars(t *te
 		for caller := range mesh.Peer(claimants) {
 			must.Get(s.rollCall.answer(t.Context(), 1+caller, wire.Turn{Height: 2}.Append(nil)))
 		}
-		s.pass(3 * repairTick)
+		s.pass(repairTick)
 		asked := s.takeAsked()
+		if len(asked) != 12 {
+			t.Errorf("it has asked %d at once, each of which may answer with megabytes", len(asked))
+		}
+		s.pass(2 * repairTick)
+		asked = append(asked, s.takeAsked()...)
 		for caller := range mesh.Peer(claimants) {
 			if !slices.Contains(asked, 1+caller) {
 				t.Fatalf("it has asked only %v", asked)
