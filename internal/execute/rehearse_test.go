@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +75,46 @@ func TestOnlyTheNextProposerRehearsesAndOnlyForItsTurn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No megablock below has had this node rehearse.
+func TestAProposerScoutsItsOwnCutWhileTheSegmentsRun(t *testing.T) {
+	const callTime, segments = 4 * time.Millisecond, 60 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, callTime)
+		c.submit([]format.Leg{leg("c", "work", 0, uint64((segments - callTime).Milliseconds()))})
+		ids := c.submitAs(keyOf(1), copies(600, loan(4)...)...)
+		// Each of two windows takes two passes, and one call confirms them.
+		c.decideWithin(segments + 5*callTime)
+		c.expectApplied(ids)
+	})
+}
+
+// The guesses are of every kind, and the rehearsal ends in the middle of a pass, or while a call of it hangs.
+func TestTheWorstCutIsRehearsedWithinTheDeadlineAndChangesNoResult(t *testing.T) {
+	padded := loan(format.MaxLegs)
+	padded[8].Call = make([]byte, format.MaxBundleCallBytes-500)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, 2*time.Millisecond)
+		c.submit([]format.Leg{leg("mint", "work", 0, 45)})
+		c.submitAs(keyOf(1), []format.Leg{leg("c", "sleep", 0, 2), leg("b", "touch", 0, 0)})
+		var ids []format.ID
+		for seed := range 200 {
+			legs := someLegs().Example(seed)
+			ids = append(ids, c.submitAs(keyOf(2+seed), loan(format.MaxLegs), padded, append(legs, touching("a")...))...)
+		}
+		isPending := func(id format.ID) bool { return c.nodes[0].outcome(id) == "pending" }
+		for c.decide(0); slices.ContainsFunc(ids, isPending); c.decide(int(c.Newest()) % 2) {
+			if c.Newest() > 15 {
+				t.Fatal("some are still pending")
+			}
+		}
+		c.audit(c.nodes[0])
+	})
+}
+
+// loan returns a bundle that carries a purse through so many legs.
+func loan(legs int) []format.Leg {
+	through := slices.Repeat([]string{"a", "b"}, legs)[:legs-2]
+	return slices.Concat([]format.Leg{leg("mint", "lend", 0, 1)}, touching(through...), []format.Leg{leg("mint", "repay", 0, 0)})
 }

@@ -1,6 +1,7 @@
 package schedule_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -145,5 +146,62 @@ func TestManyStragglersAreLeftToTheirOwnWindows(t *testing.T) {
 	}
 	if took[1] > took[0]*11/10 {
 		t.Errorf("the passes took %v after a rehearsal of one bundle, and %v without", took[1], took[0])
+	}
+}
+
+// A turn of their own would run each of their legs once more, and spare no window a pass.
+func TestStragglersThatAreMostOfAWindowAreLeftToIt(t *testing.T) {
+	var items [2]int
+	for rehearsed := range items {
+		w := newWorld()
+		w.crowd(rehearsed, ordinary)
+		w.rehearse()
+		w.crowd(500, ordinary)
+		w.items = 0
+		w.decide()
+		items[rehearsed] = w.items
+	}
+	if items[1] > items[0]*11/10 {
+		t.Errorf("%d items ran after a rehearsal of one bundle, and %d without", items[1], items[0])
+	}
+}
+
+// They are under a quarter of the bundles, but their turn would take more of the pace than the rehearsal has saved.
+func TestMoreStragglersThanAWindowHoldsAreLeftToTheirOwn(t *testing.T) {
+	var ran [2]int
+	for rehearsed := range ran {
+		w := busyWorld()
+		w.crowd(4000, ordinary)
+		if rehearsed == 1 {
+			w.rehearse()
+		}
+		w.crowd(900, ordinary)
+		ran[rehearsed] = len(w.decide().Run)
+	}
+	if ran[1] < ran[0] {
+		t.Errorf("%d ran after a rehearsal, and %d without", ran[1], ran[0])
+	}
+}
+
+// largest returns a bundle of so many legs whose calls have all the bytes that they may.
+func largest(legs int) string {
+	call := strings.Repeat("x", (format.MaxBundleCallBytes-len("givetake"))/(legs-2))
+	return "a:give " + strings.Repeat("b:"+call+" ", legs-2) + "a:take"
+}
+
+func TestTheLargestBundlesAreRehearsedAndScoutedInBoundedPasses(t *testing.T) {
+	for _, legs := range []int{3, 8, format.MaxLegs} {
+		for _, late := range []int{1, 250} {
+			w := busyWorld()
+			ids := w.crowd(1000, largest(legs))
+			w.rehearse()
+			w.crowd(late, largest(legs))
+			if w.decide(); w.mostBytes > 9<<18 || w.took > 150*time.Millisecond {
+				t.Errorf("%d legs, %d late: a pass sends %d bytes, and all take %v", legs, late, w.mostBytes, w.took)
+			}
+			if late == 1 && !w.hasSettled(ids...) {
+				t.Errorf("%d legs: some that were rehearsed wait", legs)
+			}
+		}
 	}
 }
