@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(dir)
 	megablock = filepath.Join(dir, "megablock")
 	build := exec.Command("go", "build", "-o", megablock)
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if hasRaceDetector() {
 		build.Args = append(build.Args, "-race")
 	}
 	build.Args = append(build.Args, "../cmd/megablock")
@@ -147,4 +147,9 @@ func alive(pid int) bool {
 		return !bytes.Contains(stat, []byte(") Z "))
 	}
 	return syscall.Kill(pid, 0) == nil
+}
+
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

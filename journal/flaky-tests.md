@@ -10,7 +10,7 @@ without the race detector, on 18 cores at a load of 50 to 110, and read the newe
 | `TestTheApplicationGuide` | `megablock conform`'s. If the temporary directory had a long path, nothing made the directory for its PID files. | It is made. |
 | Two tests of imports, under the race detector | Signing 10,000 heights used up their two minutes before they began. | The two minutes count from the end of that. |
 | Two tests of the lanes' lock | They allowed 50 ms by the clock. Neither was seen to fail. | One counts batches, and one takes its thread's time. |
-| `TestReadingASmallMegablockTakesLittleMemory` wrote 4 GB, and took 230 s of the 240 that any wait has | The lanes'. They logged a repeated cut of 33 MB again at every height. | It writes 0.7 GB, and each cut has a patience of its own. |
+| `TestReadingASmallMegablockTakesLittleMemory` wrote 4 GB, and took 230 s of the 240 that any wait has | The lanes'. They logged a repeated cut of 33 MB again at every height. | It writes 0.7 GB, and under the race detector each cut has a patience of its own. |
 
 Three of the six were faults of the product, which a longer limit would have hidden.
 
