@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // A value of two bytes takes about fifty on its way to being text.
@@ -55,5 +56,29 @@ func TestDryRunsTakeTurnsAtEveryApplicationThatTheyUse(t *testing.T) {
 	apitest.Await(t, "all run or are refused", func() bool { return node.Hanging.Load()+refused.Load() == 2*each })
 	if running := node.Hanging.Load(); running > each {
 		t.Errorf("%d dry runs of one connection use one application at once", running)
+	}
+}
+
+// Each may bring an answer of 4 MiB.
+func TestAnApplicationIsAskedFewQueriesAtOnce(t *testing.T) {
+	const connections, each, most = 4, 4, 8
+	_, node := start(t)
+	hang := make(chan struct{})
+	defer close(hang)
+	node.Set(apitest.Health{Hang: hang})
+	request := &apiv1.QueryRequest{Application: apitest.Notes, Question: &apiv1.QueryRequest_CallText{CallText: "all"}}
+	var ended atomic.Int64
+	for range connections {
+		service := apiv1connect.NewNodeServiceClient(oneConnection(t, node, 0), node.URL)
+		for range each {
+			go func() {
+				_, _ = service.Query(t.Context(), connect.NewRequest(request))
+				ended.Add(1)
+			}()
+		}
+	}
+	apitest.Await(t, "all run or are refused", func() bool { return node.Hanging.Load()+ended.Load() == connections*each })
+	if running := node.Hanging.Load(); running == 0 || running > most {
+		t.Errorf("%d queries run at once", running)
 	}
 }

@@ -237,7 +237,17 @@ func TestAStreamCannotStartFarAhead(t *testing.T) {
 func TestIdleStreamsLockNobodyOut(t *testing.T) {
 	chain, node := start(t)
 	next := &apiv1.StreamMegablocksRequest{FromHeight: uint64(chain.Height() + 1)}
-	var opening sync.WaitGroup
+	var (
+		opening                 sync.WaitGroup
+		submissions, megablocks atomic.Int64 // streams that are open
+	)
+	count := func(open *atomic.Int64, awaitEnd func()) {
+		open.Add(1)
+		go func() {
+			awaitEnd()
+			open.Add(-1)
+		}()
+	}
 	park := func(connections, megablockStreams int) {
 		for range connections {
 			service := apiv1connect.NewNodeServiceClient(oneConnection(t, node, 0), node.URL)
@@ -245,10 +255,17 @@ func TestIdleStreamsLockNobodyOut(t *testing.T) {
 				for range 8 {
 					s := service.SubmitStream(t.Context())
 					_ = s.Send(&apiv1.SubmitStreamRequest{Transactions: [][]byte{nil}})
-					_, _ = s.Receive()
+					_, err := s.Receive()
+					count(&submissions, func() {
+						for err == nil {
+							_, err = s.Receive()
+						}
+					})
 				}
 				for range megablockStreams {
-					_, _ = service.StreamMegablocks(t.Context(), connect.NewRequest(next))
+					if s, err := service.StreamMegablocks(t.Context(), connect.NewRequest(next)); err == nil {
+						count(&megablocks, func() { s.Receive() })
+					}
 				}
 			})
 		}
@@ -257,6 +274,7 @@ func TestIdleStreamsLockNobodyOut(t *testing.T) {
 	park(130, 16)
 	park(8, 1000)
 	wantServed(t, chain, node)
+	apitest.Await(t, "the surplus has ended", func() bool { return submissions.Load() <= 1024 && megablocks.Load() <= 512 })
 }
 
 func TestIdleConnectionsLockNobodyOut(t *testing.T) {

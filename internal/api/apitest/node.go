@@ -56,7 +56,7 @@ type Health struct {
 	Replaying, Down bool
 	// Answer, unless nil, is what the applications answer to every query.
 	Answer []byte
-	// Hang, unless nil, holds up the lane and dry runs until it is closed.
+	// Hang, unless nil, holds up the lane, queries and dry runs until it is closed.
 	Hang chan struct{}
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
 	Lose, Trust bool
@@ -183,6 +183,7 @@ func (x executor) OldestQueryHeight(context.Context, format.Part) format.Height 
 }
 
 func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
+	x.hang()
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
 	}
@@ -192,12 +193,16 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	return x.chain.host.Query(ctx, request)
 }
 
-// DryRun pretends that each leg writes its call and leaves a coin.
-func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error) {
+func (x executor) hang() {
 	if hang := x.health.Load().Hang; hang != nil {
 		x.Hanging.Add(1)
 		<-hang
 	}
+}
+
+// DryRun pretends that each leg writes its call and leaves a coin.
+func (x executor) DryRun(_ context.Context, tx *format.Tx) (execute.Trace, error) {
+	x.hang()
 	trace := execute.Trace{Height: x.Height()}
 	if tx.Verify() {
 		trace.Outcome = format.Reject(0, "signed", "the node could have submitted this")
