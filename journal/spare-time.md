@@ -37,6 +37,18 @@ Spare time alone can be starved. With 33 busy goroutines on four cores, a comput
 A cut names only what is verified, so a backlog that has not been empty for 200 ms now gets the usual priority. The tables above are from before that rule.
 In the same trial the collector's longest pause grew from 0.7 ms to 5.
 
+## Who is verified first
+
+An attack found three ways to make a vote wait for the workers. Each is shown in fake time, with one worker at 10 µs a signature, where the vote missed its 200 ms.
+
+| The faulty | Why it worked | Now |
+|---|---|---|
+| Send a full batch for each worker, or hundreds of tiny ones of which one is invalid | A check that has begun in spare time keeps its worker. On two busy cores, 4,096 real signatures took up to 210 ms there, and 40 at best. | A heavy group, and the search for the culprit in a failed one, have the usual priority. |
+| Poll eight times 2 MB at once | All pinned batches stood in one queue, ahead of the lanes. The rate of prefetches is paid afterwards, so it bounds only their average. | Rounds go first. Prefetches and lanes share the rest by weight. |
+| Send a full cut in a notice for the second round | The first round's batches queued behind it. | Each source has a queue, and the one that has had the least goes next. |
+
+Taking turns by groups would not do, since a group of the faulty can be twenty times as large. Nor would putting prefetches into their poller's lane: an invalid one blames nobody, and could spoil every honest group.
+
 ## What failed
 
 An earlier series on those machines, at 50,000 tx/s, showed nothing. The unchanged program had a p99 of 3,780, 1,100 and 1,005 ms in it, as the hosts grew quieter, and with spare time 3,280, 2,780 and 945.

@@ -130,7 +130,7 @@ func TestPollsOfBatchesInTheLogArePaidFor(t *testing.T) {
 	})
 }
 
-// Prefetched batches are verified ahead of the lanes', and a poller can make them of small transactions.
+// Prefetched batches may take half of the workers from the lanes, and a poller can make them of small transactions.
 func TestPollsTakeAThirdOfTheCapacityToVerifyAtMost(t *testing.T) {
 	onPrefetchingStage(t, 4, func(t *testing.T, s *stage) {
 		const span, period = 3 * time.Second, 15 * time.Millisecond

@@ -537,7 +537,7 @@ func TestWhatOneWalkFetchesServesTheOthers(t *testing.T) {
 	chain := newChain(1, 3, n.newTxs(1))
 	l, cut := n.nodes[0].Lanes, format.Cut{{Lane: 1, Tip: chain[2].Digest, Count: 3}}
 	advance := func(offered ...[]byte) []want {
-		wants, err := l.newWalk(cut, format.MaxCutBytes).advance(offered)
+		wants, err := l.newWalk(cut, format.MaxCutBytes, source{}).advance(offered)
 		n.must(err)
 		return wants
 	}

@@ -73,7 +73,7 @@ func (l *Lanes) leave(r *request) {
 // keepLate leaves a reply whose fetch has ended to the cache. The next proposal is likely to name the
 // same batches, but not the same transcript. A prefetch may bring only what it has been charged for.
 //
-// The batches are verified once a round or a poll names them. That is done ahead of every lane,
+// The batches are verified once a round or a poll names them. A round has that done ahead of every lane,
 // so a proposer must not be able to have it go on after its turn.
 func (l *Lanes) keepLate(r *request) {
 	if len(r.offered) == 0 || r.by.background || isForTranscript(r.wants) {

@@ -18,7 +18,7 @@ import (
 func (s *stage) try(t *testing.T, cut format.Cut, from source) bool {
 	ctx, cancel := context.WithTimeout(t.Context(), budget)
 	defer cancel()
-	_, err := s.gather(ctx, s.newWalk(cut, format.MaxCutBytes), from)
+	_, err := s.gather(ctx, s.newWalk(cut, format.MaxCutBytes, from))
 	synctest.Wait()
 	return err == nil
 }
@@ -159,7 +159,7 @@ func TestABatchDoesNotKeepThePaddingOfItsReply(t *testing.T) {
 	for name, take := range map[string]func(*stage, *request){
 		"late": func(s *stage, r *request) { s.keepLate(r) },
 		"in time": func(s *stage, r *request) {
-			w := s.newWalk(format.Cut{{Lane: 1, Tip: r.wants[0].digest, Count: 1}}, format.MaxCutBytes)
+			w := s.newWalk(format.Cut{{Lane: 1, Tip: r.wants[0].digest, Count: 1}}, format.MaxCutBytes, source{})
 			must.Get(w.advance(r.offered))
 			s.unpin(w.batches())
 		},

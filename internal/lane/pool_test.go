@@ -258,7 +258,7 @@ func TestGroups(t *testing.T) {
 	flood := add(1, 50)
 	add(2, 2)
 	expect("lanes take turns", epoch, 1, 1, 2, 2)
-	p.pin(flood[49].Batch)
+	p.pin(flood[49].Batch, source{})
 	expect("a proposal goes first", epoch, 1)
 }
 

@@ -177,8 +177,8 @@ func (l *Lanes) runPrefetches(ctx context.Context) {
 // prefetch returns what it has cost, in bytes. What it fails to get is left to the next
 // poll, or to the round. If the log has failed, that says so itself.
 func (l *Lanes) prefetch(ctx context.Context, p prefetch) (cost int) {
-	w := l.newWalk(p.runs, prefetchBytes)
-	_, _ = l.gather(ctx, w, source{holder: p.holder, background: true})
+	w := l.newWalk(p.runs, prefetchBytes, source{holder: p.holder, background: true})
+	_, _ = l.gather(ctx, w)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for h, from := range w.found {

@@ -1,10 +1,13 @@
 package lane
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/format"
 )
 
 func TestOnlyBatchesThatNobodyWaitsForAreVerifiedInSpareTime(t *testing.T) {
@@ -49,4 +52,33 @@ func TestABacklogThatSpareTimeDoesNotClearIsVerifiedAtOnce(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+// A check that has begun keeps its worker, whoever comes to wait for one.
+func TestALaneCannotKeepAWorkerInSpareTime(t *testing.T) {
+	// On full cores, spare time is this much slower, and takes this long to begin.
+	const slowdown, wakeUp = 14, time.Millisecond
+	for name, batches := range map[string]func(*stage) []*format.Batch{
+		"a full batch": func(s *stage) []*format.Batch { return s.fullBatches(1) },
+		"tiny batches that spoil their group": func(s *stage) (batches []*format.Batch) {
+			for txs := range slices.Chunk(s.junk(groupTxs-1), 1) {
+				batches = append(batches, newChain(2, 1, txs)...)
+			}
+			return batches
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMeteredStage(t, func(t *testing.T, s *stage, m *meter) {
+				s.inSpareTime = func(compute func()) {
+					time.Sleep(wakeUp + (slowdown-1)*m.last)
+					compute()
+				}
+				for _, b := range batches(s) {
+					s.receiveBatch(2, b.Bytes)
+				}
+				time.Sleep(2 * s.limits.linger)
+				s.vote(t, s.arrives(), budget)
+			})
+		})
+	}
 }

@@ -22,6 +22,7 @@ type quest interface {
 // has found is pinned in the pool until it ends, where other walks find it too.
 type walk struct {
 	lanes *Lanes
+	source
 	runs  []trail
 	found map[*held]origin
 
@@ -44,8 +45,8 @@ type trail struct {
 	notInLog   bool    // the log was asked for Tip
 }
 
-func (l *Lanes) newWalk(runs []format.Run, maxBytes int) *walk {
-	w := &walk{lanes: l, runs: make([]trail, len(runs)), found: make(map[*held]origin), maxBytes: maxBytes}
+func (l *Lanes) newWalk(runs []format.Run, maxBytes int, from source) *walk {
+	w := &walk{lanes: l, source: from, runs: make([]trail, len(runs)), found: make(map[*held]origin), maxBytes: maxBytes}
 	for i, run := range runs {
 		w.runs[i].Run = run
 	}
@@ -79,7 +80,7 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 		t := &w.runs[i]
 		for t.Count > 0 {
 			offer := offers[t.Tip]
-			h, from := w.lanes.pin(t.Tip, offer, !t.notInLog)
+			h, from := w.pin(t.Tip, offer, !t.notInLog)
 			if t.notInLog = h == nil; t.notInLog {
 				wants = append(wants, want{lane: t.Lane, digest: t.Tip, count: t.Count})
 				break
@@ -137,7 +138,8 @@ func (w *walk) batches() (batches []*held) {
 
 // pin returns a batch that is in memory, or offered, or else perhaps in the log, or nil.
 // The caller must unpin the batch.
-func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, from origin) {
+func (w *walk) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, from origin) {
+	l := w.lanes
 	b, until := l.find(digest, inLog && offer == nil)
 	if b == nil {
 		b, from = offer, fromPeer
@@ -150,7 +152,7 @@ func (l *Lanes) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *hel
 	if h := l.pool.all[digest]; h != nil && h.isStray() && from == fromMemory {
 		from = fromCache
 	}
-	h := l.pool.pin(b)
+	h := l.pool.pin(b, w.source)
 	// What is in the log was verified or decided before it got there.
 	if until > 0 {
 		h.status, h.until = valid, max(h.until, until)
