@@ -7,7 +7,7 @@ import (
 )
 
 // An index counts, for each transaction, the unordered batches that hold it and that
-// a cut would take. A restricted lane's are left out, since they may wait for long.
+// a cut would take. Invalid ones are left out, and so are a restricted lane's, which may wait for long.
 //
 // It counts because a faulty lane can repeat any transaction of an honest one. Its
 // keys are 8 bytes of an ID's hash: a collision only makes a lost transaction look held.

@@ -43,3 +43,18 @@ func BenchmarkIndex(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(100*b.N), "ns/tx")
 }
+
+// Its lane is restricted only once the batch has been judged, and not at all if a poll had that done first.
+func TestATransactionInAnInvalidBatchIsNotHeld(t *testing.T) {
+	p, _ := testPool(4)
+	txs := newTxs(2)
+	p.judge(p.extend(newChain(3, 1, txs[:1])[0], epoch), false)
+	polled := p.keep(newChain(3, 1, txs[1:])[0])
+	p.judge(polled, false)
+	p.extend(polled.Batch, epoch)
+	for i, tx := range txs {
+		if (&Lanes{pool: p}).Holds(tx.ID) {
+			t.Errorf("transaction %d passes for held, though no cut will take it", i)
+		}
+	}
+}
