@@ -195,3 +195,24 @@ func TestALateReplyBringsNoEmptyBatchIntoThePool(t *testing.T) {
 		}
 	})
 }
+
+// The faulty can always owe a reply, so that a wave which picks one of them asks nobody.
+func TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking(t *testing.T) {
+	onStage(t, 3, func(t *testing.T, s *stage) {
+		from := source{holder: proposer, background: true}
+		first, second := s.newFetcher(t.Context(), from), s.newFetcher(t.Context(), from)
+		s.manners[2] = silent
+		first.send(t.Context(), 2, []want{{digest: format.Hash{1}, count: 1}})
+		time.Sleep(maxHedge)
+		first.send(t.Context(), proposer, []want{{digest: format.Hash{2}, count: 1}})
+		synctest.Wait()
+		s.takeAsked()
+
+		wants := []want{{digest: format.Hash{3}, count: 1}}
+		first.wave(t.Context(), wants)
+		second.wave(t.Context(), wants)
+		if synctest.Wait(); !slices.Equal(s.takeAsked(), []mesh.Peer{proposer}) {
+			t.Error("the poller is not asked, or not once")
+		}
+	})
+}
