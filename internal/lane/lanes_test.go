@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -30,6 +31,7 @@ type network struct {
 	genesis     *genesis.Genesis
 	genesisHash format.Hash
 	capacity    int
+	disk        vfs.FS
 	nodes       []*node
 	height      format.Height
 	ordered     map[format.ID]int // how often
@@ -56,8 +58,12 @@ func (m mutable) Broadcast(topic mesh.Topic, message []byte) {
 
 func newNetwork(t testing.TB, validators, followers, capacity int) *network {
 	n := &network{
-		TB: t, Cluster: meshtest.New(t, validators, followers), capacity: capacity,
+		TB: t, Cluster: meshtest.New(t, validators, followers), capacity: capacity, disk: vfs.Default,
 		genesis: testGenesis(validators, time.Second), ordered: map[format.ID]int{},
+	}
+	// Blame ends after 5 s by the clock, and a few syncs of a busy disk can take longer.
+	if _, timed := t.(*testing.B); !timed {
+		n.disk = vfs.NewMem()
 	}
 	n.genesisHash = n.genesis.Hash()
 	for i := range validators + followers {
@@ -85,7 +91,7 @@ func (n *network) fromNobody() *format.Tx {
 }
 
 func (n *network) run(i int, dir string) *node {
-	log, err := batchlog.Open(dir, batchlog.Options{})
+	log, err := batchlog.Open(dir, batchlog.Options{FS: n.disk})
 	n.must(err)
 	node := &node{dir: dir}
 	node.Lanes = New(Config{
