@@ -110,6 +110,26 @@ func TestPollsCannotFillTheDiskWhileTheChainStandsStill(t *testing.T) {
 	})
 }
 
+// An old batch is written again, so that it lasts for the next cut. A poller can name all of history.
+func TestPollsOfOldBatchesCannotFillTheDiskWhileTheChainStandsStill(t *testing.T) {
+	onPrefetchingStage(t, 4, func(t *testing.T, s *stage) {
+		batches := s.bulky(40)
+		for _, b := range batches {
+			if err := s.log.Put(batchlog.Entry{Digest: b.Digest, Bytes: b.Bytes, Until: 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		before := s.log.Size()
+		for _, b := range batches {
+			s.polledBy(t, proposer, b)
+			time.Sleep(time.Second)
+		}
+		if stored := s.log.Size() - before; stored > format.MaxCutBytes+prefetchBytes {
+			t.Errorf("it has stored %d MB", stored>>20)
+		}
+	})
+}
+
 // Such batches cost the poller nothing to name, and this node a read and a hash of each transaction.
 func TestPollsOfBatchesInTheLogArePaidFor(t *testing.T) {
 	onPrefetchingStage(t, 4, func(t *testing.T, s *stage) {

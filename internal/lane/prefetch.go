@@ -184,8 +184,6 @@ func (l *Lanes) prefetch(ctx context.Context, p prefetch) (cost int) {
 	for h, from := range w.found {
 		if from != fromMemory {
 			cost += len(h.Bytes) + signatureBytes*len(h.Txs)
-		}
-		if from == fromPeer || from == fromCache {
 			l.prefetched[p.holder] += len(h.Bytes)
 		}
 	}
