@@ -12,7 +12,7 @@ without the race detector, on 18 cores at a load of 50 to 110, and read the newe
 | Two tests of the lanes' lock | They allowed 50 ms by the clock. Neither was seen to fail. | One counts batches, and one takes its thread's time. |
 | `TestReadingASmallMegablockTakesLittleMemory` wrote 4 GB, and took 230 s of the 240 that any wait has | The lanes'. They logged a repeated cut of 33 MB again at every height. | It writes 0.7 GB, and under the race detector each cut has a patience of its own. |
 | `TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds`, when we made each sync take 3 s. It was not seen to fail otherwise | The complaint that it waits for ends after 5 s. | The lanes' tests keep their logs in memory. |
-| `TestWithheldBatchesAreFetchedBetweenRounds` had 9 or 10 waits in 4 runs of 247, where 8 are certain and 11 fail | The lanes', in the one run that was traced. A prefetch that could ask nobody kept its claim. | It gives the claim up. |
+| `TestWithheldBatchesAreFetchedBetweenRounds` had 9 or 10 waits in 4 runs of 247, where 8 are certain and 11 fail | The lanes', in the one run that was traced. A prefetch that could ask nobody kept its claim. | It gives the claim up. Then it was 1 of 362, too few to tell apart. Peers are asked by chance, so a failure is still possible, if two voters are unlucky at once. |
 
 Four of the eight were faults of the product, which a longer limit would have hidden.
 

@@ -124,5 +124,6 @@ On those 100 machines, 95 s without faulty validators brought no complaint and n
   And that round trip first ran from the first answers, so it could be over before anyone honest but the poller had the batch. The tables above are from before both changes; after them, the last row at 100 had 50 heights and a p99 of 939 ms.
 - That any prefetch should make the others wait. One for a faulty poller asks that poller and a peer at random, and if both were silent the honest poller's came a hedge late. Now only a request to a
   peer that has helped does. Among seven, at least 33 runs of 42 had a vote wait for data after the attack's first cut, and then 1 of 56.
+- That every claim has a request behind it. A prefetch that could ask nobody kept its poller's others from the batch for a hedge. Giving that claim up took the p99 of `invent` among 13 from 421 to 377 ms, as medians of ten runs.
 - That a proposer could always trust its own lane. If others complain of it, they lack its batches, whatever the reason.
 - That the test could scale batches down and count their bytes twenty times on the wire. The lanes' own limits then meant nothing.
