@@ -5,9 +5,14 @@ import (
 	"crypto"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -29,6 +34,17 @@ func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpt
 	return k.Signer.Sign(random, message, options)
 }
 
+// slowStore takes as long to sync certificates as a rig's fault says.
+func slowStore(fs vfs.FS, p *player) vfs.FS {
+	var syncs atomic.Int64
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if waits := p.fault().saving; len(waits) > 0 && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "certificates") {
+			time.Sleep(waits[int(syncs.Add(1))%len(waits)])
+		}
+		return nil
+	}))
+}
+
 // A height takes three trips and a verification, and each absent proposer adds one trip. The first
 // that is present builds meanwhile, and that takes a little longer than a trip.
 func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
@@ -40,6 +56,8 @@ func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
 		"on a slow link":           {delay: 200 * time.Millisecond},
 		"on a slow disk":           {signing: 200 * time.Millisecond},
 		"on a disk that is stuck":  {signing: 20 * time.Second},
+		"slow to save a height":    {saving: []time.Duration{500 * time.Millisecond}},
+		"on a disk that stutters":  {saving: []time.Duration{0, 0, 300 * time.Millisecond}},
 		"catching up":              {unready: true, push: onlyVote},
 		"answering no call":        {push: withhold, deaf: true},
 		"equivocating in its vote": {push: equivocate},
@@ -58,6 +76,42 @@ func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
 				}
 				if longest < 2 {
 					t.Error("no two absent proposers came in a row")
+				}
+			})
+		})
+	}
+}
+
+func TestNobodyIsAbsentIfEveryDiskStutters(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		r.strike(fault{saving: []time.Duration{0, 0, 300 * time.Millisecond}}, 1, 2, 3, 4, 5, 6) // and one to watch
+		r.watch(2 * time.Second)
+		for _, h := range r.watch(10 * time.Second) {
+			if h.round > 0 {
+				t.Fatalf("the turns of %v have failed", h.failed)
+			}
+		}
+	})
+}
+
+// If every disk stalls at once, no height comes whose quick write would show that they are sound again.
+func TestStallsOfEveryDiskAreSoonForgotten(t *testing.T) {
+	const stall = time.Minute
+	for name, c := range map[string]struct {
+		stalls int
+		within time.Duration
+	}{"one": {1, 0}, "two": {2, lapMemory}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var s stopwatch
+				for range c.stalls {
+					s.start()
+					time.Sleep(stall)
+					s.stop()
+				}
+				time.Sleep(c.within)
+				if d := s.expected(); d != 0 {
+					t.Errorf("the next wait is expected to take %v", d)
 				}
 			})
 		})

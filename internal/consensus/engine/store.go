@@ -38,6 +38,8 @@ const (
 type store struct {
 	fs  vfs.FS
 	dir string
+	// saving times each append, until it is durable. The next height cannot be decided here before.
+	saving stopwatch
 
 	// These belong to the one goroutine at a time that appends.
 	files   []storeFile
@@ -115,6 +117,7 @@ func (s *store) append(c *certificate.Certificate) error {
 	if err := s.sync(); err != nil {
 		return err
 	}
+	s.saving.start()
 	if s.handle == nil || s.records == fileRecords {
 		if err := s.beginFile(c.Height); err != nil {
 			return err
@@ -129,7 +132,11 @@ func (s *store) append(c *certificate.Certificate) error {
 	s.files[len(s.files)-1].last, s.floor = c.Height, s.publish(c)
 	handle, syncing := s.handle, make(chan error, 1)
 	s.syncing = syncing
-	go func() { syncing <- handle.Sync() }()
+	go func() {
+		err := handle.Sync()
+		s.saving.stop()
+		syncing <- err
+	}()
 	return nil
 }
 
