@@ -44,6 +44,24 @@ a node time its own writes and pass its turn, but the write that is stuck is oft
 What remains: a disk that first stalls between its validator's precommit and its proposal costs the full wait, once. And the slow validator's own
 clients suffer until they retry: with them, the p99 was up to 2.1 s.
 
+## Slow disks again
+
+With the roll call in place of those rules, `disks.json` failed at `98dd8ec`. The roll call's answer gave the signer's present wait for its disk, and the test of that
+slowed only the signer. On a real disk the engine waits for its certificate instead, while the signer rests. So a validator that was 18 heights behind answered "no wait", and each of its turns cost 500 ms.
+The p99 of the others in ms, of which the limit is 1,000. The first and last rows are whole runs on an eight-core virtual machine. The others are from a busy machine, and all but the last of them ran only these two phases.
+
+| The answer gives | Stalls of 200 ms | Of 500 ms |
+|---|---|---|
+| The signer's present wait | 1,490 | 1,550 |
+| The same at `e7d14fc` | 1,210 | 1,600 |
+| Or its longest of late, in two runs | 950; 1,470 | 1,020; 1,660 |
+| The present or last wait, of the signer or for a certificate | 950 | 478 |
+| The present waits, or the second longest of the last eight for a certificate | 580 | 530 |
+| **That, less the caller's own wait** | 730 | 510 |
+
+The last wait alone is too little, since a disk that stutters has quick writes too (`TestAnAbsentProposerCostsOneTrip`). Without the caller's own, disks that stutter everywhere made everybody absent,
+which in fake time cost a fifth of the heights (`TestNobodyIsAbsentIfEveryDiskStutters`). Only the disk of the engine's directory is timed so: a signer on another still gives only its present wait.
+
 ## Full and damaged disks: two things found
 
 The tests fill a real file system, and flip one bit in each file of a crashed node in turn. No answer was ever wrong, but:
