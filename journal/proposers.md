@@ -50,7 +50,7 @@ is the guess that could be abused. So the roll is now called for eight turns at 
 | Rule | Without it | Test |
 |---|---|---|
 | Both nil votes go out together, the roll is called a height ahead, and the next proposer builds meanwhile. | An absent proposer costs two trips or more. | `TestAnAbsentProposerCostsOneTrip` |
-| The answer includes how long the signer has been waiting for its disk. | A validator on a slow disk answers at once, and wastes each turn. | The same. |
+| The answer includes how long the signer has been waiting for its disk ([since then, the engine too](disks-and-clocks.md#slow-disks-again)). | A validator on a slow disk answers at once, and wastes each turn. | The same. |
 | A validator that has been caught is absent. | Each equivocator's turn may split the vote. | The same. |
 | Four rounds are called at once. | The pause above. | `TestPausedProposersAreFoundOutTogether` |
 | Only a quorum's passes count. | A far validator finds everyone slow, and with the faulty can fail any round. | `TestOnlyAQuorumOrTheProposerCanPassATurn` |
