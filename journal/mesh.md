@@ -90,3 +90,11 @@ A validator could then send 8 MB on each of many new connections. The older ones
 On loopback one traitor made a node hold 930 MB after 3 s, without a bound. A reader now gives up when its connection is closed, and the same attack leaves the node at 41 MB.
 
 Having that one handler drop what it cannot pay for would have left the trap for the next that waits.
+
+## Evictions that freed nothing
+
+Whoever needs the pool of requests and replies waits until the claims that gave way are released. An eviction closed the connection, but only its reader ended the calls, once it noticed.
+A peer could keep that reader in a handler, or have it find one more request in the buffer of TLS, for which it then waited behind the victim. Until the peer's calls ended by themselves, the node sent nobody a reply of over 4 KiB:
+no certificates, batches or history. On loopback, with the real limits, two traitors stopped an honest peer's calls for 10 s. That ended only because their slow reader missed a write's deadline. Closing a connection now ends its calls.
+
+A reply was also taken on any of a peer's five connections in a class, and each could keep one unfinished after its call had timed out. By arithmetic that was 5 GiB for a third of 100, and is now 1.

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/ed25519"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/must"
@@ -229,4 +231,80 @@ func TestAClosedConnectionKeepsNoMessageWaitingForItsHandler(t *testing.T) {
 			}
 		})
 	}
+}
+
+// buffered is a stream that, like one of TLS, may still have something to say once it is closed.
+type buffered struct {
+	net.Conn
+	says *bufio.Reader
+}
+
+func (b buffered) Read(p []byte) (int, error) { return b.says.Read(p) }
+
+// Everyone who needs the pool waits until an evicted claim is released. So that must not
+// depend on the reader of its connection, which the peer can keep busy.
+func TestAnEvictedPeerCannotHoldUpTheOthers(t *testing.T) {
+	const size = 1 << 20
+	calls, messages := Topic{ID: 1, Class: Batches, MaxBytes: size}, Topic{ID: 2, Class: Batches}
+	request := frame{kind: kindRequest, topic: calls.ID, body: make([]byte, size)}
+	smaller := frame{kind: kindRequest, topic: calls.ID, body: request.body[:size/2]}
+	for name, lastWords := range map[string][]byte{
+		"its reader is in a handler": frame{kind: kindMessage, topic: messages.ID}.appendHeader(nil, 0),
+		// It is stuck in a refusal until the eviction, and then finds the next request in its buffer.
+		"its reader waits for the pool": smaller.appendHeader(frame{kind: kindRequest}.appendHeader(nil, 0), 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := hundred()
+				m.held = fair.NewPool(4*size, 4*size)
+				m.Handle(messages, func(Peer, []byte) { <-t.Context().Done() })
+				m.Serve(calls, func(ctx context.Context, from Peer, _ []byte) ([]byte, error) {
+					if from == 0 {
+						<-ctx.Done() // as behind a reply that it reads slowly on another connection
+					}
+					return make([]byte, 2*smallBytes), ctx.Err()
+				})
+				near, far := net.Pipe()
+				go func() {
+					_ = newConn(m.peers[0].links[Batches], near, buffered{near, bufio.NewReader(near)}).read(t.Context())
+				}()
+				for range 4 {
+					must.Get(far.Write(append(request.appendHeader(nil, 0), request.body...)))
+				}
+				must.Get(far.Write(lastWords))
+				synctest.Wait()
+
+				honest, _ := ask(t, m.peers[1], calls, 1, nil)
+				_ = honest.SetReadDeadline(time.Now().Add(time.Hour))
+				var raw [headerBytes]byte
+				if _, err := io.ReadFull(honest, raw[:]); err != nil || parseHeader(&raw).kind != kindReply {
+					t.Errorf("another peer gets no reply: %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The call ends when its caller gives up, but the reader keeps its buffer until the reply is whole.
+func TestAPeerHasOneReplyUnfinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 8 << 20
+		l := hundred().peers[0].links[Votes]
+		waiting := &call{maxBytes: size, done: make(chan callResult, 1)}
+		reply := frame{kind: kindReply, call: l.addCall(waiting), body: make([]byte, size)}
+		begin := func(serve func(context.Context, *conn) error) net.Conn {
+			near, far := net.Pipe()
+			go func() { _ = serve(t.Context(), newConn(l, near, near)) }()
+			must.Get(far.Write(reply.appendHeader(nil, 0)))
+			synctest.Wait()
+			return far
+		}
+		if begin(l.listen); len(l.calls) == 0 {
+			t.Fatal("it takes a reply on a connection that carries no calls")
+		}
+		must.Get(begin(l.carry).Write(reply.body))
+		if result := <-waiting.done; len(result.reply) != size {
+			t.Errorf("the true reply is lost: %v", result.err)
+		}
+	})
 }

@@ -91,7 +91,12 @@ func (l *link) failCalls() {
 	clear(l.calls)
 }
 
+// readReply takes replies only on the connection that carries the calls. A peer could
+// otherwise leave one unfinished on each of its own as well.
 func (c *conn) readReply(h header) error {
+	if !c.isRoute() {
+		return h.skipBody(c.stream)
+	}
 	waiting := c.link.removeCall(h.call)
 	if waiting == nil {
 		return h.skipBody(c.stream)

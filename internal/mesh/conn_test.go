@@ -76,7 +76,7 @@ func TestHealth(t *testing.T) {
 		"twins":   {func(p *peer, _ int64) { p.hear(0); p.hear(255) }, 0},
 	} {
 		m, p := pair(t)
-		p.links[Votes].attach(&conn{socket: script{}})
+		p.links[Votes].attach(newConn(p.links[Votes], script{}, script{}))
 		p.hear(0)
 		var downTick int64
 		for tick := int64(1); tick <= 2*resetTicks; tick++ {
