@@ -97,5 +97,6 @@ A liar's megablock can still cost about 1 GiB. An honest one may have 256 MiB, n
 - A survey needs as many requests as there are nodes, so a quiet client still waits a second for its guess.
 - A validator that drops one transaction in fifty is rarely sampled, and is found by overtaking as before.
 - A batch that reaches the liars and a sixth of the power passes for held.
+- So does one that its owner buries. A cut takes four pieces of a lane, and four new strays a height kept a valid batch out for all of 200 heights. It is found by overtaking, like a hidden receipt.
 - A validator that hands transactions off, above 1,250 a second at 100 validators, answers for the lane that took them.
 - A transaction that is refused until it expires is sent to every node, to learn that it has lapsed.

@@ -110,6 +110,7 @@ Snappy has no state to keep or to bound. Only the message is packed, so no hash 
 
 Packing at first let any validator spend the others' CPU: a message of 1 MB that unpacks to 8 took 11 ms, so a link of 1 Gbit/s kept more than a core busy. Peers now share 16 MB a second.
 One that owes is made to wait, not dropped, since every voter would then fetch an honest proposer's transcript from it.
+While a third of 100 flooded, that held up the link of a proposer who published again for 2 s a packed megabyte. So each validator may now save up 8 MB of its share, for which it does not wait.
 
 ## What is left
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/snappy"
+	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
@@ -15,6 +16,16 @@ const (
 	// packedBytesPerSecond bounds what all peers together can have this node unpack, to a sixth of a core.
 	packedBytesPerSecond = 16 << 20
 )
+
+// newAllowances lets each validator save up its equal share of [packedBytesPerSecond]. An honest
+// one publishes seldom, but may do so several times in its turn.
+func newAllowances(validators int) []*rate.Limiter {
+	allowances := make([]*rate.Limiter, validators)
+	for i := range allowances {
+		allowances[i] = rate.NewLimiter(rate.Limit(packedBytesPerSecond/validators), format.MaxTranscriptBytes)
+	}
+	return allowances
+}
 
 // PackTranscript returns the message that publishes an encoded transcript. A proposer sends it to
 // every validator at once, while the chain waits, so it is compressed.

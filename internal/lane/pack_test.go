@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 func TestATranscriptIsPublishedInAFractionOfItsBytes(t *testing.T) {
@@ -70,6 +71,32 @@ func FuzzPackedTranscript(f *testing.F) {
 		}
 		if got, _ := UnpackTranscript(b); len(got) > mostShrinkage*len(b) {
 			t.Errorf("%d bytes unpack to %d", len(b), len(got))
+		}
+	})
+}
+
+// A proposer publishes again when an application stalls, and its lane's batches come behind that.
+func TestAFloodOfTranscriptsDoesNotHoldUpAnHonestProposersLink(t *testing.T) {
+	onStage(t, 100, func(t *testing.T, s *stage) {
+		message := append(PackTranscript([]byte("padded")), make([]byte, 1<<20)...)
+		var flood sync.WaitGroup
+		for peer := range mesh.Peer(33) {
+			flood.Go(func() {
+				for range 16 {
+					s.handleTranscript(99-peer, message)
+				}
+			})
+		}
+		synctest.Wait()
+		for range 3 {
+			s.handleTranscript(proposer, message)
+		}
+		if took := time.Since(s.began); took > 0 {
+			t.Errorf("its link was held up for %v", took)
+		}
+		flood.Wait()
+		if took := time.Since(s.began); took < 30*time.Second {
+			t.Errorf("528 MB were unpacked in %v", took)
 		}
 	})
 }
