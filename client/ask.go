@@ -177,7 +177,7 @@ func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 		endpoint = none
 	case e.tries == 0:
 		endpoint = e.router.first(reads, e.Route.Entry, now)
-	case len(e.open) == 0:
+	case len(e.open) == 0 || e.overdue(now):
 		other := func(endpoint int) bool { return e.unheard(endpoint) && endpoint != e.latest.endpoint }
 		endpoint = e.router.next(reads, now, e.fresh, other, e.unheard)
 	case !retry.fixed() && !e.large && e.hedger.allow(reads, late, e.tries, now):
@@ -191,6 +191,12 @@ func (e *errand) attempt(now time.Time) (endpoint int, pause time.Duration) {
 	e.tries++
 	e.start(endpoint, now)
 	return endpoint, e.patience()
+}
+
+// overdue reports whether the latest call has been open for a whole timeout, as one that waited
+// for its turn can be. It may yet succeed, but a node must not hold a read longer by having a queue.
+func (e *errand) overdue(now time.Time) bool {
+	return !e.large && now.Sub(e.latest.sent) >= e.timeout()
 }
 
 // widen returns one more endpoint whose word is wanted, or none.

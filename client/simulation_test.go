@@ -624,15 +624,48 @@ func TestReadsDoNotWaitOutTheQueueOfASilentNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 4)
 		began, o := time.Now(), ReadOptions{Route: Route{Entry: []int{0}}}
-		answered, silences := m.burst(10*maxReads, o, func(ctx context.Context, l *link) (struct{}, error) {
-			if l.index == 0 {
-				<-ctx.Done()
-				return struct{}{}, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
-			}
-			return struct{}{}, nil
-		})
+		answered, silences := m.burst(10*maxReads, o, silentAtFirstEndpoint)
 		if took := time.Since(began); answered < 10*maxReads || silences == 0 || took > 2*defaultAfter {
 			t.Errorf("%d were answered in %v, and %d taken for silence", answered, took, silences)
 		}
 	})
+}
+
+// Reads keep coming, so many get their turn at the silent node just before they would give up waiting.
+func TestASilentNodeHoldsAReadNoLongerForItsQueue(t *testing.T) {
+	for name, retry := range map[string]Retry{"with hedges": {}, "by a timetable": {After: time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(t, 4)
+				o := ReadOptions{Route: Route{Entry: []int{0}, Retry: retry}}
+				most := retry.timeout() + reviewAfter(retry.timeout())
+				var (
+					reads sync.WaitGroup
+					held  atomic.Int64
+				)
+				for i := range 6 * maxReads {
+					reads.Go(func() {
+						time.Sleep(time.Duration(i) * time.Millisecond / 2)
+						began := time.Now()
+						if _, err := ask(t.Context(), m.Client, o, silentAtFirstEndpoint); err != nil || time.Since(began) > most {
+							held.Add(1)
+						}
+					})
+				}
+				m.run(3 * defaultAfter)
+				if reads.Wait(); held.Load() > 0 {
+					t.Errorf("%d reads were not answered within %v", held.Load(), most)
+				}
+			})
+		})
+	}
+}
+
+// silentAtFirstEndpoint is a call that every endpoint but the first answers at once.
+func silentAtFirstEndpoint(ctx context.Context, l *link) (struct{}, error) {
+	if l.index == 0 {
+		<-ctx.Done()
+		return struct{}{}, connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+	}
+	return struct{}{}, nil
 }
