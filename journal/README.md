@@ -13,7 +13,7 @@ The *earlier research* and *early measurements* that some entries cite are not i
 | [executor](executor.md) | How does each segment run once, and a slow application hold up no other? |
 | [turns](turns.md) | Whose bundle goes next, when one can hold up all behind it and keys are free? |
 | [scheduler](scheduler.md) | How do heights keep their pace under a surge of bundles, with nobody starved? |
-| [rations](rations.md) | How is a flood of singles on one application kept from slowing the rest? |
+| [rations](rations.md) | Why did a first way to ration floods of singles lose? |
 | [scouting](scouting.md) | What does a bundle cost its proposer, and can a rehearsal or shared memory make that less? |
 | [rehearsal](rehearsal.md) | Why did a surge leave cores idle, and why did the rehearsal win at its second try? |
 | [isolation](isolation.md) | Wait for a slow application or leave it out? Trust only oneself, or reports too? |

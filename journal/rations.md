@@ -1,9 +1,11 @@
 # Rations: a flood of singles on one application
 
-[docs/scheduling.md](../docs/scheduling.md#rations) has the rules. This is why.
+**This design lost, and singles take no turns yet.** It is in `64bd3d7`, whose `docs/scheduling.md` has its rules. It passed `rush.json`, and then [fell to one faulty validator](#why-it-lost).
+
+Applications shared 45% of the capacity, and each door metered them by the batches that it received from all lanes. An application could go past that only if it grew in proportion with the rest. Light payers went first.
 
 All runs are of 4 validators with 4 cores each and the shipped client, once each, on a machine of 32 cores that others were using. **Load** is its load average, ours included, and the yardstick was 53 to 56 µs.
-Nothing was run on 100 validators. Figures for those are from the model: `go test ./internal/lane/ration -v -validators 100`.
+Nothing was run on 100 validators. Figures for those are from the model in that commit: `go test ./internal/lane/ration -v -validators 100`.
 
 ## The problem
 
@@ -31,7 +33,7 @@ Both misses lay in the first seconds of their phases, and its verdict was "not r
 | Credit for each application | On paper. It follows the machines' speed, but a stall looks like a flood. |
 | **The rate of all lanes, and a part of the allowance for each door** | Chosen. Every validator receives every batch a tenth of a second after it was admitted. No proposer has a say, and a door's own part cannot be taken from it. |
 
-So there are two doors. What a bundle costs shows only when it has run, and what a single costs every validator shows in its bytes.
+So there were two doors. What a bundle costs shows only when it has run, and what a single costs every validator shows in its bytes.
 
 ## Who is rationed
 
@@ -68,7 +70,24 @@ Each is 90,000 a second for 15 s beside `rush.json`'s honest traffic, but for th
 With 100 doors in the model, the lanes carry 43,500 to 45,200 a second under each flood on one application. Its first second brings 8,000 to 40,000 more, and 68,000 more (17 MB) if its transactions are large.
 Those then come in waves, since every door has room for one at the same moment.
 
+## Why it lost
+
+A door believed what other lanes seemed to carry. That gave one faulty validator a way to have honest transactions refused, which it does not have without rations.
+The real runs had 30,000 tx/s on the three honest validators of four. `hostile_test.go` in that commit has the attacks on the model.
+
+| Attack | With rations | Without |
+|---|---|---|
+| A lane sends 31,000 forged transactions a second for three applications, so that the ledger seems out of proportion | 180,846 refusals in 25 s, and a p99 of 5,750 ms | None, and 650 ms at a load of 53. A first run at a load of 200 had no verdict. |
+| A lane repeats one single of a payer, who then seems heavy | The bundles' p99 was 25,400 ms. In the model, all of that payer's were refused. | 1,470 ms |
+| A stranger shifts what counts as usual for a minute, and then floods three applications | In the model, 18% of the ledger's payments were refused. | |
+| No attack: the exchange has four times its usual rate, 52,500 tx/s in all | In the model, a quarter of it was refused. | |
+
+The next design should count only what is verified and ordered for the first time. That raises the price of the first attack only to signing, so it must also never ration an application that is below its own usual rate.
+Once sending costs credit, junk in a lane can be told by its lack of funds, so this may be easier after fees than before them.
+
 ## Wrong guesses
+
+**We took the rate of all lanes for a fact, since no proposer has a say in it.** Every lane's owner has one.
 
 **We let the door decide once, before the signature check.** Many streams would each have been given the same room. Taking the room at once would have let forgeries hold it. A narrowed door now decides again afterwards.
 An open one does not, or a single large submission would be refused on account of its own first part.

@@ -118,9 +118,6 @@ func (s *Server) refusalFor(err error) refusal {
 		r.retryAfter = full.RetryAfter.Round(retryGrain)
 		return r
 	}
-	if rationed, ok := errors.AsType[*lane.RationedError](err); ok {
-		return refusal{code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, message: rationed.Reason, retryAfter: rationed.RetryAfter}
-	}
 	if turned, ok := errors.AsType[*execute.TurnedAwayError](err); ok {
 		if turned.Outcome.Status == format.Refused {
 			r := refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)

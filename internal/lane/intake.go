@@ -95,17 +95,11 @@ func (in *intake) waited(wait time.Duration, now time.Time) {
 	}
 }
 
-// has reports whether a transaction is in flight.
-func (in *intake) has(id format.ID) bool {
-	_, known := in.inFlight[id]
-	return known
-}
-
 // admit ends the checking of txs. Those without a fault wait, unless they are in flight.
 func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool) {
 	in.checking -= weighAll(txs)
 	for i, tx := range txs {
-		if faults[i] != nil || in.has(tx.ID) {
+		if _, known := in.inFlight[tx.ID]; known || faults[i] != nil {
 			continue
 		}
 		in.inFlight[tx.ID] = struct{}{}

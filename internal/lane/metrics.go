@@ -13,7 +13,6 @@ const samplePeriod = time.Second
 
 type metrics struct {
 	admitted, overloaded, refused prometheus.Counter
-	rationed                      prometheus.Counter
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
@@ -37,7 +36,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		admitted:     verdicts.WithLabelValues("admitted"),
 		overloaded:   verdicts.WithLabelValues("overloaded"),
-		rationed:     verdicts.WithLabelValues("rationed"),
 		refused:      verdicts.WithLabelValues("refused"),
 		handedOff:    counter("handed_off_total", "Transactions handed to other lanes."),
 		signatures:   counter("signatures_total", "Signatures verified."),
@@ -62,20 +60,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) count(verdicts []error) {
-	var admitted, overloaded, rationed int
+	var admitted, overloaded int
 	for _, err := range verdicts {
 		if err == nil {
 			admitted++
 		} else if _, ok := errors.AsType[*OverloadedError](err); ok {
 			overloaded++
-		} else if _, ok := errors.AsType[*RationedError](err); ok {
-			rationed++
 		}
 	}
 	m.admitted.Add(float64(admitted))
 	m.overloaded.Add(float64(overloaded))
-	m.rationed.Add(float64(rationed))
-	m.refused.Add(float64(len(verdicts) - admitted - overloaded - rationed))
+	m.refused.Add(float64(len(verdicts) - admitted - overloaded))
 }
 
 // sampleDoubt counts the reports as they stand for one [samplePeriod], unless it has just done so.

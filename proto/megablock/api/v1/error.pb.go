@@ -45,9 +45,8 @@ const (
 	ErrorCode_ERROR_CODE_DISSENTING ErrorCode = 9
 	// The validator has more work than it can take.
 	ErrorCode_ERROR_CODE_OVERLOADED ErrorCode = 10
-	// An application that the transaction calls has too much unsettled work or gets
-	// more than its share, its sender has too many bundles waiting, or more such
-	// bundles arrive than settle.
+	// An application that the transaction calls has too much unsettled work, its
+	// sender has too many bundles waiting, or more such bundles arrive than settle.
 	ErrorCode_ERROR_CODE_BACKLOG ErrorCode = 11
 	// The validator no longer has that height.
 	ErrorCode_ERROR_CODE_PRUNED ErrorCode = 12
