@@ -45,7 +45,13 @@ type call struct {
 	request    *http.Request
 	connection *connection
 	pools      *pools
+	budget     *fair.Rate[debtor]
 	terms      terms
+
+	// These are the connection's, unless the caller is a member.
+	holder fair.Holder
+	quotas *quotas
+	kind   kind // of the latest work that it has paid for, if any
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -69,12 +75,13 @@ type message struct{ bytes.Reader }
 func (*message) Close() error { return nil }
 
 func (s *Server) newCall(ctx context.Context, w http.ResponseWriter, r *http.Request, t terms) *call {
-	c := &call{ResponseWriter: w, request: r, pools: &s.pools, terms: t}
+	c := &call{ResponseWriter: w, request: r, pools: &s.pools, budget: s.budget, terms: t}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithValue(ctx, callKey{}, c))
 	c.connection, _ = ctx.Value(connectionKey{}).(*connection)
 	if c.connection == nil {
 		c.connection = s.unconnected
 	}
+	c.holder, c.quotas = c.connection.holder, c.connection.quotas
 	c.connection.count(+1)
 	return c
 }
@@ -93,7 +100,7 @@ func (c *call) end() {
 }
 
 func (c *call) claim(pool *fair.Pool, size int64) (*fair.Claim, error) {
-	claim, err := pool.Take(c.ctx, c.connection.holder, size, func() { c.cancel(errEvicted) })
+	claim, err := pool.Take(c.ctx, c.holder, size, func() { c.cancel(errEvicted) })
 	if errors.Is(err, fair.ErrOverShare) {
 		return nil, errOverShare
 	}
@@ -286,6 +293,7 @@ func (c *call) endPreparing() {
 // Write implements [http.ResponseWriter].
 func (c *call) Write(b []byte) (n int, err error) {
 	c.endPreparing()
+	c.chargeReply(len(b))
 	if len(b) > smallWriteBytes && !c.terms.duplex && c.broken == nil {
 		// The largest megablocks would never fit beside anything else.
 		var unread *fair.Claim

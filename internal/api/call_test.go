@@ -75,7 +75,7 @@ func TestAHostQueuesBehindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Server{connections: connectionTable{node: newQuotas(nodeLimits, 0), open: map[net.Conn]*connection{}, hosts: map[string]*host{}}}
 		read := func(address string) error {
-			c := &call{connection: s.connections.add(&socketFrom{address: address})}
+			c := &call{quotas: s.connections.add(&socketFrom{address: address}).quotas}
 			release, err := s.take(context.WithValue(t.Context(), callKey{}, c), reads, maxQueueWait)
 			if err != nil {
 				return err

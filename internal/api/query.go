@@ -122,6 +122,9 @@ func (s *Server) awaitApplication(ctx context.Context, part format.Part, least f
 // The height is exact if the client chose it. Otherwise it was the application's newest
 // a moment ago, and if that is gone then the application is restarting: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
+	if err := s.pay(ctx, querying, queryCost); err != nil {
+		return answer, err
+	}
 	if err := s.takeUntilEncoded(ctx, queries(part)); err != nil {
 		return answer, err
 	}
@@ -234,6 +237,9 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 			return nil, err
 		}
 		parts = append(parts, part)
+	}
+	if err := s.pay(ctx, dryRunning, time.Duration(len(tx.Legs))*legCost); err != nil {
+		return nil, err
 	}
 	slices.Sort(parts) // so that no two dry runs wait for each other
 	for _, part := range slices.Compact(parts) {

@@ -9,9 +9,10 @@ import (
 	"tidewater.example/megablock/internal/base/fair"
 )
 
-// Behind the door there are two kinds of bound. What a client can hold for as long
+// Behind the door there are three kinds of bound. What a client can hold for as long
 // as it likes is in [pools], which take it back when others need it. What the node
-// itself soon finishes with is in [quotas], at which calls wait their turn.
+// itself soon finishes with is in [quotas], at which calls wait their turn. The
+// processor time of those turns comes out of a budget: see [Server.work].
 
 const (
 	maxConnectionCalls = 1024
@@ -58,6 +59,8 @@ func newPools() pools {
 // limits bound the work that clients may ask for.
 type limits struct {
 	reads int64 // of history, each of which uses a core while it lasts
+	// recalls are the reads that a submission needs, which no other read may hold up.
+	recalls int64
 	// These apply to each application, so that one which hangs holds up no other. They
 	// are small because each may bring a reply of 4 MiB, from every application at once.
 	queries, dryRuns int64
@@ -68,20 +71,21 @@ type limits struct {
 // A host has the node's limits. It may use everything, but however many connections
 // it opens, it has few places in the queues that all share.
 var (
-	nodeLimits       = limits{reads: 8, queries: 8, dryRuns: 8, megablocks: 8}
-	connectionLimits = limits{reads: 4, queries: 4, dryRuns: 4, megablocks: 4}
+	nodeLimits       = limits{reads: 8, recalls: 8, queries: 8, dryRuns: 8, megablocks: 8}
+	connectionLimits = limits{reads: 4, recalls: 4, queries: 4, dryRuns: 4, megablocks: 4}
 )
 
 // quotas enforce the limits of the node, of a host or of a connection.
 type quotas struct {
-	above             *quotas // a connection's host's, or a host's node's
-	reads, megablocks *semaphore.Weighted
-	queries, dryRuns  []*semaphore.Weighted // by application
+	above                      *quotas // a connection's host's, or a host's node's
+	reads, recalls, megablocks *semaphore.Weighted
+	queries, dryRuns           []*semaphore.Weighted // by application
 }
 
 func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
 		reads:      semaphore.NewWeighted(l.reads),
+		recalls:    semaphore.NewWeighted(l.recalls),
 		megablocks: semaphore.NewWeighted(l.megablocks),
 	}
 	for range applications {
@@ -102,25 +106,30 @@ func (q *quotas) below(l limits) *quotas {
 type resource func(*quotas) *semaphore.Weighted
 
 func reads(q *quotas) *semaphore.Weighted      { return q.reads }
+func recalls(q *quotas) *semaphore.Weighted    { return q.recalls }
 func megablocks(q *quotas) *semaphore.Weighted { return q.megablocks }
 
 // take claims one of a resource, from the connection's quota, the host's and the
 // node's, waiting its turn at each for up to patience. A flood therefore queues
 // behind itself.
 func (s *Server) take(ctx context.Context, r resource, patience time.Duration) (release func(), err error) {
-	own := callOf(ctx).connection.quotas
+	return callOf(ctx).quotas.take(ctx, r, nil, patience)
+}
+
+// take claims one of a resource from q, and from those above it that are below end.
+func (q *quotas) take(ctx context.Context, r resource, end *quotas, patience time.Duration) (release func(), err error) {
 	releaseBelow := func(end *quotas) {
-		for q := own; q != end; q = q.above {
-			r(q).Release(1)
+		for level := q; level != end; level = level.above {
+			r(level).Release(1)
 		}
 	}
-	for q := own; q != nil; q = q.above {
-		if !acquire(ctx, r(q), patience) {
-			releaseBelow(q)
+	for level := q; level != end; level = level.above {
+		if !acquire(ctx, r(level), patience) {
+			releaseBelow(level)
 			return nil, errBusy
 		}
 	}
-	return func() { releaseBelow(nil) }, nil
+	return func() { releaseBelow(end) }, nil
 }
 
 func acquire(ctx context.Context, s *semaphore.Weighted, patience time.Duration) bool {

@@ -45,22 +45,22 @@ func (s *Server) floor(least format.Height) (format.Height, error) {
 	return max(least, s.height()), nil
 }
 
-// awaitHistory runs read, in its turn at a resource, until that no longer fails
+// awaitHistory runs read, in its turn among the polls, until that no longer fails
 // with [history.ErrNotYet]. It gives up at the deadline, or at once if the node
 // is not current. The height is for the refusal to name.
-func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) error {
-	release, err := s.awaitAndKeepTurn(ctx, height, deadline, r, read)
+func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, read func() error) error {
+	release, err := s.awaitAndKeepTurn(ctx, height, deadline, reads, polling, read)
 	if err == nil {
 		release()
 	}
 	return err
 }
 
-// awaitAndKeepTurn is awaitHistory, but a read that succeeds keeps its turn.
-func (s *Server) awaitAndKeepTurn(ctx context.Context, height format.Height, deadline time.Time, r resource, read func() error) (release func(), err error) {
+// awaitAndKeepTurn is awaitHistory for any kind of work, but a read that succeeds keeps its turn.
+func (s *Server) awaitAndKeepTurn(ctx context.Context, height format.Height, deadline time.Time, r resource, k kind, read func() error) (release func(), err error) {
 	for {
 		grown := s.history.Grown()
-		release, err := s.take(ctx, r, maxQueueWait)
+		release, err := s.work(ctx, r, k)
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *
 	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) {
 		return nil, prunedBelow(oldest)
 	}
-	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), reads, func() (err error) {
+	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), func() (err error) {
 		if !exact {
 			height = max(height, s.height())
 		}
@@ -209,8 +209,8 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 	}
 	for {
 		block, err := s.awaitMegablock(ctx, height, request.Msg.GetWithTransactions())
-		if errors.Is(err, notReached(height)) {
-			continue
+		if why, _ := errors.AsType[refusal](err); ctx.Err() == nil && (why == notReached(height) || why.code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED) {
+			continue // a stream waits for its turn as it does for its height
 		}
 		if err != nil {
 			return err
@@ -224,7 +224,7 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 
 // awaitMegablock builds a megablock, in a turn that lasts until it is encoded.
 func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withTransactions bool) (block *apiv1.Megablock, err error) {
-	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), megablocks, func() (err error) {
+	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), megablocks, following, func() (err error) {
 		block, err = s.megablock(ctx, height, withTransactions)
 		return err
 	})

@@ -55,6 +55,7 @@ func notReached(height format.Height) refusal {
 var (
 	errBusy         = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this node has more work than it can take")
 	errOverShare    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection, or its host, has its share of such calls under way")
+	errOverBudget   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this host has used its share of the node's time for such calls")
 	errEvicted      = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this call had to make room for a client that held less")
 	errSlowSender   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "a message must arrive within %v", maxClientWait)
 	errBrokenOff    = malformed("the request ends within a message")

@@ -96,6 +96,16 @@ func (r *Rate[K]) Charge(key K, cost int) {
 	r.update(func() { r.add(r.debtOf(key), float64(cost)) })
 }
 
+// Delay returns how long the party's debt takes to pay, if as many others keep owing.
+func (r *Rate[K]) Delay(key K) (delay time.Duration) {
+	r.update(func() {
+		if d := r.debts[key]; d != nil {
+			delay = time.Duration((d.cleared - r.level) * float64(len(r.soonest)) / r.perSecond * float64(time.Second))
+		}
+	})
+	return delay
+}
+
 // Do is for work whose cost is known only afterwards. It waits for the party's debt
 // to be paid, runs work, and charges what that returns, even if ctx has ended meanwhile.
 //

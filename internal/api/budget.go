@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"tidewater.example/megablock/internal/base/cputime"
+	"tidewater.example/megablock/internal/base/fair"
+)
+
+const (
+	// Answers may take one of budgetShare cores, and what they leave is saved for
+	// budgetSavings. A smaller machine gets one core all the same.
+	budgetShare   = 4
+	budgetSavings = 2 * time.Second
+
+	// The node cannot see an application's processor time, so it charges about what a
+	// query, or a leg of a dry run, takes on the kit.
+	queryCost = 150 * time.Microsecond
+	legCost   = 300 * time.Microsecond
+	// replyByteCost is that of sending a byte, which comes after the turn.
+	replyByteCost = 2 * time.Nanosecond
+)
+
+// cores is read before package spare adds its threads.
+var cores = runtime.GOMAXPROCS(0)
+
+// A kind of work has a debt of its own, so that a host's flood of one delays none of its others.
+type kind int
+
+const (
+	polling   kind = iota + 1 // statuses, roots, certificates and receipts
+	following                 // megablocks
+	querying
+	dryRunning
+	submitting // only the lookups of fates, since the lane bounds admission
+)
+
+// A debtor gets an equal share of the budget, and may use what the others leave.
+type debtor struct {
+	host string
+	kind kind
+}
+
+// newBudget returns the processor time that answers may take, in nanoseconds.
+func newBudget(cores int) *fair.Rate[debtor] {
+	cores = max(cores, budgetShare)
+	return fair.NewRate[debtor](cores*int(time.Second)/budgetShare, cores*int(budgetSavings)/budgetShare)
+}
+
+// pay waits until a call's host has paid its debt for a kind of work, and cost.
+// The bytes of the call's replies are then added to that debt.
+func (s *Server) pay(ctx context.Context, k kind, cost time.Duration) error {
+	c := callOf(ctx)
+	ctx, cancel := context.WithTimeout(ctx, maxQueueWait)
+	defer cancel()
+	if s.budget.Take(ctx, c.debtor(k), int(cost)) != nil {
+		return s.overdrawn(c.debtor(k))
+	}
+	c.kind = k
+	return nil
+}
+
+// work begins a turn whose cost is known only afterwards: the processor time of this
+// goroutine, which must call done.
+//
+// The debt is paid once the host has a turn of its own, so that it can overdraw by no
+// more than those, and before it has the node's, so that it keeps nobody else waiting.
+func (s *Server) work(ctx context.Context, r resource, k kind) (done func(), err error) {
+	c, node := callOf(ctx), s.connections.node
+	releaseOwn, err := c.quotas.take(ctx, r, node, maxQueueWait)
+	if err != nil {
+		return nil, s.overdrawn(c.debtor(k))
+	}
+	if err := s.pay(ctx, k, 0); err != nil {
+		releaseOwn()
+		return nil, err
+	}
+	releaseShared, err := node.take(ctx, r, nil, maxQueueWait)
+	if err != nil {
+		releaseOwn()
+		return nil, err
+	}
+	stop := cputime.Start()
+	return func() {
+		s.budget.Charge(c.debtor(k), int(stop()))
+		releaseShared()
+		releaseOwn()
+	}, nil
+}
+
+// overdrawn refuses a call that has waited behind its own host, until the debt is paid.
+func (s *Server) overdrawn(d debtor) refusal {
+	why := errOverBudget
+	why.retryAfter = s.budget.Delay(d).Truncate(retryGrain) + retryGrain
+	return why
+}
+
+func (c *call) debtor(k kind) debtor { return debtor{c.holder.Host, k} }
+
+// chargeReply charges for sending a reply. The door has done so for a small one.
+func (c *call) chargeReply(size int) {
+	if !c.terms.duplex && c.kind != 0 && size > smallWriteBytes {
+		c.budget.Charge(c.debtor(c.kind), size*int(replyByteCost))
+	}
+}
