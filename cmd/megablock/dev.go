@@ -212,7 +212,11 @@ func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (
 	for _, node := range network.Nodes {
 		urls = append(urls, node.API)
 	}
-	if err := c.awaitReady(ctx, newProber(urls, nil)); err != nil {
+	nodes, err := newProber(urls, dialFlags{})
+	if err != nil {
+		return receiptView{}, err
+	}
+	if err := c.awaitReady(ctx, nodes); err != nil {
 		return receiptView{}, err
 	}
 	key, err := loadAccountKey(s.home, fundedNames[0])

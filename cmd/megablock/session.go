@@ -42,12 +42,16 @@ type session struct {
 type dialFlags struct {
 	nodes   []string
 	ca      string
+	cert    string
+	tokens  string
 	timeout time.Duration
 }
 
 func (f *dialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.nodes, "node", nil, "the `URLs` to ask, in place of those that the home gives")
 	cmd.Flags().StringVar(&f.ca, "ca", "", "a PEM `file` of the certificates to trust for https")
+	cmd.Flags().StringVar(&f.cert, "cert", "", "a PEM `file` of a member's certificate and its key")
+	cmd.Flags().StringVar(&f.tokens, "tokens", "", "a `file` of a member's tokens: on each line, a node's URL and the token for it")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to wait")
 }
 
@@ -71,18 +75,48 @@ func (f *dialFlags) urls(g *genesis.Genesis) (urls []string) {
 }
 
 func (f *dialFlags) tls() (*tls.Config, error) {
+	config := new(tls.Config)
+	if f.cert != "" {
+		pair, err := tls.LoadX509KeyPair(f.cert, f.cert)
+		if err != nil {
+			return nil, fmt.Errorf("--cert: %w", err)
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
 	if f.ca == "" {
-		return nil, nil
+		return config, nil
 	}
 	pem, err := os.ReadFile(f.ca)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
+	config.RootCAs = x509.NewCertPool()
+	if !config.RootCAs.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", f.ca)
 	}
-	return &tls.Config{RootCAs: roots}, nil
+	return config, nil
+}
+
+// loadTokens returns the tokens by URL. They come from a file, since other users can read a command's arguments.
+func (f *dialFlags) loadTokens() (map[string]string, error) {
+	if f.tokens == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(f.tokens)
+	if err != nil {
+		return nil, err
+	}
+	tokens := map[string]string{}
+	for i, line := range strings.Split(string(text), "\n") {
+		switch words := strings.Fields(line); len(words) {
+		case 0:
+		case 2:
+			tokens[words[0]] = words[1]
+		default:
+			return nil, fmt.Errorf("%s, line %d: want a URL and a token", f.tokens, i+1)
+		}
+	}
+	return tokens, nil
 }
 
 func loadGenesis(home config.Home) (*genesis.Genesis, error) {
@@ -107,12 +141,12 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 		return nil, err
 	}
 	options := client.Config{Genesis: s.genesis, MinHeight: s.floor}
-	if options.TLS, err = flags.tls(); err != nil {
+	if s.prober, err = newProber(flags.urls(s.genesis), flags); err != nil {
 		return nil, err
 	}
-	s.prober = newProber(flags.urls(s.genesis), options.TLS)
+	options.TLS = s.prober.tls
 	for _, url := range s.prober.urls {
-		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url})
+		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.tokens[url]})
 	}
 	s.Client, err = client.New(options)
 	return s, err

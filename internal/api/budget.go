@@ -18,7 +18,7 @@ const (
 	// The node cannot see an application's processor time, so it charges about what a
 	// query, or a leg of a dry run, takes on the kit.
 	queryCost = 150 * time.Microsecond
-	legCost   = 300 * time.Microsecond
+	legCost   = 500 * time.Microsecond
 	// replyByteCost is that of sending a byte, which comes after the turn.
 	replyByteCost = 2 * time.Nanosecond
 )
@@ -36,6 +36,10 @@ const (
 	dryRunning
 	submitting // only the lookups of fates, since the lane bounds admission
 )
+
+// turns has those of each kind that the node works on itself. No two share any, since
+// a host holds its own while it pays. The other kinds take turns at each application.
+var turns = map[kind]resource{polling: reads, following: megablocks, submitting: recalls}
 
 // A debtor gets an equal share of the budget, and may use what the others leave.
 type debtor struct {
@@ -67,8 +71,8 @@ func (s *Server) pay(ctx context.Context, k kind, cost time.Duration) error {
 //
 // The debt is paid once the host has a turn of its own, so that it can overdraw by no
 // more than those, and before it has the node's, so that it keeps nobody else waiting.
-func (s *Server) work(ctx context.Context, r resource, k kind) (done func(), err error) {
-	c, node := callOf(ctx), s.connections.node
+func (s *Server) work(ctx context.Context, k kind) (done func(), err error) {
+	c, node, r := callOf(ctx), s.connections.node, turns[k]
 	releaseOwn, err := c.quotas.take(ctx, r, node, maxQueueWait)
 	if err != nil {
 		return nil, s.overdrawn(c.debtor(k))

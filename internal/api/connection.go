@@ -17,14 +17,16 @@ const maxConnections = 4096
 type connection struct {
 	socket net.Conn // nil in [Server.unconnected]
 	holder fair.Holder
-	host   *host
+	host   *host // its address, or the last member that used it; guarded by the lock of the table
 	quotas *quotas
 
 	calls    atomic.Int32 // under way
 	lastUsed atomic.Int64 // in Unix nanoseconds
 }
 
+// A host is an address, or a member.
 type host struct {
+	name        string
 	quotas      *quotas
 	connections int // guarded by the lock of the table
 }
@@ -73,7 +75,7 @@ func (t *connectionTable) add(socket net.Conn) *connection {
 	}
 	name := fair.HostOf(socket.RemoteAddr().String())
 	if t.hosts[name] == nil {
-		t.hosts[name] = &host{quotas: t.node.below(nodeLimits)}
+		t.hosts[name] = &host{name: name, quotas: t.node.below(nodeLimits)}
 	}
 	h := t.hosts[name]
 	h.connections++
@@ -95,9 +97,24 @@ func (t *connectionTable) leastWorth() (least *connection) {
 
 func (t *connectionTable) remove(c *connection) {
 	delete(t.open, c.socket)
+	t.leaveHost(c)
+}
+
+func (t *connectionTable) leaveHost(c *connection) {
 	c.host.connections--
 	if c.host.connections == 0 {
-		delete(t.hosts, c.holder.Host)
+		delete(t.hosts, c.host.name)
+	}
+}
+
+// assign has a connection count among a member's, and no longer among its address's.
+func (t *connectionTable) assign(c *connection, member *host) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open[c.socket] == c {
+		t.leaveHost(c)
+		c.host = member
+		member.connections++
 	}
 }
 

@@ -45,7 +45,7 @@ func asOf(f history.Fate) format.Height {
 // lookUpInTurn returns the fate of a submission. The turn covers its description,
 // since a proof from an old sub-block has that hashed first.
 func (s *Server) lookUpInTurn(ctx context.Context, id format.ID, prove bool) (history.Fate, *apiv1.Fate, error) {
-	done, err := s.work(ctx, recalls, submitting)
+	done, err := s.work(ctx, submitting)
 	if err != nil {
 		return history.Fate{}, nil, err
 	}
@@ -111,7 +111,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		lapses   [][]byte
 	)
 	// The reply states the node's height, even if it holds nothing that could be stale.
-	err = s.awaitHistory(ctx, least, deadline, func() error {
+	err = s.awaitHistory(ctx, least, deadline, polling, func() error {
 		if s.height() < least {
 			return history.ErrNotYet
 		}
@@ -133,7 +133,7 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 			return nil, malformed("ID: %v", err)
 		}
 		var f history.Fate
-		err := s.awaitHistory(ctx, least, deadline, func() (err error) {
+		err := s.awaitHistory(ctx, least, deadline, polling, func() (err error) {
 			if f, err = s.history.Lookup(id); err != nil {
 				return err
 			}

@@ -46,6 +46,8 @@ type terms struct {
 	maxBytes int64
 	// duplex marks a submit stream, which reads its own messages and bounds its replies.
 	duplex bool
+	// public marks a health check, which need not come from a member.
+	public bool
 }
 
 func (p *pools) termsFor(path string) terms {
@@ -63,7 +65,7 @@ func (p *pools) termsFor(path string) terms {
 	case apiv1connect.NodeServiceGetReceiptsProcedure:
 		return terms{places: p.reads, maxBytes: maxLookupRequestBytes}
 	case "/livez", "/readyz":
-		return terms{places: p.probes}
+		return terms{places: p.probes, public: true}
 	default:
 		return terms{places: p.reads, maxBytes: maxPlainRequestBytes}
 	}
@@ -102,6 +104,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler
 	defer s.serving.RUnlock()
 	c := s.newCall(r.Context(), w, r, s.pools.termsFor(r.URL.Path))
 	defer c.end()
+	if err := s.checkMember(c); err != nil {
+		return s.connectError(c.ctx, err)
+	}
 	if err := c.enter(); err != nil {
 		return s.connectError(c.ctx, err)
 	}

@@ -45,22 +45,22 @@ func (s *Server) floor(least format.Height) (format.Height, error) {
 	return max(least, s.height()), nil
 }
 
-// awaitHistory runs read, in its turn among the polls, until that no longer fails
+// awaitHistory runs read, in its turn at a kind of work, until that no longer fails
 // with [history.ErrNotYet]. It gives up at the deadline, or at once if the node
 // is not current. The height is for the refusal to name.
-func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, read func() error) error {
-	release, err := s.awaitAndKeepTurn(ctx, height, deadline, reads, polling, read)
+func (s *Server) awaitHistory(ctx context.Context, height format.Height, deadline time.Time, k kind, read func() error) error {
+	release, err := s.awaitAndKeepTurn(ctx, height, deadline, k, read)
 	if err == nil {
 		release()
 	}
 	return err
 }
 
-// awaitAndKeepTurn is awaitHistory for any kind of work, but a read that succeeds keeps its turn.
-func (s *Server) awaitAndKeepTurn(ctx context.Context, height format.Height, deadline time.Time, r resource, k kind, read func() error) (release func(), err error) {
+// awaitAndKeepTurn is awaitHistory, but a read that succeeds keeps its turn.
+func (s *Server) awaitAndKeepTurn(ctx context.Context, height format.Height, deadline time.Time, k kind, read func() error) (release func(), err error) {
 	for {
 		grown := s.history.Grown()
-		release, err := s.work(ctx, r, k)
+		release, err := s.work(ctx, k)
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +110,7 @@ func (s *Server) wanted(request heightRequest) (height format.Height, exact bool
 func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.height()) }
 
 // certificateFor returns the certificate of the height that answers a request.
-func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
+func (s *Server) certificateFor(ctx context.Context, request heightRequest, k kind) (c *certificate.Certificate, err error) {
 	height, exact, err := s.wanted(request)
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *
 	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) {
 		return nil, prunedBelow(oldest)
 	}
-	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), func() (err error) {
+	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), k, func() (err error) {
 		if !exact {
 			height = max(height, s.height())
 		}
@@ -161,7 +161,7 @@ func (s *Server) GetRoots(ctx context.Context, request *connect.Request[apiv1.Ge
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.certificateFor(ctx, request.Msg)
+	c, err := s.certificateFor(ctx, request.Msg, polling)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (s *Server) GetRoots(ctx context.Context, request *connect.Request[apiv1.Ge
 
 // GetMegablock implements the service.
 func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv1.GetMegablockRequest]) (*connect.Response[apiv1.GetMegablockResponse], error) {
-	c, err := s.certificateFor(ctx, request.Msg)
+	c, err := s.certificateFor(ctx, request.Msg, following)
 	if err != nil {
 		return nil, err
 	}
@@ -224,7 +224,7 @@ func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[
 
 // awaitMegablock builds a megablock, in a turn that lasts until it is encoded.
 func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withTransactions bool) (block *apiv1.Megablock, err error) {
-	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), megablocks, following, func() (err error) {
+	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), following, func() (err error) {
 		block, err = s.megablock(ctx, height, withTransactions)
 		return err
 	})

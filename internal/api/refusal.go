@@ -69,6 +69,7 @@ var (
 	errBadSignature = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's")
 	errExpired      = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
 	errTxTooLarge   = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
+	errNotAMember   = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this node serves only its members: present a member's certificate or token")
 	errInternal     = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
 )
 
@@ -92,6 +93,7 @@ var advice = map[apiv1.ErrorCode]struct {
 	apiv1.ErrorCode_ERROR_CODE_DISSENTING:              {connect.CodeUnavailable, apiv1.Retry_RETRY_ELSEWHERE},
 	apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED:      {connect.CodeUnavailable, apiv1.Retry_RETRY_ELSEWHERE},
 	apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE: {connect.CodeUnavailable, apiv1.Retry_RETRY_ELSEWHERE},
+	apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER:            {connect.CodeUnauthenticated, apiv1.Retry_RETRY_ELSEWHERE},
 	apiv1.ErrorCode_ERROR_CODE_INTERNAL:                {connect.CodeInternal, apiv1.Retry_RETRY_ELSEWHERE},
 }
 

@@ -29,6 +29,7 @@ type Node struct {
 	URL string
 	// Service is a plain client of it.
 	Service apiv1connect.NodeServiceClient
+	Server  *api.Server
 	Handler http.Handler
 	Stop    func()
 	// Submitted counts the transactions that have reached its lane.
@@ -67,6 +68,11 @@ func (n *Node) Set(h Health) { n.health.Store(&h) }
 
 // Serve starts a validator's node, with TLS unless that is nil.
 func (c *Chain) Serve(validator int, config *tls.Config) *Node {
+	return c.ServeMembers(validator, config, nil)
+}
+
+// ServeMembers starts a node that serves only its members, if it has any.
+func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[string]api.Member) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	n := &Node{URL: "http://" + listener.Addr().String(), chain: c}
 	if config != nil {
@@ -74,14 +80,14 @@ func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 	}
 	n.Set(Health{})
 	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
-	server := api.New(api.Config{
-		Genesis: c.Genesis, History: c.History, TLS: config,
+	n.Server = api.New(api.Config{
+		Genesis: c.Genesis, History: c.History, TLS: config, Members: members,
 		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 		Blame: blame.New(c.Genesis, nil, nil),
 	})
-	n.Handler = server.Handler()
-	n.Stop = Go(c.t, func(ctx context.Context) error { return server.Run(ctx, listener, n.Handler) })
+	n.Handler = n.Server.Handler()
+	n.Stop = Go(c.t, func(ctx context.Context) error { return n.Server.Run(ctx, listener, n.Handler) })
 	return n
 }
 

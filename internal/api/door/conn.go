@@ -36,15 +36,19 @@ type conn struct {
 	net.Conn          // the socket, or TLS over it
 	socket   net.Conn // closing this never waits for the client
 	door     *listener
-	holder   fair.Holder
-	ctx      context.Context // ends when the socket is closed
+	serial   uint64
+	payer    atomic.Pointer[string] // its host, until [Bill] names another
+	ctx      context.Context        // ends when the socket is closed
 	cancel   context.CancelFunc
 
 	owed    atomic.Int64 // costs that are too small to be worth paying yet
 	framed  atomic.Bool  // the client has sent the whole preface of HTTP/2
 	changed wait.Bell    // Read may be able to go on
 
+	certificate []byte // the client's, if any; set before the first request
+
 	// These belong to Read.
+	shaken    bool        // the handshake of TLS is over
 	preface   string      // what is yet to come of it; empty once the protocol is known
 	header    frameHeader // of the frame being read
 	unread    []byte      // of that header
@@ -64,13 +68,14 @@ type conn struct {
 func (l *listener) newConn(socket net.Conn) *conn {
 	c := &conn{
 		Conn: socket, socket: socket, door: l,
-		holder:  fair.Holder{Host: fair.HostOf(socket.RemoteAddr().String()), Connection: l.serial.Add(1)},
+		serial:  l.serial.Add(1),
 		changed: wait.NewBell(),
 		preface: http2.ClientPreface,
 		streams: map[uint32]*request{},
 		window:  initialWindow,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.payer.Store(new(fair.HostOf(socket.RemoteAddr().String())))
 	c.owed.Store(callCost)
 	if l.tls != nil {
 		c.Conn = tls.Server(&meter{Conn: socket, payer: c}, l.tls) // the first read shakes hands
@@ -84,11 +89,11 @@ func (c *conn) spend(ctx context.Context, cost int) error {
 	if c.owed.Add(int64(cost)) < callCost {
 		return nil
 	}
-	return c.door.work.Take(ctx, c.holder.Host, int(c.owed.Swap(0)))
+	return c.door.work.Take(ctx, *c.payer.Load(), int(c.owed.Swap(0)))
 }
 
 func (c *conn) take(places int64) (*fair.Claim, error) {
-	return c.door.calls.Take(c.ctx, c.holder, places, func() { _ = c.hangUp() })
+	return c.door.calls.Take(c.ctx, fair.Holder{Host: *c.payer.Load(), Connection: c.serial}, places, func() { _ = c.hangUp() })
 }
 
 // newRequest takes a place, which has one holder.
@@ -115,6 +120,9 @@ func (c *conn) Read(b []byte) (int, error) {
 		c.owed.Add(int64(n / bodyBytesPerCost))
 		return n, err
 	}
+	if err := c.shakeHands(); err != nil {
+		return 0, err
+	}
 	n, err := c.Conn.Read(b[:min(len(b), len(c.preface))])
 	rest, matches := strings.CutPrefix(c.preface, string(b[:n]))
 	if !matches {
@@ -126,6 +134,22 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+// shakeHands makes the handshake of TLS, if one is due.
+func (c *conn) shakeHands() error {
+	secure, ok := c.Conn.(*tls.Conn)
+	if !ok || c.shaken {
+		return nil
+	}
+	if err := secure.Handshake(); err != nil {
+		return err
+	}
+	c.shaken = true
+	if chain := secure.ConnectionState().PeerCertificates; len(chain) > 0 {
+		c.certificate = chain[0].Raw
+	}
+	return nil
 }
 
 // holdForHTTP1 takes places until the connection is closed.

@@ -119,3 +119,15 @@ func TestAClientThatReadsALongWriteIsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionThatIsBilledToAnotherLeavesItsHostsDebtBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newDoor()
+		l.work.Charge("192.0.2.1", 3600*costPerSecond)
+		ctx, began := WithConn(t.Context(), l.newConn(socketFrom{host: 1})), time.Now()
+		Bill(ctx, "a member")
+		if err := Spend(ctx, callCost); err != nil || time.Since(began) > time.Second {
+			t.Errorf("it waited %v, and ended with %v", time.Since(began), err)
+		}
+	})
+}

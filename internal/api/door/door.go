@@ -122,6 +122,22 @@ func Spend(ctx context.Context, cost int) error {
 	return c.spend(ctx, cost)
 }
 
+// Bill has all that a request's connection sends from now on count against payer.
+func Bill(ctx context.Context, payer string) {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		c.payer.Store(&payer)
+	}
+}
+
+// Certificate returns the DER of the certificate whose key a request's client has
+// proved that it holds, or nil.
+func Certificate(ctx context.Context) []byte {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		return c.certificate
+	}
+	return nil
+}
+
 // A request is a place among the [MaxCalls]. Its stream and its handler each hold it.
 type request struct {
 	place   *fair.Claim

@@ -144,3 +144,17 @@ func TestSharesHoldWhateverTheOthersDo(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayIsHowLongADebtTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRate[int](100, 0)
+		r.Charge(1, 100)
+		r.Charge(2, 1000)
+		if told, took := r.Delay(1), timed(t, r, 1, 0); told != 2*time.Second || took != told {
+			t.Errorf("it was to take %v, and took %v", told, took)
+		}
+		if told := r.Delay(1); told != 0 {
+			t.Errorf("a party that owes nothing is to wait %v", told)
+		}
+	})
+}

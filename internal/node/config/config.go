@@ -68,6 +68,38 @@ type API struct {
 	Listen         string `toml:"listen"`
 	TLSCertificate string `toml:"tls_certificate" comment:"PEM files. Set both to serve TLS."`
 	TLSKey         string `toml:"tls_key"`
+
+	Members map[string]Member `toml:"members,omitempty" comment:"If any are listed, nobody else is served, except by /livez and /readyz."`
+}
+
+// A Member may use the API with any of its credentials. Only their SHA-256 is written down.
+type Member struct {
+	Tokens       []format.Hash `toml:"token_hashes,omitempty"`
+	Certificates []format.Hash `toml:"certificate_hashes,omitempty"`
+}
+
+func (a API) checkMembers() error {
+	var problems []error
+	owners := map[format.Hash]string{}
+	for _, name := range slices.Sorted(maps.Keys(a.Members)) {
+		m := a.Members[name]
+		refuse := func(problem string) { problems = append(problems, fmt.Errorf("api.members.%s: %s", name, problem)) }
+		switch {
+		case len(m.Tokens)+len(m.Certificates) == 0:
+			refuse("set token_hashes or certificate_hashes")
+		case a.TLSKey == "" && len(m.Certificates) > 0:
+			refuse("a certificate needs api.tls_certificate and api.tls_key")
+		case a.TLSKey == "" && !isLoopback(a.Listen):
+			refuse("a token needs api.tls_certificate and api.tls_key, or an api.listen on loopback")
+		}
+		for _, hash := range slices.Concat(m.Tokens, m.Certificates) {
+			if other, taken := owners[hash]; taken {
+				refuse("one of its hashes is already listed for " + other)
+			}
+			owners[hash] = name
+		}
+	}
+	return errors.Join(problems...)
 }
 
 // Admin configures the operator's endpoints.
@@ -175,6 +207,7 @@ func (c Config) check() error {
 	problems := []error{
 		checkAddress("mesh.listen", c.Mesh.Listen),
 		checkAddress("api.listen", c.API.Listen),
+		c.API.checkMembers(),
 		c.Signer.check(),
 	}
 	require := func(ok bool, problem string) {

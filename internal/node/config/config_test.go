@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -22,6 +23,7 @@ func TestSaveThenLoad(t *testing.T) {
 	full.Log.Level = slog.LevelWarn
 	full.Mesh.Followers = []format.Address{key}
 	full.Mesh.Dial = map[string]string{"validator1": "10.0.0.1:1"}
+	full.API.Members = map[string]Member{"bank": {Tokens: []format.Hash{{1}, {2}}}}
 	full.History = History{Retention: Retention{Age: 72 * time.Hour}}
 	full.Applications = map[string]Application{
 		"child":  {Command: []string{"serve", "$MEGABLOCK_LISTEN"}},
@@ -63,6 +65,26 @@ func TestParseRejects(t *testing.T) {
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("Parse(%q) = %v, want an error with %q", text, err, want)
+		}
+	}
+}
+
+func TestMembersNeedCredentialsThatTheNetworkCannotRead(t *testing.T) {
+	hashes := fmt.Sprintf(" = ['%s']\n", format.Hash{1})
+	const secure = "[api]\nlisten = ':1'\ntls_certificate = 'a'\ntls_key = 'b'\n"
+	for text, want := range map[string]string{
+		"[api.members.a]\ntoken_hashes" + hashes:                "",
+		secure + "[api.members.a]\ntoken_hashes" + hashes:       "",
+		secure + "[api.members.a]\ncertificate_hashes" + hashes: "",
+		"[api.members.a]": "set token_hashes or",
+		"[api.members.a]\ncertificate_hashes" + hashes:                                      "a certificate needs",
+		"[api]\nlisten = ':1'\n[api.members.a]\ntoken_hashes" + hashes:                      "a token needs",
+		"[api.members.a]\ntoken_hashes" + hashes + "[api.members.b]\ntoken_hashes" + hashes: "already listed for a",
+		"[api.members.a]\ntoken_hashes = ['secret']":                                        "hexadecimal",
+	} {
+		_, err := Parse([]byte(text))
+		if told := fmt.Sprint(err); (err == nil) != (want == "") || !strings.Contains(told, want) || strings.Contains(told, "secret") {
+			t.Errorf("Parse(%q) = %v, want %q", text, err, want)
 		}
 	}
 }

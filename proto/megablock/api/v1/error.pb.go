@@ -58,6 +58,8 @@ const (
 	ErrorCode_ERROR_CODE_QUERY_REJECTED ErrorCode = 15
 	// A local fault, which the validator has logged.
 	ErrorCode_ERROR_CODE_INTERNAL ErrorCode = 16
+	// The node serves only its members, and the call had no credential of one.
+	ErrorCode_ERROR_CODE_NOT_A_MEMBER ErrorCode = 17
 )
 
 // Enum value maps for ErrorCode.
@@ -80,6 +82,7 @@ var (
 		14: "ERROR_CODE_APPLICATION_UNAVAILABLE",
 		15: "ERROR_CODE_QUERY_REJECTED",
 		16: "ERROR_CODE_INTERNAL",
+		17: "ERROR_CODE_NOT_A_MEMBER",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":             0,
@@ -99,6 +102,7 @@ var (
 		"ERROR_CODE_APPLICATION_UNAVAILABLE": 14,
 		"ERROR_CODE_QUERY_REJECTED":          15,
 		"ERROR_CODE_INTERNAL":                16,
+		"ERROR_CODE_NOT_A_MEMBER":            17,
 	}
 )
 
@@ -290,7 +294,7 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\x05retry\x18\x03 \x01(\x0e2\x17.megablock.api.v1.RetryR\x05retry\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12#\n" +
-	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight*\xf6\x03\n" +
+	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight*\x93\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14ERROR_CODE_MALFORMED\x10\x01\x12\x18\n" +
@@ -309,7 +313,8 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\x1dERROR_CODE_HEIGHT_NOT_REACHED\x10\r\x12&\n" +
 	"\"ERROR_CODE_APPLICATION_UNAVAILABLE\x10\x0e\x12\x1d\n" +
 	"\x19ERROR_CODE_QUERY_REJECTED\x10\x0f\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\x10*U\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\x10\x12\x1b\n" +
+	"\x17ERROR_CODE_NOT_A_MEMBER\x10\x11*U\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x13\n" +

@@ -1,0 +1,138 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/internal/base/cputime"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// spentServer returns a server of one core a second, which has nothing saved.
+func spentServer() *Server {
+	s := &Server{
+		pools: newPools(), budget: newBudget(budgetShare),
+		connections: connectionTable{node: newQuotas(nodeLimits, 0), open: map[net.Conn]*connection{}, hosts: map[string]*host{}},
+	}
+	s.budget.Charge(debtor{}, int(budgetSavings))
+	return s
+}
+
+// callFrom returns a call on a new connection.
+func (s *Server) callFrom(t *testing.T, host string) *call {
+	ctx := context.WithValue(t.Context(), connectionKey{}, s.connections.add(&socketFrom{address: host + ":1"}))
+	return s.newCall(ctx, httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil), terms{})
+}
+
+func TestATurnCostsItsProcessorTimeAndItsReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, replyBytes = 10 * time.Millisecond, 1 << 20
+		s := spentServer()
+		c := s.callFrom(t, "192.0.2.1")
+		done := must.Get(s.work(c.ctx, following))
+		for worked := time.Duration(0); worked < work; {
+			worked += cputime.Start()()
+		}
+		time.Sleep(time.Hour) // as if for a disk
+		s.budget.Charge(debtor{}, int(budgetSavings))
+		done()
+		owed := s.budget.Delay(c.debtor(following))
+		if owed < work || owed > time.Minute {
+			t.Errorf("a turn that worked for %v and waited for an hour costs %v", work, owed)
+		}
+		must.Get(c.Write(make([]byte, replyBytes)))
+		if more := s.budget.Delay(c.debtor(following)) - owed; more < replyBytes*replyByteCost/2 {
+			t.Errorf("its reply costs %v", more)
+		}
+	})
+}
+
+func TestAFloodOfCostlyReadsGetsTheBudgetAndDelaysNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, period = 100 * time.Millisecond, time.Minute
+		s := spentServer()
+		var (
+			flood  sync.WaitGroup
+			served atomic.Int64
+			end    = time.Now().Add(period)
+		)
+		for range 100 {
+			c := s.callFrom(t, "192.0.2.1")
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					if done, err := s.work(c.ctx, polling); err == nil {
+						time.Sleep(cost)
+						s.budget.Charge(c.debtor(polling), int(cost))
+						served.Add(1)
+						done()
+					}
+				}
+			})
+		}
+		other, polls, waited := s.callFrom(t, "192.0.2.2"), 0, time.Duration(0)
+		for ; time.Now().Before(end); time.Sleep(7 * time.Millisecond) {
+			began := time.Now()
+			must.Get(s.work(other.ctx, polling))()
+			polls, waited = polls+1, waited+time.Since(began)
+			if time.Since(began) > 2*cost {
+				t.Fatalf("another host's poll waited %v", time.Since(began))
+			}
+		}
+		flood.Wait()
+		if used := time.Duration(served.Load()) * cost; used < period*8/10 || used > period*11/10 {
+			t.Errorf("the flood had %v of a core in %v", used, period)
+		}
+		if waited > period/4 {
+			t.Errorf("%d polls of another host waited %v in all", polls, waited)
+		}
+	})
+}
+
+func TestAHostInDebtIsToldWhenToComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := spentServer()
+		c := s.callFrom(t, "192.0.2.1")
+		s.budget.Charge(c.debtor(polling), int(time.Minute))
+		began := time.Now()
+		_, err := s.work(c.ctx, polling)
+		why, _ := errors.AsType[refusal](err)
+		if time.Since(began) > maxQueueWait || why.retryAfter > time.Minute {
+			t.Fatalf("after %v it got %v, and is to wait %v", time.Since(began), err, why.retryAfter)
+		}
+		time.Sleep(why.retryAfter)
+		began = time.Now()
+		if must.Get(s.work(c.ctx, polling))(); time.Since(began) > 0 {
+			t.Errorf("it came back when it was told to, and waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestAMembersConnectionIsNotClosedForItsNeighbours(t *testing.T) {
+	table := &spentServer().connections
+	add := func() *connection {
+		near, _ := net.Pipe()
+		return table.add(&socketFrom{near, "192.0.2.1:1"})
+	}
+	oldest, member := add(), &host{name: "member bank"}
+	table.assign(oldest, member)
+	for range maxConnections {
+		add()
+	}
+	if table.open[oldest.socket] == nil {
+		t.Fatal("strangers at its address have pushed it out")
+	}
+	for socket := range table.open {
+		table.observe(socket, http.StateClosed)
+	}
+	if table.assign(oldest, member); member.connections != 0 || len(table.hosts) != 0 {
+		t.Errorf("with none open, the member has %d connections, and %d hosts are known", member.connections, len(table.hosts))
+	}
+}

@@ -1,0 +1,151 @@
+package api_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/api/apicodec"
+	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/must"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+func hashesOf(credential []byte) []format.Hash { return []format.Hash{sha256.Sum256(credential)} }
+
+var holdersOfTokens = map[string]api.Member{
+	"bank": {Tokens: hashesOf([]byte("bank's token"))},
+	"shop": {Tokens: hashesOf([]byte("shop's token"))},
+	"void": {Tokens: hashesOf(nil)}, // as from a script whose variable was not set
+}
+
+func TestOnlyMembersAndProbesAreServed(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	node, client := chain.ServeMembers(0, nil, holdersOfTokens), chain.HTTPClient()
+	for _, c := range []struct {
+		path, authorization string
+		want                int
+	}{
+		{"/livez", "", http.StatusOK},
+		{"/readyz", "Bearer wrong", http.StatusOK},
+		{"/", "", http.StatusUnauthorized},
+		{"/livez/../page/network", "", http.StatusUnauthorized},
+		{"/page/network", "Bearer bank's token", http.StatusOK},
+		{"/page/network", "", http.StatusUnauthorized}, // on the connection that the member has just used
+		{"/page/network", "bearer shop's token", http.StatusOK},
+		{"/page/network", "Basic OmJhbmsncyB0b2tlbg==", http.StatusOK},
+		{"/page/network", "Basic Og==", http.StatusUnauthorized},
+		{"/page/network", "Bearer ", http.StatusUnauthorized},
+		{"/page/network", "Bearer bank's", http.StatusUnauthorized},
+		{"/page/network", "Bearer " + holdersOfTokens["bank"].Tokens[0].String(), http.StatusUnauthorized},
+	} {
+		request := must.Get(http.NewRequest(http.MethodGet, node.URL+c.path, nil))
+		request.Header.Set("Authorization", c.authorization)
+		response := must.Get(client.Do(request))
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("%s with %q: got %s", c.path, c.authorization, response.Status)
+		}
+	}
+
+	const stranger = apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER
+	tx := chain.Sign(0, apitest.Window, sink)
+	wantRefusal(t, failureOf(t, node.Service.Submit, &apiv1.SubmitRequest{Transaction: tx.Bytes}), stranger)
+	stream := node.Service.SubmitStream(t.Context())
+	_ = stream.Send(&apiv1.SubmitStreamRequest{Transactions: [][]byte{tx.Bytes}})
+	_, err := stream.Receive()
+	wantRefusal(t, err, stranger)
+	blocks := must.Get(node.Service.StreamMegablocks(t.Context(), connect.NewRequest(&apiv1.StreamMegablocksRequest{})))
+	blocks.Receive()
+	wantRefusal(t, blocks.Err(), stranger)
+	if node.Submitted.Load() != 0 {
+		t.Error("a stranger's transaction has reached the lane")
+	}
+}
+
+func TestSharesGoByMemberAndNotByAddress(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	node, proxy := chain.ServeMembers(0, nil, holdersOfTokens), chain.HTTPClient()
+	poll := func(token string) error {
+		service := apiv1connect.NewNodeServiceClient(must.Get(apicodec.WithToken(proxy, node.URL, token)), node.URL)
+		return failureOf(t, service.GetStatus, &apiv1.GetStatusRequest{})
+	}
+	node.Server.Overdraw("127.0.0.1", api.Polling, time.Hour)
+	node.Server.Overdraw("member bank", api.Polling, time.Hour)
+	wantRefusal(t, poll("bank's token"), apiv1.ErrorCode_ERROR_CODE_OVERLOADED)
+	if err := poll("shop's token"); err != nil {
+		t.Errorf("another member on the same connection: %v", err)
+	}
+}
+
+func newCertificate(names ...string) tls.Certificate {
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{DNSNames: names}
+	return tls.Certificate{Certificate: [][]byte{must.Get(x509.CreateCertificate(rand.Reader, template, template, public, private))}, PrivateKey: private}
+}
+
+func TestACertificateMustBeAMembersAndComeWithItsKey(t *testing.T) {
+	bank, stranger, huge := newCertificate(), newCertificate(), newCertificate(strings.Repeat("a", 16<<10))
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	node := apitest.NewChain(t, 1).ServeMembers(0, &tls.Config{Certificates: donor.TLS.Certificates}, map[string]api.Member{
+		"bank": {Certificates: hashesOf(bank.Certificate[0])},
+		"huge": {Certificates: hashesOf(huge.Certificate[0])},
+		"shop": holdersOfTokens["shop"],
+	})
+	const hungUp = 0
+	for name, c := range map[string]struct {
+		certificate tls.Certificate
+		token       string
+		want        int
+	}{
+		"a member's":           {bank, "", http.StatusOK},
+		"none":                 {tls.Certificate{}, "", http.StatusUnauthorized},
+		"none, but a token":    {tls.Certificate{}, "shop's token", http.StatusOK},
+		"a stranger's":         {stranger, "", hungUp},
+		"without its key":      {tls.Certificate{Certificate: bank.Certificate, PrivateKey: stranger.PrivateKey}, "", hungUp},
+		"with a chain":         {tls.Certificate{Certificate: [][]byte{bank.Certificate[0], stranger.Certificate[0]}, PrivateKey: bank.PrivateKey}, "", hungUp},
+		"too long to be heard": {huge, "", hungUp},
+	} {
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			transport := donor.Client().Transport.(*http.Transport).Clone()
+			transport.DisableKeepAlives = true
+			config := transport.TLSClientConfig
+			config.MaxVersion, config.ClientSessionCache = version, tls.NewLRUClientSessionCache(1)
+			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.certificate, nil }
+			client := must.Get(apicodec.WithToken(&http.Client{Transport: transport}, node.URL, c.token))
+			for range 2 { // the second resumes the session
+				got := hungUp
+				if response, err := client.Do(must.Get(http.NewRequest(http.MethodGet, node.URL+"/page/network", nil))); err == nil {
+					got = response.StatusCode
+					response.Body.Close()
+				}
+				if got != c.want {
+					t.Errorf("%s, in %s: got %d, want %d", name, tls.VersionName(version), got, c.want)
+				}
+			}
+		}
+	}
+}
+
+func TestATokenIsNotSentWhereTheNetworkCanReadIt(t *testing.T) {
+	for url, safe := range map[string]bool{
+		"https://node.example": true, "http://127.0.0.1:1": true, "http://[::1]:1": true, "http://localhost:1": true,
+		"http://node.example": false, "http://192.0.2.1:1": false, "http://127.0.0.1@node.example": false,
+	} {
+		if _, err := apicodec.WithToken(http.DefaultClient, url, "secret"); (err == nil) != safe {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+}
