@@ -19,6 +19,7 @@ import (
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/keyfile"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // The validator knows a member by its certificate. The follower has no TLS, and knows one by its token.
@@ -82,15 +83,18 @@ func TestAStormOfReadsIsAnsweredOrToldWhenToRetryWhilePaymentsSettle(t *testing.
 	}
 	tx, err := format.Draft{Genesis: n.genesis.Hash(), Expiry: height, Legs: payment().Legs}.Sign(alice)
 	check(t, err)
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true) // so that the storm does not use up the machine's ports
+	raw := apiv1connect.NewNodeServiceClient(&http.Client{Transport: &http.Transport{Protocols: &protocols}}, "http://"+v.API)
 	var storm sync.WaitGroup
 	calm := make(chan struct{})
 	defer storm.Wait()
 	defer close(calm)
 	for _, read := range []func() error{
-		func() error { return failure(ask(v.raw.GetReceipts, lookup)) },
-		func() error { return failure(ask(v.raw.DryRun, &apiv1.DryRunRequest{Transaction: tx.Bytes})) },
+		func() error { return failure(ask(raw.GetReceipts, lookup)) },
+		func() error { return failure(ask(raw.DryRun, &apiv1.DryRunRequest{Transaction: tx.Bytes})) },
 		func() error {
-			return failure(ask(v.raw.GetMegablock, &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true}))
+			return failure(ask(raw.GetMegablock, &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true}))
 		},
 	} {
 		for range 16 {

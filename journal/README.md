@@ -44,6 +44,7 @@ The *earlier research* and *early measurements* that some entries cite are not i
 | [client-routing](client-routing.md) | Where does a client send a request, and when does it send it again? |
 | [client-survey](client-survey.md) | How does a client learn that a transaction is lost, when no height commits? |
 | [api-bounds](api-bounds.md) | How is what a stranger can hold of a node bounded, without capping a gateway? |
+| [reads](reads.md) | What may answers cost a node, and how does it know its members? |
 | [replay-or-snapshot](replay-or-snapshot.md) | How does a node that was away choose its way back? |
 | [catchup-sharing](catchup-sharing.md) | How does neither a peer nor an application keep a node from catching up? |
 | [tail](tail.md) | What set the p99 when copies stalled, links were slow or a third lied, and must a wait grow with the backlog? |
