@@ -149,3 +149,15 @@ func TestATokenIsNotSentWhereTheNetworkCanReadIt(t *testing.T) {
 		}
 	}
 }
+
+// Connect lends the HTTP request the headers of its own, which a caller may send to another node next.
+func TestATokenDoesNotStayInTheRequest(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	node := chain.ServeMembers(0, nil, holdersOfTokens)
+	member := apiv1connect.NewNodeServiceClient(must.Get(apicodec.WithToken(chain.HTTPClient(), node.URL, "bank's token")), node.URL)
+	request := connect.NewRequest(&apiv1.GetStatusRequest{})
+	must.Get(member.GetStatus(t.Context(), request))
+	if left := request.Header().Get("Authorization"); left != "" {
+		t.Errorf("the next node would be shown %q", left)
+	}
+}

@@ -31,6 +31,7 @@ type bearer struct {
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context()) // its headers are the caller's, and may go to another node
 	request.Header.Set("Authorization", "Bearer "+b.token)
 	return b.HTTPClient.Do(request)
 }
