@@ -35,6 +35,10 @@ A cost that is known only afterwards can be overdrawn. So the debt is paid betwe
 Honest readers: `steady.json` on four validators and six cores, at 15,000 a second for 40 s, passed once before and once after. Its final audit took 2.9 and 3.9 s. The reads' p99 was 53 and 35 ms in its two phases before, and 29 and 52 after.
 One follower of megablocks can have 770,000 transactions a second.
 
+Higher rates were tried on a machine too busy to compare times, so the calls that found their host in debt were counted. On four validators of four cores there were none: in `steady.json` at 30,000 and 75,000 a second
+(and at 30,000 on two cores), in `surge.json` and in `overload.json`, with their audits. The checker's stream took at most a fifth of a core. An audit took up to 1.6 cores for a second, which the savings covered.
+Its old receipts cost up to 0.6 ms each. At 6 ms its 512 could not be answered within its 3 s.
+
 ## Members
 
 - **Hashes, and no authority.** The mesh pins keys, and so does this. There is no chain to verify, revoking is deleting a line, and the configuration holds no secret.
