@@ -312,3 +312,11 @@ No honest validator could learn that, so they had to decide it again. They were 
 
 The check gave such a height a fixed time, and counted none of its signatures or turns. It now holds a hidden decision to the same bounds as any open height. A decision that honest validators
 can put together from what they remember keeps the fixed time. About one calm in thirty begins with a hidden decision.
+
+### And one where the product was
+
+At `6fe96c9`, seed 162564 left a follower 240 heights behind. One validator was a quorum alone, so it alone signed, and three nodes asked only it. Its serving rate gave each 6 heights a second of the chain's 10,
+while a validator that had them all stood idle. A slow attempt goes to a second peer too, but "slow" is measured against what is usual, and this had become usual.
+
+A peer that signs nothing now gets a try once the signers have no call free, and ranks with them for as long as it serves. An earlier rule gave it only a request's first try, and we had dropped that as needless.
+It would have mended this seed, but a peer that declines at once looks idle, and took all those tries. `TestOthersAreAskedWhenTheSignersHaveNoCallFree` has such a peer.
