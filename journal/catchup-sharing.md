@@ -102,3 +102,16 @@ We staged it in simulated time: 100 validators 80 ms apart, 90 heights that the 
 - **Our wrong guess** was that only the stripes had to leave the neighbours. Certificates then waited behind pages there, which lengthened the usual time, and with it the patience for a peer that stalls.
 - **A fixed bound on a slow call was wrong too.** With 240 ms to move a page, every honest peer was passed over, and the 90 heights took 57 s. The bound now grows with the bytes. The last row is from before that.
 - **The backfill does not use stripes**, since its pace may be charged only for what is verified. A height that fits in a page is still one request to a neighbour.
+
+## A peer that answers ever later
+
+A request goes to a second peer once it has taken four times as long as is usual, and "usual" was a mean over all replies. So one peer of three could answer truly, each time just within that patience,
+and raise it without end. It was never overtaken, and so never blamed. In simulated time it took a node from 1,000 heights behind to over 2,000 in four minutes.
+
+| Patience goes by | |
+|---|---|
+| The mean, with each reply counted as little more than the usual | On paper. A node on a slow link would ask twice for a hundred replies before it had learnt. |
+| The median peer | On paper. Most of a node's eight neighbours can be faulty. |
+| **The quickest of the peers that served the last 64 replies** | The node is back in about 7 s, against 1.7 s without the attack. |
+
+A slow link of the node's own slows every peer, so it still raises the patience. A faulty peer can hold the patience down to its least, 500 ms, by serving small heights quickly. That costs requests that were not needed.

@@ -318,5 +318,6 @@ can put together from what they remember keeps the fixed time. About one calm in
 At `6fe96c9`, seed 162564 left a follower 240 heights behind. One validator was a quorum alone, so it alone signed, and three nodes asked only it. Its serving rate gave each 6 heights a second of the chain's 10,
 while a validator that had them all stood idle. A slow attempt goes to a second peer too, but "slow" is measured against what is usual, and this had become usual.
 
-A peer that signs nothing now gets a try once the signers have no call free, and ranks with them for as long as it serves. An earlier rule gave it only a request's first try, and we had dropped that as needless.
+A peer that signs nothing now gets a try once the signers have no call free. An earlier rule gave it only a request's first try, and we had dropped that as needless.
 It would have mended this seed, but a peer that declines at once looks idle, and took all those tries. `TestOthersAreAskedWhenTheSignersHaveNoCallFree` has such a peer.
+For one commit a peer that had served also ranked with the signers. No test needed that, so it is gone.
