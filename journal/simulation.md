@@ -321,3 +321,5 @@ while a validator that had them all stood idle. A slow attempt goes to a second 
 A peer that signs nothing now gets a try once the signers have no call free. An earlier rule gave it only a request's first try, and we had dropped that as needless.
 It would have mended this seed, but a peer that declines at once looks idle, and took all those tries. `TestOthersAreAskedWhenTheSignersHaveNoCallFree` has such a peer.
 For one commit a peer that had served also ranked with the signers. No test needed that, so it is gone.
+
+At `7e0e34d`, a sweep of 200,000 seeds, 50,000 of them with whole nodes, had no failure.
