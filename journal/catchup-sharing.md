@@ -114,4 +114,16 @@ and raise it without end. It was never overtaken, and so never blamed. In simula
 | The median peer | On paper. Most of a node's eight neighbours can be faulty. |
 | **The quickest of the peers that served the last 64 replies** | The node is back in about 7 s, against 1.7 s without the attack. |
 
-A slow link of the node's own slows every peer, so it still raises the patience. A faulty peer can hold the patience down to its least, 500 ms, by serving small heights quickly. That costs requests that were not needed.
+A slow link of the node's own slows every peer, so it still raises the patience.
+
+**This is half a cure.** We knew that a faulty peer could hold the patience at its least, 500 ms, by serving only small heights, and guessed that this would cost a few requests. On a thin link it costs the return.
+These are from `TestAttackOnPatience` in `538dc36`, in simulated time, with a model of the link and no snapshots. The node begins 500 heights behind, and a thin link carries twice the chain's rate.
+
+| | The mean | The quickest peer |
+|---|---|---|
+| A thin link, and nine honest peers | Back in 48 to 52 s | 63 to 80 s |
+| A thin link, and one of the nine serves only small heights | Back in 50 s | **1,450 behind after three minutes** |
+| 7 of 25 validators answer ever later | **2,050 behind** | Back in 4 s |
+| 8 do, and they are all of the node's neighbours | **2,050 behind** | **2,030 behind** |
+
+We kept the quickest peer, since the attack on the mean needs only one peer and any link. Two further rules are untried: back off after a second request that did not help, and now and then ask a validator that is no neighbour.
