@@ -117,7 +117,7 @@ and raise it without end. It was never overtaken, and so never blamed. In simula
 A slow link of the node's own slows every peer, so it still raises the patience.
 
 **This is half a cure.** We knew that a faulty peer could hold the patience at its least, 500 ms, by serving only small heights, and guessed that this would cost a few requests. On a thin link it costs the return.
-These are from `TestAttackOnPatience` in `538dc36`, in simulated time, with a model of the link and no snapshots. The node begins 500 heights behind, and a thin link carries twice the chain's rate.
+These are from the test that `538dc36` adds, in simulated time, with a model of the link and no snapshots. The node begins 500 heights behind, and a thin link carries twice the chain's rate.
 
 | | The mean | The quickest peer |
 |---|---|---|
