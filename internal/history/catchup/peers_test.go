@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -73,17 +74,39 @@ func TestOthersAreAskedWhenTheSignersHaveNoCallFree(t *testing.T) {
 }
 
 func gainOnASoleSigner(t *testing.T, limit time.Duration, network *farAway) {
-	const missed, near, interval = 80, 16, 100 * time.Millisecond
 	g := historytest.Genesis(validators, 2, 480)
 	g.Validators[soleSigner].Power = 3 * g.TotalPower()
+	for i := range network.calls {
+		network.calls[i] = make(chan struct{}, mesh.MaxCalls)
+	}
+	if network.serial {
+		network.calls[soleSigner] = make(chan struct{}, 1)
+	}
+	c := chase{genesis: g, signers: []int{soleSigner}, missed: 80, txs: 20, limit: limit}
+	c.run(t, network, func(history *server, _ *peers) { network.history = history })
+}
+
+// A chase is a node's replay of a chain that goes on at 10 heights a second.
+type chase struct {
+	genesis *genesis.Genesis
+	signers []int
+	missed  format.Height
+	txs     int           // in each height
+	limit   time.Duration // by when the node must be near the tip
+}
+
+// run first gives connect a server of the whole chain, and what the node knows of its peers.
+func (c chase) run(t *testing.T, network mesh.Network, connect func(history *server, asker *peers)) {
+	const near, interval = 16, 100 * time.Millisecond
+	g := c.genesis
 	chain, tip := historytest.NewChain(g), newEngine()
 	store, log := openInMemory(t, g)
 	began := time.Now()
 	grow := func() {
 		var newest []byte
-		for chain.Height() < missed+format.Height(time.Since(began)/interval) {
-			h := chain.Next(chain.Traffic(20))
-			h.Certificate = certificatetest.Sign(g, h.Manifest, h.HeaderTime, soleSigner)
+		for chain.Height() < c.missed+format.Height(time.Since(began)/interval) {
+			h := chain.Next(chain.Traffic(c.txs))
+			h.Certificate = certificatetest.Sign(g, h.Manifest, h.HeaderTime, c.signers...)
 			h.Log(t, log)
 			h.Write(t, store)
 			newest = h.Certificate
@@ -92,24 +115,18 @@ func gainOnASoleSigner(t *testing.T, limit time.Duration, network *farAway) {
 			tip.Learn(must.Get(certificate.Parse(newest)))
 		}
 	}
-	network.history = newServer(Config{History: store}, newMetrics(nil, nil))
-	for i := range network.calls {
-		network.calls[i] = make(chan struct{}, mesh.MaxCalls)
-	}
-	if network.serial {
-		network.calls[soleSigner] = make(chan struct{}, 1)
-	}
 	config := Config{Genesis: g, Network: network, Engine: tip}
 	config.History, config.Log = openInMemory(t, g)
 	s := New(config)
 	defer s.replay.close()
+	connect(newServer(Config{History: store}, newMetrics(nil, nil)), s.peers)
 
 	grow()
 	for height := format.Height(1); height+near < tip.Newest(); height++ {
 		must.Get(s.Replay(t.Context(), height))
 		s.Passed(height)
-		if grow(); time.Since(began) > limit {
-			t.Fatalf("after %v the node is %d heights behind", limit, tip.Newest()-height)
+		if grow(); time.Since(began) > c.limit {
+			t.Fatalf("after %v the node is %d heights behind", c.limit, tip.Newest()-height)
 		}
 	}
 	t.Log("back after", time.Since(began))
