@@ -14,7 +14,7 @@ import (
 )
 
 // The name of the accounts' file is in no hash, so whoever passes a genesis on can change it unnoticed.
-func TestOperationsAGenesisCannotMakeInitOverwriteAFile(t *testing.T) {
+func TestAGenesisCannotMakeInitOverwriteAFile(t *testing.T) {
 	dir := t.TempDir()
 	network, home := filepath.Join(dir, "network"), filepath.Join(dir, "home")
 	run(t, "testnet", "--out", network)
@@ -41,7 +41,7 @@ func TestOperationsAGenesisCannotMakeInitOverwriteAFile(t *testing.T) {
 }
 
 // The directory of testnet or dev is a client's home, which the README has people export as MEGABLOCK_HOME.
-func TestOperationsInitLeavesAnExistingGenesisAlone(t *testing.T) {
+func TestInitLeavesAnExistingGenesisAlone(t *testing.T) {
 	home := filepath.Join(t.TempDir(), "network")
 	run(t, "testnet", "--out", home)
 	files := []string{"genesis.json", "validator0/accounts.bin", "validator3/accounts.bin"}
@@ -58,7 +58,7 @@ func TestOperationsInitLeavesAnExistingGenesisAlone(t *testing.T) {
 }
 
 // The README has MEGABLOCK_HOME exported for dev, and operations.md then makes the one key that issues all money.
-func TestOperationsDevDeletesNoKeyThatItDidNotMake(t *testing.T) {
+func TestDevDeletesNoKeyThatItDidNotMake(t *testing.T) {
 	takeSlot(t)
 	dev := exec.CommandContext(patient(t), megablock, "dev", "--validators", "1", "--block-interval", "100ms", "--json")
 	dev.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
@@ -78,7 +78,7 @@ func TestOperationsDevDeletesNoKeyThatItDidNotMake(t *testing.T) {
 // The handbook enables the service before init, and init's home holds a genesis for the validator alone.
 // So a reboot while the operators exchange their entries starts that chain. The node must then still be
 // able to join by what it and the handbook say: empty data/, and leave signer/ alone.
-func TestOperationsAValidatorThatRanAloneCanJoinItsNetwork(t *testing.T) {
+func TestAValidatorThatRanAloneCanJoinItsNetwork(t *testing.T) {
 	v := newNetwork(t, 1).nodes[0]
 	start(v)
 	awaitReady(v)
