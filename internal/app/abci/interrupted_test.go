@@ -58,7 +58,7 @@ func (v *versioned) OfferSnapshot(context.Context, *types.RequestOfferSnapshot) 
 
 // The chunks of an import are kept under the root alone. So those of an interrupted one are taken
 // for the state of any later height with that root, although the application's block number is another.
-func TestOperationsTheChunksOfAnEarlierHeightAreNotTakenForALaterOne(t *testing.T) {
+func TestTheChunksOfAnEarlierHeightAreNotTakenForALaterOne(t *testing.T) {
 	var offered func()
 	p := program{settings: `{"snapshots": true}`, open: func(string) (types.Application, error) {
 		return &versioned{offered: offered}, nil
@@ -89,7 +89,7 @@ func TestOperationsTheChunksOfAnEarlierHeightAreNotTakenForALaterOne(t *testing.
 
 // Anyone can abandon a query, as by a deadline of half a millisecond. The adapter then hangs up and
 // dials again, and CometBFT's socket server keeps a goroutine and its buffers for ever.
-func TestOperationsAbandonedQueriesLeaveNothingInTheApplication(t *testing.T) {
+func TestAbandonedQueriesLeaveNothingInTheApplication(t *testing.T) {
 	const queries = 1000
 	r := program{open: forgetful}.start(t, shortDir(t))
 	r.advance(1)

@@ -16,7 +16,7 @@ import (
 
 // The test's own program serves the chain as "pruning = 'everything'" in an app.toml would.
 func init() {
-	if os.Getenv("OPERATIONS_PRUNING") == "" {
+	if os.Getenv("PRUNE_EVERYTHING") == "" {
 		return
 	}
 	e, err := newEncoding()
@@ -34,8 +34,8 @@ func init() {
 	select {}
 }
 
-// opsChain starts a network of one validator, with the chain run by a command.
-func opsChain(t *testing.T, command string) {
+// startChain starts a network of one validator, with the chain run by a command.
+func startChain(t *testing.T, command string) {
 	bin := t.TempDir()
 	t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
 	config := filepath.Join(bin, "config.json")
@@ -43,54 +43,54 @@ func opsChain(t *testing.T, command string) {
 	t.Setenv("MEGABLOCK_HOME", startNetwork(t, fmt.Sprintf("megablock dev --validators 1 --abci 'cosmos=%s' --config cosmos=%s", command, config)))
 }
 
-type opsReply struct {
+type jsonReply struct {
 	Height int
 	Found  bool
 	Value  string
 }
 
-// opsAsk reports false if the command fails, as for a height that is refused.
-func opsAsk(t *testing.T, script string) (reply opsReply, ok bool) {
+// ask reports false if the command fails, as for a height that is refused.
+func ask(t *testing.T, script string) (reply jsonReply, ok bool) {
 	output, err := shell(t, script+" --json").Output()
 	return reply, err == nil && json.Unmarshal(output, &reply) == nil
 }
 
-func opsPay(t *testing.T, sequence int) (height int) {
-	reply, ok := opsAsk(t, fmt.Sprintf("bankchain send alice bob 1stake %d | megablock tx --from alice cosmos -", sequence))
+func pay(t *testing.T, sequence int) (height int) {
+	reply, ok := ask(t, fmt.Sprintf("bankchain send alice bob 1stake %d | megablock tx --from alice cosmos -", sequence))
 	if !ok {
 		t.Fatal("a payment did not apply")
 	}
 	return reply.Height
 }
 
-func TestOperationsAHeightThatTheChainHasPrunedIsNotReadAsEmpty(t *testing.T) {
+func TestAHeightThatTheChainHasPrunedIsNotReadAsEmpty(t *testing.T) {
 	self, err := os.Executable()
 	check(t, err)
-	opsChain(t, "env OPERATIONS_PRUNING=yes "+self)
-	height := opsPay(t, 0)
+	startChain(t, "env PRUNE_EVERYTHING=yes "+self)
+	height := pay(t, 0)
 	read := fmt.Sprint("bankchain balance-key bob | megablock query --unproven cosmos - --timeout 5s --height ", height)
-	want, _ := opsAsk(t, read)
+	want, _ := ask(t, read)
 	for sequence := 1; sequence <= 25; sequence++ {
-		opsPay(t, sequence)
-		if got, ok := opsAsk(t, read); ok && got != want {
+		pay(t, sequence)
+		if got, ok := ask(t, read); ok && got != want {
 			t.Fatalf("bob's balance at height %d was %+v, and %d blocks later it is %+v", height, want, sequence, got)
 		}
 	}
 }
 
-func TestOperationsANamedQueryShowsNoLaterHeight(t *testing.T) {
-	opsChain(t, "bankchain start $ABCI_ADDRESS $ABCI_DATA")
-	height := opsPay(t, 0)
+func TestANamedQueryShowsNoLaterHeight(t *testing.T) {
+	startChain(t, "bankchain start $ABCI_ADDRESS $ABCI_DATA")
+	height := pay(t, 0)
 	read := fmt.Sprintf("megablock query --unproven --call cosmos 0x%x --timeout 5s --height %d", append([]byte("/store/bank/subspace?"), balanceKey("bob")...), height)
-	want, _ := opsAsk(t, read)
-	opsPay(t, 1)
-	if got, ok := opsAsk(t, read); ok && got != want {
+	want, _ := ask(t, read)
+	pay(t, 1)
+	if got, ok := ask(t, read); ok && got != want {
 		t.Errorf("bob's balances at height %d were\n%+v, and after a later payment they are\n%+v", height, want, got)
 	}
 }
 
-func TestOperationsARejectionThatSpendsASequenceIsNotSaidToChangeNothing(t *testing.T) {
-	opsChain(t, "bankchain start $ABCI_ADDRESS $ABCI_DATA")
+func TestARejectionThatSpendsASequenceIsNotSaidToChangeNothing(t *testing.T) {
+	startChain(t, "bankchain start $ABCI_ADDRESS $ABCI_DATA")
 	root := func() string {
 		output, err := shell(t, "megablock roots | grep ^cosmos").Output()
 		check(t, err)

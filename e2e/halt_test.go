@@ -18,31 +18,31 @@ import (
 	"tidewater.example/megablock/internal/node/config"
 )
 
-// An opsLazy stands for an application in another language. It passes 'megablock conform': it saves
+// A lazySaver stands for an application in another language. It passes 'megablock conform': it saves
 // from time to time, says truly which height is durable, and stops at SIGTERM.
-type opsLazy struct {
+type lazySaver struct {
 	*appkit.Host // in memory
 	mu           sync.Mutex
 	durable      format.Height
 	save         func()
 }
 
-const opsSaveEvery = 20 * time.Second
+const lazySaveEvery = 20 * time.Second
 
-type opsSaved struct {
+type lazyFile struct {
 	Height format.Height
 	Root   format.Hash
 	Chunk  []byte
 }
 
 func init() {
-	if os.Getenv("OPERATIONS_LAZY") == "" {
+	if os.Getenv("LAZY_SAVER") == "" {
 		return
 	}
 	ctx, file := context.Background(), filepath.Join(os.Getenv("MEGABLOCK_DATA"), "saved")
 	options := appkit.Options{Genesis: must.Get(genesis.Load(os.Getenv("MEGABLOCK_GENESIS")))}
-	app := &opsLazy{Host: must.Get(appkit.Open(upgraded(counter(false), os.Getenv("COUNTER_RULES_FROM")), options))}
-	var saved opsSaved
+	app := &lazySaver{Host: must.Get(appkit.Open(upgraded(counter(false), os.Getenv("COUNTER_RULES_FROM")), options))}
+	var saved lazyFile
 	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil {
 		must.Get(app.Host.Import(ctx, saved.Height, saved.Root, saved.Chunk))
 		app.durable = saved.Height
@@ -51,20 +51,20 @@ func init() {
 		app.mu.Lock()
 		defer app.mu.Unlock()
 		info := must.Get(app.Host.Info(ctx))
-		text := must.Get(json.Marshal(opsSaved{info.Height, info.Root, must.Get(app.Export(ctx, info.Height, 0, 0)).Data}))
+		text := must.Get(json.Marshal(lazyFile{info.Height, info.Root, must.Get(app.Export(ctx, info.Height, 0, 0)).Data}))
 		if os.WriteFile(file+".next", text, 0o600) == nil && os.Rename(file+".next", file) == nil {
 			app.durable = info.Height
 		}
 	}
 	go func() {
-		for range time.Tick(opsSaveEvery) {
+		for range time.Tick(lazySaveEvery) {
 			app.save()
 		}
 	}()
 	panic(protocol.Serve(ctx, must.Get(protocol.Listen(ctx, protocol.Endpoint{Address: os.Getenv("MEGABLOCK_LISTEN")})), app))
 }
 
-func (a *opsLazy) Info(ctx context.Context) (protocol.Info, error) {
+func (a *lazySaver) Info(ctx context.Context) (protocol.Info, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	info, err := a.Host.Info(ctx)
@@ -72,14 +72,14 @@ func (a *opsLazy) Info(ctx context.Context) (protocol.Info, error) {
 	return info, err
 }
 
-func (a *opsLazy) Commit(ctx context.Context, version protocol.Version, height format.Height) (format.Height, error) {
+func (a *lazySaver) Commit(ctx context.Context, version protocol.Version, height format.Height) (format.Height, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	_, err := a.Host.Commit(ctx, version, height)
 	return a.durable, err
 }
 
-func (a *opsLazy) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+func (a *lazySaver) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
 	progress, err := a.Host.Import(ctx, height, root, chunk)
 	if progress.Done {
 		a.save()
@@ -88,11 +88,11 @@ func (a *opsLazy) Import(ctx context.Context, height format.Height, root format.
 }
 
 // The node halts once its applications have committed the halt height, although they say that it is not durable.
-func TestOperationsANodeHaltsOnlyOnceItsApplicationsHaveSavedTheHeight(t *testing.T) {
+func TestANodeHaltsOnlyOnceItsApplicationsHaveSavedTheHeight(t *testing.T) {
 	const halt = 10
 	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 1, 1) // the quorum needs all three
 	for _, v := range n.nodes {
-		v.serveCounter("env", "OPERATIONS_LAZY=yes", self(t))
+		v.serveCounter("env", "LAZY_SAVER=yes", self(t))
 		v.configure(func(c *config.Config) { c.HaltHeight = halt })
 		start(v)
 		v.process.doomed.Store(true)
@@ -101,11 +101,11 @@ func TestOperationsANodeHaltsOnlyOnceItsApplicationsHaveSavedTheHeight(t *testin
 		wantText(t, v.process.awaitExit(t), "exit status 0")
 	}
 	for _, v := range n.nodes {
-		v.serveCounter("env", "OPERATIONS_LAZY=yes", fmt.Sprint("COUNTER_RULES_FROM=", halt+1), self(t))
+		v.serveCounter("env", "LAZY_SAVER=yes", fmt.Sprint("COUNTER_RULES_FROM=", halt+1), self(t))
 		v.configure(func(c *config.Config) { c.HaltHeight = 0 })
 		start(v)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), opsLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), neverLimit)
 	defer cancel()
 	if _, err := n.client.Submit(ctx, addSeven); err != nil {
 		t.Fatalf("after the upgrade the application is down on every validator. %s says: %s", n.nodes[0].name, n.nodes[0].status().GetDetail())
