@@ -87,6 +87,7 @@ func (m *Mesh) accept(ctx context.Context, listener net.Listener) {
 
 // authenticate turns a socket into a connection, or closes it.
 func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func() error) (*conn, error) {
+	began := m.now.Load()
 	stream := tls.Server(socket, m.identity.acceptConfig(awaitTurn))
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
@@ -96,7 +97,9 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 		return nil, errors.Join(err, socket.Close())
 	}
 	limitRetransmission(socket)
-	return newConn(l, socket, stream), nil
+	c := newConn(l, socket, stream)
+	c.openingTicks = m.now.Load() - began
+	return c, nil
 }
 
 // welcome serves a connection that a peer has dialled from a host, until it fails.

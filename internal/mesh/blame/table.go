@@ -26,7 +26,7 @@ const (
 	// Equivocation is two signed statements for one position. Whoever gets both sees it.
 	Equivocation
 	// InvalidBatch is a batch with a bad transaction, which came from its lane's
-	// owner. Each receiver sees it.
+	// owner, or a hand-off with one. Each receiver sees it.
 	InvalidBatch
 	// UnprovenClaim is a vote that implies a certificate or a polka which the voter
 	// does not show when asked. The node that asked sees it.
