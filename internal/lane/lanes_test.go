@@ -300,6 +300,29 @@ func TestValidatorCannotCrowdOutAnothersClients(t *testing.T) {
 	n.submit(0, n.newTxs(10))
 }
 
+// Bad transactions return their credit at once, so it cannot bound what they cost to check.
+func TestAfterABadHandOffThatValidatorsNextAreNotChecked(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		handOff := func(from mesh.Peer, tx *format.Tx) bool {
+			s.receiveHandOff(from, encodeTxs([]*format.Tx{tx}))
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			_, admitted := s.intake.inFlight[tx.ID]
+			return admitted
+		}
+		txs := newTxsFor(s.genesisHash, 4)
+		if handOff(3, forged(txs[0])) || handOff(3, txs[1]) {
+			t.Error("it goes on checking what the offender hands off")
+		}
+		if !handOff(2, txs[2]) {
+			t.Error("another validator's hand-off is dropped")
+		}
+		if time.Sleep(time.Minute); !handOff(3, txs[3]) {
+			t.Error("the offender is never trusted again")
+		}
+	})
+}
+
 func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
 	t.Parallel()
 	for name, bad := range map[string]func(*network) *format.Tx{

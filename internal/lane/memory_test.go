@@ -33,7 +33,7 @@ func filledWith(tx *format.Tx) []*format.Tx {
 }
 
 // While no height commits, a lane soon has all the batches that it may, and what it admits then waits.
-// Each message here has one new transaction, which weighs 256 bytes, and is otherwise copies of that.
+// Each message here has one new transaction, which weighs 1 kB, and is otherwise copies of that.
 func TestAnAdmittedTransactionDoesNotKeepTheRestOfItsMessage(t *testing.T) {
 	const victim, validator, follower, messages = 0, 1, 4, 100
 	for name, send := range map[string]func(*network, []byte){
@@ -72,7 +72,7 @@ func TestAnAdmittedTransactionDoesNotKeepTheRestOfItsMessage(t *testing.T) {
 			}
 			if kept := liveBytes() - before; kept > l.limits.most {
 				t.Errorf("%d transactions with a weight of %d kB keep %d MB, and the lane's credit is %d MB",
-					messages, messages*txWeight/1000, kept/1e6, l.limits.most/1e6)
+					messages, messages*weigh(denseBundle(n.genesisHash))/1000, kept/1e6, l.limits.most/1e6)
 			}
 		})
 	}
@@ -88,4 +88,18 @@ func TestAParsedCutIsNoLargerThanTheTableSays(t *testing.T) {
 		t.Errorf("it is %d MiB", parsed>>20)
 	}
 	runtime.KeepAlive(cut)
+}
+
+// The lanes' credit and the cache are limits by weight.
+func TestABatchTakesLittleMoreMemoryThanTwiceItsWeight(t *testing.T) {
+	for legs := 1; legs <= format.MaxLegs; legs++ {
+		draft := format.Draft{Expiry: 1 << 40, Legs: slices.Repeat([]format.Leg{{App: "ab"}}, legs)}
+		txs := filledWith(must.Get(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))
+		before := liveBytes()
+		chain := newChain(1, 4, txs)
+		if parsed, weight := liveBytes()-before, len(chain)*weighBatch(chain[0]); parsed > weight*9/4 {
+			t.Errorf("transactions of %d legs that weigh %d kB take %d kB", legs, weight/1000, parsed/1000)
+		}
+		runtime.KeepAlive(chain)
+	}
 }

@@ -132,3 +132,19 @@ func TestTheLargestReminderCostsAboutItsSize(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatKeepsHangingUpIsSentTheLaneOnceASecond(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		own, _ := s.withheld(0, 1)
+		s.receiveBatch(0, own[0].Bytes)
+		for range 95 {
+			s.connections.Add(1)
+			time.Sleep(100 * time.Millisecond)
+		}
+		during := s.sent.Load()
+		time.Sleep(5 * time.Second)
+		if after := s.sent.Load() - during; during != 10 || after != 1 {
+			t.Errorf("it was sent %d copies in 9.5 s, and %d after the last loss", during, after)
+		}
+	})
+}
