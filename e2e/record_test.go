@@ -73,7 +73,11 @@ func TestOperatorsRecoverAChainThatLostAThirdOfItsRecords(t *testing.T) {
 			wipe(wiped...)
 			start(wiped...)
 
-			await(t, "the stall", func() bool { return whole[0].status().GetPhase() == apiv1.Phase_PHASE_STALLED })
+			// The wiped cannot say where the network is, and without them no quorum can.
+			await(t, "the stall", func() bool {
+				status := whole[0].status()
+				return status.GetStall() != nil && status.GetPhase() == apiv1.Phase_PHASE_STARTING && !status.GetAdmitting()
+			})
 			for _, v := range wiped {
 				v.awaitDetail("the signer's record is missing")
 				if status := v.status(); status.GetReady() || status.GetVoting() {

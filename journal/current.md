@@ -15,12 +15,11 @@ The engine's greeting settles the start. The hard case comes later: a node that 
 | Refuse whenever no height has come for a while | No. In every stall nobody could read a balance, clients would avoid every node, and submissions would no longer wait in the lanes. |
 | Go by the links | Not alone. They are up again before the node has learnt what it missed, and a paused process finds them as it left them. |
 | Go by the age of the newest header | No: a wrong clock decides it. |
-| Ask the peers all the time | No: calls to every validator from every validator, to learn what each certificate shows. |
-| A lease that certificates extend, and that peers renew when none comes | Yes. It costs nothing while heights commit. |
+| A lease that certificates extend, and that a third of the power renews when none comes | At first. It cost nothing while heights committed, and [let a node pass off an old height](bug-stale-node-passes-for-current.md). |
+| Ask a quorum all the time | Yes. It costs a small call to each validator every second. |
 
-A third of the power is enough to renew it, since the rest are then no quorum. So both halves of an even split go on answering, and rightly. A lease that has run out comes back only by asking, because
-a node that wakes from a pause decides a height or two from the votes in its sockets. For up to the 5 s of the lease, a node whose links look well answers from before a cut. Liars can stretch that. And the greeting can miss a height that was decided as the node
-stopped, if no other node has assembled its certificate yet. A client's `min_height` is the defence against all three.
+For up to the 5 s of the lease, a node whose links look well answers from before a cut. And a quorum's word can miss a height that was just decided, if no other node has assembled its certificate yet.
+A client's `min_height` is the defence against both.
 
 ## Applications
 

@@ -51,6 +51,8 @@ func (h health) judge() (apiv1.Phase, string) {
 		return verdict(apiv1.Phase_PHASE_RESTORING)
 	case errors.Is(h.doubt, standing.ErrBehind):
 		return verdict(apiv1.Phase_PHASE_REPLAYING, h.doubt.Error())
+	case h.doubt != nil && h.stall != nil:
+		return verdict(apiv1.Phase_PHASE_STARTING, h.doubt.Error(), describeStall(h.stall))
 	case h.doubt != nil:
 		return verdict(apiv1.Phase_PHASE_STARTING, h.doubt.Error())
 	case h.stall != nil:

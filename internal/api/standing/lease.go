@@ -1,79 +1,139 @@
 package standing
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
 )
 
-// A lease is how long a node may go by what it last heard of the network. The
-// zero value, with a term, is that of a node that has just started.
-//
-// The greeting grants it, and each new certificate extends it while it lasts. Once
-// it has run out, only a confirmation brings it back: the certificates that a node
-// makes after a pause are of votes that have lain in its sockets all that time.
+// A lease is how long a node may go by what it has heard of the network. It is made of
+// answers to the node's own questions, and each counts from when it was asked for.
+// Whatever else arrives, a certificate or the greeting, may have been on its way for any
+// length of time: on a slow link, or in the sockets of a paused process.
 type lease struct {
 	term time.Duration
+	// needed is the power that the other validators must add to the node's own for a quorum.
+	needed    int64
+	follower  bool
+	witnesses []witness // by validator
 
+	verdict
+}
+
+// A verdict is all of a lease that a request is judged by.
+type verdict struct {
 	greeted  bool
 	isolated bool
 	until    time.Time
-	newest   format.Height
 	// goal is the network's height when the lease was last granted or brought back.
 	// It never falls.
 	goal format.Height
 }
 
-// A sighting is what the engine and the mesh say at one moment.
+// A witness is what one validator has answered.
+type witness struct {
+	power int64
+	// confirmed is when the latest answer was asked for whose height this node knows of.
+	confirmed time.Time
+	// ahead has the answers whose heights are still on their way here.
+	ahead []answer
+}
+
+// An answer says that a validator knew of no later height when it was asked.
+type answer struct {
+	asked  time.Time
+	newest format.Height
+}
+
+// A sighting is what the engine, history and the mesh say at one moment.
 type sighting struct {
 	greeted  bool
 	greeting format.Height // the height that the greeting showed
 	newest   format.Height
-	// isolated means that too few links are up for a confirmation.
-	isolated bool
+	header   time.Time // of the newest megablock that the node serves
+	reached  int64     // the power of the other validators whose links are up
 }
 
-func (l *lease) holds(now time.Time) bool { return now.Before(l.until) }
+// hear notes an answer, which counts from the next sighting on.
+func (l *lease) hear(from mesh.Peer, a answer) {
+	w := &l.witnesses[from]
+	w.ahead = append(w.ahead, a)
+}
 
-// due reports whether it is time to ask for a confirmation.
-func (l *lease) due(now time.Time) bool {
-	return l.greeted && !l.isolated && l.until.Sub(now) < l.term*3/5
+// due reports whether it is time to ask a validator again.
+func (l *lease) due(now time.Time, peer mesh.Peer) bool {
+	return l.greeted && !l.isolated && l.needed > 0 && now.Sub(l.witnesses[peer].confirmed) >= l.term/5
 }
 
 func (l *lease) observe(now time.Time, s sighting) {
-	if s.greeted && !l.greeted {
-		l.goal = max(l.goal, s.greeting)
-		l.until = now.Add(l.term)
+	for i := range l.witnesses {
+		w := &l.witnesses[i]
+		for _, a := range w.ahead {
+			if a.newest <= s.newest && a.asked.After(w.confirmed) {
+				w.confirmed = a.asked
+			}
+		}
+		w.ahead = slices.DeleteFunc(w.ahead, func(a answer) bool { return a.newest <= s.newest || now.Sub(a.asked) >= l.term })
 	}
-	if s.newest > l.newest && l.holds(now) {
-		l.until = now.Add(l.term)
-	}
-	if s.isolated || !s.greeted {
-		l.until = time.Time{}
-	}
+	held := l.holds(now)
 	l.greeted = s.greeted
-	l.isolated = s.isolated
-	l.newest = s.newest
+	l.isolated = s.reached < l.needed && (!l.follower || s.reached == 0)
+	l.until = time.Time{}
+	if s.greeted {
+		l.goal = max(l.goal, s.greeting)
+	}
+	if !s.greeted || l.isolated {
+		for i := range l.witnesses {
+			l.witnesses[i].confirmed = time.Time{}
+		}
+		return
+	}
+	l.until = l.freshAsOf(now, s.header).Add(l.term)
+	if !held && l.holds(now) {
+		l.goal = max(l.goal, s.newest)
+	}
 }
 
-// confirm notes that the network had gone no further than newest when it was asked.
-func (l *lease) confirm(now, asked time.Time, newest format.Height) {
-	if !l.holds(now) {
-		l.goal = max(l.goal, newest)
+// freshAsOf returns the latest time at which the network is known to have been at most
+// one height further than this node knows it to be.
+func (l *lease) freshAsOf(now, header time.Time) time.Time {
+	quorum := l.confirmedBy(l.needed, now)
+	if !l.follower {
+		return quorum
 	}
-	if until := asked.Add(l.term); l.greeted && until.After(l.until) {
-		l.until = until
-	}
+	// A follower may have links to a single validator, which may lie. A megablock is the
+	// word of a quorum too, but only the follower's clock can date it, which may be wrong.
+	both := slices.MinFunc([]time.Time{l.confirmedBy(1, now), now.Add(-now.Sub(header))}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{quorum, both}, time.Time.Compare)
 }
+
+// confirmedBy returns the latest time since which validators with some power have all
+// been asked, and have confirmed. It is zero if there is none.
+func (l *lease) confirmedBy(power int64, now time.Time) time.Time {
+	if power <= 0 {
+		return now
+	}
+	latestFirst := func(a, b witness) int { return b.confirmed.Compare(a.confirmed) }
+	for _, w := range slices.SortedFunc(slices.Values(l.witnesses), latestFirst) {
+		if power -= w.power; power <= 0 {
+			return w.confirmed
+		}
+	}
+	return time.Time{}
+}
+
+func (v verdict) holds(now time.Time) bool { return now.Before(v.until) }
 
 // check returns why a node that has reached a height is not current, or nil.
-func (l *lease) check(now time.Time, height format.Height) error {
+func (v verdict) check(now time.Time, height format.Height) error {
 	switch {
-	case !l.greeted && !l.isolated:
+	case !v.greeted && !v.isolated:
 		return ErrStarting
-	case !l.holds(now):
+	case !v.holds(now):
 		return ErrCutOff
-	case height < l.goal:
+	case height < v.goal:
 		return ErrBehind
 	}
 	return nil

@@ -12,6 +12,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -19,6 +21,7 @@ const (
 	interval = 125 * time.Millisecond
 	moment   = 2 * askEvery // time enough to look, ask and be answered
 	ages     = time.Minute
+	patience = 5 * time.Second
 )
 
 // A node is a monitor, with an engine and links that the test sets.
@@ -31,11 +34,20 @@ type node struct {
 	greeting, newest, height atomic.Uint64 // no greeting until it is set
 	side                     atomic.Int32  // nodes hear only those on their side
 	down                     atomic.Bool   // its links say so too
-	calls                    atomic.Int64
+	calls, underWay          atomic.Int64
+	mostUnderWay             atomic.Int64
+	header                   atomic.Int64 // of its newest megablock, in Unix milliseconds
+	delay                    atomic.Int64 // of the answers that it gets
+	hidden                   atomic.Bool  // it has no link to a follower
+	lies                     atomic.Bool  // it tells everybody, on every side, that nothing is decided
 }
 
-func (n *node) Self() mesh.Peer        { return n.self }
-func (n *node) Up(peer mesh.Peer) bool { return !n.down.Load() && !(*n.peers)[peer].down.Load() }
+func (n *node) Self() mesh.Peer { return n.self }
+
+func (n *node) Up(peer mesh.Peer) bool {
+	other := (*n.peers)[peer]
+	return !n.down.Load() && !other.down.Load() && (n.isValidator(n.self) || !other.hidden.Load())
+}
 
 func (n *node) Serve(_ mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
 	n.serve = answer
@@ -43,12 +55,21 @@ func (n *node) Serve(_ mesh.Topic, answer func(context.Context, mesh.Peer, []byt
 
 func (n *node) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
 	n.calls.Add(1)
+	n.mostUnderWay.Store(max(n.mostUnderWay.Load(), n.underWay.Add(1)))
+	defer n.underWay.Add(-1)
 	peer := (*n.peers)[to]
+	if peer.lies.Load() {
+		return codec.AppendUint(nil, uint64(0)), nil
+	}
 	if peer.side.Load() != n.side.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return peer.serve(ctx, n.self, request)
+	reply, err := peer.serve(ctx, n.self, request)
+	if delay := time.Duration(n.delay.Load()); delay > 0 && !wait.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
+	return reply, err
 }
 
 // start runs a node at height 10 for each power. Followers come last, and have none.
@@ -67,6 +88,7 @@ func start(t *testing.T, powers ...int64) []*node {
 			Greeting: func() (format.Height, bool) { return format.Height(n.greeting.Load()), n.greeting.Load() > 0 },
 			Newest:   func() format.Height { return format.Height(n.newest.Load()) },
 			Height:   func() format.Height { return format.Height(n.height.Load()) },
+			Time:     func() time.Time { return time.UnixMilli(n.header.Load()) },
 		})
 		n.greeting.Store(10)
 		n.reach(10)
@@ -83,6 +105,7 @@ func start(t *testing.T, powers ...int64) []*node {
 func (n *node) reach(height uint64) {
 	n.newest.Store(height)
 	n.height.Store(height)
+	n.header.Store(time.Now().UnixMilli())
 }
 
 // commit lets some nodes decide one height after another.
@@ -123,31 +146,140 @@ func TestANodeIsCurrentOnceItHasReachedWhatItWasTold(t *testing.T) {
 	})
 }
 
-func TestNobodyIsAskedWhileHeightsCommit(t *testing.T) {
+func TestEachValidatorIsAskedOnceASecondAndNobodyLapses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := start(t, 1, 1, 1, 1, 0)
-		commit(ages, nodes...)
-		expect(t, 0, nil, nodes...)
+		time.Sleep(moment)
 		for _, n := range nodes {
-			if calls := n.calls.Load(); calls > 0 {
-				t.Errorf("node %d made %d calls", n.self, calls)
+			n.calls.Store(0)
+		}
+		for range ages / interval {
+			commit(interval, nodes...)
+			expect(t, 0, nil, nodes...)
+		}
+		for i, peers := range []int64{3, 3, 3, 3, 4} {
+			if calls := nodes[i].calls.Load(); calls > peers*int64(ages/time.Second) {
+				t.Errorf("node %d made %d calls", i, calls)
+			}
+			if goal := nodes[i].Goal(); goal != 10 {
+				t.Errorf("node %d found the network anew at height %d", i, goal)
 			}
 		}
 	})
 }
 
-func TestAStallLeavesCurrentThoseWithoutWhomNothingCommits(t *testing.T) {
+func TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum(t *testing.T) {
+	// Of 9, a quorum is 7. The links stay up throughout. The last two are followers.
+	for name, c := range map[string]struct {
+		sides   []int32
+		current []bool
+	}{
+		"a bare quorum":   {[]int32{0, 0, 0, 0, 1, 1, 0, 1}, []bool{true, true, true, true, false, false, true, false}},
+		"one short of it": {[]int32{0, 0, 0, 1, 1, 1, 0, 1}, make([]bool, 8)},
+		"thirds and less": {[]int32{0, 1, 1, 2, 2, 3, 1, 2}, make([]bool, 8)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := start(t, 3, 2, 1, 1, 1, 1, 0, 0)
+				expect(t, moment, nil, nodes...)
+				for i, side := range c.sides {
+					nodes[i].side.Store(side)
+				}
+				time.Sleep(patience)
+				for range ages / moment {
+					for i, current := range c.current {
+						if err := nodes[i].Check(); current && err != nil || !current && !errors.Is(err, ErrCutOff) {
+							t.Fatalf("node %d: %v", i, err)
+						}
+					}
+					time.Sleep(moment)
+				}
+			})
+		})
+	}
+}
+
+func TestALiarKeepsNobodyCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Of 9, a quorum is 7. The links stay up throughout.
-		nodes := start(t, 3, 2, 1, 1, 1, 1, 0, 0)
-		alone, pair, few, lone := nodes[0], nodes[1:3], nodes[3:5], nodes[5]
-		for i, side := range []int32{0, 1, 1, 2, 2, 3, 1, 2} {
-			nodes[i].side.Store(side)
+		nodes := start(t, 1, 1, 1, 1, 0)
+		rest, victims := nodes[:3], nodes[3:]
+		expect(t, moment, nil, nodes...)
+		rest[2].lies.Store(true)
+		for _, n := range victims {
+			n.side.Store(1)
 		}
+		commit(patience, rest...)
 		for range ages / moment {
-			expect(t, moment, nil, alone, pair[0], pair[1], nodes[6])
+			expect(t, 0, ErrCutOff, victims...)
+			commit(moment, rest...)
 		}
-		expect(t, 0, ErrCutOff, few[0], few[1], lone, nodes[7])
+		expect(t, 0, nil, rest...)
+	})
+}
+
+// Its certificates keep coming, at half the chain's pace. Its questions are answered at once.
+func TestOldCertificatesKeepNobodyCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1)
+		rest, late := nodes[:3], nodes[3]
+		for range ages / (2 * interval) {
+			commit(2*interval, rest...)
+			late.reach(late.newest.Load() + 1)
+			if behind := time.Duration(rest[0].newest.Load()-late.newest.Load()) * interval; behind > patience && late.Check() == nil {
+				t.Fatalf("it is current, and %v behind", behind)
+			}
+		}
+	})
+}
+
+func TestAnAnswerIsAsOldAsItsQuestion(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]error{
+		900 * time.Millisecond: nil, 2200 * time.Millisecond: nil, 3200 * time.Millisecond: nil, 4400 * time.Millisecond: nil,
+		patience + glance: ErrCutOff,
+	} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				nodes := start(t, 1, 1, 1, 1)
+				far := nodes[3]
+				far.delay.Store(int64(roundTrip))
+				if expect(t, roundTrip, ErrCutOff, far); t.Failed() {
+					t.Fatal("the greeting, which may be of any age, was enough")
+				}
+				time.Sleep(moment)
+				for range ages / glance {
+					expect(t, glance, want, far)
+				}
+				if most := far.mostUnderWay.Load(); most > 3*(maxAsks+1) {
+					t.Errorf("%d calls to three validators were under way", most)
+				}
+				far.side.Store(1)
+				expect(t, patience, ErrCutOff, far)
+			})
+		})
+	}
+}
+
+func TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1, 0)
+		follower := nodes[4]
+		for _, n := range nodes[1:4] {
+			n.hidden.Store(true)
+		}
+		time.Sleep(moment)
+		for range ages / moment {
+			commit(moment, nodes...)
+			expect(t, 0, nil, follower)
+		}
+		t.Log("the validator says that nothing commits")
+		expect(t, patience, ErrCutOff, follower)
+
+		t.Log("the follower's clock is an hour slow, and its validator is silent")
+		commit(moment, nodes...)
+		expect(t, moment, nil, follower)
+		follower.header.Store(time.Now().Add(time.Hour).UnixMilli())
+		follower.side.Store(1)
+		expect(t, patience, ErrCutOff, follower)
 	})
 }
 

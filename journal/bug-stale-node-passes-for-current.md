@@ -1,0 +1,19 @@
+# A node passed off an ever older height as the newest
+
+**How it showed.** A validator whose incoming links carried everything at half speed said `live` with a lag of 0, 88 heights behind. One that reached only a liar said `stalled`, and answered from height 1 with the chain at 81.
+And over round trips of 2 s or more no lease could be renewed, so honest nodes refused every payment.
+
+**Cause.** Any new certificate extended the lease, however long it had been on its way, and so did the greeting. When none came, a third of the power could renew it, which one liar and the node itself are.
+
+**Fix.** The lease is made only of answers to the node's own questions, from a quorum. Each counts from when it was asked for, and only once the node knows of the height that it names.
+Questions overlap on a slow link, so a lease of 5 s holds without a gap up to round trips of 4.5 s. The term does not grow with the round trip, since whoever delays the link would then choose it.
+A follower counts a quorum too. If it has links to fewer, it needs both one validator's word and a header that is young by its clock, so that neither a liar nor a wrong clock is enough.
+
+**Tests.** `TestAValidatorBehindAnEverSlowerLinkDoesNotPassForCurrent`, `TestOneLiarCannotKeepACutOffValidatorCurrent` and `TestAPaymentSettlesOverSlowLinks` use real processes. In fake time there are
+`TestALiarKeepsNobodyCurrent`, `TestOldCertificatesKeepNobodyCurrent`, `TestAnAnswerIsAsOldAsItsQuestion` and `TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock`.
+
+Two tests stated the old rule. The one that nobody is asked while heights commit became `TestEachValidatorIsAskedOnceASecondAndNobodyLapses`. The one that a stall leaves a third current became `TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum`.
+`TestOperatorsRecoverAChainThatLostAThirdOfItsRecords` now wants the whole validators to show the stall and to admit nothing, where it wanted the phase `stalled`.
+
+**Cost.** While no quorum is connected, as in an even split, no node answers for the newest state or admits anything. Its phase is then `starting`, and it still shows the stall and the votes.
+A follower of less than a quorum refuses in every stall. Each node makes one small call a second to each validator.
