@@ -62,6 +62,7 @@ type Host struct {
 	network string
 	log     *slog.Logger
 	store   *store.Store
+	limit   sizeLimit
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -83,6 +84,7 @@ func Open(app App, options Options) (*Host, error) {
 		app:        app,
 		network:    options.Genesis.Network,
 		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		limit:      limitOf(&app, options),
 		executions: make(running, maxRunning),
 		queries:    make(running, maxRunning),
 	}
@@ -110,6 +112,10 @@ func Open(app App, options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	if info, _ := h.store.Info(); info.Height == 0 && info.Usage.Bytes > uint64(h.limit) {
+		err := fmt.Errorf("the first state of %s takes %d bytes, and its limit is %d: give it App.Room, or more max_growth in the genesis", app.Name, info.Usage.Bytes, h.limit)
+		return nil, errors.Join(err, h.Close())
+	}
 	return h, nil
 }
 
@@ -132,7 +138,7 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
 	info.Bundles, info.Proofs, info.Snapshots = true, true, true
-	info.RulesFrom = h.app.RulesFrom[h.network]
+	info.RulesFrom, info.Usage.Limit = h.app.RulesFrom[h.network], uint64(h.limit)
 	return info, err
 }
 

@@ -15,6 +15,7 @@ const (
 	CodeOverflow      = "overflow"       // checked arithmetic left the range of a uint64
 	CodePurse         = "purse"          // the purse lacks what a leg takes, or cannot hold what it gives
 	CodeMeter         = "meter"          // the leg spent more than [MeterLimit]
+	CodeFull          = "full"           // the leg would take the state beyond its limit
 	CodePanic         = "panic"          // the application panicked
 	CodeRejected      = "rejected"       // it returned an error without a usable code
 )
@@ -39,6 +40,10 @@ var (
 	errMeter       = &Rejection{CodeMeter, "the work exceeds the meter"}
 	errTooLarge    = &Rejection{CodeMeter, "a key or a record is too large"}
 	errBadPurse    = &Rejection{CodePurse, "the purse is over its limits, or has a bad asset name"}
+
+	errNoNewRecords    = &Rejection{CodeFull, "the application's state is at its limit, and takes no new records"}
+	errNoLongerRecords = &Rejection{CodeFull, "the application's state is at twice its limit, and no record may grow"}
+
 	// What was panicked with stays out of the reason: it may hold an address in
 	// memory, or a message that differs between releases of Go.
 	errPanic = &Rejection{CodePanic, "the application panicked"}

@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "This node's result for {{ $labels.application }} differs from the committed one."
 
+      - alert: MegablockSplit
+        expr: megablock_execute_split == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Validators report different results for {{ $labels.application }}, and none has two thirds of the power."
+
       - alert: MegablockEquivocation
         expr: increase(megablock_engine_equivocations_total[1h]) > 0
         labels: { severity: critical }
@@ -70,6 +76,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: An application is so far behind that history cannot be pruned, and the disk is filling.
+
+      - alert: MegablockStateFilling
+        expr: megablock_execute_state_limit_bytes > 0 and (megablock_execute_state_bytes > 0.9 * megablock_execute_state_limit_bytes or predict_linear(megablock_execute_state_bytes[10m], 3600) > megablock_execute_state_limit_bytes)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The state of {{ $labels.application }} is near its limit, or will reach it within an hour."
 
       - alert: MegablockOverloaded
         expr: sum without (code) (rate(megablock_api_refusals_total{code=~"overloaded|backlog"}[1m])) > 0

@@ -13,6 +13,9 @@ tests:
       - { series: megablock_api_stalled, values: 0x20 stale _x2 0x10 1x1 0x27 }
       - { series: megablock_execute_disputed, values: 0x64 }
       - { series: megablock_execute_dissenting, values: 0x64 }
+      - { series: megablock_execute_split, values: 0x64 }
+      - { series: megablock_execute_state_bytes, values: 5000+1x64 }
+      - { series: megablock_execute_state_limit_bytes, values: 10000x64 }
       - { series: megablock_engine_equivocations_total, values: 0x64 }
       - { series: megablock_batchlog_damaged_total, values: 0x64 }
       - { series: megablock_execute_running, values: 1x40 0 1x22 }
@@ -51,12 +54,22 @@ tests:
       - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="+Inf"}', values: 0+20x60 }
       - { series: 'megablock_batchlog_damaged_total{instance="i"}', values: 0x10 1x50 }
       - { series: 'megablock_history_overdue_heights{instance="j"}', values: 0x10 40+40x50 }
+      - { series: 'megablock_execute_split{instance="k"}', values: 0x10 1x50 }
+      - { series: 'megablock_execute_state_bytes{instance="nearly"}', values: 9500x60 }
+      - { series: 'megablock_execute_state_limit_bytes{instance="nearly"}', values: 10000x60 }
+      - { series: 'megablock_execute_state_bytes{instance="soon"}', values: 0+50x60 }
+      - { series: 'megablock_execute_state_limit_bytes{instance="soon"}', values: 10000x60 }
+      - { series: 'megablock_execute_state_bytes{instance="unlimited"}', values: 0+50x60 }
+      - { series: 'megablock_execute_state_limit_bytes{instance="unlimited"}', values: 0x60 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - { value: 1, labels: '{alertname="MegablockDispute", instance="a"}' }
           - { value: 1, labels: '{alertname="MegablockHistoryGrowing", instance="j"}' }
+          - { value: 1, labels: '{alertname="MegablockSplit", instance="k"}' }
+          - { value: 1, labels: '{alertname="MegablockStateFilling", instance="nearly"}' }
+          - { value: 1, labels: '{alertname="MegablockStateFilling", instance="soon"}' }
           - { value: 1, labels: '{alertname="MegablockDissent", instance="b"}' }
           - { value: 1, labels: '{alertname="MegablockEquivocation", instance="c"}' }
           - { value: 1, labels: '{alertname="MegablockDown", instance="dead"}' }

@@ -29,7 +29,11 @@ func (g *Genesis) Hash() format.Hash {
 	b = codec.AppendList(b, g.Validators, Validator.append)
 	b = codec.AppendList(b, g.Applications, Application.append)
 	b = codec.AppendUint(b, g.Accounts.Count)
-	return format.Sum(append(b, g.Accounts.Hash[:]...))
+	b = append(b, g.Accounts.Hash[:]...)
+	if slices.ContainsFunc(g.Applications, func(a Application) bool { return a.MaxGrowth != 0 }) {
+		b = codec.AppendList(b, g.Applications, func(a Application, b []byte) []byte { return codec.AppendUint(b, a.MaxGrowth) })
+	}
+	return format.Sum(b)
 }
 
 func (v Validator) append(b []byte) []byte {

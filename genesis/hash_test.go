@@ -34,6 +34,14 @@ func TestHashVector(t *testing.T) {
 	}
 }
 
+func TestAGenesisWithoutMaxGrowthHashesNoGrowths(t *testing.T) {
+	g := must.Get(genesis.Load(vectorFile))
+	g.Applications[0].MaxGrowth = 0
+	if got := g.Hash().String(); got != "506fa81e6db74a79f435ccf5cddafbc0312d3d3ec1da3f8719d5b050aab58516" {
+		t.Errorf("the hash has changed to %s", got)
+	}
+}
+
 func TestJavaScriptComputesTheSameHash(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("it needs Node.js")

@@ -9,7 +9,7 @@ import (
 
 // App is the ledger.
 var App = appkit.App{
-	Name: "ledger", Version: "1", Genesis: genesis,
+	Name: "ledger", Version: "1", Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),
 		"withdraw": appkit.Method(withdraw),

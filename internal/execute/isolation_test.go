@@ -513,16 +513,29 @@ func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 				c.expectAlarm(n, 1, ids[1])
 			}
 
-			// A proposer whose own copy is slow leaves the application out.
+			// Under quarantine every proposer leaves the application out by itself. Otherwise only
+			// one whose own copy is slow does, and that must get no height past the dispute.
 			c.submit(touching("a"))
-			c.nodes[1].process("a").stall(time.Second)
+			if !quarantine {
+				c.nodes[1].process("a").stall(time.Second)
+			}
 			without := c.propose(1)
 			if votes := c.votes(1, without); !without.Apps[1].IsEmpty() || (votes >= g.Quorum()) != quarantine {
 				t.Fatalf("quarantine %t: %d votes for %+v", quarantine, votes, without.Apps[1])
 			}
 			if quarantine {
 				c.commit(without)
-				c.decide(0)
+				for proposer := range c.nodes {
+					later := c.submit(touching("a", "b"), touching("b"))
+					c.decide(proposer)
+					c.expect(c.nodes[0], append(later, ids...), "pending", "applied", "pending", "pending", "applied")
+				}
+
+				// A restart that mends nothing ends the quarantine only until the copies have reported again.
+				c.nodes[2].restart("a", wrongVault(500))
+				c.nodes[3].restart("a", wrongVault(600))
+				time.Sleep(5 * time.Second)
+				c.decide(2)
 				c.expect(c.nodes[0], ids, "pending", "pending", "applied")
 			}
 
@@ -531,6 +544,14 @@ func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			c.decide(2)
 			c.expect(c.nodes[0], ids, "applied", "applied", "applied")
+			bundle := c.submit(touching("a", "b"))
+			c.decide(3)
+			c.expectApplied(bundle)
+			for _, n := range c.nodes {
+				if s := n.Status().Applications[partOf("a")]; s.Disputed || s.Split || s.Alarm != nil {
+					t.Errorf("node %d says %+v after the repair", n.self, s)
+				}
+			}
 			c.auditAll()
 		})
 	}

@@ -18,7 +18,7 @@ const maxVersions = 1 << 16
 type version struct {
 	parent *version
 	writes *layer
-	items  []int32 // the number of writes after each item
+	marks  []mark // those of its draft; once it is committed, only its size
 
 	// below has the effect of all the versions between the committed one and
 	// this one. It is a cache, and nil if that effect is unknown or none.
@@ -123,13 +123,13 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		s.mu.Unlock()
 		return nil, err
 	}
-	if rewind < 0 || rewind > len(v.items) {
+	if rewind < 0 || rewind >= len(v.marks) {
 		defer s.mu.Unlock()
 		defer v.release()
 		return nil, fmt.Errorf("%w: %d has no %d items to rewind", protocol.ErrUnknownVersion, id, rewind)
 	}
-	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v}
-	top, below, items := v.writes, v.below, v.items
+	top, below, start := v.writes, v.below, v.marks[len(v.marks)-1-rewind]
+	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v, marks: []mark{{size: start.size}}, size: start.size}
 	var unmerged stack
 	if below == nil && v != s.committed {
 		_, unmerged = v.parent.ancestry(s.isCommitted)
@@ -143,7 +143,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 
 	// Layers never change, so the copying needs no lock.
 	if rewind > 0 {
-		top = top.prefix(writesAfter(items[:len(items)-rewind]))
+		top = top.prefix(start.writes)
 		d.parent.writes = top // Nobody else can reach it yet.
 	}
 	if len(unmerged) >= mergeLayers {

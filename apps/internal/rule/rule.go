@@ -65,3 +65,6 @@ func Operator(g *appkit.Genesis) (appkit.Address, error) {
 	}
 	return g.Accounts[0], nil
 }
+
+// RoomForAccounts is the [appkit.App.Room] of an application that starts with a record for each account.
+func RoomForAccounts(accounts uint64) uint64 { return 256 * accounts }

@@ -31,12 +31,17 @@ const (
 	witnessWait  = time.Second
 )
 
-// WatchDispute raises the alarm, once, if this node ran a step on which no result
-// can reach a quorum.
-func (r *Replica) WatchDispute() {
+// WatchReports is called at short intervals. It raises the alarm, once, if this node ran a step
+// on which no result can reach a quorum, or on which the validators have long been split.
+func (r *Replica) WatchReports() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.watchSplit()
 	inputs := r.tally.Disputed()
+	message := disputeMessage
+	if len(inputs) == 0 && r.split.shown {
+		inputs, message = []format.Hash{r.split.input}, splitMessage
+	}
 	if len(inputs) == 0 && r.dissent == 0 {
 		r.alarm = nil
 	}
@@ -48,15 +53,22 @@ func (r *Replica) WatchDispute() {
 		if steps := s.head.path(input); steps != nil {
 			height := steps[len(steps)-1].task.height
 			r.alarm = &Alarm{Height: height}
-			go r.raise(s, height, steps, format.Hash{})
+			go r.raise(s, message, height, steps, format.Hash{})
 			return
 		}
 	}
 }
 
+// What the log says of each kind of alarm.
+const (
+	dissentMessage = "ALARM: this node's result differs from the committed one; it stops voting until the application is mended and restarted"
+	disputeMessage = "ALARM: validators disagree on this application's result, and no result can reach two thirds; mend it and restart it wherever it is wrong"
+	splitMessage   = "ALARM: validators report different results for this application, and none has two thirds; bring back those that are absent, or mend it wherever it is wrong"
+)
+
 // raise saves the evidence of finished steps that grew from the session's head,
 // and tells the operator. The committed root is zero if there is none.
-func (r *Replica) raise(s *session, height format.Height, steps []*step, committed format.Hash) {
+func (r *Replica) raise(s *session, message string, height format.Height, steps []*step, committed format.Hash) {
 	r.mu.Lock()
 	e := evidence{Application: r.Name, Height: height, BaseHeight: s.height, BaseRoot: s.head.Root, CommittedRoot: committed}
 	copies := make([]step, 0, len(steps))
@@ -76,10 +88,6 @@ func (r *Replica) raise(s *session, height format.Height, steps []*step, committ
 	path, err := e.save(r.evidenceDir)
 	if err != nil {
 		r.log.Error("evidence not saved", "error", err)
-	}
-	message := "ALARM: validators disagree on this application's result, and no result can reach two thirds; mend it and restart it wherever it is wrong"
-	if committed != (format.Hash{}) {
-		message = "ALARM: this node's result differs from the committed one; it stops voting until the application is mended and restarted"
 	}
 	r.log.Error(message, "height", height, "transaction", e.Transaction, "evidence", path)
 

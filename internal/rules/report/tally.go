@@ -177,6 +177,22 @@ func (t *Tally) Disputed() []format.Hash {
 	return inputs
 }
 
+// Split reports whether the reports on an input differ, and no result has a quorum yet. Unlike a
+// dispute this proves nothing: one liar brings it about for as long as the honest reports take.
+func (t *Tally) Split(input format.Hash) bool {
+	p := t.polls[input]
+	if _, agreed := t.Agreed(input); agreed || p == nil {
+		return false
+	}
+	results := 0
+	for _, o := range p.options {
+		if o.power > 0 {
+			results++
+		}
+	}
+	return results > 1
+}
+
 // Opponents returns the validators behind the strongest result for an input
 // other than the given one.
 func (t *Tally) Opponents(input format.Hash, result Result) (validators []int) {

@@ -51,6 +51,7 @@ export class Board {
     const lag = Number(status.height ?? 0) - Number(app.height ?? 0);
     if (said('KIND_DISPUTE')) return ['bad', 'disputed'];
     if (said('KIND_DISSENT')) return ['bad', 'dissent'];
+    if (said('KIND_SPLIT')) return ['bad', 'split'];
     if (!app.connected) return ['bad', 'down', 'here'];
     if (slow(newest?.behind[part] ?? 0)) return ['warn', 'slow', `${number(app.backlog ?? 0)} waiting`];
     if (newest && slow(lag)) return ['warn', 'late', `by ${number(lag)} here`];

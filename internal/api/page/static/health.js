@@ -70,10 +70,13 @@ export class Health {
 }
 
 function disagreement(d) {
-  const disputed = d.kind === 'KIND_DISPUTE';
-  return notice('bad', disputed ? `${d.application} is disputed` : `This node dissents on ${d.application}`,
+  const [title, meaning] = {
+    KIND_DISPUTE: [`${d.application} is disputed`, 'No result can reach two thirds of the power'],
+    KIND_SPLIT: [`The validators are split on ${d.application}`, 'Their results differ, and none has two thirds of the power'],
+  }[d.kind] ?? [`This node dissents on ${d.application}`, 'Its result differs from the committed one'];
+  return notice('bad', title,
     html('span',
-      disputed ? 'No result can reach two thirds of the power' : 'Its result differs from the committed one',
+      meaning,
       d.height && ` at height ${number(d.height)}`, '.',
       d.transaction && [' It first differs on ', html('a.code', {href: `#/transaction/${d.transaction}`}, short(d.transaction)), '.'],
       d.evidence && [' The evidence is in ', html('code', d.evidence), '.']));

@@ -159,6 +159,9 @@ const (
 	Disagreement_KIND_DISSENT Disagreement_Kind = 1
 	// No result can reach two thirds of the power. The height does not commit.
 	Disagreement_KIND_DISPUTE Disagreement_Kind = 2
+	// Validators report different results, and for seconds none has had two thirds.
+	// Those that have not reported could still decide it. It stops nothing by itself.
+	Disagreement_KIND_SPLIT Disagreement_Kind = 3
 )
 
 // Enum value maps for Disagreement_Kind.
@@ -167,11 +170,13 @@ var (
 		0: "KIND_UNSPECIFIED",
 		1: "KIND_DISSENT",
 		2: "KIND_DISPUTE",
+		3: "KIND_SPLIT",
 	}
 	Disagreement_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"KIND_DISSENT":     1,
 		"KIND_DISPUTE":     2,
+		"KIND_SPLIT":       3,
 	}
 )
 
@@ -694,10 +699,14 @@ type ApplicationStatus struct {
 	// The newest height that it has committed.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Its transactions that are ordered and not yet settled.
-	Backlog       uint64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	State         ApplicationStatus_State `protobuf:"varint,5,opt,name=state,proto3,enum=megablock.api.v1.ApplicationStatus_State" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backlog uint64                  `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	State   ApplicationStatus_State `protobuf:"varint,5,opt,name=state,proto3,enum=megablock.api.v1.ApplicationStatus_State" json:"state,omitempty"`
+	// The size of its state, and the size beyond which it adds no records.
+	// Both are zero if it has no such limit.
+	StateBytes      uint64 `protobuf:"varint,6,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateLimitBytes uint64 `protobuf:"varint,7,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ApplicationStatus) Reset() {
@@ -763,6 +772,20 @@ func (x *ApplicationStatus) GetState() ApplicationStatus_State {
 		return x.State
 	}
 	return ApplicationStatus_STATE_UNSPECIFIED
+}
+
+func (x *ApplicationStatus) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *ApplicationStatus) GetStateLimitBytes() uint64 {
+	if x != nil {
+		return x.StateLimitBytes
+	}
+	return 0
 }
 
 // A Disagreement is an alarm about one application's result.
@@ -1033,13 +1056,16 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04lock\x18\x06 \x01(\v2\x16.megablock.api.v1.VoteR\x04lock\"2\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\tR\x05block\"\xa2\x02\n" +
+	"\x05block\x18\x02 \x01(\tR\x05block\"\xef\x02\n" +
 	"\x11ApplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x18\n" +
 	"\abacklog\x18\x04 \x01(\x04R\abacklog\x12?\n" +
-	"\x05state\x18\x05 \x01(\x0e2).megablock.api.v1.ApplicationStatus.StateR\x05state\"h\n" +
+	"\x05state\x18\x05 \x01(\x0e2).megablock.api.v1.ApplicationStatus.StateR\x05state\x12\x1f\n" +
+	"\vstate_bytes\x18\x06 \x01(\x04R\n" +
+	"stateBytes\x12*\n" +
+	"\x11state_limit_bytes\x18\a \x01(\x04R\x0fstateLimitBytes\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x0e\n" +
@@ -1047,18 +1073,20 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"STATE_SLOW\x10\x02\x12\x15\n" +
 	"\x11STATE_CATCHING_UP\x10\x03\x12\x0e\n" +
 	"\n" +
-	"STATE_DOWN\x10\x04\"\x99\x02\n" +
+	"STATE_DOWN\x10\x04\"\xa9\x02\n" +
 	"\fDisagreement\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.megablock.api.v1.Disagreement.KindR\x04kind\x12 \n" +
 	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12 \n" +
 	"\vtransaction\x18\x05 \x01(\tR\vtransaction\x12\x1a\n" +
-	"\bevidence\x18\x06 \x01(\tR\bevidence\"@\n" +
+	"\bevidence\x18\x06 \x01(\tR\bevidence\"P\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_DISSENT\x10\x01\x12\x10\n" +
-	"\fKIND_DISPUTE\x10\x02\"n\n" +
+	"\fKIND_DISPUTE\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_SPLIT\x10\x03\"n\n" +
 	"\fEquivocation\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +

@@ -86,6 +86,10 @@ type InfoResponse struct {
 	// Import cannot check a chunk against the root. The node then gives it only
 	// chunks that validators with over a third of the power export alike.
 	UncheckedChunks bool `protobuf:"varint,12,opt,name=unchecked_chunks,json=uncheckedChunks,proto3" json:"unchecked_chunks,omitempty"`
+	// For operators: the size of the committed state, and the size beyond which the
+	// application rejects legs that add to it. Both are zero if it has no such limit.
+	StateBytes      uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateLimitBytes uint64 `protobuf:"varint,14,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -202,6 +206,20 @@ func (x *InfoResponse) GetUncheckedChunks() bool {
 		return x.UncheckedChunks
 	}
 	return false
+}
+
+func (x *InfoResponse) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *InfoResponse) GetStateLimitBytes() uint64 {
+	if x != nil {
+		return x.StateLimitBytes
+	}
+	return 0
 }
 
 type ExecuteRequest struct {
@@ -1478,7 +1496,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xe8\x02\n" +
+	"\vInfoRequest\"\xb5\x03\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1493,7 +1511,10 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	" \x01(\x04R\foldestHeight\x12\x1d\n" +
 	"\n" +
 	"rules_from\x18\v \x01(\x04R\trulesFrom\x12)\n" +
-	"\x10unchecked_chunks\x18\f \x01(\bR\x0funcheckedChunks\"\x95\x02\n" +
+	"\x10unchecked_chunks\x18\f \x01(\bR\x0funcheckedChunks\x12\x1f\n" +
+	"\vstate_bytes\x18\r \x01(\x04R\n" +
+	"stateBytes\x12*\n" +
+	"\x11state_limit_bytes\x18\x0e \x01(\x04R\x0fstateLimitBytes\"\x95\x02\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +

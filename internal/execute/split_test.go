@@ -1,0 +1,87 @@
+package execute_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/rules/report"
+)
+
+// Validator 3's copy is slow, and of the other three one differs.
+func TestASplitIsShownWithItsEvidenceAndStopsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.nodes[3].process("a").stall(20 * time.Second)
+		ids := c.submit(touching("a"), []format.Leg{leg("a", "take", 0, 0)})
+		if votes := c.votes(0, c.propose(0)); votes != 2 {
+			t.Fatalf("the script has failed: %d votes", votes)
+		}
+		time.Sleep(10 * time.Second)
+		for _, n := range c.nodes[:3] {
+			if s := n.Status().Applications[partOf("a")]; !s.Split || s.Disputed || !n.Ready() {
+				t.Errorf("node %d says %+v", n.self, s)
+			}
+			if c.expectAlarm(n, 1, ids[1]).Evidence == "" {
+				t.Errorf("node %d has saved no evidence", n.self)
+			}
+		}
+
+		// The fourth report decides it.
+		time.Sleep(15 * time.Second)
+		if s := c.nodes[0].Status().Applications[partOf("a")]; s.Split || s.Alarm != nil {
+			t.Errorf("a result has a quorum, and the status is %+v", s)
+		}
+		c.decide(0)
+		c.expect(c.nodes[0], ids, "applied", "applied")
+	})
+}
+
+// Validator 3 gives a false result for every step, and validator 2's true one takes a second. So some step
+// is nearly always split. Under quarantine an alarm would keep the application's bundles waiting.
+func TestALiarBesideABusyApplicationShowsNoSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[3].alterStandings(func(_ mesh.Peer, s *report.Standing) {
+			s.Reports = append([]report.Report(nil), s.Reports...)
+			for i := range s.Reports {
+				s.Reports[i].Root[0]++
+			}
+		})
+		for range 15 {
+			c.nodes[2].process("a").stall(time.Second)
+			c.submit(touching("a"))
+			m := c.propose(0)
+			time.Sleep(time.Second)
+			if s := c.nodes[0].Status().Applications[partOf("a")]; s.Split || s.Alarm != nil {
+				t.Fatalf("at height %d the status is %+v", m.Height, s)
+			}
+			c.commit(m)
+		}
+	})
+}
+
+// Promise 4, read to the letter. The others receive the same messages from a liar as from this
+// honest validator, so whatever passed this test would let any one validator stop the chain.
+func TestOneHonestValidatorThatDiffersStopsTheHeight(t *testing.T) {
+	bug := knownbug.Expect(t, "a height commits although an honest minority has another result")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[3].restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		m := c.propose(0)
+		time.Sleep(10 * time.Second) // Everybody has its report by now.
+		switch votes := c.votes(0, m); {
+		case votes == 4:
+			t.Error("the script has failed: nobody differs")
+		case votes >= c.genesis.Quorum():
+			bug.Errorf("%d of 4 validators vote for it", votes)
+		}
+	})
+}
