@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +78,19 @@ func (f *fixture) backfill(chain []*historytest.Height, most format.Height) bool
 		f.check(f.prepare(chain, gap, most)())
 	}
 	return gap.Left > 0
+}
+
+// backfillInVain is backfill where no peer has the applications' results of the step's top height.
+func (f *fixture) backfillInVain(chain []*historytest.Height, most format.Height) {
+	f.t.Helper()
+	switch gap := must.Get(f.Gap()); {
+	case gap.ResultsOnly:
+		f.check(f.Reclaim(gap, gap.Top-1, gap.Top))
+	case gap.Left > 0:
+		lacking := *chain[gap.Top-1]
+		lacking.Results = nil
+		f.check(f.prepare(append(slices.Clone(chain[:gap.Top-1]), &lacking), gap, most)())
+	}
 }
 
 // A model is a chain, and what has become of each of its transactions.
@@ -165,6 +179,11 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 			func() { f.add(m.grow(r, nil), 1); f.check(f.Abandon(m.chain.Height())) },
 			func() { f.backfill(m.heights, format.Height(count.Draw(r, "step"))) },
 			func() { f.backfill(m.heights, 1) },
+			func() { f.backfillInVain(m.heights, format.Height(count.Draw(r, "step"))) },
+			func() { // An application has lost its data.
+				f.Retain(0)
+				f.check(f.Reopen(0))
+			},
 			func() { // Anything may happen while a step is being fetched.
 				if err := prepared(); !errors.Is(err, ErrMoved) {
 					f.check(err)
@@ -193,6 +212,9 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 		}
 
 		for f.backfill(m.heights, 7) {
+		}
+		for gap := f.Abandoned(); gap.Left > 0; gap = f.Abandoned() {
+			f.check(f.prepare(m.heights, gap, 7)())
 		}
 		m.compare(f)
 		covered := max(minHeights, format.Height(retention.Age/time.Second))
@@ -342,5 +364,36 @@ func TestARestartLeavesNothingToBackfill(t *testing.T) {
 	f.add(chain.Next(chain.Traffic(6)), 0)
 	if f.check(f.Skip(0, 51)); f.Unchecked() != 1 {
 		t.Errorf("%d heights are said to be skipped, and one is", f.Unchecked())
+	}
+}
+
+// A pruning first moves the floor, and then deletes. A step that begins in between finds batches that are about to go.
+func TestAStepIsTakenAgainIfItBeganDuringAPruning(t *testing.T) {
+	var (
+		f     *fixture
+		armed atomic.Bool
+		gaps  = make(chan Gap, 1)
+	)
+	disk := historytest.WatchedDisk(func(*vfs.MemFS) {
+		if armed.Load() && f.held().floor > 1 && armed.Swap(false) {
+			gaps <- must.Get(f.Gap())
+		}
+	})
+	g := historytest.Genesis(2, 2, window)
+	chain := historytest.NewChain(g)
+	f = open(t, g, disk, Retention{Age: 100 * time.Second})
+	var heights []*historytest.Height
+	for chain.Height() < 200 {
+		heights = append(heights, chain.Next(chain.Traffic(2)))
+	}
+	for _, h := range heights[:20] {
+		f.add(h)
+	}
+	f.check(f.Install(f.stage(heights)))
+	f.Retain(chain.Height())
+	armed.Store(true)
+	f.check(f.Prune())
+	if err := f.prepare(heights, <-gaps, 5)(); !errors.Is(err, ErrMoved) {
+		t.Errorf("the step ended with %v", err)
 	}
 }

@@ -26,10 +26,12 @@ type layout struct {
 	floor     format.Height // nothing below it is held
 	stretches []stretch     // oldest first, and at least one; they may touch, and never overlap
 	// short means that there is a gap below the oldest stretch too, since it was not
-	// the retention that cut it off.
+	// the retention that cut it off, or an application has come to need it again.
 	short bool
 	// Results may be missing above sound and up to abandoned. If none may, both are zero.
 	sound, abandoned format.Height
+	// Those above unsought a backfill has sought in vain. That is not stored, so it tries again after a restart.
+	unsought format.Height
 }
 
 // An extent is all the heights that a store holds: floor <= base <= last.
@@ -85,9 +87,13 @@ func (l layout) jumped(last, top format.Height) layout {
 
 // extended returns the layout with its base lowered.
 func (l layout) extended(base format.Height) layout {
+	if l.abandoned <= l.base() {
+		l = l.reclaimed(base)
+	}
+	l.unsought = min(l.unsought, base)
 	l.stretches = slices.Clone(l.stretches)
 	l.stretches[l.unbroken()].base = base
-	return l.reclaimed(base)
+	return l
 }
 
 // trimmed returns the layout without the heights up to through.
@@ -102,11 +108,18 @@ func (l layout) trimmed(through format.Height) layout {
 	return l
 }
 
-// doubted returns the layout in which results may be missing above sound and up to through.
+// doubted returns the layout in which results may be missing above sound and up to
+// through, and a backfill has yet to seek them.
 func (l layout) doubted(sound, through format.Height) layout {
 	if through <= sound {
 		return l
 	}
+	l.unsought = max(l.unsought, through)
+	return l.lacks(sound, through)
+}
+
+// lacks is doubted for results that a backfill has just sought.
+func (l layout) lacks(sound, through format.Height) layout {
 	if l.abandoned != 0 {
 		sound = min(sound, l.sound)
 	}
@@ -122,6 +135,7 @@ func (l layout) reclaimed(above format.Height) layout {
 		l.sound = 0
 		l.abandoned = 0
 	}
+	l.unsought = min(l.unsought, l.abandoned)
 	return l
 }
 
@@ -142,6 +156,7 @@ func (l layout) encode() []byte {
 func parseLayout(b []byte) (layout, error) {
 	return codec.Parse(b, func(r *codec.Reader) layout {
 		l := layout{short: r.Byte() == 1, floor: format.Height(r.Uint()), sound: format.Height(r.Uint()), abandoned: format.Height(r.Uint())}
+		l.unsought = l.abandoned
 		l.stretches = codec.List(r, math.MaxInt32, 2, "stretches", func(r *codec.Reader) stretch {
 			return stretch{format.Height(r.Uint()), format.Height(r.Uint())}
 		})

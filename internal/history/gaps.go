@@ -75,15 +75,11 @@ func (s *Store) missing(part format.Part, passed format.Height, limit int) (miss
 
 	checked := from
 	for height := from + 1; height <= through && len(missing) < limit; height++ {
-		c, err := s.Certificate(height)
-		if err == nil && c.Manifest.Apps[part].Results != (format.Hash{}) {
-			err = s.db.view(key(height, kindResults, byte(part)), func([]byte) {})
-		}
-		switch _, pruned := errors.AsType[*PrunedError](err); {
-		case errors.Is(err, pebble.ErrNotFound):
-			missing = append(missing, height)
-		case err != nil && !pruned:
+		switch lacks, err := s.Lacks(height, part); {
+		case err != nil:
 			return nil, err
+		case lacks:
+			missing = append(missing, height)
 		case len(missing) == 0:
 			checked = height
 		}
@@ -92,6 +88,36 @@ func (s *Store) missing(part format.Part, passed format.Height, limit int) (miss
 		err = s.mark(part, func(m *marks) { m.checked = max(m.checked, checked) })
 	}
 	return missing, err
+}
+
+// Unmade returns the heights, oldest first, whose results history lacks and an application would
+// make if it replayed from one height up to another. The replay would end at the first gap.
+func (s *Store) Unmade(part format.Part, from, to format.Height) (unmade []format.Height, err error) {
+	held := s.held()
+	for height := from + 1; height <= min(to, held.last) && held.whole(height); height++ {
+		switch lacks, err := s.Lacks(height, part); {
+		case err != nil:
+			return nil, err
+		case lacks:
+			unmade = append(unmade, height)
+		}
+	}
+	return unmade, nil
+}
+
+// Lacks reports whether history has a height, and not an application's results of it.
+func (s *Store) Lacks(height format.Height, part format.Part) (bool, error) {
+	c, err := s.Certificate(height)
+	if err == nil && c.Manifest.Apps[part].Results != (format.Hash{}) {
+		err = s.db.view(key(height, kindResults, byte(part)), func([]byte) {})
+	}
+	if errors.Is(err, pebble.ErrNotFound) {
+		return true, nil
+	}
+	if _, pruned := errors.AsType[*PrunedError](err); pruned {
+		return false, nil
+	}
+	return false, err
 }
 
 // Unchecked returns how many heights an application has passed over, and

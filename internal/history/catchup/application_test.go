@@ -233,3 +233,91 @@ func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {
 		t.Errorf("%v; status %+v", err, o.Status())
 	}
 }
+
+// Every validator has every height, and has lost the application's state.
+func TestAnApplicationIsRestoredFromAFollower(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]manner{"all say so": nil, "one stalls": misbehaviours["stalls"]} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, historytest.Genesis(validators, 3, window))
+			n.noLanes = true
+			state := n.host("", true)
+			n.chain.Roots[0] = must.Get(state.Info(n.ctx)).Root
+			o := n.open(0, vfs.NewMem(), Config{Snapshots: true, Followers: 1})
+			for i := 1; i < validators; i++ {
+				n.open(i, vfs.NewMem(), Config{})
+			}
+			n.open(follower, vfs.NewMem(), Config{Applications: []protocol.Application{state}})
+			n.cluster.Start()
+			n.grow(3*window, 8)
+			must.Get(state.Commit(n.ctx, must.Get(state.Info(n.ctx)).Version, n.chain.Height()))
+			o.progress.begin(1, "an application", time.Now().Add(time.Hour)) // holds the backfill
+			n.jump(o)
+			if m != nil {
+				n.nodes[1].face.behave(m)
+			}
+			n.expectRestored(n.host("", false))
+		})
+	}
+}
+
+// A replaced application is at the genesis until a copy of its files has come.
+type replaced struct {
+	protocol.Application
+	copied func() bool
+}
+
+func (r replaced) Info(ctx context.Context) (protocol.Info, error) {
+	info, err := r.Application.Info(ctx)
+	if r.copied() {
+		info.Height = 100
+	}
+	return info, err
+}
+
+func TestAnImportEndsWhenTheApplicationComesBackWithAnotherState(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	var sought atomic.Bool
+	for _, o := range n.nodes[1:validators] {
+		o.face.behave(misbehaviours["is never ready"])
+	}
+	app := replaced{n.host("", false), func() bool { return sought.Swap(true) }}
+	// The test's own deadline comes before the search for a chunk would end by itself.
+	if _, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0); !errors.Is(err, errReplaced) {
+		t.Errorf("the import ended with %v", err)
+	}
+}
+
+// The node has pruned, and its peers have not.
+func TestAnApplicationThatGetsNoSnapshotReplaysWhatItsNodeHasPruned(t *testing.T) {
+	t.Parallel()
+	for name, snapshots := range map[string]bool{"it may not import": false, "no peer exports": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startKeepingAll(t)
+			n.retention = history.Retention{Age: time.Second}
+			o := n.restart(0, vfs.NewMem(), Config{Snapshots: snapshots})
+			n.growUnevenly()
+			n.growUnevenly()
+			for _, h := range n.heights {
+				h.Log(t, o.log)
+				h.Write(t, o.history)
+			}
+			if n.prune(0); o.history.Base() == 0 {
+				t.Fatal("nothing is pruned")
+			}
+			for _, peer := range n.nodes[1:validators] {
+				peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
+					if q.kind == kindChunk {
+						return page{verdict: gone}
+					}
+					return honest(q)
+				})
+			}
+			o.history.Retain(0)
+			n.awaitReplay(o, n.host("", false))
+		})
+	}
+}

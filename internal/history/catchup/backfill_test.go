@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -298,4 +299,35 @@ func TestDamagedDataIsFetchedAgainIfAnyPeerHasIt(t *testing.T) {
 	if err := o.Mend(n.ctx, 1); !errors.Is(err, errGone) {
 		t.Errorf("a height that the peers have pruned: %v", err)
 	}
+}
+
+// A tightDisk says how much room it has left.
+type tightDisk struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (d tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free.Load()}, nil
+}
+
+// An application is down on an emptied disk, so it may need every height, and the peers have them all.
+func TestABackfillBeyondTheRetentionLeavesTheNodeRoom(t *testing.T) {
+	t.Parallel()
+	n := startKeepingAll(t)
+	n.grow(200, 2)
+	n.retention = history.Retention{Age: time.Second}
+	disk := tightDisk{vfs.NewMem(), new(atomic.Uint64)}
+	disk.free.Store(3 << 29)
+	o := n.restart(0, disk, Config{})
+	o.history.Retain(0)
+	n.jump(o)
+	meshtest.Await(t, "the backfill to stop", func() bool { return o.Status().Detail != "" || o.Status().Backfill == 0 })
+	time.Sleep(2 * backfillPause)
+	if status := o.Status(); o.history.Base() == 0 || status.Backfill == 0 || !strings.Contains(status.Detail, "no room") {
+		t.Fatalf("history starts at %d, and the status is %+v", o.history.Oldest(), status)
+	}
+	disk.free.Store(1 << 40)
+	n.awaitBackfill(o)
+	n.expectKept(o, 1, n.chain.Height())
 }

@@ -27,7 +27,7 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
 	err := s.fetchAgain(ctx, height)
-	if errors.Is(err, errGone) && s.config.Snapshots && !s.config.Archive && s.canImport(ctx, false) {
+	if errors.Is(err, errGone) && s.config.Snapshots && !s.config.Archive && s.canImport(ctx) {
 		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
 		s.lost.Store(uint64(height))
 		return nil

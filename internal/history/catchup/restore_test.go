@@ -159,7 +159,7 @@ func TestANodeThatCannotImportGoesOnAskingForAPrunedHeight(t *testing.T) {
 	}
 }
 
-func TestAnApplicationThatIsDownDelaysASnapshotOnlyForAWhile(t *testing.T) {
+func TestAnApplicationThatIsDownOrCannotImportDelaysASnapshotOnlyForAWhile(t *testing.T) {
 	t.Parallel()
 	n := start(t, Config{})
 	n.outrun()
@@ -173,8 +173,9 @@ func TestAnApplicationThatIsDownDelaysASnapshotOnlyForAWhile(t *testing.T) {
 		want   bool
 	}{
 		{down{}, -time.Hour, false},
-		{down{}, 2 * infoPatience, true},
-		{unable{}, 2 * infoPatience, false},
+		{down{}, 2 * replayPatience, true},
+		{unable{}, -time.Hour, false},
+		{unable{}, 2 * replayPatience, true},
 	} {
 		s := &Source{config: o.config, prunedAt: time.Now().Add(-c.waited)}
 		s.config.Genesis, s.config.Snapshots, s.config.Applications = &g, true, []protocol.Application{c.app}
@@ -191,11 +192,11 @@ func TestAnApplicationThatFallsSilentIsTakenAtItsLastWord(t *testing.T) {
 		g := *n.genesis
 		g.Applications = slices.Clone(g.Applications)
 		g.Applications[0].SinglesOnly = singlesOnly
-		s := &Source{config: n.nodes[0].config, prunedAt: time.Now().Add(-2 * infoPatience), nextSurvey: time.Now().Add(time.Hour)}
+		s := &Source{config: n.nodes[0].config, prunedAt: time.Now().Add(time.Hour), nextSurvey: time.Now().Add(time.Hour)}
 		s.config.Genesis, s.config.Snapshots = &g, true
 		for _, app := range []protocol.Application{unable{}, down{}} {
 			s.config.Applications = []protocol.Application{app}
-			if s.wantSnapshot(n.ctx, 1, true) {
+			if s.wantSnapshot(n.ctx, 1, true) || s.canImport(n.ctx) {
 				t.Errorf("a snapshot is wanted for an application that said it cannot import one, and is now %T (singles only: %t)", app, singlesOnly)
 			}
 		}
@@ -246,4 +247,33 @@ func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
 	if len(seen) != 2 || seen[5] == 0 || seen[n.chain.Height()] == 0 {
 		t.Errorf("power losses left history at %v, want the old height and the new", seen)
 	}
+}
+
+// The application started too late to say that it cannot import, or has said so. Either way the node has not waited for it.
+func TestAnApplicationThatCannotImportReplaysOnceAPeerHasWhatItsNodeSkipped(t *testing.T) {
+	t.Parallel()
+	n := startKeepingAll(t)
+	n.grow(100, 4)
+	n.prune(1, 2)
+	n.nodes[3].face.behave(misbehaviours["is never ready"])
+	o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{unable{}}})
+	o.pruned, o.prunedAt = 1, time.Now().Add(-2*replayPatience)
+	if !must.Get(o.Recover(n.ctx, 1, errGone)) {
+		t.Fatal("the node has taken no snapshot")
+	}
+	if _, err := o.RestoreApplication(n.ctx, 0, unable{}, 0); err == nil {
+		t.Fatal("the application is to replay heights that no peer has supplied")
+	}
+	n.nodes[3].face.manner.Store(nil)
+	n.awaitReplay(o, unable{})
+}
+
+// awaitReplay waits until an application at the genesis is left to replay, and checks that it can.
+func (n *network) awaitReplay(o *node, app protocol.Application) {
+	n.t.Helper()
+	meshtest.Await(n.t, "the application to be left to replay", func() bool {
+		restored, err := o.RestoreApplication(n.ctx, 0, app, 0)
+		return !restored && err == nil
+	})
+	n.expectKept(o, 1, n.chain.Height())
 }

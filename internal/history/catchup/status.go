@@ -41,7 +41,10 @@ func (s Status) Lag() format.Height { return s.Newest - s.Height }
 func (s *Source) Status() Status {
 	height, _ := s.config.History.Last()
 	status := s.progress.status(time.Now(), height, s.Newest())
-	status.Backfill = s.backfill.left()
+	var obstacle string
+	if status.Backfill, obstacle = s.backfill.left(); obstacle != "" {
+		status.Detail = strings.TrimPrefix(status.Detail+"; "+obstacle, "; ")
+	}
 	return status
 }
 
