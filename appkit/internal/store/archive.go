@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/pebblefs"
 )
 
 // The archive holds each height's root, and every node under its hash.
@@ -27,8 +28,9 @@ const archiveBatchBytes = 1 << 20
 // children and a root after its nodes, so whatever a crash leaves is complete.
 // One goroutine at a time writes it, while any may read.
 type archive struct {
-	last   *trie.Tree // the newest tree in it, which it does not hold
-	oldest atomic.Uint64
+	last     *trie.Tree // the newest tree in it, which it does not hold
+	oldest   atomic.Uint64
+	sequence pebblefs.Sequence
 
 	mu sync.RWMutex // keeps readers from a closed database
 	db *pebble.DB
@@ -39,11 +41,18 @@ func openArchive(o Options) (*archive, error) {
 	options.MemTableSize = 32 << 20
 	options.CacheSize = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(o.FS.PathJoin(o.Dir, "archive"), options)
-	if err != nil {
-		return nil, err
+	a, dir := new(archive), o.FS.PathJoin(o.Dir, "archive")
+	err := pebblefs.CheckWhole(dir, options)
+	if err == nil {
+		a.db, err = pebble.Open(dir, options)
 	}
-	return &archive{db: db}, nil
+	if err != nil {
+		return nil, explain(err)
+	}
+	if err := a.sequence.Resume(a.db); err != nil {
+		return nil, errors.Join(err, a.db.Close())
+	}
+	return a, nil
 }
 
 func nodeKey(hash trie.Hash) []byte { return append([]byte{nodePrefix}, hash[:]...) }
@@ -90,7 +99,7 @@ func (a *archive) add(states []state) error {
 				return err
 			}
 			if batch.Len() >= archiveBatchBytes {
-				if err := batch.Commit(pebble.NoSync); err != nil {
+				if err := a.sequence.Commit(batch, pebble.NoSync); err != nil {
 					return err
 				}
 				batch.Reset()
@@ -102,7 +111,7 @@ func (a *archive) add(states []state) error {
 		}
 		a.last = s.tree
 	}
-	return batch.Commit(pebble.Sync)
+	return a.sequence.Commit(batch, pebble.Sync)
 }
 
 // read returns a reader of a height, or false if the archive lacks it.

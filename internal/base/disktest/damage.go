@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,9 +114,14 @@ func newReader[N ~uint64](open func(io.Reader, N) *record.Reader, r io.Reader, n
 	return open(r, N(number))
 }
 
-// Clone copies a disk with all that is written to it, synced or not.
+// Clone copies the files of a disk that is at rest, synced or not.
 func Clone(disk *vfs.MemFS) *vfs.MemFS {
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+	clone := vfs.NewCrashableMem()
+	for _, path := range Files(disk, "/") {
+		must.Do(clone.MkdirAll(disk.PathDir(path), 0o700))
+		Write(clone, path, Read(disk, path))
+	}
+	return clone
 }
 
 // Files lists the files in and below a directory.

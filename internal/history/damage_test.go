@@ -1,18 +1,19 @@
 package history
 
 import (
-	"io"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane/batchlog"
@@ -50,7 +51,7 @@ func agedHistories(t *testing.T) (ages []agedHistory) {
 }
 
 func (a agedHistory) clone() agedHistory {
-	a.disk = a.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))}) // loses nothing
+	a.disk = disktest.Clone(a.disk)
 	a.settled = maps.Clone(a.settled)
 	return a
 }
@@ -67,18 +68,6 @@ func (a agedHistory) files(part string) (paths []string) {
 }
 
 func (a agedHistory) newest(part string) string { return slices.Max(a.files(part)) }
-
-func (a agedHistory) read(path string) []byte {
-	file := must.Get(a.disk.Open(path))
-	defer file.Close()
-	return must.Get(io.ReadAll(file))
-}
-
-func (a agedHistory) write(path string, content []byte) {
-	file := must.Get(a.disk.Create(path, vfs.WriteCategoryUnspecified))
-	defer file.Close()
-	must.Get(file.Write(content))
-}
 
 // survey opens the store, and counts the receipts that it denies and those that it cannot give. Refusing to open is sound.
 func (a agedHistory) survey() (denied, lacking int, refused bool) {
@@ -103,15 +92,15 @@ func (a agedHistory) survey() (denied, lacking int, refused bool) {
 
 func (a agedHistory) flipInManifest(fromEnd int) {
 	path := a.newest("MANIFEST-")
-	content := a.read(path)
+	content := disktest.Read(a.disk, path)
 	content[len(content)-fromEnd] ^= 0x10
-	a.write(path, content)
+	disktest.Write(a.disk, path, content)
 }
 
 // Pebble takes a bad record in its MANIFEST for the end of the file, and replays the newest log on what is left.
 func TestAFlippedBitInTheManifestMakesNoReceiptUnknown(t *testing.T) {
 	for _, sound := range agedHistories(t) {
-		places, most, size := 0, 0, len(sound.read(sound.newest("MANIFEST-")))
+		places, most, size := 0, 0, len(disktest.Read(sound.disk, sound.newest("MANIFEST-")))
 		for at := range size {
 			a := sound.clone()
 			a.flipInManifest(at + 1)
@@ -145,5 +134,62 @@ func TestOpeningADamagedHistoryDeletesNoSoundTable(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// interruptedHistory returns a store that has lost power while it was turning a log into a table, and so has two logs that it needs.
+func interruptedHistory(t *testing.T) agedHistory {
+	a := agedHistory{historytest.Genesis(4, 3, window), vfs.NewCrashableMem(), map[format.ID]format.Height{}}
+	var slow atomic.Bool
+	release := make(chan struct{})
+	defer close(release)
+	disk := errorfs.Wrap(a.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if slow.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			<-release
+		}
+		return nil
+	}))
+	chain, f := historytest.NewChain(a.genesis), open(t, a.genesis, disk, Retention{})
+	for step := range 3 {
+		for range 2 * window {
+			tx := chain.Tx(chain.Height()+window, 0)
+			f.add(chain.Next([]*format.Tx{tx}))
+			f.check(f.Sync())
+			a.settled[tx.ID] = chain.Height()
+		}
+		switch step {
+		case 0:
+			f.check(f.db.pebble.Flush())
+		case 1:
+			slow.Store(true)
+			must.Get(f.db.pebble.AsyncFlush())
+		}
+	}
+	a.disk = a.disk.CrashClone(vfs.CrashCloneCfg{})
+	return a
+}
+
+// Each file of the store and of the batch log is damaged in turn. The store may refuse to open, fail a read, or
+// end at an earlier height if its newest log has lost its end. It may not deny a receipt, or delete what it still needs.
+func TestNoDamageToAFileMakesHistoryDenyAReceiptOrDeleteASoundFile(t *testing.T) {
+	ages := agedHistories(t)
+	for _, sound := range []agedHistory{ages[0], ages[2], interruptedHistory(t)} {
+		for damage, disk := range disktest.Damaged(sound.disk, "/") {
+			a, before := agedHistory{sound.genesis, disk, sound.settled}, disktest.Clone(disk)
+			denied, lacking, refused := a.survey()
+			if denied > 0 {
+				t.Errorf("%v, and history calls %d of %d receipts unknown", damage, denied, len(a.settled))
+			}
+			// A table shows its damage to whoever reads it.
+			if strings.HasSuffix(damage.Path, ".sst") {
+				continue
+			}
+			if gone := disktest.Gone(before, disk, "/history"); refused && len(gone) > 0 {
+				t.Errorf("%v, and history has deleted %v before it refused to open", damage, gone)
+			}
+			if lacking > 0 && damage.Path != sound.newest(".log") {
+				t.Errorf("%v, and history opens without %d of %d receipts", damage, lacking, len(a.settled))
+			}
+		}
 	}
 }

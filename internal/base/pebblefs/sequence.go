@@ -1,0 +1,85 @@
+package pebblefs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A Sequence commits a database's batches so that the loss of any but the newest shows.
+// Pebble itself replays what logs it finds, although one before them is cut or gone.
+//
+// Each batch adds a key with its number, and deletes that of the batch before. The first also
+// adds the number zero, which stays. So a database that has all its batches up to some point
+// has just those two keys, and one with a hole has another, or lacks the zero.
+//
+// A Sequence is safe for concurrent use.
+type Sequence struct {
+	mu   sync.Mutex
+	last uint64
+}
+
+// The database's own keys must not begin with sequencePrefix.
+const sequencePrefix = "\xffbatch"
+
+func sequenceKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte(sequencePrefix), n) }
+
+// Resume continues after a database's last batch. If it has lost earlier ones, the error is [ErrDamaged].
+func (s *Sequence) Resume(db *pebble.DB) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: sequenceKey(0), UpperBound: sequenceKey(1<<64 - 1)})
+	if err != nil {
+		return err
+	}
+	var numbers []uint64
+	for it.First(); it.Valid(); it.Next() {
+		numbers = append(numbers, binary.BigEndian.Uint64(it.Key()[len(sequencePrefix):]))
+	}
+	if err := it.Close(); err != nil || len(numbers) == 0 {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = slices.Max(numbers)
+	if !slices.Equal(numbers, []uint64{0, s.last}) {
+		return fmt.Errorf("%w: it lacks writes that came before others which it has, as when a log is cut or lost", ErrDamaged)
+	}
+	return nil
+}
+
+// Commit is [pebble.Batch.Commit]. After an error the database must not be written again.
+func (s *Sequence) Commit(b *pebble.Batch, options *pebble.WriteOptions) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// These cannot fail unless the batch is indexed. A single delete and its key vanish together in a flush.
+	if s.last == 0 {
+		_ = b.Set(sequenceKey(0), nil, nil)
+	} else {
+		_ = b.SingleDelete(sequenceKey(s.last), nil)
+	}
+	s.last++
+	_ = b.Set(sequenceKey(s.last), nil, nil)
+	return b.Commit(options)
+}
+
+// CheckWhole is [Inspect] for a database that is written through a [Sequence], and also
+// reads that. It changes nothing, so that a file which is lost can still be put back.
+func CheckWhole(dir string, options *pebble.Options) error {
+	if _, err := Inspect(options.FS, dir); err != nil {
+		return err
+	}
+	if found, err := pebble.Peek(dir, options.FS); err != nil || !found.Exists {
+		return nil //nolint:nilerr // Inspect has met any error but that of a missing directory.
+	}
+	options = options.Clone()
+	options.ReadOnly = true
+	options.Experimental.CompactionScheduler = nil // It serves one database only.
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return new(Sequence).Resume(db)
+}
