@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wholefile"
 )
 
 // Accounts names the file that lists the accounts which exist at genesis, as
@@ -21,7 +22,7 @@ type Accounts struct {
 
 // SaveAccounts writes addresses to path, which must lie beside the genesis file.
 func SaveAccounts(path string, addresses []format.Address) (Accounts, error) {
-	return DescribeAccounts(path, addresses), os.WriteFile(path, addressBytes(addresses), 0o644)
+	return DescribeAccounts(path, addresses), wholefile.Write(path, addressBytes(addresses), 0o644)
 }
 
 // DescribeAccounts returns what [SaveAccounts] would, and writes nothing.

@@ -17,6 +17,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wholefile"
 )
 
 // The usual ports, which are CometBFT's.
@@ -165,6 +166,10 @@ func Load(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
+	// The defaults serve anyone, so a file that has lost its content must not pass for them.
+	if len(bytes.Trim(text, " \t\r\n\x00")) == 0 {
+		return Config{}, fmt.Errorf("%s is empty: restore it, or copy one from a new home and edit that", path)
+	}
 	c, err := Parse(text)
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
@@ -200,7 +205,7 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o644)
+	return wholefile.Write(path, text, 0o644)
 }
 
 func (c Config) check() error {

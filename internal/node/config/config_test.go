@@ -117,3 +117,15 @@ func TestSocketInADeepHome(t *testing.T) {
 		t.Error("Socket accepted a directory that others can write")
 	}
 }
+
+func TestAnEmptyFileDoesNotPassForTheDefaults(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "config.toml")
+	for _, content := range []string{"", "\n", "\x00\x00"} {
+		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), "is empty") {
+			t.Errorf("Load() of %q = %v", content, err)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/wholefile"
 )
 
 // Load reads a private key: its 32-byte seed, in hexadecimal. It refuses a
@@ -37,18 +37,10 @@ func Load(path string) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed), nil
 }
 
-// Save writes a private key durably. It never replaces a file.
+// Save writes a private key durably. It never replaces a file, and after a failure leaves none.
 func Save(path string, key ed25519.PrivateKey) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+	return wholefile.Create(path, fmt.Appendf(nil, "%x\n", key.Seed()), 0o600)
 }
