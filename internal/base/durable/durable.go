@@ -46,15 +46,16 @@ func SyncDir(fs vfs.FS, path string) error {
 // wrote can be read before that, and a power loss would then take it back. After a failed
 // sync the kernel takes it for written, so it is written again.
 func ReadFile(fs vfs.FS, path string) ([]byte, error) {
-	if _, err := fs.Stat(path); err != nil {
+	info, err := fs.Stat(path)
+	if err != nil {
 		return nil, err
 	}
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(file)
-	if err == nil {
+	content := make([]byte, info.Size())
+	if _, err = io.ReadFull(file, content); err == nil {
 		_, err = file.WriteAt(bytes.Clone(content), 0) // it may change what it is given
 	}
 	return content, errors.Join(err, file.Sync(), file.Close())

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -48,6 +49,27 @@ func TestStoreSurvivesTornWrite(t *testing.T) {
 		check(t, s.close())
 		if tip := must.Get(openStore(vfs.Default, dir)).tip(); !bytes.Equal(tip.Bytes, second.Bytes) {
 			t.Fatalf("cut to %d bytes and written again, the store is at height %d", size, tip.Height)
+		}
+	}
+}
+
+func TestADamagedFileCostsTheStoreNoCertificateOfAnother(t *testing.T) {
+	const runs, perRun = 3, 3
+	sound, files := vfs.NewCrashableMem(), map[format.Height]string{}
+	for range runs {
+		s := must.Get(openStore(sound, "/store"))
+		for range perRun {
+			check(t, s.append(certificateAt(s.height()+1)))
+			files[s.height()] = s.files[len(s.files)-1].path
+		}
+		check(t, s.close())
+	}
+	for damage, disk := range disktest.Damaged(sound, "/store") {
+		s := must.Get(openStore(disk, "/store"))
+		for height, path := range files {
+			if c := s.get(height); c == nil && path != damage.Path || c != nil && !bytes.Equal(c.Bytes, certificateAt(height).Bytes) {
+				t.Errorf("%v, and the certificate of height %d is gone or wrong", damage, height)
+			}
 		}
 	}
 }

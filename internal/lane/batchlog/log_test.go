@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/disktest"
 )
 
 func entry(i int) Entry {
@@ -279,4 +281,37 @@ func BenchmarkLog(b *testing.B) {
 			must(b, errors.Join(err, l.Close()))
 		}
 	})
+}
+
+func TestWhatARestartFindsAfterAFailedSyncSurvivesAPowerLoss(t *testing.T) {
+	disk := disktest.NewForgetful()
+	l := open(t, "/log", Options{FS: disk})
+	fill(t, l, 0, 10)
+	disk.FailNextSync()
+	if l.Sync() == nil {
+		t.Fatal("the sync has not failed")
+	}
+	found := count(t, open(t, "/log", Options{FS: disk}), 0, 10)
+	if kept := count(t, open(t, "/log", Options{FS: disk.PowerLoss()}), 0, 10); kept != found {
+		t.Errorf("a restart has found %d entries, and a power loss leaves %d", found, kept)
+	}
+}
+
+func TestADamagedFileCostsNoEntryOfAnother(t *testing.T) {
+	const entries = 60
+	sound := vfs.NewCrashableMem()
+	l := open(t, "/log", Options{FS: sound, FileBytes: 4 << 10})
+	fill(t, l, 0, entries)
+	must(t, l.Sync())
+	for damage, disk := range disktest.Damaged(sound, "/log") {
+		content := disktest.Read(sound, strings.TrimSuffix(damage.Path, indexSuffix))
+		l := open(t, "/log", Options{FS: disk})
+		for i := range entries {
+			// A row of an index has no checksum, so a flipped bit there may hide an entry.
+			exposed := damage.Kind == disktest.Flip || !strings.HasSuffix(damage.Path, indexSuffix)
+			if digest := entry(i).Digest; !has(t, l, i) && (!exposed || !bytes.Contains(content, digest[:])) {
+				t.Errorf("%v, and entry %d is gone", damage, i)
+			}
+		}
+	}
 }

@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/record"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// A denier is a validator that signs that every transaction which it is sent has lapsed.
+type denier struct {
+	apiv1connect.UnimplementedNodeServiceHandler
+	real *node
+	key  ed25519.PrivateKey
+}
+
+func (d denier) GetStatus(ctx context.Context, r *connect.Request[apiv1.GetStatusRequest]) (*connect.Response[apiv1.GetStatusResponse], error) {
+	return d.real.raw.GetStatus(ctx, connect.NewRequest(r.Msg))
+}
+
+func (d denier) SubmitStream(_ context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+	for answered := uint64(0); ; {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		answered += uint64(len(request.GetTransactions()))
+		reply := &apiv1.SubmitStreamResponse{Height: d.real.status().GetHeight(), Answered: answered}
+		for _, encoded := range request.GetTransactions() {
+			reply.Lapsed = append(reply.Lapsed, must.Get(format.ParseTx(encoded)).ID[:])
+		}
+		reply.LapseSignature = format.Lapse{Genesis: d.real.genesis.Hash(), IDs: reply.Lapsed}.Sign(d.key)
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+	}
+}
+
+// A payment has applied, and its sender has not heard. Long after its expiry the sender reaches only a liar and
+// a validator whose history has lost the payment's table to a manifest that is cut between two records.
+// If both signed that it has lapsed, they would be over a third, and the client would pay again.
+func TestAPaymentAppliesOnceBesideADamagedValidatorAndALiar(t *testing.T) {
+	const window = 40
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 1, 1, 1)
+	n.setWindow(window)
+	n.setBlockInterval(50 * time.Millisecond)
+	for _, v := range n.nodes {
+		v.serveCounter(self(t))
+	}
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+	liar, damaged, honest := n.nodes[2], n.nodes[3], n.connect(n.nodes[:2]...)
+	restart := func() { // turns the log into a table
+		damaged.awaitHeight(n.highest() + 2)
+		damaged.process.stop()
+		start(damaged)
+		awaitReady(damaged)
+	}
+	restart()
+	var payment *format.Tx
+	_, err := honest.Sync(patient(t))
+	check(t, err)
+	first := begin(honest, client.Submission{Sign: func() (_ *format.Tx, err error) {
+		payment, err = honest.Sign(addSeven)
+		return payment, err
+	}})
+	await(t, "the payment", first.ended)
+	check(t, first.err)
+	damaged.awaitHeight(first.receipt.Height)
+	restart()
+	damaged.awaitHeight(n.highest() + 2*window)
+	damaged.process.stop()
+
+	cutAfterFirstRecord(t, slices.Max(must.Get(filepath.Glob(filepath.Join(damaged.home.Data(config.Default()).History(), "MANIFEST-*")))))
+	start(damaged)
+	damaged.process.doomed.Store(true)
+	await(t, "a recovery or a stop", func() bool { return damaged.process.ended() || damaged.status().GetReady() })
+
+	_, service := apiv1connect.NewNodeServiceHandler(denier{real: liar, key: must.Get(keyfile.Load(liar.home.NodeKeyFile()))})
+	lying := httptest.NewUnstartedServer(service)
+	lying.Config.Protocols = new(http.Protocols)
+	lying.Config.Protocols.SetUnencryptedHTTP2(true)
+	lying.Start()
+	defer lying.Close()
+	sender := must.Get(client.New(client.Config{
+		Genesis: n.genesis, Retry: client.Retry{After: 500 * time.Millisecond, Tries: 6},
+		Endpoints: []client.Endpoint{{URL: lying.URL, Validator: liar.name}, {URL: "http://" + damaged.API}},
+	}))
+	defer sender.Close()
+	if !damaged.process.ended() {
+		_, err = sender.Sync(patient(t))
+		check(t, err)
+	}
+	again := begin(sender, client.Submission{Bytes: payment.Bytes, Sign: func() (*format.Tx, error) { return sender.Sign(addSeven) }})
+	for until := n.highest() + 2*window; !again.ended() && n.highest() < until; {
+		time.Sleep(50 * time.Millisecond)
+	}
+
+	answer, err := honest.Query(patient(t), countQuery, client.ReadOptions{MinHeight: n.highest()})
+	check(t, err)
+	if signings := again.signings.Load(); signings > 0 || !slices.Equal(answer.Value, format.Uint(7).Append(nil)) {
+		t.Errorf("the client has signed anew %d times, and one payment of 7 has made the count %x", signings, answer.Value)
+	}
+}
+
+func cutAfterFirstRecord(t *testing.T, path string) {
+	file := must.Get(os.Open(path))
+	defer file.Close()
+	records := record.NewReader(file, 0)
+	must.Get(io.Copy(io.Discard, must.Get(records.Next())))
+	check(t, os.Truncate(path, records.Offset()))
+}
