@@ -10,10 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
@@ -69,11 +71,10 @@ func TestAFlippedBitDoesNotMakeAValidatorSignThatAPaymentHasLapsed(t *testing.T)
 	}
 }
 
-// A solo network is created, started and used, and loses power within the half minute for which Linux keeps
-// what nobody has synced. The test needs root.
-func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
+// mountFragile mounts real ext4 at root/disk. A power loss takes what nobody has synced, and calls stop to end the disk's users.
+func mountFragile(t *testing.T) (root string, losePower func(stop func())) {
 	takeSlot(t)
-	root := t.TempDir()
+	root = t.TempDir()
 	shell := func(script string) error {
 		cmd := exec.Command("sh", "-ec", script)
 		cmd.Dir = root
@@ -83,6 +84,39 @@ func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
 	if err := shell("mkdir disk; truncate -s 4g image; mkfs.ext4 -q image; mount -o loop image disk"); err != nil {
 		t.Skipf("this machine cannot stage a power loss: %v", err)
 	}
+	return root, func(stop func()) {
+		disk := must.Get(os.Open(filepath.Join(root, "disk")))
+		const ext4Shutdown, noLogFlush = 0x8004587d, 2
+		check(t, unix.IoctlSetPointerInt(int(disk.Fd()), ext4Shutdown, noLogFlush))
+		check(t, disk.Close())
+		stop()
+		await(t, "the disk to be free", func() bool { return shell("umount disk") == nil })
+		check(t, shell("mount -o loop image disk"))
+	}
+}
+
+// No node is started here, which would sync its home. The test needs root.
+func TestWhatInitWritesSurvivesAPowerLoss(t *testing.T) {
+	root, losePower := mountFragile(t)
+	dir := filepath.Join(root, "disk", "new")
+	run(t, "init", "--home", filepath.Join(dir, "deep", "below", "home"))
+	run(t, "testnet", "--out", filepath.Join(dir, "network"))
+	written := map[string]string{}
+	for _, path := range disktest.Files(vfs.Default, dir) {
+		written[path] = readFile(t, path)
+	}
+	losePower(func() {})
+	for path, want := range written {
+		if got, err := os.ReadFile(path); err != nil || string(got) != want {
+			t.Errorf("%s has %d bytes of %d (%v)", path, len(got), len(want), err)
+		}
+	}
+}
+
+// A solo network is created, started and used, and loses power within the half minute for which Linux keeps
+// what nobody has synced. The test needs root.
+func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
+	root, losePower := mountFragile(t)
 	spec := must.Get(testnet.LocalNodes(1))[0]
 	home := config.Home(filepath.Join(root, "disk", "home"))
 	run(t, "init", "--home", string(home), "--mesh", spec.Mesh, "--api", spec.API, "--admin", spec.Admin)
@@ -98,13 +132,7 @@ func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
 	run(t, "tx", "--home", string(home), "--from", "operator", "ledger", "transfer", "@bob", "USD", "1")
 	paid := v.status().GetHeight()
 
-	disk := must.Get(os.Open(filepath.Join(root, "disk")))
-	const ext4Shutdown, noLogFlush = 0x8004587d, 2
-	check(t, unix.IoctlSetPointerInt(int(disk.Fd()), ext4Shutdown, noLogFlush))
-	check(t, disk.Close())
-	v.process.stop()
-	await(t, "the disk to be free", func() bool { return shell("umount disk") == nil })
-	check(t, shell("mount -o loop image disk"))
+	losePower(v.process.stop)
 
 	launch()
 	await(t, "a recovery or a stop", func() bool { return v.process.ended() || v.status().GetHeight() >= paid })
@@ -122,7 +150,13 @@ func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
 }
 
 // The directory of the note cannot be written for a moment, as when the disk is full.
-func TestADissentThatCouldNotBeSavedAtOnceOutlivesARestart(t *testing.T) {
+func TestADissentThatCouldNotBeSavedAtOnceOutlivesARestart(t *testing.T) { restartADissenter(t, true) }
+
+func TestADissentOutlivesARestartWhileNoEvidenceCanBeWritten(t *testing.T) {
+	restartADissenter(t, false)
+}
+
+func restartADissenter(t *testing.T, mendedInTime bool) {
 	n := startCounters(t, 1)
 	dissenter := n.nodes[3]
 	obstacle := filepath.Join(dissenter.home.Data(config.Default()).Evidence(), "counter")
@@ -132,13 +166,18 @@ func TestADissentThatCouldNotBeSavedAtOnceOutlivesARestart(t *testing.T) {
 	check(t, err)
 	await(t, "the dissent", func() bool { return dissenter.process.ended() || dissenter.shows(apiv1.Disagreement_KIND_DISSENT) })
 	n.nodes[0].awaitHeight(n.highest() + 5)
-	check(t, os.Remove(obstacle))
-	n.nodes[0].awaitHeight(n.highest() + 25)
+	if mendedInTime {
+		check(t, os.Remove(obstacle))
+		n.nodes[0].awaitHeight(n.highest() + 25)
+	}
 	if dissenter.process.ended() {
 		return
 	}
 
 	dissenter.process.stop()
+	if !mendedInTime {
+		check(t, os.Remove(obstacle))
+	}
 	dissenter.serveCounter("sleep", "3600")
 	start(dissenter)
 	dissenter.awaitHeight(n.highest() + 5)

@@ -229,7 +229,9 @@ func (x *extremes) frames(address string) {
 			if oneIn(2) {
 				_ = framer.WriteWindowUpdate(stream, uint32(x.number()))
 			} else {
-				_ = framer.WriteSettings(some(func() http2.Setting { return http2.Setting{ID: http2.SettingID(rand.IntN(10)), Val: uint32(x.number())} })...)
+				_ = framer.WriteSettings(some(func() http2.Setting {
+					return http2.Setting{ID: http2.SettingID(rand.IntN(10)), Val: uint32(x.number())}
+				})...)
 			}
 		case 10:
 			time.Sleep(time.Duration(rand.IntN(3000)) * time.Microsecond)

@@ -1,0 +1,12 @@
+# A damaged record passed for a torn one, and an honest key signed twice
+
+**How it showed.** All validators lost power, and one bit of the newest file of one signer's record was flipped. That validator prevoted nil in a round in which it had prevoted a block.
+
+**Cause.** A wrong checksum was taken for a write that never finished, so the signer believed the older file. Witnesses are saved only once a second, and none remembered the vote.
+
+**Fix.** Each file has its value twice, in different blocks, and a start mends a half that is bad. A file with no sound half counts as torn only if it begins with the header of the save before or after the other file's.
+Anything else, such as a file of zeros, makes the record lost.
+
+**Tests.** `TestADamagedRecordDoesNotMakeAValidatorSignTwice` and `TestADamagedFileOfARegisterBringsBackNoOlderValue`.
+
+**Cost.** A save writes 8 KiB in place of 4, still with one sync. Damage to both halves that spares the first header still passes for a torn write.
