@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -45,7 +44,7 @@ func methodPath(m protoreflect.MethodDescriptor) string {
 }
 
 func anyMethod() protoreflect.MethodDescriptor {
-	return nodeService.Methods().Get(rand.IntN(nodeService.Methods().Len()))
+	return nodeService.Methods().Get(dice.IntN(nodeService.Methods().Len()))
 }
 
 func (x *extremes) id() (id format.ID) {
@@ -65,7 +64,7 @@ func (x *extremes) scalar(f protoreflect.FieldDescriptor, query format.Leg) prot
 	case protoreflect.BoolKind:
 		return protoreflect.ValueOfBool(oneIn(2))
 	case protoreflect.EnumKind:
-		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(oneOf(rand.Uint64N(20), x.number())))
+		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(oneOf(dice.Uint64N(20), x.number())))
 	case protoreflect.Uint64Kind:
 		return protoreflect.ValueOfUint64(oneOf(x.near(), x.near(), x.number()))
 	case protoreflect.Int64Kind:
@@ -75,7 +74,7 @@ func (x *extremes) scalar(f protoreflect.FieldDescriptor, query format.Leg) prot
 	case protoreflect.Int32Kind:
 		return protoreflect.ValueOfInt32(int32(x.number()))
 	case protoreflect.DoubleKind:
-		return protoreflect.ValueOfFloat64(float64(int64(x.number())) / float64(rand.IntN(2)))
+		return protoreflect.ValueOfFloat64(float64(int64(x.number())) / float64(dice.IntN(2)))
 	case protoreflect.StringKind:
 		call, _ := format.ParseCall(query.Call)
 		text := map[string]string{"application": query.App, "ids": id.String(), "id": id.String(), "key_text": call.String(), "call_text": call.String()}[name]
@@ -192,9 +191,9 @@ func (x *extremes) frames(address string) {
 	_, _ = io.WriteString(socket, http2.ClientPreface)
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: oneOf[uint32](0, 1, 65535, 65535)})
 	next, method := uint32(1), anyMethod()
-	for range rand.IntN(60) {
+	for range dice.IntN(60) {
 		stream := max(next-2*uint32(oneOf(1, 1, 1, 2, 3)), 1) % next
-		switch rand.IntN(12) {
+		switch dice.IntN(12) {
 		case 0, 1, 2, 3:
 			block.Reset()
 			method = oneOf(anyMethod(), nodeService.Methods().ByName("SubmitStream"))
@@ -230,14 +229,14 @@ func (x *extremes) frames(address string) {
 				_ = framer.WriteWindowUpdate(stream, uint32(x.number()))
 			} else {
 				_ = framer.WriteSettings(some(func() http2.Setting {
-					return http2.Setting{ID: http2.SettingID(rand.IntN(10)), Val: uint32(x.number())}
+					return http2.Setting{ID: http2.SettingID(dice.IntN(10)), Val: uint32(x.number())}
 				})...)
 			}
 		case 10:
-			time.Sleep(time.Duration(rand.IntN(3000)) * time.Microsecond)
+			time.Sleep(time.Duration(dice.IntN(3000)) * time.Microsecond)
 		default:
 			if oneIn(4) {
-				_ = framer.WriteRawFrame(http2.FrameType(rand.IntN(18)), http2.Flags(x.number()), oneOf(0, stream, uint32(x.number())), make([]byte, x.upTo(17000)))
+				_ = framer.WriteRawFrame(http2.FrameType(dice.IntN(18)), http2.Flags(x.number()), oneOf(0, stream, uint32(x.number())), make([]byte, x.upTo(17000)))
 			}
 		}
 	}
@@ -283,7 +282,7 @@ func TestExtremeRequestsEndNoNodeAndNoApplication(t *testing.T) {
 	start(n.nodes...)
 	awaitReady(n.nodes...)
 	x := newExtremes(t, n)
-	ctx, cancel := context.WithTimeout(t.Context(), *fuzzFor)
+	ctx, cancel := context.WithTimeout(t.Context(), *extremeTime)
 	defer cancel()
 	var (
 		tasks        sync.WaitGroup
@@ -327,7 +326,7 @@ func (x *extremes) falsify(m protoreflect.Message) {
 	m.Range(func(f protoreflect.FieldDescriptor, _ protoreflect.Value) bool { set = append(set, f); return true })
 	if fields := m.Descriptor().Fields(); len(set) == 0 || oneIn(4) {
 		if fields.Len() > 0 {
-			x.set(m, fields.Get(rand.IntN(fields.Len())), x.leg(oneOf(x.queries...), true), 1)
+			x.set(m, fields.Get(dice.IntN(fields.Len())), x.leg(oneOf(x.queries...), true), 1)
 		}
 		return
 	}
@@ -336,13 +335,13 @@ func (x *extremes) falsify(m protoreflect.Message) {
 		m.Clear(f)
 	case f.IsList():
 		list := m.Mutable(f).List()
-		switch i := rand.IntN(list.Len()); {
+		switch i := dice.IntN(list.Len()); {
 		case oneIn(5):
 			list.Append(list.Get(i))
 		case oneIn(5):
 			list.Truncate(i)
 		case oneIn(5):
-			list.Set(i, list.Get(rand.IntN(list.Len())))
+			list.Set(i, list.Get(dice.IntN(list.Len())))
 		case f.Message() != nil:
 			x.falsify(list.Get(i).Message())
 		case f.Kind() == protoreflect.BytesKind:
@@ -364,7 +363,7 @@ func (x *extremes) fail(w http.ResponseWriter, kind string) {
 	detail := func() any {
 		refusal := new(apiv1.Error)
 		x.fill(refusal.ProtoReflect(), 0)
-		refusal.Code = apiv1.ErrorCode(rand.IntN(20))
+		refusal.Code = apiv1.ErrorCode(dice.IntN(20))
 		b, _ := proto.Marshal(refusal)
 		name := oneOf("megablock.api.v1.Error", "megablock.api.v1.Error", "megablock.api.v1.Error", "google.protobuf.Any", "", "/")
 		return oneOf[any](nil, map[string]any{}, map[string]any{"type": name, "value": base64.RawStdEncoding.EncodeToString(x.spoil(b))}, map[string]any{"type": name, "value": base64.RawStdEncoding.EncodeToString(b)}, map[string]any{"type": name, "value": base64.RawStdEncoding.EncodeToString(b)})
@@ -461,7 +460,7 @@ func TestExtremeRepliesEndNoClient(t *testing.T) {
 	x, v := newExtremes(t, n), n.nodes[0]
 	liar, home := x.lie(t, v.API), string(v.home)
 	run(t, "keys", "new", "k", "--home", home)
-	ctx, cancel := context.WithTimeout(t.Context(), *fuzzFor)
+	ctx, cancel := context.WithTimeout(t.Context(), *extremeTime)
 	defer cancel()
 	var (
 		tasks           sync.WaitGroup
@@ -510,7 +509,7 @@ func (x *extremes) callClient(ctx context.Context, c *client.Client) string {
 	ctx, cancel := context.WithTimeout(ctx, 600*time.Millisecond)
 	defer cancel()
 	o, query := client.ReadOptions{Height: format.Height(oneOf(0, x.near()))}, x.leg(oneOf(x.queries...), false)
-	switch rand.IntN(9) {
+	switch dice.IntN(9) {
 	case 0:
 		_, _ = c.Sync(ctx)
 		return "Sync"

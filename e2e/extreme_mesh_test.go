@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -44,10 +45,35 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
-var fuzzFor = flag.Duration("inputs-time", 20*time.Second, "how long each test of extreme inputs goes on")
+// The tests of extreme inputs are brief, and draw from a fixed seed. To search for new failures:
+//
+//	go test ./e2e -run Extreme -v -extreme-time 5m -extreme-seed 0
+var (
+	extremeTime = flag.Duration("extreme-time", 5*time.Second, "how long each test of extreme inputs goes on")
+	extremeSeed = flag.Uint64("extreme-seed", 1, "the seed of the extreme inputs, or 0 for a new one")
+)
 
-func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
-func oneIn(n int) bool            { return rand.IntN(n) == 0 }
+var chosenSeed = sync.OnceValue(func() uint64 { return cmp.Or(*extremeSeed, rand.Uint64()) })
+
+// dice makes every draw. The seed fixes their sequence, but not which goroutine gets which, nor the heights that they meet.
+var dice = rand.New(new(sharedSource))
+
+type sharedSource struct {
+	mu     sync.Mutex
+	source *rand.PCG
+}
+
+func (s *sharedSource) Uint64() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.source == nil { // the flags have been parsed by now
+		s.source = rand.NewPCG(chosenSeed(), 0)
+	}
+	return s.source.Uint64()
+}
+
+func oneOf[T any](options ...T) T { return options[dice.IntN(len(options))] }
+func oneIn(n int) bool            { return dice.IntN(n) == 0 }
 
 // A hoard keeps some of the last things that were seen.
 type hoard[T any] struct {
@@ -68,7 +94,7 @@ func (h *hoard[T]) any() (v T) {
 	if len(h.kept) == 0 {
 		return v
 	}
-	return h.kept[len(h.kept)-1-rand.IntN(min(len(h.kept), oneOf(1, 3, 10, 50, 2000)))]
+	return h.kept[len(h.kept)-1-dice.IntN(min(len(h.kept), oneOf(1, 3, 10, 50, 2000)))]
 }
 
 // extremes makes values at and around the limits, and around the chain's height.
@@ -82,6 +108,7 @@ type extremes struct {
 }
 
 func newExtremes(t *testing.T, n *network) *extremes {
+	t.Logf("-extreme-seed %d", chosenSeed())
 	x := &extremes{genesis: n.genesis.Hash()}
 	files, _ := filepath.Glob("../apps/testdata/*.txt")
 	for _, file := range files {
@@ -102,19 +129,19 @@ func newExtremes(t *testing.T, n *network) *extremes {
 }
 
 func (x *extremes) number() uint64 {
-	switch rand.IntN(4) {
+	switch dice.IntN(4) {
 	case 0:
-		return rand.Uint64N(14)
+		return dice.Uint64N(14)
 	case 1:
 		return x.near()
 	}
-	return 1<<oneOf(0, 6, 7, 8, 10, 12, 15, 16, 20, 31, 31, 32, 62, 63, 63, 64, 64) - rand.Uint64N(3)
+	return 1<<oneOf(0, 6, 7, 8, 10, 12, 15, 16, 20, 31, 31, 32, 62, 63, 63, 64, 64) - dice.Uint64N(3)
 }
 
 func (x *extremes) near() uint64 {
 	h := x.height.Load()
 	if oneIn(5) {
-		return rand.Uint64N(h + 1)
+		return dice.Uint64N(h + 1)
 	}
 	return h + uint64(oneOf(-17, -2, -1, 0, 0, 0, 1, 1, 1, 2, 3, 8, 17))
 }
@@ -124,15 +151,15 @@ func (x *extremes) someHeight() format.Height {
 }
 func (x *extremes) upTo(limit int) int { return int(min(x.number(), uint64(limit))) }
 func (x *extremes) round() int {
-	return oneOf(0, 0, 0, 1, 1, 2, rand.IntN(10), x.upTo(math.MaxInt32-1))
+	return oneOf(0, 0, 0, 1, 1, 2, dice.IntN(10), x.upTo(math.MaxInt32-1))
 }
 
 func (x *extremes) hash() (h format.Hash) {
-	switch rand.IntN(8) {
+	switch dice.IntN(8) {
 	case 0:
 		return h
 	case 1:
-		return format.Sum(binary.AppendUvarint(nil, rand.Uint64()))
+		return format.Sum(binary.AppendUvarint(nil, dice.Uint64()))
 	}
 	return x.hashes.any()
 }
@@ -142,9 +169,9 @@ func (x *extremes) spoil(b []byte) []byte {
 	if len(b) == 0 {
 		return binary.AppendUvarint(nil, x.number())
 	}
-	at := oneOf(rand.IntN(len(b)), rand.IntN(min(len(b), 8)), len(b)-1-rand.IntN(min(len(b), 8)))
-	end := at + rand.IntN(len(b)-at+1)
-	switch rand.IntN(8) {
+	at := oneOf(dice.IntN(len(b)), dice.IntN(min(len(b), 8)), len(b)-1-dice.IntN(min(len(b), 8)))
+	end := at + dice.IntN(len(b)-at+1)
+	switch dice.IntN(8) {
 	case 0:
 		return slices.Concat(b[:at], b[end:])
 	case 1:
@@ -197,7 +224,7 @@ func (x *extremes) leg(text string, wild bool) format.Leg {
 
 func (x *extremes) tx() *format.Tx {
 	for {
-		d, wild := format.Draft{Genesis: x.genesis, Salt: rand.Uint64(), Expiry: format.Height(x.height.Load()) + oneOf[format.Height](2, 3, 10, 10, 10, 19)}, oneIn(2)
+		d, wild := format.Draft{Genesis: x.genesis, Salt: dice.Uint64(), Expiry: format.Height(x.height.Load()) + oneOf[format.Height](2, 3, 10, 10, 10, 19)}, oneIn(2)
 		for range oneOf(1, 1, 1, 1, 2, 5) {
 			for _, text := range oneOf(x.scripts...) {
 				d.Legs = append(d.Legs, x.leg(text, wild))
@@ -409,7 +436,7 @@ func (v *vandal) vote() signer.Statement {
 }
 
 func (v *vandal) purse() (p format.Purse) {
-	for range rand.IntN(3) {
+	for range dice.IntN(3) {
 		p = p.WithAmount(oneOf("USD", "EUR", "XYZ"), v.number())
 	}
 	if oneIn(3) {
@@ -420,9 +447,9 @@ func (v *vandal) purse() (p format.Purse) {
 
 func (v *vandal) position() format.Position {
 	if m := v.manifests.any(); m != nil && oneIn(2) {
-		return format.Position{Ordered: m.Height, Index: rand.IntN(40)}
+		return format.Position{Ordered: m.Height, Index: dice.IntN(40)}
 	}
-	return format.Position{Ordered: v.someHeight(), Index: oneOf(rand.IntN(30), v.upTo(math.MaxInt32))}
+	return format.Position{Ordered: v.someHeight(), Index: oneOf(dice.IntN(30), v.upTo(math.MaxInt32))}
 }
 
 // falseTranscript publishes a transcript that is like the last one.
@@ -431,25 +458,25 @@ func (v *vandal) falseTranscript() format.Hash {
 	if len(t) == 0 {
 		t = append(t, format.Entry{Bundle: v.position()})
 	}
-	e := &t[rand.IntN(len(t))]
+	e := &t[dice.IntN(len(t))]
 	e.Purses = slices.Clone(e.Purses)
-	switch rand.IntN(7) {
+	switch dice.IntN(7) {
 	case 0:
 		e.Bundle = v.position()
 	case 1:
-		e.Purses = e.Purses[:rand.IntN(len(e.Purses)+1)]
+		e.Purses = e.Purses[:dice.IntN(len(e.Purses)+1)]
 		e.Outcome = format.Reject(min(len(e.Purses), format.MaxLegs-1), oneOf("funds", format.CodeOverdrawn), "")
 	case 2:
-		e.Outcome = oneOf(format.Outcome{}, format.Outcome{Status: format.Status(1 + rand.IntN(3)), Leg: uint8(rand.IntN(format.MaxLegs)), Code: "x"})
+		e.Outcome = oneOf(format.Outcome{}, format.Outcome{Status: format.Status(1 + dice.IntN(3)), Leg: uint8(dice.IntN(format.MaxLegs)), Code: "x"})
 	case 3:
 		e.Purses = some(v.purse)
 	case 4:
-		rand.Shuffle(len(t), func(i, j int) { t[i], t[j] = t[j], t[i] })
+		dice.Shuffle(len(t), func(i, j int) { t[i], t[j] = t[j], t[i] })
 	case 5:
 		t = append(t, *e)
 	default:
 		if len(e.Purses) > 0 {
-			e.Purses[rand.IntN(len(e.Purses))] = v.purse()
+			e.Purses[dice.IntN(len(e.Purses))] = v.purse()
 		}
 	}
 	v.Network.Broadcast(lane.TopicTranscript, lane.PackTranscript(t.Encode()))
@@ -464,7 +491,7 @@ func (v *vandal) falseManifest(m format.Manifest) *format.Manifest {
 		}
 		return format.Run{Lane: v.upTo(v.validators), Tip: v.hash(), Count: 1 + v.upTo(format.MaxCutBatches/32)}
 	}
-	switch rand.IntN(9) {
+	switch dice.IntN(9) {
 	case 0, 1, 2: // no voter checks these
 		m.Overruns, m.Full = some(v.position), oneIn(2)
 		if m.Transcript != (format.Hash{}) && oneIn(2) {
@@ -481,7 +508,7 @@ func (v *vandal) falseManifest(m format.Manifest) *format.Manifest {
 		m.Apps = oneOf(nil, m.Apps[:len(m.Apps)/2], append(m.Apps, format.SubBlock{}), make([]format.SubBlock, format.MaxApps))
 	default:
 		if len(m.Apps) > 0 {
-			sub := &m.Apps[rand.IntN(len(m.Apps))]
+			sub := &m.Apps[dice.IntN(len(m.Apps))]
 			sub.Segments, sub.Legs = oneOf(sub.Segments, 0, v.upTo(math.MaxInt32)), oneOf(sub.Legs, 0, v.upTo(1<<20))
 		}
 	}
@@ -501,7 +528,7 @@ func (v *vandal) falseProposal(p *wire.Proposal) *wire.Proposal {
 	m, _ := format.ParseManifest(block.Txs[0])
 	commit := &types.Commit{Height: block.LastCommit.Height, Round: block.LastCommit.Round, BlockID: block.LastCommit.BlockID, Signatures: block.LastCommit.Signatures}
 	header, txs := block.Header, types.Txs{v.falseManifest(*m).Encode()}
-	switch rand.IntN(12) {
+	switch dice.IntN(12) {
 	case 0:
 		txs = oneOf(nil, types.Txs{nil}, types.Txs{v.spoil(txs[0])})
 	case 1:
@@ -540,7 +567,7 @@ func (v *vandal) falseProposal(p *wire.Proposal) *wire.Proposal {
 
 func (v *vandal) batch() *format.Batch {
 	txs := some(func() *format.Tx { return oneOf(v.tx(), v.txs.any()) })
-	b := format.NewBatch(oneOf(int(v.Self()), int(v.Self()), rand.IntN(v.validators), v.upTo(format.MaxValidators-1)), v.number(), v.hash(), txs[:min(len(txs), 7)])
+	b := format.NewBatch(oneOf(int(v.Self()), int(v.Self()), dice.IntN(v.validators), v.upTo(format.MaxValidators-1)), v.number(), v.hash(), txs[:min(len(txs), 7)])
 	v.invented.Store(b.Digest, b.Bytes)
 	v.hashes.add(b.Digest)
 	return b
@@ -574,7 +601,7 @@ func (v *vandal) invent(id uint8) []byte {
 	case 0x11:
 		if p := v.proposals.any(); p != nil {
 			q := *p
-			q.Round, q.Polka, q.ValidRound = 1+rand.IntN(8), nil, -1
+			q.Round, q.Polka, q.ValidRound = 1+dice.IntN(8), nil, -1
 			return v.falseProposal(&q).Append(nil)
 		}
 	case 0x12, 0x14:
@@ -586,7 +613,7 @@ func (v *vandal) invent(id uint8) []byte {
 		v.batches.add(b)
 		return b.Bytes
 	case 0x21:
-		lanes := rand.Perm(v.validators)[:rand.IntN(v.validators+1)]
+		lanes := dice.Perm(v.validators)[:dice.IntN(v.validators+1)]
 		slices.Sort(lanes)
 		return codec.AppendList(nil, lanes, func(n int, b []byte) []byte { return codec.AppendUint(b, n) })
 	case 0x22:
@@ -597,7 +624,7 @@ func (v *vandal) invent(id uint8) []byte {
 		})
 	case 0x26, 0x27:
 		return codec.AppendList(nil, some(v.hash), func(h format.Hash, b []byte) []byte {
-			return append(codec.AppendUint(b, rand.IntN(v.validators)), h[:]...)
+			return append(codec.AppendUint(b, dice.IntN(v.validators)), h[:]...)
 		})
 	case 0x30:
 		if m := v.manifests.any(); m != nil {
@@ -618,9 +645,9 @@ func (v *vandal) invent(id uint8) []byte {
 		}))
 	case 0x32:
 		input := v.reports.any().Input
-		return append([]byte{byte(rand.IntN(13))}, input[:]...)
+		return append([]byte{byte(dice.IntN(13))}, input[:]...)
 	case 0x40, 0x41:
-		b := codec.AppendUint(codec.AppendUint([]byte{byte(rand.IntN(9)), byte(v.number())}, v.someHeight()), oneOf(0, 0, v.upTo(math.MaxInt32)))
+		b := codec.AppendUint(codec.AppendUint([]byte{byte(dice.IntN(9)), byte(v.number())}, v.someHeight()), oneOf(0, 0, v.upTo(math.MaxInt32)))
 		if oneIn(3) {
 			b = codec.AppendBytes(b, strings.Repeat(oneOf("\x00", "\xff", "\x01"), v.upTo(4096)))
 		}
@@ -655,7 +682,7 @@ func (v *vandal) run(ctx context.Context, ids ...uint8) {
 				defer func() { <-open }()
 				ctx, cancel := context.WithTimeout(ctx, oneOf(time.Millisecond, time.Second))
 				defer cancel()
-				_, _ = v.Network.Call(ctx, mesh.Peer(rand.IntN(v.validators-1)), topic, message)
+				_, _ = v.Call(ctx, mesh.Peer(dice.IntN(v.validators-1)), topic, message)
 			})
 		default:
 		}
@@ -710,7 +737,7 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	validator.topics.Store(execute.ReportTopic.ID, execute.ReportTopic)
 	follower.topics.Store(lane.TopicSubmit.ID, lane.TopicSubmit)
 
-	ctx, cancel := context.WithTimeout(life, *fuzzFor)
+	ctx, cancel := context.WithTimeout(life, *extremeTime)
 	defer cancel()
 	attacks.Go(func() { x.followAndPay(ctx, steady...) })
 	attacks.Go(func() { x.pester(ctx, steady[0]) })
@@ -718,13 +745,13 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	attacks.Go(func() {
 		// An equivocator loses its turns, so those topics join only for the second half.
 		quiet := []uint8{0x14, 0x13, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x28, 0x30, 0x30, 0x31, 0x32, 0x40, 0x41, 0x50}
-		first, cancel := context.WithTimeout(ctx, *fuzzFor/2)
+		first, cancel := context.WithTimeout(ctx, *extremeTime/2)
 		defer cancel()
 		validator.run(first, quiet...)
 		validator.run(ctx, append(quiet, 0x10, 0x10, 0x11, 0x12, 0x22)...)
 	})
 	for ctx.Err() == nil && !t.Failed() {
-		time.Sleep(time.Duration(1+rand.IntN(4)) * time.Second)
+		time.Sleep(time.Duration(1+dice.IntN(4)) * time.Second)
 		v := oneOf(returning...)
 		if kill(v); oneIn(2) {
 			time.Sleep(200 * time.Millisecond) // for its applications to end
@@ -785,7 +812,7 @@ func TestExtremeProposalsEndNoNode(t *testing.T) {
 		return topic == 0x11 && spoilt.Add(1) > 0 || (topic == 0x10 || topic == 0x30) && oneIn(2)
 	})
 	awaitReady(n.nodes...)
-	ctx, cancel := context.WithTimeout(life, *fuzzFor)
+	ctx, cancel := context.WithTimeout(life, *extremeTime)
 	defer cancel()
 	attacks.Go(func() { x.followAndPay(ctx, honest...) })
 	attacks.Go(func() { x.pester(ctx, honest[0]) })
@@ -817,20 +844,21 @@ func TestExtremeHistoryEndsNoNode(t *testing.T) {
 	defer tasks.Wait()
 	life, end := context.WithCancel(t.Context())
 	defer end()
-	ctx, cancel := context.WithTimeout(life, *fuzzFor)
+	ctx, cancel := context.WithCancel(life)
 	defer cancel()
 	x := newExtremes(t, n)
 	liar := startVandal(life, &tasks, x, n.nodes[1], func(topic uint8) bool { return ctx.Err() == nil && topic>>4 == 4 && oneIn(4) })
 	awaitReady(n.nodes[:2]...)
+	defer time.AfterFunc(*extremeTime, cancel).Stop()
 	attacks.Go(func() { x.followAndPay(ctx, source) })
 	for _, v := range followers {
 		attacks.Go(func() { x.pester(ctx, v) })
 	}
 	for ctx.Err() == nil && !t.Failed() {
-		time.Sleep(time.Duration(1+rand.IntN(3)) * time.Second)
+		time.Sleep(time.Duration(1+dice.IntN(3)) * time.Second)
 		v := oneOf(followers...)
 		kill(v)
-		time.Sleep(time.Duration(200+rand.IntN(2000)) * time.Millisecond)
+		time.Sleep(time.Duration(200+dice.IntN(2000)) * time.Millisecond)
 		if oneIn(2) {
 			_ = os.RemoveAll(v.dataDir())
 			check(t, os.MkdirAll(v.dataDir(), 0o700))
