@@ -86,7 +86,7 @@ func gather[T any](ctx context.Context, c *Client, o ReadOptions, do call[T], he
 		case <-next.C:
 			attemptAfter(0)
 		case r := <-replies:
-			if r.err != nil && ctx.Err() != nil {
+			if r.err != nil && (ctx.Err() != nil || c.life.Err() != nil) {
 				continue
 			}
 			now := time.Now()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -37,11 +37,10 @@ type submitStream = connect.BidiStreamForClient[apiv1.SubmitStreamRequest, apiv1
 
 // A link is the way to one endpoint.
 type link struct {
-	index     int
-	transport *http.Transport
-	service   apiv1connect.NodeServiceClient
-	bulk      apiv1connect.NodeServiceClient // the same, with room for megablocks
-	reads     fair.Turns[struct{}]           // of [maxReads]
+	index   int
+	service apiv1connect.NodeServiceClient
+	bulk    apiv1connect.NodeServiceClient // the same, with room for megablocks
+	reads   fair.Turns[struct{}]           // of [maxReads]
 
 	// mu guards session and its queues. A shard's lock may be held already.
 	mu      sync.Mutex
@@ -102,7 +101,7 @@ func (c *Client) runSession(s *session) {
 	stream := s.link.service.SubmitStream(ctx)
 	var writer sync.WaitGroup
 	writer.Go(func() { s.write(ctx, stream, c.nextLinger) })
-	err := c.read(s, stream)
+	err := printable.Error(c.read(s, stream))
 	cancel()
 	writer.Wait()
 	_ = stream.CloseResponse() // the stream has failed already
