@@ -29,7 +29,7 @@ func TestAGenesisCannotMakeInitOverwriteAFile(t *testing.T) {
 	text, err := json.Marshal(g)
 	check(t, err)
 	if g.Hash() != hash {
-		t.Skip("the hash shows the change")
+		t.Fatal("the hash shows the change")
 	}
 	check(t, os.WriteFile(filepath.Join(network, "genesis.json"), text, 0o644))
 	check(t, os.Rename(filepath.Join(network, "accounts.bin"), filepath.Join(network, g.Accounts.File)))

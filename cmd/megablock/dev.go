@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -52,7 +54,8 @@ func (c *cli) devCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run a network on this machine, and settle a bundle on it",
 		Long: `It starts validators on free ports, each with the twelve applications as processes beside it,
-settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes all that it made.`,
+settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes its directory,
+unless you have put a key or a genesis there.`,
 		Example: "  megablock dev --validators 7 --app counter='./counter -v'",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return c.dev(cmd.Context(), f) },
@@ -71,13 +74,17 @@ settles one borrow-swap-repay bundle, and runs until Ctrl-C. Then it removes all
 }
 
 func (c *cli) dev(ctx context.Context, f devFlags) (err error) {
-	if f.dir == "" {
+	temporary := f.dir == ""
+	if temporary {
 		if f.dir, err = os.MkdirTemp("", "megablock-dev-"); err != nil {
 			return err
 		}
-		defer os.RemoveAll(f.dir)
 	}
 	network, err := writeDevNetwork(f)
+	if temporary {
+		made, _ := valuablesIn(f.dir) // one that it misses keeps the directory
+		defer c.removeDevDir(f.dir, made)
+	}
 	if err != nil {
 		return err
 	}
@@ -118,6 +125,46 @@ func (c *cli) dev(ctx context.Context, f devFlags) (err error) {
 		return err
 	}
 	return s.sendLoad(running, f.load)
+}
+
+// valuablesIn returns the content of each key and each genesis under dir, by its path.
+func valuablesIn(dir string) (map[string]string, error) {
+	found := map[string]string{}
+	return found, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		if home := config.Home(filepath.Dir(path)); filepath.Ext(path) == ".key" || path == home.GenesisFile() && !isNodeData(dir, path) {
+			var content []byte
+			content, err = os.ReadFile(path)
+			found[path] = string(content)
+		}
+		return err
+	})
+}
+
+// isNodeData reports whether a path lies in the data of one of dev's nodes, where an
+// application may keep a genesis of its own.
+func isNodeData(dir, path string) bool {
+	inside, _ := filepath.Rel(dir, path)
+	names := strings.Split(inside, string(filepath.Separator))
+	return len(names) > 2 && names[1] == config.Default().Data
+}
+
+// removeDevDir removes dev's directory, unless that has come to hold a key or a genesis
+// beside those that dev made. People export it as their home, so other commands write there.
+func (c *cli) removeDevDir(dir string, made map[string]string) {
+	found, err := valuablesIn(dir)
+	maps.DeleteFunc(found, func(path, content string) bool { return made[path] == content })
+	if len(found) > 0 {
+		err = fmt.Errorf("dev did not make %s. Move what you need, since the system may empty this place", strings.Join(slices.Sorted(maps.Keys(found)), ", "))
+	}
+	if err == nil {
+		err = os.RemoveAll(dir)
+	}
+	if err != nil {
+		c.warn("%s is kept: %v", dir, err)
+	}
 }
 
 func writeDevNetwork(f devFlags) (view networkView, err error) {

@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,13 +24,41 @@ import (
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
-	if err := c.command().ExecuteContext(ctx); err != nil {
+	if err := c.command().ExecuteContext(untilSignal()); err != nil {
 		c.showError(err)
-		os.Exit(1)
+		os.Exit(exitStatus(err))
 	}
+}
+
+// exitStatus tells a transaction that may yet settle from any other failure. Go takes 2 for a crash.
+func exitStatus(err error) int {
+	if errors.Is(err, errInDoubt) {
+		return 3
+	}
+	return 1
+}
+
+var errHangUp = fmt.Errorf("hangup signal received: %w", context.Canceled)
+
+// untilSignal returns a context that the first signal to stop ends. A second ends the process at once.
+func untilSignal() context.Context {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	go func() {
+		first := <-signals
+		signal.Stop(signals)
+		if first == syscall.SIGHUP {
+			cancel(errHangUp)
+		} else {
+			cancel(fmt.Errorf("%v signal received: %w", first, context.Canceled))
+		}
+	}()
+	return ctx
 }
 
 // A cli holds what all commands share.

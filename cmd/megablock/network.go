@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 
 	"tidewater.example/megablock/apps"
@@ -73,7 +74,7 @@ func (v networkView) writeText(w io.Writer) {
 // writeNetwork creates dir as a client's home, with each node's home in it. The
 // commands run the spec's applications, which may replace some of the twelve.
 func writeNetwork(dir string, spec testnet.Spec, commands map[string]config.Application) (networkView, error) {
-	view := networkView{Home: config.Home(dir)}
+	view := networkView{Home: config.Home(filepath.Clean(dir))}
 	network, keys, err := layOut(spec, fundedNames...)
 	if err != nil {
 		return view, err

@@ -6,12 +6,16 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf16"
 
 	"github.com/lmittmann/tint"
 	"golang.org/x/term"
 
+	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -26,34 +30,69 @@ func (c *cli) show(v view) error {
 	if c.json {
 		return writeJSON(c.stdout, v)
 	}
-	table := tabwriter.NewWriter(c.stdout, 0, 0, 2, ' ', 0)
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	v.writeText(table)
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(c.stdout, printable.Lines(text.String()))
+	return err
 }
 
+// writeJSON also escapes what JSON allows and a terminal obeys, such as U+009B.
 func writeJSON(w io.Writer, v any) error {
-	encoder := json.NewEncoder(w)
+	var text, escaped strings.Builder
+	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(v)
+	if err := encoder.Encode(v); err != nil {
+		return err
+	}
+	for _, r := range text.String() {
+		if r == '\n' || strconv.IsPrint(r) {
+			escaped.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		}
+	}
+	_, err := io.WriteString(w, escaped.String())
+	return err
 }
 
-func (c *cli) showError(err error) {
+// tell prints a text on standard error: after a prefix, or with --json as an object's one field.
+func (c *cli) tell(field, prefix, text string) {
 	if c.json {
-		_ = writeJSON(c.stderr, map[string]string{"error": err.Error()})
+		_ = writeJSON(c.stderr, map[string]string{field: text})
 		return
 	}
-	fmt.Fprintln(c.stderr, "megablock:", err)
+	fmt.Fprintln(c.stderr, prefix+printable.Lines(text))
 }
+
+func (c *cli) showError(err error) { c.tell("error", "megablock: ", err.Error()) }
 
 func (c *cli) logger(options config.Log) *slog.Logger {
 	if c.json || options.Format == "json" {
 		return slog.New(slog.NewJSONHandler(c.stderr, &slog.HandlerOptions{Level: options.Level}))
 	}
 	return slog.New(tint.NewTextHandler(c.stderr, &tint.Options{
-		Level:      options.Level,
-		TimeFormat: time.DateTime + ".000",
-		NoColor:    !isTerminal(c.stderr) || os.Getenv("NO_COLOR") != "",
+		Level:       options.Level,
+		TimeFormat:  time.DateTime + ".000",
+		NoColor:     !isTerminal(c.stderr) || os.Getenv("NO_COLOR") != "",
+		ReplaceAttr: withoutEscapes,
 	}))
+}
+
+// withoutEscapes spells out the escape sequences in what is logged, which may be a peer's
+// text. On a terminal tint passes them on, and quotes all other control characters.
+func withoutEscapes(_ []string, a slog.Attr) slog.Attr {
+	if kind := a.Value.Kind(); kind == slog.KindString || kind == slog.KindAny {
+		if text := a.Value.String(); strings.Contains(text, "\x1b") {
+			a.Value = slog.StringValue(printable.Line(text))
+		}
+	}
+	return a
 }
 
 func isTerminal(w io.Writer) bool {
@@ -64,6 +103,11 @@ func isTerminal(w io.Writer) bool {
 // note tells a person what is going on. Programs that asked for JSON do without.
 func (c *cli) note(format string, args ...any) {
 	if !c.json {
-		fmt.Fprintf(c.stderr, format+"\n", args...)
+		fmt.Fprintln(c.stderr, printable.Lines(fmt.Sprintf(format, args...)))
 	}
+}
+
+// warn tells of trouble that does not fail the command.
+func (c *cli) warn(format string, args ...any) {
+	c.tell("warning", "warning: ", fmt.Sprintf(format, args...))
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/client"
@@ -137,7 +138,7 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 		return nil, err
 	}
 	s.seen = seenDir(home.SeenDir(s.genesis.Hash().String()))
-	if s.floor, err = s.seen.height(); err != nil {
+	if s.floor, err = s.seen.height(vfs.Default); err != nil {
 		return nil, err
 	}
 	options := client.Config{Genesis: s.genesis, MinHeight: s.floor}
@@ -162,7 +163,7 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		if err != nil {
 			return err
 		}
-		defer s.Close()
+		defer func() { go s.Close() }() // nothing may hold up the report
 		ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
 		defer cancel()
 		ctx, giveUp := context.WithCancelCause(ctx)
@@ -177,12 +178,12 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 
 		result, err := ask(ctx, s, args)
 		// This must not fail the command: whoever sees a payment fail pays again.
-		if err := s.seen.note(s.Height()); err != nil {
-			cmd.PrintErrln("warning: the next command may read an older height:", err)
+		if err := s.seen.note(vfs.Default, s.Height()); err != nil {
+			c.warn("the next command may read an older height: %v", err)
 		}
 		switch _, sent := errors.AsType[*client.SubmitError](err); {
 		case result != nil:
-			return errors.Join(c.show(result), err)
+			return errors.Join(c.showResult(cmd, result), err)
 		case errors.Is(ctx.Err(), context.Canceled) && sent:
 			return errors.Join(context.Cause(ctx), err)
 		case errors.Is(ctx.Err(), context.Canceled):
@@ -193,6 +194,17 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 		return err
 	}
 	return cmd
+}
+
+// showResult is [cli.show], but that a transaction's status never depends on whether its
+// receipt can be written.
+func (c *cli) showResult(cmd *cobra.Command, result view) error {
+	err := c.show(result)
+	if receipt, ok := result.(receiptView); ok && err != nil && cmd.Name() == "tx" {
+		c.warn("the receipt could not be written (%v): transaction %s, at height %d: %s", err, receipt.ID, receipt.Height, receipt.outcomeText())
+		return nil
+	}
+	return err
 }
 
 // floorHint explains a wait that may be for a height which no node has.

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -34,14 +36,18 @@ func (c *cli) startCommand() *cobra.Command {
 		Use:   "start",
 		Short: "Run a node and its applications",
 		Long: `The node catches up by itself, whatever the state of its data, and restarts any application that dies.
-It exits with status 0 on SIGINT or SIGTERM and at its halt height, and with status 1 if it cannot safely go on.`,
+It exits with status 0 on SIGINT or SIGTERM and at its halt height, and with status 1 on SIGHUP or if it cannot safely go on.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options, err := c.nodeOptions()
 			if err != nil {
 				return err
 			}
-			return node.Run(cmd.Context(), options)
+			err = node.Run(cmd.Context(), options)
+			if cause := context.Cause(cmd.Context()); err == nil && errors.Is(cause, errHangUp) {
+				return cause // nobody asked it to stay down, so its supervisor should start it again
+			}
+			return err
 		},
 	}
 }

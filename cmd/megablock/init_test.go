@@ -1,0 +1,110 @@
+package main
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+func quietly(t *testing.T, home config.Home, args ...string) error {
+	return (&cli{stdout: io.Discard, stderr: io.Discard}).execute(t, home, args...)
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func plant(t *testing.T, path string) {
+	succeed(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	succeed(t, os.WriteFile(path, []byte("the only copy"), 0o600))
+}
+
+// filesIn returns the content of each file under dir, by its path.
+func filesIn(t *testing.T, dir config.Home) map[string]string {
+	files := map[string]string{}
+	succeed(t, filepath.WalkDir(string(dir), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = string(must.Get(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return files
+}
+
+// Each command is run on a directory that has just one of the files which it would write.
+func TestNoCommandReplacesAFile(t *testing.T) {
+	source := config.Home(t.TempDir())
+	succeed(t, quietly(t, source, "init"))
+	assemble := []string{"genesis", source.Path(entryFile), "--network", "n", "--fund", format.Address{1}.String()}
+	for name, args := range map[string][]string{
+		"init":                 {"init"},
+		"init --follow":        {"init", "--follow", source.GenesisFile()},
+		"keys new":             {"keys", "new", "treasurer"},
+		"testnet":              {"testnet", "--validators", "1", "--out", "."},
+		"testnet without name": {"testnet", "--validators", "1", "--out", ""},
+		"genesis":              append(assemble[:len(assemble):len(assemble)], "--out", "."),
+		"genesis without name": append(assemble[:len(assemble):len(assemble)], "--out", ""),
+		"genesis by a detour":  append(assemble[:len(assemble):len(assemble)], "--out", "missing/.."),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			succeed(t, quietly(t, ".", args...))
+			for path := range filesIn(t, ".") {
+				t.Chdir(t.TempDir())
+				plant(t, path)
+				before := filesIn(t, ".")
+				if err := quietly(t, ".", args...); err == nil || filesIn(t, ".")[path] != before[path] {
+					t.Errorf("it has replaced %s, or succeeded: %v", path, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAClientsHomeCanFollowItsOwnNetworkAndNoOther(t *testing.T) {
+	home, other := config.Home(t.TempDir()), config.Home(t.TempDir())
+	succeed(t, quietly(t, home, "testnet", "--validators", "1", "--out", string(home)))
+	succeed(t, quietly(t, other, "init"))
+	before := filesIn(t, home)
+	if quietly(t, home, "init", "--follow", other.GenesisFile()) == nil {
+		t.Error("it follows another network")
+	}
+	succeed(t, quietly(t, home, "init", "--follow", home.GenesisFile()))
+	after := filesIn(t, home)
+	for path, content := range before {
+		if after[path] != content {
+			t.Errorf("%s has changed", path)
+		}
+	}
+}
+
+func TestDevRemovesItsDirectoryOnlyIfItMadeEveryKeyAndGenesis(t *testing.T) {
+	for path, kept := range map[string]bool{
+		"validator0/node.log":                  false,
+		"validator0/data/apps/kv/genesis.json": false,
+		"keys/accounts/treasurer.key":          true,
+		"keys/accounts/alice.key":              true,
+		"north/keys/consensus.key":             true,
+		"genesis/genesis.json":                 true,
+	} {
+		home := config.Home(t.TempDir())
+		succeed(t, quietly(t, home, "testnet", "--validators", "1", "--out", string(home)))
+		made := must.Get(valuablesIn(string(home)))
+		plant(t, home.Path(path))
+		var stderr strings.Builder
+		(&cli{stderr: &stderr}).removeDevDir(string(home), made)
+		if _, err := os.Stat(home.Path(path)); (err == nil) != kept || strings.Contains(stderr.String(), path) != kept {
+			t.Errorf("%s: %v, and it says %q", path, err, &stderr)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	signals "os/signal"
+	"syscall"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/node/keyfile"
+)
+
+// Under nohup a node outlives its terminal. Otherwise it fails, so that its supervisor starts it again.
+func TestAHangUpNeverStopsANodeAsIfItWereDone(t *testing.T) {
+	v := newNetwork(t, 1).nodes[0]
+	launch := func(disposition string) *exec.Cmd {
+		cmd := exec.CommandContext(patient(t), "sh", "-c", `trap "$0" HUP; exec "$@"`, disposition, megablock, "start", "--home", string(v.home))
+		check(t, cmd.Start())
+		awaitReady(v)
+		check(t, cmd.Process.Signal(syscall.SIGHUP))
+		return cmd
+	}
+
+	immune := launch("")
+	later := format.Height(v.status().GetHeight()) + 5
+	await(t, "more heights, or the node's end", func() bool { return format.Height(v.status().GetHeight()) >= later || !alive(immune.Process.Pid) })
+	if !alive(immune.Process.Pid) {
+		t.Error("SIGHUP was to be ignored, and has stopped the node")
+	}
+	check(t, immune.Process.Signal(syscall.SIGTERM))
+	check(t, immune.Wait())
+
+	// If this test runs under nohup itself, its children would inherit that, unless it handles the signal.
+	hangUps := make(chan os.Signal, 1)
+	signals.Notify(hangUps, syscall.SIGHUP)
+	heedful := launch("-")
+	signals.Stop(hangUps)
+	if err := heedful.Wait(); fmt.Sprint(err) != "exit status 1" {
+		t.Errorf("after SIGHUP the node ended with: %v", err)
+	}
+}
+
+// As in: megablock tx ... | program that has ended
+func TestAPaymentThatAppliedSucceedsThoughItsPipeIsBroken(t *testing.T) {
+	v := startNetwork(t, 1).nodes[0]
+	check(t, keyfile.Save(v.home.AccountKeyFile("alice"), alice))
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer writer.Close()
+	check(t, reader.Close())
+	pay := exec.CommandContext(patient(t), megablock, "tx", "--home", string(v.home), "--timeout", patience.String(), "--from", "alice", "ledger burn USD 1")
+	pay.Stdout = writer
+	check(t, pay.Run())
+}
