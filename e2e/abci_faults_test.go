@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -138,8 +139,8 @@ func wantKVCount(n *network, want string, least format.Height, nodes ...*node) {
 }
 
 // The application saves at every second block, as CometBFT allows it to, since CometBFT replays the rest.
-// The adapter calls every height durable all the same, so history is pruned. At the next start the
-// adapter deletes the lost block from its journal, which had the last copy.
+// The adapter calls every height durable all the same, so history is pruned, and the adapter's journal
+// has the last copy of a block.
 func TestAnABCIApplicationThatSavesLateLosesNoReceipt(t *testing.T) {
 	n := newKVNetwork(t, `{"snapshots": true}`, abciProgram{PersistEvery: 2, SnapshotEvery: 2}.command(t))
 	outliveRetention(n)
@@ -201,7 +202,11 @@ func TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC(t *testing.T) {
 			awaitReady(n.nodes...)
 			var senders sync.WaitGroup
 			for i := range 120 { // 12 MB of valid transactions
-				senders.Go(func() { submitKV(n, fmt.Sprint("key", i, "=", strings.Repeat("x", 100_000))) })
+				senders.Go(func() {
+					if receipt := submitKV(n, fmt.Sprint("key", i, "=", strings.Repeat("x", 100_000))); receipt != nil && receipt.Outcome.Status != format.Applied {
+						t.Errorf("a valid transaction is rejected: %v", receipt.Outcome)
+					}
+				})
 			}
 			senders.Wait()
 			if submitKV(n, "count=1") == nil {
@@ -216,7 +221,8 @@ func TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC(t *testing.T) {
 
 // The application and the settings are those of docs/abci.md.
 func TestTheDocumentedKVStoreSurvivesAnyTransaction(t *testing.T) {
-	n := newKVNetwork(t, `{"committed_reads": true, "deterministic_prepare": true}`, kvstore(t, "socket"))
+	settings := regexp.MustCompile(`echo '(.*)' > kv.json`).FindStringSubmatch(readFile(t, "../docs/abci.md"))[1]
+	n := newKVNetwork(t, settings, kvstore(t, "socket"))
 	start(n.nodes...)
 	awaitReady(n.nodes...)
 	applyKV(n, "count=1")
@@ -269,8 +275,13 @@ func TestMendingAnABCIApplicationEndsADispute(t *testing.T) {
 	serveKV(sound, faulty...)
 	for _, v := range faulty {
 		files, _ := filepath.Glob(filepath.Join(v.dataDir(), "evidence/kv-*.json"))
-		stdout, stderr, _ := try(t, "replay", "--home", string(v.home), files[0])
-		t.Logf("the mended program replays on %s:\n%s%s", v.name, stdout, stderr)
+		replay := runJSON[struct {
+			Recorded string `json:"recorded_root"`
+			Replayed string `json:"replayed_root"`
+		}](t, "replay", "--home", string(v.home), files[0])
+		if replay.Replayed == replay.Recorded {
+			t.Errorf("the mended program's replay on %s shows the faulty one's root", v.name)
+		}
 	}
 	start(faulty...)
 	stood := n.highest()

@@ -87,7 +87,7 @@ func (a *lazySaver) Import(ctx context.Context, height format.Height, root forma
 	return progress, err
 }
 
-// The node halts once its applications have committed the halt height, although they say that it is not durable.
+// The next program cannot replay a height that this one has committed and not saved.
 func TestANodeHaltsOnlyOnceItsApplicationsHaveSavedTheHeight(t *testing.T) {
 	const halt = 10
 	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 1, 1) // the quorum needs all three

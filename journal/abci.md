@@ -11,7 +11,7 @@ megablock settles it, and may come back from a crash ahead of the node or behind
 |---|---|
 | A block for every height | A segment is ordered at one height and settled at another that is not known when it runs. Empty blocks would change the root of an application that was left out. |
 | Run at settlement | The root is voted on, so it must exist before. |
-| **A block for every segment** | Chosen. Its numbers are not heights, and an idle application's clock stands still. |
+| **A block for every segment** | Chosen. Its numbers are not heights, and an idle application's clock stands still. A large segment is [several](bug-abci-large-segment.md). |
 
 The genesis includes an empty first block, because the Cosmos SDK neither saves nor serves its state before one.
 
@@ -23,13 +23,13 @@ newest block finalized but uncommitted, and trusted ABCI's rule that queries see
 Then `megablock conform` was run on a third program, the application of CometBFT's own end-to-end tests, and failed: it writes in FinalizeBlock,
 and a read at a settled height returned a later value. The reply's height cannot tell the two apart, since both report the uncommitted block's
 number, kvstore with the old data and this one with the new. So the default is now to commit at once and refuse reads while a block runs, and the
-late commit is a setting, `committed_reads`. A read of an older block counts only if the application confirms the number.
+late commit is a setting, `committed_reads`. A read of an older block counts only if the application confirms the number, and [the genesis vouches for the path](bug-abci-wrong-past.md).
 
 ## Crashes
 
 The application cannot run a block twice, and the node asks again for all that is unsettled. So a journal holds each block's results, synced
-before the application commits it, and the heights at which each block was the settled one. At a start, the application's own block number picks
-the newest settled height at or below it. That one rule covers being ahead, having lost some blocks, and having lost all.
+before the application commits it, and the heights at which each block was the settled one. At first, the application's own block number picked
+the newest settled height at or below it. That [lost settled blocks](bug-abci-late-saver.md), which a start now runs again from the journal.
 
 Attaching to an application that somebody else runs was rejected. If the adapter dies between FinalizeBlock and Commit, a surviving kvstore
 reports the new height and drops the block's writes at the next one, with an app hash that looks right. Nothing in ABCI reveals that state. So

@@ -45,6 +45,7 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 				options.Address = "unix://" + socket
 				defer os.Remove(socket)
 			}
+			options.Strict = os.Getenv(conformVariable) != ""
 			options.Logger = c.logger(config.Default().Log)
 			options.Run = func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir) }
 			return serveABCI(cmd.Context(), options, listen)

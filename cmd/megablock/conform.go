@@ -24,6 +24,9 @@ import (
 	"tidewater.example/megablock/internal/node/testnet"
 )
 
+// conformVariable tells a copy that it is being checked, so that an adapter hides none of its application's faults.
+const conformVariable = "MEGABLOCK_CONFORM"
+
 type conformFlags struct {
 	name, key, configFile string
 	calls, coins          []string
@@ -149,6 +152,7 @@ func startCopy(ctx context.Context, shared, home config.Home, name string, comma
 	if err != nil {
 		return nil, nil, err
 	}
+	process.Env = append(process.Env, conformVariable+"=true")
 	client, err := protocol.Dial(endpoint)
 	if err != nil {
 		return nil, nil, err

@@ -106,7 +106,8 @@ func (c *cli) replayCommand() *cobra.Command {
 		Short: "Run a disputed sub-block again, offline, and show the difference",
 		Long: `A node that disagrees with the network saves evidence, and 'megablock status' says where. Stop that node first.
 This runs the application as config.toml now describes it, on the node's own state, and commits nothing.
-So it shows whether a result repeats, and whether a mended program reaches the committed root.`,
+So it shows whether a result repeats, and whether a mended program reaches the committed root.
+An ABCI application is first taken back to its settled state, and keeps the new result. See docs/abci.md.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var evidence struct{ Application string }

@@ -41,11 +41,12 @@ func (e encoding) config() ([]byte, error) {
 	}
 	auth := authtypes.NewGenesisState(authtypes.DefaultParams(), accounts)
 	return json.MarshalIndent(map[string]any{
-		"chain_id":        chainID,
-		"key_path":        "/store/bank/key",
-		"snapshots":       true,
-		"committed_reads": true,
-		"app_state":       appState{e.codec.MustMarshalJSON(auth), e.codec.MustMarshalJSON(bank)},
+		"chain_id":         chainID,
+		"key_path":         "/store/bank/key",
+		"historical_paths": []string{"/store/bank/key", "/cosmos.bank.v1beta1.Query/", "/cosmos.auth.v1beta1.Query/"},
+		"snapshots":        true,
+		"committed_reads":  true,
+		"app_state":        appState{e.codec.MustMarshalJSON(auth), e.codec.MustMarshalJSON(bank)},
 	}, "", "  ")
 }
 

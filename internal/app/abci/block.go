@@ -15,6 +15,7 @@ const maxAppHashBytes = 1 << 10
 type block struct {
 	number int64
 	time   int64    // Unix milliseconds
+	part   int      // how many blocks of the same segment come before it
 	txs    [][]byte // those that passed screening
 
 	appHash []byte
@@ -37,7 +38,7 @@ func rootOf(appHash []byte) format.Hash {
 // appendContent appends what the application is given, which is the same on
 // every validator.
 func (b *block) appendContent(out []byte) []byte {
-	out = codec.AppendUint(codec.AppendUint(out, uint64(b.number)), uint64(b.time))
+	out = codec.AppendUint(codec.AppendUint(codec.AppendUint(out, uint64(b.number)), uint64(b.time)), b.part)
 	return codec.AppendList(out, b.txs, func(tx, out []byte) []byte { return codec.AppendBytes(out, tx) })
 }
 
@@ -45,6 +46,7 @@ func readContent(r *codec.Reader) *block {
 	return &block{
 		number: int64(r.Int(math.MaxInt, "block number")),
 		time:   int64(r.Int(math.MaxInt, "time")),
+		part:   r.Int(protocol.MaxItems, "part"),
 		txs:    codec.List(r, protocol.MaxItems, 1, "transactions", func(r *codec.Reader) []byte { return r.Bytes(format.MaxTxBytes, "transaction") }),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"runtime/pprof"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cometbft/cometbft/abci/types"
@@ -56,8 +57,8 @@ func (v *versioned) OfferSnapshot(context.Context, *types.RequestOfferSnapshot) 
 	return &types.ResponseOfferSnapshot{Result: types.ResponseOfferSnapshot_ACCEPT}, nil
 }
 
-// The chunks of an import are kept under the root alone. So those of an interrupted one are taken
-// for the state of any later height with that root, although the application's block number is another.
+// Two heights may have one root, and yet another block number. So the chunks of an interrupted
+// import are not the state of a later height.
 func TestTheChunksOfAnEarlierHeightAreNotTakenForALaterOne(t *testing.T) {
 	var offered func()
 	p := program{settings: `{"snapshots": true}`, open: func(string) (types.Application, error) {
@@ -87,8 +88,8 @@ func TestTheChunksOfAnEarlierHeightAreNotTakenForALaterOne(t *testing.T) {
 	}
 }
 
-// Anyone can abandon a query, as by a deadline of half a millisecond. The adapter then hangs up and
-// dials again, and CometBFT's socket server keeps a goroutine and its buffers for ever.
+// Anyone can abandon a query, as by a deadline of half a millisecond. If the adapter hung up and
+// dialled again, CometBFT's socket server would keep a goroutine and its buffers for ever.
 func TestAbandonedQueriesLeaveNothingInTheApplication(t *testing.T) {
 	const queries = 1000
 	r := program{open: forgetful}.start(t, shortDir(t))
@@ -107,5 +108,40 @@ func TestAbandonedQueriesLeaveNothingInTheApplication(t *testing.T) {
 	}
 	if left := held() - before; left > 10 {
 		t.Errorf("%d abandoned queries have left %d goroutines in the application", queries, left)
+	}
+}
+
+// A sluggish application answers a query only once it is released.
+type sluggish struct {
+	types.BaseApplication
+	asked    chan struct{}
+	released chan struct{}
+}
+
+func (s *sluggish) Query(context.Context, *types.RequestQuery) (*types.ResponseQuery, error) {
+	s.asked <- struct{}{}
+	<-s.released
+	return new(types.ResponseQuery), nil
+}
+
+// The gRPC server would begin every query that it is sent, and end none that is abandoned.
+func TestAbandonedQueriesDoNotPileUpOverGRPC(t *testing.T) {
+	const queries = 10
+	app := &sluggish{asked: make(chan struct{}, queries+1), released: make(chan struct{})}
+	defer close(app.released)
+	r := program{grpc: true, open: func(string) (types.Application, error) { return app, nil }}.start(t, shortDir(t))
+	first, abandon := context.WithCancel(t.Context())
+	go func() {
+		<-app.asked
+		abandon()
+	}()
+	_, _ = r.Query(first, protocol.QueryRequest{Key: []byte("a")})
+	for range queries {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		_, _ = r.Query(ctx, protocol.QueryRequest{Key: []byte("a")})
+		cancel()
+	}
+	if len(app.asked) > 0 {
+		t.Errorf("the application works on %d abandoned queries at once", 1+len(app.asked))
 	}
 }

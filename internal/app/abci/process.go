@@ -67,7 +67,7 @@ func (a *Adapter) launch() error {
 	if err := dial.await(ctx, true, startTimeout); err != nil {
 		return fmt.Errorf("wait for the application at %s: %w", a.config.Address, err)
 	}
-	return p.connect(dial, a.config.GRPC)
+	return p.connect(ctx, dial, a.config.GRPC)
 }
 
 type dialer func(context.Context) (net.Conn, error)
@@ -94,11 +94,11 @@ func (dial dialer) await(ctx context.Context, listening bool, timeout time.Durat
 
 // connect does without CometBFT's clients, whose calls cannot be cancelled, and
 // over gRPC wait for a dead application for ever.
-func (p *process) connect(dial dialer, useGRPC bool) error {
+func (p *process) connect(life context.Context, dial dialer, useGRPC bool) error {
 	for _, client := range []*types.ABCIClient{&p.consensus, &p.query, &p.snapshot} {
 		if !useGRPC {
 			s := newSocket(dial)
-			*client, p.connections = types.NewABCIClient(s), append(p.connections, s)
+			*client, p.connections = newClient(life, s), append(p.connections, s)
 			continue
 		}
 		conn, err := grpc.NewClient("passthrough:///abci",
@@ -109,9 +109,41 @@ func (p *process) connect(dial dialer, useGRPC bool) error {
 		if err != nil {
 			return err
 		}
-		*client, p.connections = types.NewABCIClient(conn), append(p.connections, conn)
+		*client, p.connections = newClient(life, conn), append(p.connections, conn)
 	}
 	return nil
+}
+
+// A serialConn makes one call at a time, and lets one that is abandoned run to its end. Anyone can
+// abandon a query. CometBFT's socket server never frees all that it has for a connection that
+// is closed on it, and its gRPC server would work on any number of abandoned calls at once.
+type serialConn struct {
+	grpc.ClientConnInterface
+	life context.Context // of the process
+	busy chan struct{}
+}
+
+func newClient(life context.Context, conn grpc.ClientConnInterface) types.ABCIClient {
+	return types.NewABCIClient(serialConn{conn, life, make(chan struct{}, 1)})
+}
+
+func (c serialConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	select {
+	case c.busy <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-c.busy }()
+		done <- c.ClientConnInterface.Invoke(c.life, method, request, response, options...)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // stop ends the application, if there is one, and waits for that.

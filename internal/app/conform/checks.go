@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 var checks = []check{
@@ -32,6 +33,9 @@ const (
 	fewHeights = 3
 	// snapshotHeights is how far a copy is driven before it must have a snapshot.
 	snapshotHeights = 2000
+	// saveWithin is how soon a committed height must be durable.
+	saveWithin = time.Minute
+	savePoll   = 50 * time.Millisecond
 	// overlapHeights is how many chances calls get to overlap.
 	overlapHeights = 20
 )
@@ -165,6 +169,21 @@ func checkCrash(t *trial) {
 	for height, got := range b.advance(fewHeights + 2) {
 		t.same(got, want[height], "after a crash")
 	}
+	b.halt("a")
+}
+
+// halt does as a node does before an upgrade: it waits for a height to be durable, and commits no other.
+func (i *instance) halt(name string) {
+	last := i.info()
+	halt := last.Height + 1 // It changes nothing, and must be saved all the same.
+	i.commit(last.Version, halt)
+	for began := time.Now(); i.info().Durable < halt; {
+		i.require(time.Since(began) < saveWithin && wait.Sleep(i.ctx, savePoll), "height %d is not durable %v after its commit", halt, saveWithin)
+	}
+	i.kill()
+	back := i.start(name).began
+	i.require(back.Height == halt && back.Root == last.Root,
+		"it comes back at height %d with the root %s, after it called height %d with %s durable", back.Height, back.Root, halt, last.Root)
 }
 
 func (t *trial) startUndoer() *instance {

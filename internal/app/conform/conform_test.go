@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater.example/megablock/appkit"
@@ -80,6 +81,8 @@ func (f flawed) Info(ctx context.Context) (protocol.Info, error) {
 		info.Height = 0
 	case "loses its disk":
 		info.Durable = info.Height
+	case "never saves":
+		info.Durable = 0
 	}
 	return info, err
 }
@@ -124,7 +127,7 @@ func findings(t *testing.T, flaw flaw, purse ...format.Coin) map[string]conform.
 		Calls: [][]byte{format.EncodeCall("add", format.Uint(1)), format.EncodeCall("subtract")},
 		Start: func(_ context.Context, name string) (protocol.Application, func(), error) {
 			options := appkit.Options{Genesis: g, Dir: filepath.Join(dir, name)}
-			if flaw == "loses its disk" {
+			if flaw == "loses its disk" || flaw == "never saves" {
 				options.Dir = ""
 			}
 			host, err := appkit.Open(counter, options)
@@ -152,6 +155,15 @@ func TestAnApplicationThatMustBePaidPassesWithAPurse(t *testing.T) {
 			t.Error(f)
 		}
 	}
+}
+
+// A node would wait for ever at its halt height.
+func TestAnApplicationThatNeverSavesIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if f := findings(t, "never saves")["crash"]; f.Verdict != conform.Failed || !strings.Contains(f.Detail, "is not durable") {
+			t.Error(f)
+		}
+	})
 }
 
 func TestEachFlawIsFound(t *testing.T) {

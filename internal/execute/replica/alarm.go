@@ -89,6 +89,9 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 	if err != nil {
 		r.log.Error("evidence not saved", "error", err)
 	}
+	if r.SinglesOnly {
+		message += "; before a restart, run 'megablock replay' on the evidence, since it cannot undo the work by itself"
+	}
 	r.log.Error(message, "height", height, "transaction", e.Transaction, "evidence", path)
 
 	r.mu.Lock()

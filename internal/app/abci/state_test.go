@@ -1,0 +1,354 @@
+package abci
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+)
+
+// filesIn returns the content of every file below a directory, by its path from there.
+func filesIn(t testing.TB, dir string) map[string]string {
+	files := map[string]string{}
+	check(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content, err := os.ReadFile(filepath.Join(dir, path))
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+// refuse requires that an adapter does not start, says why, and leaves the state as it is.
+func (p program) refuse(t *testing.T, dir, why string) {
+	t.Helper()
+	before := filesIn(t, filepath.Join(dir, "state"))
+	a, err := Open(t.Context(), p.config(dir))
+	if err == nil {
+		check(t, a.Close())
+		t.Fatal("it starts")
+	}
+	if !strings.Contains(err.Error(), why) || !strings.Contains(err.Error(), "Nothing was deleted") {
+		t.Errorf("it says: %v", err)
+	}
+	if !maps.Equal(filesIn(t, filepath.Join(dir, "state")), before) {
+		t.Error("it has changed the state")
+	}
+}
+
+// wrapped returns a program that serves what wrap makes of p's application.
+func (p program) wrapped(wrap func(types.Application) types.Application) program {
+	open := p.open
+	p.open = func(dir string) (types.Application, error) {
+		app, err := open(dir)
+		return wrap(app), err
+	}
+	return p
+}
+
+// A watched application lets a test see, and change, each block before it is run.
+type watched struct {
+	types.Application
+	see func(*types.RequestFinalizeBlock)
+}
+
+func (w watched) FinalizeBlock(ctx context.Context, request *types.RequestFinalizeBlock) (*types.ResponseFinalizeBlock, error) {
+	w.see(request)
+	return w.Application.FinalizeBlock(ctx, request)
+}
+
+func (p program) watched(see func(*types.RequestFinalizeBlock)) program {
+	return p.wrapped(func(app types.Application) types.Application { return watched{app, see} })
+}
+
+// faultyOn returns a program that stores another value than it is given, for transactions with a prefix.
+func (p program) faultyOn(prefix string) program {
+	return p.watched(func(request *types.RequestFinalizeBlock) {
+		for i, tx := range request.Txs {
+			if bytes.HasPrefix(tx, []byte(prefix)) {
+				request.Txs[i] = append(bytes.Clone(tx), '0')
+			}
+		}
+	})
+}
+
+// inMemory returns a program that looks for its state elsewhere, and never finds any.
+func (p program) inMemory(t *testing.T) program {
+	open := p.open
+	p.open = func(string) (types.Application, error) { return open(shortDir(t)) }
+	return p
+}
+
+// startOld returns a rig that is more blocks past the genesis than a journal keeps, and its height.
+func startOld(t *testing.T, p program, dir string) (rig, format.Height) {
+	r := p.start(t, dir)
+	r.advance(1)
+	version := r.info().Version
+	for range keptBlocks + 2 {
+		version = r.execute(version, 2).Version
+	}
+	r.commit(version, 2)
+	return r, 2
+}
+
+// counting is a cheap program, with its journal in memory. It has a file, and saves nothing in it.
+func counting() program {
+	return program{disk: vfs.NewMem(), open: func(dir string) (types.Application, error) {
+		return &versioned{}, os.WriteFile(filepath.Join(dir, "LOCK"), nil, 0o600)
+	}}
+}
+
+func TestAnApplicationThatLostEverythingGetsItBack(t *testing.T) {
+	for name, restored := range map[string]bool{"from the genesis": false, "from the snapshot that it was restored from": true} {
+		t.Run(name, func(t *testing.T) {
+			p, dir := snapshotting(1), shortDir(t)
+			r := p.start(t, dir)
+			if restored {
+				source := p.start(t, shortDir(t))
+				source.advance(5)
+				check(t, r.importFrom(source, bytes.Clone))
+			}
+			r.advance(6)
+			check(t, r.close())
+			check(t, os.RemoveAll(filepath.Join(dir, "state")))
+			p.start(t, dir).wantRead(6, "6")
+		})
+	}
+}
+
+// The state is a block ahead of what is settled, as that of a busy application always is.
+func TestACommandThatMissesTheStateCostsNothing(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(2)
+	want := r.execute(r.info().Version, 3, "height=3").Root
+	check(t, r.close())
+	check(t, p.inMemory(t).start(t, dir).close())
+
+	r = p.start(t, dir)
+	r.advance(3)
+	if r.wantRead(3, "3"); r.info().Root != want {
+		t.Error("it has another root")
+	}
+}
+
+func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
+	t.Run("the journal is missing", func(t *testing.T) {
+		p, dir := snapshotting(1), shortDir(t)
+		r := p.start(t, dir)
+		r.advance(2)
+		check(t, r.close())
+		check(t, os.RemoveAll(filepath.Join(dir, "journal")))
+		p.refuse(t, dir, "is lost or damaged")
+	})
+	t.Run("the blocks that it lacks are forgotten", func(t *testing.T) {
+		p, dir := counting(), shortDir(t)
+		r, _ := startOld(t, p, dir)
+		check(t, r.close())
+		p.refuse(t, dir, "is at block 0")
+	})
+	t.Run("the program runs a lost block otherwise", func(t *testing.T) {
+		p, dir := snapshotting(3), shortDir(t)
+		r := p.start(t, dir)
+		r.advance(2) // block 3, which is saved
+		r.commit(r.execute(r.info().Version, 3, "lost=1").Version, 3)
+		check(t, r.close())
+		snapshotting(1).faultyOn("lost=").refuse(t, dir, "runs block 4 to the hash")
+		p.start(t, dir).wantValue(3, "lost", "1")
+	})
+}
+
+func TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave(t *testing.T) {
+	noFiles := counting()
+	noFiles.open = func(string) (types.Application, error) { return &versioned{}, nil }
+	for name, p := range map[string]program{"it has no files": noFiles, "it has found nothing in its files": counting()} {
+		t.Run(name, func(t *testing.T) {
+			dir := shortDir(t)
+			check(t, p.start(t, dir).close())
+			r, height := startOld(t, p, dir)
+			want := r.info().Root
+			check(t, r.close())
+			if got := p.start(t, dir).info(); got.Height != height || got.Root != want {
+				t.Errorf("came back at height %d with the root %s, not %s", got.Height, got.Root, want)
+			}
+		})
+	}
+}
+
+// copyAsKilled copies to another directory what a kill would now leave of an adapter's.
+func (r rig) copyAsKilled(dir string) error {
+	names, err := filepath.Glob(r.stateDir() + "*")
+	for _, name := range names {
+		err = errors.Join(err, os.CopyFS(filepath.Join(dir, filepath.Base(name)), os.DirFS(name)))
+	}
+	return errors.Join(err, r.journal.db.Checkpoint(filepath.Join(dir, "journal"), pebble.WithFlushedWAL()))
+}
+
+func TestAnImportThatDoesNotEndLeavesTheOldState(t *testing.T) {
+	p, dir, killed := snapshotting(1), shortDir(t), shortDir(t)
+	source := p.start(t, shortDir(t))
+	source.advance(5)
+	var r rig
+	r = p.watched(func(request *types.RequestFinalizeBlock) {
+		if request.Height == 6 {
+			if err := r.copyAsKilled(killed); err != nil {
+				t.Error(err)
+			}
+		}
+	}).start(t, dir)
+	r.advance(2)
+	if r.importFrom(source, func(chunk []byte) []byte { return bytes.ReplaceAll(chunk, []byte("height=5"), []byte("height=9")) }) == nil {
+		t.Fatal("a false snapshot is taken")
+	}
+	check(t, r.close())
+	for _, dir := range []string{dir, killed} {
+		config := p.config(dir)
+		config.Strict = true // so the state is not one that the journal has made anew
+		a, err := Open(t.Context(), config)
+		check(t, err)
+		rig{Adapter: a, t: t}.wantRead(2, "2")
+		check(t, a.Close())
+	}
+}
+
+// replay asks for a segment as 'megablock replay' does.
+func (r rig) replay(height format.Height, txs ...string) (protocol.ExecuteResponse, error) {
+	request := segment(r.info().Version, height, txs...)
+	request.Trace = true
+	return r.Execute(r.t.Context(), request)
+}
+
+func TestAReplayRunsACommittedBlockWithTheMendedProgram(t *testing.T) {
+	// With block 4 the application takes its first snapshot.
+	for _, settled := range []format.Height{1, 2, 3, 5} {
+		t.Run(fmt.Sprint("settled at height ", settled), func(t *testing.T) {
+			p, dir := snapshotting(1), shortDir(t)
+			sound, r := p.start(t, shortDir(t)), p.faultyOn("disputed=").start(t, dir)
+			sound.advance(settled)
+			r.advance(settled)
+			want := sound.execute(sound.info().Version, settled+1, "disputed=1")
+			r.execute(r.execute(r.info().Version, settled+1, "disputed=1").Version, settled+2, "later=1")
+			check(t, r.close())
+
+			r = p.start(t, dir)
+			if got, err := r.replay(settled+1, "disputed=1"); err != nil || got.Root != want.Root {
+				t.Fatalf("the replay gives the root %s, not %s: %v", got.Root, want.Root, err)
+			}
+			check(t, r.close())
+
+			r = p.start(t, dir)
+			got := r.execute(r.execute(r.info().Version, settled+1, "disputed=1").Version, settled+2, "later=1")
+			if want := sound.execute(want.Version, settled+2, "later=1"); got.Root != want.Root {
+				t.Fatalf("the node then gets the root %s, not %s", got.Root, want.Root)
+			}
+			r.commit(got.Version, settled+2)
+			check(t, p.start(t, shortDir(t)).importFrom(r, bytes.Clone))
+		})
+	}
+}
+
+func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
+	want := func(t *testing.T, r rig, height format.Height, why string) {
+		recorded := r.execute(r.info().Version, height, "disputed=1").Root
+		if _, err := r.replay(height, "disputed=1"); err == nil || !strings.Contains(err.Error(), why) || !strings.Contains(err.Error(), "Roll its state") {
+			t.Errorf("the replay ends with: %v", err)
+		}
+		finalized := r.finalized
+		if r.execute(r.info().Version, height, "disputed=1").Root != recorded || r.finalized != finalized {
+			t.Error("the application has not kept its block")
+		}
+	}
+	t.Run("it has no snapshot", func(t *testing.T) {
+		r, height := startOld(t, counting(), shortDir(t))
+		want(t, r, height+1, "no snapshot")
+	})
+	t.Run("the program runs a settled block otherwise", func(t *testing.T) {
+		p, dir := snapshotting(1), shortDir(t)
+		r := p.start(t, dir)
+		r.advance(1)
+		check(t, r.close())
+		want(t, p.faultyOn("height=").start(t, dir), 2, "runs block 2 to the hash")
+	})
+}
+
+func TestAnApplicationIsExportedBeforeItsFirstSnapshot(t *testing.T) {
+	p := snapshotting(1)
+	source, r := p.start(t, shortDir(t)), p.start(t, shortDir(t))
+	source.advance(2)
+	check(t, r.importFrom(source, bytes.Clone))
+	r.wantRead(2, "2")
+	check(t, p.start(t, shortDir(t)).importFrom(r, bytes.Clone))
+
+	// A check of the application must get as far as a snapshot of its own.
+	source.config.Strict = true
+	if _, err := source.Export(t.Context(), 2, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("a strict export ends with: %v", err)
+	}
+}
+
+// No block follows that would show the difference.
+func TestAnImportOfTheGenesisIsChecked(t *testing.T) {
+	source := snapshotting(1).start(t, shortDir(t))
+	source.commit(source.info().Version, 2)
+	if (program{open: forgetful}).start(t, shortDir(t)).importFrom(source, bytes.Clone) == nil {
+		t.Error("another application is taken to have the genesis's root")
+	}
+}
+
+func TestALargeSegmentBecomesSeveralBlocks(t *testing.T) {
+	for name, txs := range map[string][]string{
+		"of large transactions": slices.Repeat([]string{"a=" + strings.Repeat("x", 100_000)}, 90),
+		"of many transactions":  slices.Repeat([]string{"a=b"}, 50_000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			var (
+				r      rig
+				last   *types.RequestFinalizeBlock
+				killed = shortDir(t)
+			)
+			p := snapshotting(1)
+			p.grpc = true
+			r = p.watched(func(request *types.RequestFinalizeBlock) {
+				if last != nil && !request.Time.After(last.Time) {
+					t.Errorf("block %d is no later than the one before", request.Height)
+				}
+				if last = request; request.Height == 3 {
+					if err := r.copyAsKilled(killed); err != nil {
+						t.Error(err)
+					}
+				}
+			}).start(t, shortDir(t))
+			txs = append(txs, "nonsense", "height=1")
+			want := r.execute(r.info().Version, 1, txs...)
+			rejected := slices.IndexFunc(want.Results, func(r protocol.Result) bool { return r.Code != "" })
+			if len(want.Results) != len(txs) || rejected != len(txs)-2 || want.Results[len(txs)-1].Code != "" || r.finalized < 3 {
+				t.Fatalf("%d results in %d blocks, of which the first rejection is %d", len(want.Results), r.finalized-1, rejected)
+			}
+
+			// A copy that is killed amid the segment finishes it.
+			r = p.start(t, killed)
+			got := r.execute(r.info().Version, 1, txs...)
+			if got.Root != want.Root || fmt.Sprint(got.Results) != fmt.Sprint(want.Results) {
+				t.Errorf("after a kill the root is %s, not %s, or the results differ", got.Root, want.Root)
+			}
+			r.commit(got.Version, 1)
+			r.wantRead(1, "1")
+		})
+	}
+}

@@ -1,0 +1,12 @@
+# A burst of 4 MiB ended an ABCI application on gRPC for good
+
+**How it showed.** One client sent 120 valid transactions of 100 kB. The application ended on every validator, and again after each restart.
+
+**Cause.** A segment of up to 32 MiB became one block, and CometBFT's gRPC server takes 4 MiB. By arithmetic, a full block of dense transactions also had more events than the adapter accepts in a reply.
+
+**Fix.** A segment becomes as many blocks as it needs, each within `max_block_bytes`, on both transports. A transaction counts 100 bytes more, which bounds a block to about 42,000 results.
+Each block is in the journal before it is committed, so a copy that is killed amid a segment goes on from there. Rejecting what did not fit was tried first, and let a flood have honest transactions rejected.
+
+**Tests.** `TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC`, `TestALargeSegmentBecomesSeveralBlocks`. The two tests of a full block's export now raise the limit, so that they still have one.
+
+**Cost.** A full cut takes nine commits and not one. A block's encoding has one more number. In return the journal's bound falls from 128 GiB to 16.
