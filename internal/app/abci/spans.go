@@ -34,14 +34,6 @@ func (s spans) at(height format.Height) (block int64, ok bool) {
 	return 0, false
 }
 
-// through returns the spans of the blocks up to and including block.
-func (s spans) through(block int64) spans {
-	for len(s) > 0 && s.last().block > block {
-		s = s[:len(s)-1]
-	}
-	return s
-}
-
 // with returns the spans once block is the settled state at height. They may
 // share memory with s.
 func (s spans) with(block int64, height format.Height) (spans, error) {
