@@ -49,7 +49,7 @@ func TestARestartAfterAFailedSyncReleasesNoSignatureThatIsOnlyInTheCache(t *test
 
 	// The snapshot takes the first block of each file, and keeps it as it is.
 	shared, before := map[int][]byte{}, must.Get(os.ReadFile(image))
-	for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "*"))) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "record.*"))) {
 		block := must.Get(os.ReadFile(path))[:4096]
 		at := bytes.Index(before, block)
 		shared[at] = block

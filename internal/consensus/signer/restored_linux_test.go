@@ -1,0 +1,86 @@
+package signer
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// inParent runs a script beside a signer's directory.
+func inParent(t *testing.T, path, script string) {
+	t.Helper()
+	cmd := exec.Command("sh", "-ec", script)
+	cmd.Dir = filepath.Dir(path)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", script, err, output)
+	}
+}
+
+// Each of these keeps the inodes of the record's files, and the first two their times.
+func TestARecordThatIsWrittenBackInPlaceIsLost(t *testing.T) {
+	for name, restore := range map[string]string{
+		"over the directory":        "cp -a backup/. signer",
+		"with newer files deleted":  `for f in $(ls signer); do [ -e backup/$f ] || rm signer/$f; done; cp -a backup/. signer`,
+		"its two files alone":       "for f in record.0 record.1; do dd if=backup/$f of=signer/$f conv=notrunc; done",
+		"with all the rest deleted": "rm signer/odometer*; cp backup/record.* signer",
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := create(t)
+			s := open(t, path)
+			must.Get(s.Sign(statement(4, 0, Precommit, blocks[1]), false))
+			inParent(t, path, "cp -a signer backup")
+			must.Get(s.Sign(statement(5, 0, Prevote, blocks[1]), false))
+			inParent(t, path, restore)
+			for range 2 { // A start does not wipe out the signs.
+				if _, err := open(t, path).Sign(statement(5, 0, Prevote, blocks[2]), false); !errors.Is(err, ErrAbstaining) {
+					t.Fatalf("asked for a second prevote, it says: %v", err)
+				}
+			}
+			check(t, open(t, path).Abstain(6))
+			for height := range format.Height(2) {
+				must.Get(open(t, path).Sign(statement(7+height, 0, Prevote, blocks[1]), false))
+			}
+		})
+	}
+}
+
+func TestABackupFromBeforeTheFirstSignatureIsLostInPlace(t *testing.T) {
+	path := create(t)
+	inParent(t, path, "cp -a signer backup")
+	must.Get(open(t, path).Sign(statement(1, 0, Prevote, blocks[1]), false))
+	inParent(t, path, "cp -a backup/. signer")
+	if !open(t, path).Record().Lost {
+		t.Error("it passes for the record of a key that has never signed")
+	}
+}
+
+// Operators do these to all their validators at once, and that must not halt the chain.
+func TestHousekeepingLosesNoRecord(t *testing.T) {
+	path := create(t)
+	for height, script := range []string{
+		"chmod -R go-rwx signer", "chown -R $(id -u) signer", "touch signer signer/*",
+		"cp -a signer same; cp -a same/. signer", "cp -al signer links",
+	} {
+		must.Get(open(t, path).Sign(statement(format.Height(height+1), 0, Prevote, blocks[1]), false))
+		if inParent(t, path, script); open(t, path).Record().Lost {
+			t.Fatalf("the record is lost after %q", script)
+		}
+	}
+}
+
+// The vote is saved, and the process dies before the odometer moves. The next one sends that vote.
+func TestAStartBringsTheOdometerUpToDate(t *testing.T) {
+	path := create(t)
+	must.Get(open(t, path).Sign(statement(4, 0, Precommit, blocks[1]), false))
+	inParent(t, path, "cp -a signer backup")
+	must.Get(open(t, path).Sign(statement(5, 0, Prevote, blocks[1]), false))
+	inParent(t, path, "mv signer/odometer* signer/$(basename backup/odometer*)")
+	must.Get(open(t, path).Sign(statement(5, 0, Prevote, blocks[1]), false))
+	if inParent(t, path, "cp -a backup/. signer"); !open(t, path).Record().Lost {
+		t.Error("the backup passes for the record")
+	}
+}
