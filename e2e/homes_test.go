@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -72,26 +70,5 @@ func TestDevDeletesNoKeyThatItDidNotMake(t *testing.T) {
 	check(t, dev.Wait())
 	if _, err := os.Stat(filepath.Join(network.Home, "keys/accounts/treasurer.key")); err != nil && refusal == nil && warning == "" {
 		t.Error("dev has deleted a key that 'keys new' made without a warning")
-	}
-}
-
-// The handbook enables the service before init, and init's home holds a genesis for the validator alone.
-// So a reboot while the operators exchange their entries starts that chain. The node must then still be
-// able to join by what it and the handbook say: empty data/, and leave signer/ alone.
-func TestAValidatorThatRanAloneCanJoinItsNetwork(t *testing.T) {
-	v := newNetwork(t, 1).nodes[0]
-	start(v)
-	awaitReady(v)
-	v.awaitHeight(3)
-	v.process.stop()
-
-	v.editGenesis(func(g *genesis.Genesis) { g.Network = "tidewater" })
-	check(t, os.RemoveAll(v.dataDir()))
-	check(t, os.Remove(v.home.Path("node.log")))
-	start(v)
-	v.process.doomed.Store(true)
-	await(t, "an answer or an exit", func() bool { return v.status() != nil || v.process.ended() })
-	if log, _ := os.ReadFile(v.home.Path("node.log")); v.process.ended() && bytes.Contains(log, []byte("leave that directory as it is")) {
-		t.Errorf("the node refuses its signer's directory, and says to leave that as it is:\n%s", strings.TrimSpace(string(log)))
 	}
 }

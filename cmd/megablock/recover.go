@@ -56,12 +56,13 @@ func explainRecovery(w io.Writer, r node.Recovery) {
 	if len(r.Awaited) > 0 {
 		fmt.Fprintf(w, "The node will first ask each of the others how far the voting has come, and sign only beyond that: %s.\n", strings.Join(r.Awaited, ", "))
 	}
+	fmt.Fprint(w, "It will also wait for the newest block of every follower in mesh.followers.\n")
 	fmt.Fprint(w, "\nIt assumes that:\n\n  - No other copy of this key runs, and none ever will.\n")
 	if len(r.Gone) > 0 {
 		fmt.Fprintf(w, "  - These hold no block or vote that the rest lack, or will never come back: %s.\n", strings.Join(r.Gone, ", "))
 	}
 	if r.Unwitnessed {
-		fmt.Fprint(w, "  - This node's data, or that of a validator that it asks, holds the newest block that was ever committed.\n"+
+		fmt.Fprint(w, "  - This node's data, or that of a node that it asks, holds the newest block that was ever committed.\n"+
 			"    The others hold too little power to have seen every block, so NOTHING CAN CHECK THIS.\n")
 	} else {
 		fmt.Fprint(w, "  - The validators that have lost their records, those that are gone and those that lie\n"+

@@ -14,8 +14,13 @@ import (
 )
 
 // The signer's identity is pinned, and the stranger has no key and sends nothing.
-func TestOperationsIdleConnectionsDoNotKeepAPinnedSignerOut(t *testing.T) {
-	const idle, handshakeTimeout = 100, 3 * time.Second // The second is that of CometBFT's priv_val_server.
+func TestIdleConnectionsDoNotKeepAPinnedSignerOut(t *testing.T) {
+	t.Run("from one host", func(t *testing.T) { crowd(t, 100, 1) })
+	t.Run("from more hosts than there are places", func(t *testing.T) { crowd(t, maxGuests+10, maxGuests+10) })
+}
+
+func crowd(t *testing.T, idle, hosts int) {
+	const handshakeTimeout = 3 * time.Second // that of CometBFT's priv_val_server
 	k, listener := newKey(), listen(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 	var running sync.WaitGroup
@@ -23,8 +28,8 @@ func TestOperationsIdleConnectionsDoNotKeepAPinnedSignerOut(t *testing.T) {
 	defer cancel()
 	running.Go(func() { _ = k.Run(ctx, listener) })
 
-	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	for range idle {
+	for i := range idle {
+		stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(i%hosts/200), byte(2+i%hosts%200))}}
 		conn, err := stranger.DialContext(ctx, "tcp", listener.Addr().String())
 		if err != nil {
 			t.Skip("this machine has one loopback address:", err)
@@ -51,7 +56,7 @@ func TestOperationsIdleConnectionsDoNotKeepAPinnedSignerOut(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if !k.Connected() {
-		t.Errorf("%d idle connections from one host keep the signer from ever connecting", idle)
+		t.Errorf("%d idle connections from %d hosts keep the signer from ever connecting", idle, hosts)
 	}
 	cancel()
 	_ = server.Stop()
