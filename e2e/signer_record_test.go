@@ -40,21 +40,27 @@ func TestAValidatorThatRanAloneCanJoinItsNetwork(t *testing.T) {
 	v.awaitHeight(3)
 }
 
-// The whole network loses its disk, and only a follower, which is down, has the newest blocks.
+// The whole network loses its disks, and only a follower, which is down, has the newest blocks.
 func TestARecoveryVoidsNoReceiptThatAFollowerHolds(t *testing.T) {
-	n := newNetworkOf(t, builtIn("ledger", "exchange"), 1, 0)
-	validator, follower := n.nodes[0], n.nodes[1]
+	n := newNetworkOf(t, builtIn("ledger", "exchange"), 1, 1, 0)
+	validators, follower := n.nodes[:2], n.nodes[2]
 	start(n.nodes...)
 	awaitReady(n.nodes...)
 	b := &books{network: n}
 	b.pay(n.client)
 	b.checkReceipts(follower)
-	validator.process.stop()
+	// The chain comes to rest first, so that the follower has the data of every height that it knows of.
+	wipe(validators[1])
+	await(t, "the stall", func() bool { return validators[0].status().GetStall() != nil })
+	follower.awaitHeight(format.Height(validators[0].status().GetHeight()))
 	follower.process.stop()
+	wipe(validators[0])
 
-	wipe(validator)
-	validator.recoverSigner()
-	validator.awaitDetail("entry 1 of mesh.followers")
+	for _, v := range validators {
+		run(t, "recover-signer", "--home", string(v.home), "--confirm", v.name)
+		start(v)
+	}
+	validators[0].awaitDetail("entry 1 of mesh.followers")
 	start(follower)
 	b.checkRecovered(n.nodes...)
 }

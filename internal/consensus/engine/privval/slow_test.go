@@ -39,8 +39,9 @@ func TestASignerThatIsAlwaysSlowSignsInTheEnd(t *testing.T) {
 			near, far := net.Pipe()
 			go answer(far)
 			l := must.Get(k.greet(near))
-			go func() { _ = k.serve(t.Context(), l) }()
-			for time.Sleep(3 * pingEvery / 2); round < 3; round++ {
+			k.current.Store(l)
+			for ; round < 3; round++ {
+				must.Get(k.call(l, &pb.Message{Sum: &pb.Message_PingRequest{PingRequest: &pb.PingRequest{}}}))
 				vote := signer.Statement{Position: signer.Position{Height: 1, Round: round, Step: signer.Prevote}, Time: 1}
 				if _, err := k.SignStatement(vote); err != nil {
 					failures++
