@@ -34,6 +34,7 @@ On one core of a busy machine. All are exhaustive. The times in CI include compi
 | `locks`, 4 rounds | 147 million | 380 s, in 12 GB | no |
 | `rounds`, 4 rounds | 7.1 million | 16 s | yes |
 | `greeting`, 2 lost records | 4.9 million | 10 s | yes |
+| `greeting`, 2 lost records and a builder | 10 million | 25 s | yes |
 | `greeting`, 3 lost records | 37 million | 109 s, in 3 GB | no |
 | `recovery`, 4 rounds, 2 losses | 7.5 million | 20 s | yes |
 | `recovery`, 5 rounds, 1 loss | 49 million | 169 s, in 4 GB | no |

@@ -3,7 +3,7 @@
 ## The problem
 
 A validator may come back after a power loss, with an empty disk, or from an old copy, and must
-never sign twice for one round. On an intact disk it must vote again at once, also when all
+never sign twice for one round. On an intact disk it must vote again soon, also when all
 restart together. Reading CometBFT's signer showed three gaps. It renames its file without
 syncing the directory, so a power loss can undo a signature. It does not know the lock. And the
 state machine never asks again for a refused vote, so a gate that refuses can stall a height for ever.
@@ -44,7 +44,7 @@ A node greets every validator, and signs nothing until more than two thirds of t
 others or to itself, only if its record is whole and it holds the certificate below its last signature. An answer also has the latest statement seen
 from the greeter's key. Certificates and statements are signed, so a liar can only keep quiet.
 
-If the record is whole the key then votes at once. If it is lost, the key abstains through the newest height shown plus two. To vote at h+2 it saw a quorum precommit h+1.
+If the record is whole the key then votes, once [the witnesses have had their time](bug-rolled-back-disk.md). If it is lost, the key abstains through the newest height shown plus two. To vote at h+2 it saw a quorum precommit h+1.
 That quorum shares an honest validator with the one that vouched, which therefore holds h. The limit is saved, so a restart does not lift it.
 
 **The first version's proof was off by one.** It let the wiped validator count itself, so the shared validator could be the one that had forgotten. With a traitor and a laggard it
@@ -59,13 +59,14 @@ A record counts as lost once anything shows that it is not the newest.
 
 | Sign | Catches |
 |---|---|
-| A peer, a certificate, a polka or a relayed vote has a later signature. Peers save what they last saw, every second. | Any rollback, if a witness answers. |
+| A peer, a certificate, a polka or a relayed vote has a later signature. Peers save what they last saw, every second. | Any rollback, if a witness answers within 15 s. |
 | The node's own data has one. | The record rolled back alone. |
+| [The odometer](bug-record-written-back.md), a file that is renamed after each save, is ahead of the record or is a copy. | Files that are overwritten in place. |
 | The file's inode or time of birth is not the one written in it. The inode alone would not do: ext4 reuses it at once. | A restore by `cp -r`, `tar` or `rsync`, even of every validator together, which once forked a test network. |
 
 The last has a price: a home that is moved to another file system abstains for two heights, and a third that do so at once need a recovery. We prefer that to a fork.
 
-What remains is a disk image rolled back or files overwritten in place, or a record copied before its first signature, when the later votes reached nobody who answers. New homes must be
+What remains is a disk image rolled back, or a record copied before its first signature, when the later votes reached nobody who answers. New homes must be
 copyable, so the last cannot be told from one. Such a validator counts toward the faulty third.
 
 ## When a third has lost its records

@@ -30,7 +30,7 @@ certificate is saved before the proposal is signed.
 
 ## The argument
 
-Suppose that more than two thirds of the power are honest, whole and connected, with delays under Δ. An ask is given up after 3 s, so Δ is at most 1.5 s.
+Suppose that more than two thirds of the power are honest, whole and connected, with delays under Δ. An ask gets twice the time that the last one to that peer took, so in the end one is answered.
 
 **They reach one height.** A key that has signed at a height has the certificate below it in its justification, and repair hands that on.
 
@@ -51,7 +51,7 @@ and have the data on disk. Each of their replies brings 2 MB of what is missing,
 **Only a few blocks are ever valid, and a voter fetches them all.** From the fifth round, a validator that knows a valid block prevotes for no block that comes without a polka. Once all know one, no further block gets its first polka, and
 honest proposers, who offer nothing else, lose no vote by it. The faulty can still choose which of those few is the latest. So a search is never dropped for another. It ends with the data in the log, and then the next begins.
 
-So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. The waits grow with the round, [most of them to 20 s](../docs/rounds.md), also those that
+So the first round with an honest proposer decides, once its waits are long enough for the work and a few Δ. The waits grow with the round, [most of them without bound](../docs/rounds.md), also those that
 are cut short on a guess about who is present, and the wait for an answer to the [roll call](proposers.md). Only the first four turns can be skipped, or passed by a proposer that has just returned. Validators measure differently, so late rounds also have [one allowance for the proposer](budget.md#validators-whose-measures-differ). An honest proposer comes within twice as many rounds as there are faulty validators. What is not bounded is a block whose data every honest holder has lost: that takes more than a third of the disks at one height.
 
 ## A valid block that is slow to fetch

@@ -1,0 +1,13 @@
+# Three halts of consensus that stay open
+
+Each has a test that is expected to fail, and an entry among the README's known issues.
+
+**Over a third forget the open height** (`TestTheChainGoesOnByItselfAfterHalfHaveForgottenTheOpenHeight`). No fix exists. If 34 of 100 have forgotten it, they and 33 liars are a quorum, so it may have been decided without any of the honest 33 who remember.
+The liars then answer as if it were open, and a certificate in a client's hands is the only trace. Every answer is the same as if nothing had been decided, so a rule that goes on in the one case forks in the other.
+`recover-signer` is the operator's word that there are fewer liars than that.
+
+**A crash in the second height of an abstention** (`TestACrashInTheSecondHeightOfAnAbstentionIsNoHalt`). There the key can have signed only in round 0, so the rest of that height need not be barred.
+A fix that barred only that round passed the test. It was taken out again: it closes a window of one block interval, and would put openings, the most delicate part of a recovery, into every ordinary wipe.
+
+**A missed turn with very unequal powers** (`TestAMissedTurnCostsLittleWhileSmallValidatorsAreDown`). Nobody proposes twice before all have once, and each late round rests longer, so the height takes time that is quadratic in the number of small validators that are down. It does end.
+To put everyone back into the draw once two thirds of the power have been drawn passed the test. It was left out, since it changes who proposes, and gives up that each validator has a turn in n rounds.

@@ -1,0 +1,11 @@
+# A validator that had once run alone could not join its network by the advice that it gave
+
+**How it showed.** The handbook enabled the service before `init`, so a reboot started the chain of one validator that `init` makes. With the real genesis the node then refused `signer/`, and said to leave that directory as it is.
+
+**Cause.** Every failure of the engine got the same advice.
+
+**Fix.** A signer's directory of another genesis has its own error, and the true cure: check the genesis, and move the directory aside. The handbook enables the service last.
+
+**Test.** `TestAValidatorThatRanAloneCanJoinItsNetwork`, which follows the advice to the end.
+
+**Cost.** That key sits out the first heights. The node does not reset the record itself, since it may be the genesis that is wrong.
