@@ -1,0 +1,17 @@
+# An application's snapshot skipped results that only its replay could make
+
+An application died on the honest validators between their votes on a height and its commit. A faulty validator, whose copy lived, gave the client a true receipt.
+Once mended, the honest copies took that validator's true snapshot, and it refused the results. A minute later all had abandoned the height, and called a saved receipt pruned.
+
+**Cause.** The choice between a replay and an import went by time alone, and the results were sought only after the old state was gone.
+
+**Fix.** Before any import, the node fetches the results that it lacks of the heights which the application could still replay. If one does not come within 10 s, the application replays.
+That holds too where it must import in the end, because its node has skipped heights: it runs what lies before the gap, fails there, and imports then. A program that lacks the rules of those
+heights waits, and `status` asks for the earlier one, unless over a third of the power says that the results are pruned.
+
+Heights in a gap need no such care. Over two thirds computed the height, and over two thirds voted on the next. So one honest validator did both, and has the height and a state below it.
+
+**Tests.** `TestAnImportByChoiceSkipsNoResultsThatNoPeerSupplies` and `TestAnImportThatIsAMustSkipsNoResultsThatNoPeerSupplies`. With real processes, `TestASnapshotOfAnApplicationSkipsNoResultsThatOnlyAReplayCanBring`
+and `TestAnApplicationRunsWhatOnlyItsNodeHasBeforeItImportsPastAGap`.
+
+**Cost.** An import first scans the heights that it passes over, and fetches results that it used to fetch afterwards. Where the peers have pruned them, the application replays first, and the log says once that it is away.
