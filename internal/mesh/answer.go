@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// maxAnswers bounds a peer's calls in progress here in one class. More are
-	// refused. It exceeds MaxCalls because cancelled calls take a while to end.
-	maxAnswers = 2 * MaxCalls
 	// maxHeldBytes bounds the requests being answered and the replies not yet written,
 	// of all peers together. Beyond it, the peer with the most loses a connection. Honest
 	// peers stay below it, even if a hundred fetch the largest transcript at once.

@@ -60,7 +60,7 @@ func TestAPeerThatDoesNotReadHasNoMoreRepliesBuilt(t *testing.T) {
 			closed [99]*atomic.Bool
 		)
 		for i := range closed {
-			far, closed[i] = ask(t, m.peers[i], topic, maxAnswers, nil)
+			far, closed[i] = ask(t, m.peers[i], topic, topic.Class.Answers(), nil)
 		}
 		for i := range closed {
 			if closed[i].Load() {
@@ -70,7 +70,7 @@ func TestAPeerThatDoesNotReadHasNoMoreRepliesBuilt(t *testing.T) {
 		if built.Load() != 99 {
 			t.Errorf("%d replies were built for 99 peers", built.Load())
 		}
-		must.Get(io.CopyN(io.Discard, far, int64(maxAnswers*(headerBytes+len(reply)))))
+		must.Get(io.CopyN(io.Discard, far, int64(topic.Class.Answers()*(headerBytes+len(reply)))))
 	})
 }
 
@@ -96,7 +96,7 @@ func TestThePeerThatHoldsTheMostGivesWay(t *testing.T) {
 		_, early := ask(t, m.peers[0], topic, 1, nil)
 		var hoarders []*atomic.Bool
 		for _, p := range m.peers[2:35] {
-			for range maxAnswers { // each on its own pipe, since a wait for a mutex would stop the fake clock
+			for range topic.Class.Answers() { // each on its own pipe, since a wait for a mutex would stop the fake clock
 				_, closed := ask(t, p, topic, 1, nil)
 				hoarders = append(hoarders, closed)
 			}
@@ -147,10 +147,10 @@ func TestIdleCallsHoldUpNoOthers(t *testing.T) {
 			built.Add(1)
 			return reply, nil
 		})
-		ask(t, m.peers[0], topic, maxAnswers, nil)
+		ask(t, m.peers[0], topic, topic.Class.Answers(), nil)
 		close(news)
 		synctest.Wait()
-		if waiting.Load() != maxAnswers || built.Load() != 1 {
+		if waiting.Load() != int64(topic.Class.Answers()) || built.Load() != 1 {
 			t.Errorf("%d calls waited at once, and then %d replies were built", waiting.Load(), built.Load())
 		}
 	})
@@ -305,6 +305,22 @@ func TestAPeerHasOneReplyUnfinished(t *testing.T) {
 		must.Get(begin(l.carry).Write(reply.body))
 		if result := <-waiting.done; len(result.reply) != size {
 			t.Errorf("the true reply is lost: %v", result.err)
+		}
+	})
+}
+
+func TestAsManyCallsForHistoryAreAnsweredAsANodeMayMake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, topic := hundred(), Topic{ID: 1, Class: Sync, MaxBytes: 1}
+		var answering atomic.Int64
+		m.Serve(topic, func(ctx context.Context, _ Peer, _ []byte) ([]byte, error) {
+			answering.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		ask(t, m.peers[0], topic, MaxSyncCalls, nil)
+		if may := cap(m.peers[0].links[Sync].calling); may != MaxSyncCalls || answering.Load() != MaxSyncCalls {
+			t.Errorf("a node may make %d calls, and %d are being answered", may, answering.Load())
 		}
 	})
 }

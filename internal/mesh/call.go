@@ -9,9 +9,24 @@ import (
 const (
 	// MaxCalls bounds our calls in progress to one peer in one class. More wait.
 	MaxCalls = 16
+	// MaxSyncCalls takes its place for history. A call brings one height, and a node
+	// with a single peer must fetch all that a chain decides in a round trip of seconds.
+	MaxSyncCalls = 64
 	// maxFailureBytes bounds the text of a remote error.
 	maxFailureBytes = 512
 )
+
+// Calls returns how many calls to one peer may be in progress in the class.
+func (c Class) Calls() int {
+	if c == Sync {
+		return MaxSyncCalls
+	}
+	return MaxCalls
+}
+
+// Answers bounds a peer's calls in progress here in the class. More are
+// refused. It exceeds [Class.Calls] because cancelled calls take a while to end.
+func (c Class) Answers() int { return 2 * c.Calls() }
 
 // ErrDown means that a call found its link down or its queue full, or that the
 // link failed before the reply came. The peer may have acted on the request.

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -73,6 +74,26 @@ func TestOthersAreAskedWhenTheSignersHaveNoCallFree(t *testing.T) {
 	})
 }
 
+// The node is as far from its only helpful peer as the promise of progress allows. It can come no nearer than a
+// round trip's heights, which are more than the calls that the mesh allows in the other classes.
+func TestANodeFollowsItsOnlyPeerFromARoundTripOfThreeSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &farAway{
+			callTime: [...]time.Duration{soleSigner: 3 * time.Second, bystander: 0},
+			holds:    func(peer mesh.Peer) bool { return peer == soleSigner },
+		}
+		for i := range network.calls {
+			network.calls[i] = make(chan struct{}, topicPages.Class.Calls())
+		}
+		c := chase{
+			genesis: historytest.Genesis(validators, 2, 480), signers: []int{soleSigner},
+			missed: 300, near: 64, txs: 2, limit: time.Minute,
+		}
+		c.genesis.Validators[soleSigner].Power = 3 * c.genesis.TotalPower()
+		c.run(t, network, func(history *server, _ *peers) { network.history = history })
+	})
+}
+
 func gainOnASoleSigner(t *testing.T, limit time.Duration, network *farAway) {
 	g := historytest.Genesis(validators, 2, 480)
 	g.Validators[soleSigner].Power = 3 * g.TotalPower()
@@ -91,14 +112,15 @@ type chase struct {
 	genesis *genesis.Genesis
 	signers []int
 	missed  format.Height
+	near    format.Height // how far behind it may stay; 16 if zero
 	txs     int           // in each height
 	limit   time.Duration // by when the node must be near the tip
 }
 
 // run first gives connect a server of the whole chain, and what the node knows of its peers.
 func (c chase) run(t *testing.T, network mesh.Network, connect func(history *server, asker *peers)) {
-	const near, interval = 16, 100 * time.Millisecond
-	g := c.genesis
+	const interval = 100 * time.Millisecond
+	g, near := c.genesis, cmp.Or(c.near, 16)
 	chain, tip := historytest.NewChain(g), newEngine()
 	store, log := openInMemory(t, g)
 	began := time.Now()
