@@ -139,7 +139,9 @@ func (l *Lanes) answerPoll(ctx context.Context, from mesh.Peer, request []byte) 
 	sated := l.prefetched[from] >= format.MaxCutBytes
 	l.mu.Unlock()
 
-	if len(lacking) > 0 && !sated && l.upcoming(from, heedHeights) {
+	// A node that is seconds behind has no vote to prepare, and needs its link for the replay.
+	replays := l.newest() > l.height()+l.limits.patience
+	if len(lacking) > 0 && !sated && !replays && l.upcoming(from, heedHeights) {
 		select {
 		case l.prefetches <- prefetch{from, lacking}:
 		case <-ctx.Done():

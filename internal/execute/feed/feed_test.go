@@ -105,6 +105,8 @@ func TestCatchUpIsAskedOnlyWhenTheLiveWayWillNotDo(t *testing.T) {
 		{"the lanes are late", 1, hangs, works, []string{"lanes", "replay", "passed 1"}, headStart, nil},
 		{"behind", 1 + LiveLag, works, works, []string{"replay", "passed 1"}, 0, nil},
 		{"the replay is late", 1 + LiveLag, works, hangs, []string{"replay", "lanes", "passed 1"}, headStart, nil},
+		{"it is late for an old height", 10 + LiveLag, works, hangs, []string{"replay", "lanes", "passed 1"}, 10 * headStart, nil},
+		{"or a very old one", 1000, works, hangs, []string{"replay", "lanes", "passed 1"}, maxHeadStarts * headStart, nil},
 		{"the replay fails", 100, works, fails, []string{"replay", "recover", "passed 100"}, 0, execute.ErrRestored},
 	} {
 		t.Run(c.name, func(t *testing.T) {

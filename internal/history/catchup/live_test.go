@@ -1,0 +1,144 @@
+package catchup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A liveLink is a validator's [pipe], which carries the lanes' new batches beside the history that it asks for.
+// Each peer has a connection for either.
+type liveLink struct {
+	pipe
+	history *server
+	arrived sync.Map     // batches, by digest
+	copies  atomic.Int64 // requests for the batches of heights that were sent live
+}
+
+const liveValidators, liveMissed, liveHeightBytes = 10, 150, 100_000
+
+// carry reports whether a height's bytes have come through a connection before ctx has ended.
+func (l *liveLink) carry(ctx context.Context, connection int) bool {
+	x := &parcel{liveHeightBytes, make(chan struct{})}
+	l.mu.Lock()
+	l.queues[connection] = append(l.queues[connection], x)
+	l.mu.Unlock()
+	select {
+	case <-x.done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (l *liveLink) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
+	q := must.Get(parseRequest(message))
+	if q.kind != kindTranscript && q.height > liveMissed {
+		l.copies.Add(1)
+	}
+	if !wait.Sleep(ctx, 40*time.Millisecond) || q.kind != kindTranscript && !l.carry(ctx, int(to)) {
+		return nil, ctx.Err()
+	}
+	return l.history.answer(ctx, l.self, message)
+}
+
+func (l *liveLink) held(digest format.Hash) *format.Batch {
+	if batch, ok := l.arrived.Load(digest); ok {
+		return batch.(*format.Batch)
+	}
+	return nil
+}
+
+// The link carries 2.2 times the chain's bytes, so the node can be back in 11 s, unless it also fetches
+// what it is being sent. The certificates are small, and overtake the batches.
+func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const near, interval, limit = 16, 100 * time.Millisecond, 20 * time.Second
+		g := historytest.Genesis(liveValidators, 2, 480)
+		chain, tip := historytest.NewChain(g), newEngine()
+		store, log := openInMemory(t, g)
+		link := &liveLink{history: newServer(Config{History: store}, newMetrics(nil, nil))}
+		link.rate, link.queues = 22*liveHeightBytes, make([][]*parcel, 2*liveValidators)
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		decide := func() {
+			h := chain.Next(chain.Traffic(2))
+			h.Log(t, log)
+			h.Write(t, store)
+			if h.Manifest.Height >= liveMissed {
+				tip.Learn(must.Get(certificate.Parse(h.Certificate)))
+			}
+			if h.Manifest.Height > liveMissed {
+				running.Go(func() {
+					link.carry(ctx, liveValidators+int(h.Manifest.Height%liveValidators))
+					for _, batch := range h.Batches {
+						link.arrived.Store(batch.Digest, batch)
+					}
+				})
+			}
+		}
+		for range liveMissed {
+			decide()
+		}
+		running.Go(func() { link.run(ctx) })
+		running.Go(func() {
+			for wait.Sleep(ctx, interval) {
+				decide()
+			}
+		})
+
+		config := Config{Genesis: g, Network: link, Engine: tip, Held: link.held}
+		config.History, config.Log = openInMemory(t, g)
+		s, began := New(config), time.Now()
+		defer s.replay.close()
+		for height := format.Height(1); height+near < tip.Newest(); height++ {
+			if _, err := s.Replay(ctx, height); err != nil {
+				t.Fatalf("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
+			}
+			s.Passed(height)
+		}
+		t.Logf("back after %v, and %d requests for the batches of %d new heights", time.Since(began), link.copies.Load(), tip.Newest()-liveMissed)
+	})
+}
+
+// A peer holds a request, so that the link seems full, and the batches of a new height were never sent.
+func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		held         time.Duration // the other request
+		age          format.Height
+		least, limit time.Duration
+	}{
+		{"the link is not full", 0, 0, 0, 0},
+		{"it was for a moment", time.Second, 0, 2*time.Second - minPatience, 2 * time.Second},
+		{"it stays so", time.Hour, 0, maxLiveDelay, maxLiveDelay},
+		{"the height is old", time.Hour, 1000, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, tip := historytest.Genesis(validators, 2, 480), newEngine()
+			chain := historytest.NewChain(g)
+			h := chain.Next(chain.Traffic(2))
+			tip.newest = 1 + c.age
+			_, log := openInMemory(t, g)
+			f := &fetcher{genesis: g, engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
+			defer time.AfterFunc(c.held, f.peers.strain.begin()).Stop()
+			time.Sleep(minPatience)
+			began := time.Now()
+			if f.awaitLanes(t.Context(), h.Manifest); time.Since(began) < c.least || time.Since(began) > c.limit {
+				t.Errorf("%s: it waits for %v", c.name, time.Since(began))
+			}
+		})
+	}
+}
