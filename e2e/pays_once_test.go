@@ -74,6 +74,8 @@ func TestAPaymentAppliesOnceBesideADamagedValidatorAndALiar(t *testing.T) {
 		start(damaged)
 		awaitReady(damaged)
 	}
+	// Pebble merges the first two tables, and leaves the third alone. So the cut manifest will name none that is gone.
+	restart()
 	restart()
 	var payment *format.Tx
 	_, err := honest.Sync(patient(t))

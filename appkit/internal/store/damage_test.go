@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/disktest"
@@ -23,16 +25,33 @@ func TestNoDamageToAFileCostsTheStoreASoundOneOrGivesAWrongValue(t *testing.T) {
 		options.Dir, options.Archive = "/store", true
 		return options
 	}
-	for range 3 { // A restart turns a log into a table.
-		s := must.Get(Open(optionsOn(sound)))
+	grow := func(s *Store) {
 		for range 3 {
 			writes := model{fmt.Sprint("key", len(states)%5): fmt.Sprint(len(states))}
 			states = append(states, states[len(states)-1].with(writes))
 			commit(t, s, writes)
 			must.Do(s.saver.save())
 		}
-		must.Do(s.Close())
 	}
+	first := must.Get(Open(optionsOn(sound)))
+	grow(first)
+	must.Do(first.Close())
+
+	// The restart turns the archive's log into a table. The power fails before its next flush is done, so it has two logs.
+	var slow atomic.Bool
+	release := make(chan struct{})
+	defer close(release)
+	second := open(t, optionsOn(errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if slow.Load() && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/store/archive") && strings.HasSuffix(op.Path, ".sst") {
+			<-release
+		}
+		return nil
+	}))))
+	grow(second)
+	slow.Store(true)
+	must.Get(second.saver.archive.db.AsyncFlush())
+	grow(second)
+	sound = sound.CrashClone(vfs.CrashCloneCfg{})
 	newestLog := slices.Max(slices.DeleteFunc(disktest.Files(sound, "/store/archive"), func(path string) bool { return !strings.HasSuffix(path, ".log") }))
 
 	for damage, disk := range disktest.Damaged(sound, "/store") {
