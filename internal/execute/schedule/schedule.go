@@ -62,7 +62,7 @@ type job struct {
 //
 // Each application has two lines of the bundles that touch it. One has the lightest payers
 // first, so that a flood holds up no one else, and the other the oldest bundles, so that
-// nobody starves. A turn is one window of a line's bundles, for one lap of passes, and goes
+// heavy ones run too. A turn is one window of a line's bundles, for one lap of passes, and goes
 // to whichever has used the least time.
 //
 // What a bundle will cost cannot be read from it, since any one may turn on the one before.

@@ -1,0 +1,9 @@
+# The simulation demanded a vote of a dissenter that could not be shown right
+
+**How it showed.** Seed 7016416, alone among 60,000, failed with "does not vote". A copy had got height 1 wrong, and was mended at height 0. Its node had no history to replay, and every peer's copy was frozen, so no snapshot could come.
+
+**Cause.** The check was wrong. Promise 4 keeps a dissenter silent until its copy reaches a committed result, and `demandReturn` wanted its vote however the applications fared.
+
+**Fix.** A validator is excused only if it dissents, its copy is below the history that it can replay, and no honest peer's copy answers. The applications are then brought back, and it must vote within the same time. The node has not changed.
+
+**Left.** By reading, the demand that a height is decided has the same flaw if a quorum needs that dissenter. No seed has shown it.
