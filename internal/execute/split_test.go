@@ -42,8 +42,8 @@ func TestASplitIsShownWithItsEvidenceAndStopsNothing(t *testing.T) {
 	})
 }
 
-// Validator 3 gives a false result for every step, and validator 2's true one takes a second. So some step
-// is nearly always split. Under quarantine an alarm would keep the application's bundles waiting.
+// Validator 3 gives a false result for every step, and validator 2's true one does not reach validator 0. So
+// there some step is always split. Under quarantine an alarm would keep the application's bundles waiting.
 func TestALiarBesideABusyApplicationShowsNoSplit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
@@ -53,15 +53,23 @@ func TestALiarBesideABusyApplicationShowsNoSplit(t *testing.T) {
 				s.Reports[i].Root[0]++
 			}
 		})
+		c.nodes[2].alterStandings(func(to mesh.Peer, s *report.Standing) {
+			if to == 0 {
+				s.Reports = nil
+			}
+		})
+		c.submit(touching("a"))
+		m := c.propose(0)
 		for range 15 {
-			c.nodes[2].process("a").stall(time.Second)
 			c.submit(touching("a"))
-			m := c.propose(0)
 			time.Sleep(time.Second)
+			c.votes(0, m)
+			next := c.proposeOn(m, 0)
 			if s := c.nodes[0].Status().Applications[partOf("a")]; s.Split || s.Alarm != nil {
 				t.Fatalf("at height %d the status is %+v", m.Height, s)
 			}
 			c.commit(m)
+			m = next
 		}
 	})
 }
