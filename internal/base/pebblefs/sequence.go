@@ -67,7 +67,7 @@ func (s *Sequence) Commit(b *pebble.Batch, options *pebble.WriteOptions) error {
 // CheckWhole is [Inspect] for a database that is written through a [Sequence], and also
 // reads that. It changes nothing, so that a file which is lost can still be put back.
 func CheckWhole(dir string, options *pebble.Options) error {
-	if _, err := Inspect(options.FS, dir); err != nil {
+	if err := Inspect(options.FS, dir); err != nil {
 		return err
 	}
 	if found, err := pebble.Peek(dir, options.FS); err != nil || !found.Exists {
