@@ -6,6 +6,7 @@
 
 **Fix.** Each file has its value twice, in different blocks, and a start mends a half that is bad. A file with no sound half counts as torn only if it begins with the header of the save before or after the other file's.
 Anything else, such as a file of zeros, makes the record lost.
+The saves after a loss are numbered above the odometer, or an earlier backup that was then written back in place would pass for the newer (`TestABackupFromBeforeALossIsLostInPlace`).
 
 **Tests.** `TestADamagedRecordDoesNotMakeAValidatorSignTwice` and `TestADamagedFileOfARegisterBringsBackNoOlderValue`.
 

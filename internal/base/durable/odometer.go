@@ -67,10 +67,10 @@ func (o *Odometer) Reading() uint64 { return o.reading }
 // Copied reports whether the odometer is a copy or is missing, so that its reading proves nothing.
 func (o *Odometer) Copied() bool { return o.name == "" }
 
-// Set takes the serial of a save that has returned. If it turns the odometer back or replaces
-// it, that is synced, or a power loss would raise the same alarm again.
+// Set takes the serial of a save that has returned. If it replaces the odometer,
+// that is synced, or a power loss would raise the same alarm again.
 func (o *Odometer) Set(serial uint64) error {
-	mended := serial < o.reading || o.Copied() || len(o.others) > 0
+	mended := o.Copied() || len(o.others) > 0
 	if o.Copied() {
 		draft := o.prefix + "new"
 		file, err := o.fs.Create(o.fs.PathJoin(o.dir, draft), vfs.WriteCategoryUnspecified)

@@ -84,3 +84,22 @@ func TestAStartBringsTheOdometerUpToDate(t *testing.T) {
 		t.Error("the backup passes for the record")
 	}
 }
+
+// The saves after a loss must not be numbered anew, or a backup from before it would have the higher number.
+func TestABackupFromBeforeALossIsLostInPlace(t *testing.T) {
+	for _, loss := range []string{"truncate -s 100 signer/record.0", "truncate -s 0 signer/record.*", "cp early/record.* signer"} {
+		path := create(t)
+		inParent(t, path, "cp -a signer early")
+		s := open(t, path)
+		for height := range format.Height(10) {
+			must.Get(s.Sign(statement(1+height, 0, Prevote, blocks[1]), false))
+		}
+		inParent(t, path, "cp -a signer backup; "+loss)
+		check(t, open(t, path).Abstain(11))
+		must.Get(open(t, path).Sign(statement(12, 0, Prevote, blocks[1]), false))
+		inParent(t, path, "cp backup/record.* signer")
+		if _, err := open(t, path).Sign(statement(12, 0, Prevote, blocks[2]), false); !errors.Is(err, ErrAbstaining) {
+			t.Errorf("after %q, asked for a second prevote, it says: %v", loss, err)
+		}
+	}
+}
