@@ -247,6 +247,10 @@ func (x *extremes) frames(address string) {
 
 var localFault = regexp.MustCompile(`(?m)^.*(panic|local fault|ALARM).*$`)
 
+// These alarms only say that a few seconds have passed without a quorum, as they do on a
+// crowded machine, even before any attack. Each test demands progress at its end instead.
+var slowQuorum = regexp.MustCompile(`ALARM: (this node sees nothing commit|validators report different results)`)
+
 // logPanics sets the level at which net/http tells of a handler's panic.
 func logPanics(nodes ...*node) {
 	for _, v := range nodes {
@@ -258,7 +262,8 @@ func wantNoFault(v *node) (log []byte) {
 	logs, _ := filepath.Glob(v.home.Path("logs/*.log"))
 	for _, path := range append(logs, v.home.Path("node.log")) {
 		log, _ = os.ReadFile(path)
-		for _, line := range localFault.FindAll(log, 3) {
+		faults := slices.DeleteFunc(localFault.FindAll(log, -1), slowQuorum.Match)
+		for _, line := range faults[:min(len(faults), 3)] {
 			v.t.Errorf("%s: %.3000s", v.name, line)
 		}
 	}

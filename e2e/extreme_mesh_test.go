@@ -876,6 +876,7 @@ func TestExtremeHistoryEndsNoNode(t *testing.T) {
 	}
 	for _, v := range followers {
 		if !t.Failed() {
+			v.awaitHeight(format.Height(x.height.Load() + 10))
 			awaitReady(v)
 		}
 	}
