@@ -266,3 +266,25 @@ func TestRunResumesWhereItStopped(t *testing.T) {
 		t.Error("one application runs on another's directory")
 	}
 }
+
+// The node refuses so long a reply, and would never learn which version to release.
+func TestATraceThatIsTooLargeLeavesNoVersionBehind(t *testing.T) {
+	app := newTallyApp(t).App
+	app.Run = func(leg *Leg) error {
+		for i := range byte(50) {
+			memos.Set(leg, Address{i}, strings.Repeat("x", 15<<10))
+		}
+		return nil
+	}
+	host := served(t, app, tallyOptions())
+	committed := noError(host.Info(t.Context())).Version
+	request := protocol.ExecuteRequest{Parent: committed, Height: 1, Trace: true, Items: []protocol.Item{itemOf(1, "a", "b", "c", "d", "e", "f", "g", "h")}}
+	if response, err := host.Execute(t.Context(), request); err == nil {
+		t.Fatalf("the trace is not too large: %q", response.Results[0].Reason)
+	}
+	for later := range protocol.Version(10) {
+		if _, err := host.Seal(t.Context(), committed+1+later); err == nil {
+			t.Errorf("it holds version %d", committed+1+later)
+		}
+	}
+}

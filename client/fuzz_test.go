@@ -41,7 +41,7 @@ func FuzzReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := reading{holding: c.verifier.hold(0, 0)}
 		block := decode[apiv1.GetMegablockResponse](b)
-		_, _ = r.megablock(block.GetHeight(), block.GetMegablock(), true)
+		_, _ = r.megablock(block.GetHeight(), block.GetMegablock(), true, nil)
 		_, _ = r.fate(tx.ID, decode[apiv1.GetReceiptsResponse](b))
 		_, _ = r.trace(decode[apiv1.DryRunResponse](b))
 		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b))

@@ -125,7 +125,7 @@ The list is now put back, and a dry run's call is never cancelled by its client.
   host's status waiting for over a second. In those runs the flood without windows took 2.3 GiB, and the others on HTTP/2 under 1 GiB.
 - A header of HTTP/1.1 takes 25 times its bytes, so 4,096 connections can hold about 1 GiB of them for 10 s. The door does not parse that protocol.
 - When the door is full, the busiest host loses a whole connection, and not a call. An attacker with a few addresses can do that to a gateway that has many thousands of calls waiting.
-- A dry run's reply that comes over 10 s late, or is refused for its size, leaves its version until the application's state changes.
+- A dry run's reply that is over 10 s on its way leaves its version until the application's state changes.
 - A flood of duplicates of a pending transaction can still hold seven eighths of the receipts that may be owed. Each other stream then has only its share of the rest, 128 at worst.
 - A liar can still make a client receive 256 MiB for a megablock, which takes about 1 GiB. A manifest counts batches and segments but not bytes, and a late segment's cut is in an older
   manifest, so nothing certified gives a close bound. The client does refuse more segments than are certified, and more results than a sub-block can have, before it allocates them.

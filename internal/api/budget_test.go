@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/cputime"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -135,4 +137,65 @@ func TestAMembersConnectionIsNotClosedForItsNeighbours(t *testing.T) {
 	if table.assign(oldest, member); member.connections != 0 || len(table.hosts) != 0 {
 		t.Errorf("with none open, the member has %d connections, and %d hosts are known", member.connections, len(table.hosts))
 	}
+}
+
+func TestStrangersOfManyAddressesCannotPushOutAMembersConnections(t *testing.T) {
+	table := &spentServer().connections
+	table.most = 100
+	add := func(address int) *connection {
+		near, _ := net.Pipe()
+		return table.add(&socketFrom{near, fmt.Sprintf("10.0.%d.%d:1", address/256, address%256)})
+	}
+	member := &host{name: "member bank", member: true}
+	for range 20 {
+		table.assign(add(0), member)
+	}
+	for address := range 1000 {
+		add(1 + address)
+	}
+	if member.connections != 20 || len(table.open) != table.most {
+		t.Errorf("of %d connections, the member has %d left", len(table.open), member.connections)
+	}
+
+	t.Log("nor can that member keep out a newcomer, who may be another")
+	for range 1000 {
+		table.assign(add(0), member)
+	}
+	newcomer := add(2000)
+	add(2001)
+	if table.open[newcomer.socket] == nil {
+		t.Error("the next newcomer has pushed it out")
+	}
+}
+
+// A read is paid for afterwards, and each comes from an address that owes nothing.
+func TestCostlyReadsFromEverNewAddressesStayWithinTheBudget(t *testing.T) {
+	bug := knownbug.Expect(t, "strangers with thousands of addresses get past the budget for reads")
+	synctest.Test(t, func(t *testing.T) {
+		const cost, period = 100 * time.Millisecond, 10 * time.Second
+		s := spentServer()
+		var (
+			flood             sync.WaitGroup
+			addresses, served atomic.Int64
+			end               = time.Now().Add(period)
+		)
+		for range nodeLimits.reads {
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					address := addresses.Add(1)
+					c := s.callFrom(t, fmt.Sprintf("10.0.%d.%d", address/256, address%256))
+					if done, err := s.work(c.ctx, polling); err == nil {
+						time.Sleep(cost)
+						s.budget.Charge(c.debtor(polling), int(cost))
+						served.Add(1)
+						done()
+					}
+				}
+			})
+		}
+		flood.Wait()
+		if used := time.Duration(served.Load()) * cost; used > 2*period {
+			bug.Errorf("with a budget of one core, %d addresses had %v in %v", addresses.Load(), used, period)
+		}
+	})
 }

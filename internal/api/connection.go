@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/internal/base/fair"
 )
 
+// maxConnections applies unless [Config.MaxConnections] is lower.
 const maxConnections = 4096
 
 // A connection is what the calls on one socket share.
@@ -27,6 +28,7 @@ type connection struct {
 // A host is an address, or a member.
 type host struct {
 	name        string
+	member      bool
 	quotas      *quotas
 	connections int // guarded by the lock of the table
 }
@@ -54,10 +56,11 @@ func compareWorth(a, b *connection) int {
 	)
 }
 
-// A connectionTable holds at most maxConnections. It turns no newcomer away, since
+// A connectionTable holds a bounded number. It turns no newcomer away, since
 // that may be a health check, and closes another to make room.
 type connectionTable struct {
 	node *quotas
+	most int // zero for maxConnections
 
 	mu     sync.Mutex
 	serial uint64
@@ -68,7 +71,7 @@ type connectionTable struct {
 func (t *connectionTable) add(socket net.Conn) *connection {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.open) >= maxConnections {
+	if len(t.open) >= min(cmp.Or(t.most, maxConnections), maxConnections) {
 		victim := t.leastWorth()
 		t.remove(victim)
 		victim.close()
@@ -86,9 +89,17 @@ func (t *connectionTable) add(socket net.Conn) *connection {
 	return c
 }
 
+// leastWorth spares the members while they have at most half, since strangers with enough
+// addresses would each have fewer. The other half is for newcomers, who may be members too.
 func (t *connectionTable) leastWorth() (least *connection) {
+	members := 0
 	for _, c := range t.open {
-		if least == nil || compareWorth(c, least) < 0 {
+		if c.host.member {
+			members++
+		}
+	}
+	for _, c := range t.open {
+		if spared := c.host.member && 2*members <= len(t.open); !spared && (least == nil || compareWorth(c, least) < 0) {
 			least = c
 		}
 	}

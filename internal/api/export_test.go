@@ -13,7 +13,15 @@ const (
 
 type Kind = kind
 
+const MaxRecalls = maxRecalls
+
 // Overdraw gives a host a debt that takes a while to pay, beyond all that has been saved.
 func (s *Server) Overdraw(host string, k kind, while time.Duration) {
 	s.budget.Charge(debtor{host, k}, max(cores, budgetShare)*int(while+budgetSavings)/budgetShare)
+}
+
+// TakeLargeTurns takes all the node's turns for large megablocks, if they are free.
+func (s *Server) TakeLargeTurns() (release func(), ok bool) {
+	turns := s.connections.node.largeMegablocks
+	return func() { turns.Release(nodeLimits.largeMegablocks) }, turns.TryAcquire(nodeLimits.largeMegablocks)
 }

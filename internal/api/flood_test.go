@@ -97,6 +97,30 @@ func TestFloodsOfEveryKindAreBounded(t *testing.T) {
 	}
 }
 
+// Each name that a Trailer header announces takes as much memory as a header does.
+func TestAnnouncedTrailersCountAsHeaders(t *testing.T) {
+	node, config := serveTLS(t)
+	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	request := must.Get(http.NewRequest(http.MethodGet, node.URL+"/livez", nil))
+	request.Trailer = http.Header{}
+	for i := range int64(1000) {
+		request.Trailer[strconv.FormatInt(i, 36)] = nil
+	}
+	response := must.Get(transport.RoundTrip(request))
+	defer response.Body.Close()
+	if response.ProtoMajor != 2 || response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+		t.Errorf("got %s in %s", response.Status, response.Proto)
+	}
+
+	t.Log("fewer have a limit of their own there, so the gate ends the request")
+	request.Trailer = http.Header{"A": nil}
+	if response, err := transport.RoundTrip(request); err == nil {
+		response.Body.Close()
+		t.Errorf("got %s", response.Status)
+	}
+}
+
 func TestBothProtocolsAreServedOverTLS(t *testing.T) {
 	node, config := serveTLS(t)
 	for _, major := range []int{1, 2} {

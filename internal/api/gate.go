@@ -83,6 +83,10 @@ func (s *Server) gate(next http.Handler) http.Handler {
 			panic(http.ErrAbortHandler)
 		}
 		defer end()
+		// No call has trailers. HTTP/2 lets their names take as much memory again as the headers.
+		if len(r.Trailer) > 0 {
+			panic(http.ErrAbortHandler)
+		}
 		why := s.serve(w, r, next)
 		if why == nil {
 			return

@@ -35,7 +35,7 @@ type members struct {
 func newMembers(listed map[string]Member, node *quotas) members {
 	m := members{only: len(listed) > 0}
 	for name, member := range listed {
-		h := &host{name: "member " + name, quotas: node.below(nodeLimits)} // no address has a space
+		h := &host{name: "member " + name, member: true, quotas: node.below(nodeLimits)} // no address has a space
 		for _, hash := range member.Tokens {
 			m.tokens = append(m.tokens, credential{hash, h})
 		}
@@ -102,14 +102,14 @@ func (s *Server) checkMember(c *call) error {
 	}
 	member := s.members.identify(c.request)
 	if member == nil {
-		door.Bill(c.ctx, c.holder.Host)
+		door.Bill(c.ctx, c.holder.Host, false)
 		if c.terms.public {
 			return nil
 		}
 		c.Header().Set("WWW-Authenticate", `Basic realm="members"`) // a browser then asks for the token
 		return errNotAMember
 	}
-	door.Bill(c.ctx, member.name)
+	door.Bill(c.ctx, member.name, true)
 	s.connections.assign(c.connection, member)
 	c.holder.Host, c.quotas = member.name, member.quotas
 	return nil

@@ -128,7 +128,8 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	if err := s.takeUntilEncoded(ctx, queries(part)); err != nil {
 		return answer, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxApplicationWait)
+	// An application may go on with a query whose caller has left, so that must not free its turn.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxApplicationWait)
 	defer cancel()
 	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) {
 		return answer, prunedBelow(max(oldest, s.executor.OldestQueryHeight(ctx, part)))

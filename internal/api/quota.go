@@ -66,27 +66,31 @@ type limits struct {
 	queries, dryRuns int64
 	// megablocks counts those being built and encoded, at tens of megabytes each.
 	megablocks int64
+	// largeMegablocks counts those of them that have come to [largeMegablockBytes].
+	largeMegablocks int64
 }
 
 // A host has the node's limits. It may use everything, but however many connections
 // it opens, it has few places in the queues that all share.
 var (
-	nodeLimits       = limits{reads: 8, recalls: 8, queries: 8, dryRuns: 8, megablocks: 8}
-	connectionLimits = limits{reads: 4, recalls: 4, queries: 4, dryRuns: 4, megablocks: 4}
+	nodeLimits       = limits{reads: 8, recalls: 8, queries: 8, dryRuns: 8, megablocks: 8, largeMegablocks: 2}
+	connectionLimits = limits{reads: 4, recalls: 4, queries: 4, dryRuns: 4, megablocks: 4, largeMegablocks: 1}
 )
 
 // quotas enforce the limits of the node, of a host or of a connection.
 type quotas struct {
 	above                      *quotas // a connection's host's, or a host's node's
 	reads, recalls, megablocks *semaphore.Weighted
+	largeMegablocks            *semaphore.Weighted
 	queries, dryRuns           []*semaphore.Weighted // by application
 }
 
 func newQuotas(l limits, applications int) *quotas {
 	q := &quotas{
-		reads:      semaphore.NewWeighted(l.reads),
-		recalls:    semaphore.NewWeighted(l.recalls),
-		megablocks: semaphore.NewWeighted(l.megablocks),
+		reads:           semaphore.NewWeighted(l.reads),
+		recalls:         semaphore.NewWeighted(l.recalls),
+		megablocks:      semaphore.NewWeighted(l.megablocks),
+		largeMegablocks: semaphore.NewWeighted(l.largeMegablocks),
 	}
 	for range applications {
 		q.queries = append(q.queries, semaphore.NewWeighted(l.queries))
@@ -105,9 +109,10 @@ func (q *quotas) below(l limits) *quotas {
 // A resource picks one semaphore out of quotas.
 type resource func(*quotas) *semaphore.Weighted
 
-func reads(q *quotas) *semaphore.Weighted      { return q.reads }
-func recalls(q *quotas) *semaphore.Weighted    { return q.recalls }
-func megablocks(q *quotas) *semaphore.Weighted { return q.megablocks }
+func reads(q *quotas) *semaphore.Weighted           { return q.reads }
+func recalls(q *quotas) *semaphore.Weighted         { return q.recalls }
+func megablocks(q *quotas) *semaphore.Weighted      { return q.megablocks }
+func largeMegablocks(q *quotas) *semaphore.Weighted { return q.largeMegablocks }
 
 // take claims one of a resource, from the connection's quota, the host's and the
 // node's, waiting its turn at each for up to patience. A flood therefore queues

@@ -19,9 +19,6 @@ const (
 	// The client has seen that height committed, so it is normally a matter of
 	// milliseconds.
 	maxHeightWait = time.Second
-	// maxHeightsAhead is how far above the node's height a stream may start. Its client
-	// has normally seen the height below, on a node that is at most a little ahead.
-	maxHeightsAhead = 64
 	// maxHeldHeights bounds the certificates that a request says it has.
 	maxHeldHeights = 64
 )
@@ -105,20 +102,19 @@ func (s *Server) wanted(request heightRequest) (height format.Height, exact bool
 	}
 }
 
-// oldest returns the lowest height that a read may name. History has scraps of
+// oldest returns the lowest height that a query may name. History has scraps of
 // those below, for its own use. Right after a snapshot it is the newest height.
 func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.height()) }
 
-// certificateFor returns the certificate of the height that answers a request.
-func (s *Server) certificateFor(ctx context.Context, request heightRequest, k kind) (c *certificate.Certificate, err error) {
+// certificateFor returns the certificate of the height that answers a request. History
+// keeps some from before its oldest height, for the work that those left waiting, and a
+// client needs them to date that work.
+func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
 	height, exact, err := s.wanted(request)
 	if err != nil {
 		return nil, err
 	}
-	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) {
-		return nil, prunedBelow(oldest)
-	}
-	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), k, func() (err error) {
+	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), polling, func() (err error) {
 		if !exact {
 			height = max(height, s.height())
 		}
@@ -161,7 +157,7 @@ func (s *Server) GetRoots(ctx context.Context, request *connect.Request[apiv1.Ge
 	if err != nil {
 		return nil, err
 	}
-	c, err := s.certificateFor(ctx, request.Msg, polling)
+	c, err := s.certificateFor(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -178,77 +174,4 @@ func (s *Server) GetRoots(ctx context.Context, request *connect.Request[apiv1.Ge
 	add(format.NodePart, m.Node)
 	response.Certificate, err = proofs.certificate(m.Height)
 	return connect.NewResponse(response), err
-}
-
-// GetMegablock implements the service.
-func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv1.GetMegablockRequest]) (*connect.Response[apiv1.GetMegablockResponse], error) {
-	c, err := s.certificateFor(ctx, request.Msg, following)
-	if err != nil {
-		return nil, err
-	}
-	response := &apiv1.GetMegablockResponse{Height: uint64(c.Height)}
-	response.Megablock, err = s.awaitMegablock(ctx, c.Height, request.Msg.GetWithTransactions())
-	return connect.NewResponse(response), err
-}
-
-// StreamMegablocks implements the service.
-func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[apiv1.StreamMegablocksRequest], stream *connect.ServerStream[apiv1.StreamMegablocksResponse]) error {
-	height := format.Height(request.Msg.GetFromHeight())
-	if height == 0 {
-		var err error
-		if height, err = s.floor(1); err != nil {
-			return err
-		}
-	}
-	if height > s.height()+maxHeightsAhead {
-		return notReached(height)
-	}
-	// The headers go now, since the first megablock may be a while.
-	if err := stream.Send(nil); err != nil {
-		return err
-	}
-	for {
-		block, err := s.awaitMegablock(ctx, height, request.Msg.GetWithTransactions())
-		if why, _ := errors.AsType[refusal](err); ctx.Err() == nil && (why == notReached(height) || why.code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED) {
-			continue // a stream waits for its turn as it does for its height
-		}
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(&apiv1.StreamMegablocksResponse{Height: uint64(height), Megablock: block}); err != nil {
-			return err
-		}
-		height++
-	}
-}
-
-// awaitMegablock builds a megablock, in a turn that lasts until it is encoded.
-func (s *Server) awaitMegablock(ctx context.Context, height format.Height, withTransactions bool) (block *apiv1.Megablock, err error) {
-	release, err := s.awaitAndKeepTurn(ctx, height, time.Now().Add(maxHeightWait), following, func() (err error) {
-		block, err = s.megablock(ctx, height, withTransactions)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	callOf(ctx).keepUntilEncoded(release)
-	return block, nil
-}
-
-func (s *Server) megablock(ctx context.Context, height format.Height, withTransactions bool) (*apiv1.Megablock, error) {
-	block, err := s.history.Megablock(ctx, height, withTransactions)
-	if err != nil {
-		return nil, err
-	}
-	described := &apiv1.Megablock{Certificate: block.Certificate.Bytes, Transcript: block.Transcript}
-	for _, sub := range block.Parts {
-		part := &apiv1.SubBlock{Application: s.application(sub.Part), Results: sub.Results.Append(nil)}
-		for _, segment := range sub.Segments {
-			part.Segments = append(part.Segments, &apiv1.Segment{
-				Height: uint64(segment.Ordered), TimeUnixMs: segment.Time, Transactions: segment.Txs,
-			})
-		}
-		described.Parts = append(described.Parts, part)
-	}
-	return described, nil
 }

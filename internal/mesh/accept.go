@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,8 +33,8 @@ type lobby struct {
 	handshakes *fair.Rate[string]
 }
 
-func newLobby() lobby {
-	return lobby{fair.NewPool(maxGuests, 1), fair.NewRate[string](handshakesPerSecond, maxGuests)}
+func newLobby(most int) lobby {
+	return lobby{fair.NewPool(int64(min(cmp.Or(most, maxGuests), maxGuests)), 1), fair.NewRate[string](handshakesPerSecond, maxGuests)}
 }
 
 // lobbyFor keeps the hosts at which peers are known apart from all others, since

@@ -49,6 +49,9 @@ type Config struct {
 	Validators []Validator
 	// Followers may dial this node. Follower i is peer len(Validators)+i.
 	Followers []ed25519.PublicKey
+	// MaxGuests, unless zero, lowers the bound on connections that have yet to authenticate.
+	// Strangers may have so many, and so may the hosts of peers.
+	MaxGuests int
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -91,8 +94,8 @@ func New(config Config) (*Mesh, error) {
 		validators: len(config.Validators),
 		log:        config.Logger,
 		metrics:    newMetrics(config.Metrics),
-		familiar:   newLobby(),
-		strangers:  newLobby(),
+		familiar:   newLobby(config.MaxGuests),
+		strangers:  newLobby(config.MaxGuests),
 		held:       fair.NewPool(maxHeldBytes, maxHeldBytes),
 	}
 	if m.log == nil {

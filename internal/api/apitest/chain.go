@@ -78,19 +78,24 @@ func NewChain(t testing.TB, powers ...int64) *Chain {
 		Applications:  []genesis.Application{{Name: Notes}, {Name: Sink}},
 	}
 	c := &Chain{Genesis: g, genesisHash: g.Hash(), t: t, state: order.New(g)}
-	fs := vfs.NewMem()
-	c.log = must.Get(batchlog.Open("log", batchlog.Options{FS: fs}))
-	t.Cleanup(func() { check(c.log.Close()) })
-	Go(t, c.log.Run)
-	c.History = must.Get(history.Open(history.Config{
-		Genesis: g, Dir: "history", Log: c.log, FS: fs, Retention: history.Retention{Bytes: 1},
-	}))
-	t.Cleanup(func() { check(c.History.Close()) })
+	c.openHistory()
 	c.host = must.Get(appkit.Open(notesApp, appkit.Options{Genesis: g}))
 	t.Cleanup(func() { check(c.host.Close()) })
 	c.version = must.Get(c.host.Info(t.Context())).Version
 	c.Commit(Plan{})
 	return c
+}
+
+func (c *Chain) openHistory() {
+	fs := vfs.NewMem()
+	log := must.Get(batchlog.Open("log", batchlog.Options{FS: fs}))
+	c.t.Cleanup(func() { check(log.Close()) })
+	Go(c.t, log.Run)
+	store := must.Get(history.Open(history.Config{
+		Genesis: c.Genesis, Dir: "history", Log: log, FS: fs, Retention: history.Retention{Bytes: 1},
+	}))
+	c.t.Cleanup(func() { check(store.Close()) })
+	c.log, c.History = log, store
 }
 
 // Go runs f until the test ends, and waits for it then.
@@ -266,6 +271,33 @@ func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
 		}
 	}
 	return results
+}
+
+// SettleBacklog commits a height that settles more than a page of a megablock holds, and
+// returns it with the number of singles that each application ran.
+func (c *Chain) SettleBacklog() (height format.Height, singles int) {
+	const perHeight = 135 // of the largest transactions: over 16 MiB
+	for _, plan := range []Plan{{Stall: true}, {}} {
+		for _, app := range c.Genesis.Applications {
+			for salt := range uint64(perHeight) {
+				draft := format.Draft{Genesis: c.genesisHash, Salt: salt, Expiry: c.Height() + 1, Legs: []format.Leg{{App: app.Name}}, Memo: make([]byte, 127<<10)}
+				c.Offer(must.Get(format.ParseTx(append(draft.Unsigned(format.Address{}), make([]byte, ed25519.SignatureSize)...))))
+			}
+		}
+		height = c.Commit(plan)
+	}
+	return height, 2 * perHeight
+}
+
+// Restore gives the chain the history of a node that has just installed a snapshot of the
+// last height, at which no work may wait. Only nodes that are served afterwards have it.
+func (c *Chain) Restore() {
+	snapshot := history.Snapshot{}
+	for height := c.Height(); height > 0 && len(snapshot) < Window; height-- {
+		snapshot[height] = history.Past{Certificate: must.Get(c.History.Certificate(height)), Record: must.Get(c.History.Record(height))}
+	}
+	c.openHistory()
+	check(c.History.Install(snapshot))
 }
 
 // Prune drops all the history that the store will let go of.

@@ -36,6 +36,8 @@ type Node struct {
 	Submitted atomic.Int64
 	// Hanging counts the calls that [Health.Hang] has held up.
 	Hanging atomic.Int64
+	// Cancelled counts the queries that were cancelled while they hung.
+	Cancelled atomic.Int64
 
 	chain  *Chain
 	health atomic.Pointer[Health]
@@ -190,6 +192,9 @@ func (x executor) OldestQueryHeight(context.Context, format.Part) format.Height 
 
 func (x executor) Query(ctx context.Context, _ format.Part, request protocol.QueryRequest) (protocol.QueryResponse, error) {
 	x.hang()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		x.Cancelled.Add(1)
+	}
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
 	}

@@ -37,13 +37,14 @@ type conn struct {
 	socket   net.Conn // closing this never waits for the client
 	door     *listener
 	serial   uint64
-	payer    atomic.Pointer[string] // its host, until [Bill] names another
-	ctx      context.Context        // ends when the socket is closed
+	payer    atomic.Pointer[payer] // its host, until [Bill] names another
+	ctx      context.Context       // ends when the socket is closed
 	cancel   context.CancelFunc
 
-	owed    atomic.Int64 // costs that are too small to be worth paying yet
-	framed  atomic.Bool  // the client has sent the whole preface of HTTP/2
-	changed wait.Bell    // Read may be able to go on
+	owed    atomic.Int64           // costs that are too small to be worth paying yet
+	framed  atomic.Bool            // the client has sent the whole preface of HTTP/2
+	leave   atomic.Pointer[func()] // gives back the places of HTTP/1.1
+	changed wait.Bell              // Read may be able to go on
 
 	certificate []byte // the client's, if any; set before the first request
 
@@ -75,7 +76,7 @@ func (l *listener) newConn(socket net.Conn) *conn {
 		window:  initialWindow,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.payer.Store(new(fair.HostOf(socket.RemoteAddr().String())))
+	c.payer.Store(&payer{fair.HostOf(socket.RemoteAddr().String()), &l.room})
 	c.owed.Store(callCost)
 	if l.tls != nil {
 		c.Conn = tls.Server(&meter{Conn: socket, payer: c}, l.tls) // the first read shakes hands
@@ -89,11 +90,13 @@ func (c *conn) spend(ctx context.Context, cost int) error {
 	if c.owed.Add(int64(cost)) < callCost {
 		return nil
 	}
-	return c.door.work.Take(ctx, *c.payer.Load(), int(c.owed.Swap(0)))
+	p := c.payer.Load()
+	return p.work.Take(ctx, p.name, int(c.owed.Swap(0)))
 }
 
 func (c *conn) take(places int64) (*fair.Claim, error) {
-	return c.door.calls.Take(c.ctx, fair.Holder{Host: *c.payer.Load(), Connection: c.serial}, places, func() { _ = c.hangUp() })
+	p := c.payer.Load()
+	return p.calls.Take(c.ctx, fair.Holder{Host: p.name, Connection: c.serial}, places, func() { _ = c.hangUp() })
 }
 
 // newRequest takes a place, which has one holder.
@@ -152,13 +155,23 @@ func (c *conn) shakeHands() error {
 	return nil
 }
 
-// holdForHTTP1 takes places until the connection is closed.
+// holdForHTTP1 takes places in the payer's name until the connection is closed, and gives
+// back those that it had.
 func (c *conn) holdForHTTP1() error {
 	places, err := c.take(http1Places)
-	if err == nil {
-		context.AfterFunc(c.ctx, places.Release)
+	if err != nil {
+		return err
 	}
-	return err
+	stop := context.AfterFunc(c.ctx, places.Release)
+	leave := func() {
+		if stop() {
+			places.Release()
+		}
+	}
+	if leaveOld := c.leave.Swap(&leave); leaveOld != nil {
+		(*leaveOld)()
+	}
+	return nil
 }
 
 // readFrames never reads past the end of a frame.

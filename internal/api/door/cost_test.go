@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"tidewater.example/megablock/internal/base/fair"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -125,9 +127,55 @@ func TestAConnectionThatIsBilledToAnotherLeavesItsHostsDebtBehind(t *testing.T) 
 		l := newDoor()
 		l.work.Charge("192.0.2.1", 3600*costPerSecond)
 		ctx, began := WithConn(t.Context(), l.newConn(socketFrom{host: 1})), time.Now()
-		Bill(ctx, "a member")
+		Bill(ctx, "a member", true)
 		if err := Spend(ctx, callCost); err != nil || time.Since(began) > time.Second {
 			t.Errorf("it waited %v, and ended with %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestStrangersOfManyAddressesNeitherCloseNorSlowAMembersConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const strangers, calls = 250, 1000
+		l := newDoor()
+		member := visitFrom(t, l, 0, requests(calls, false), func(v *visit) {
+			must.Get(Begin(v.ctx))
+			Bill(v.ctx, "a member", true)
+		})
+		member.wantRead(t, calls)
+		for host := range byte(strangers) {
+			visitFrom(t, l, 1+host, requests(MaxCalls/strangers+10, false), func(v *visit) { _, _ = Begin(v.ctx) })
+		}
+		time.Sleep(time.Minute)
+		if member.closed.Load() {
+			t.Fatal("strangers have closed it")
+		}
+
+		for host := range 1000 {
+			l.work.Charge(strconv.Itoa(host), costPerSecond)
+		}
+		began := time.Now()
+		for range calls {
+			if err := Spend(member.ctx, callCost); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if waited := time.Since(began); waited > time.Second {
+			t.Errorf("its calls waited %v for the debts of strangers", waited)
+		}
+	})
+}
+
+func TestAMembersConnectionOfHTTP1LeavesItsPlacesAmongStrangers(t *testing.T) {
+	l := newDoor()
+	near, far := net.Pipe()
+	defer far.Close()
+	c := l.newConn(socketFrom{near, 1})
+	defer c.Close()
+	go func() { _, _ = io.WriteString(far, "GET") }()
+	must.Get(c.Read(make([]byte, 3)))
+	Bill(WithConn(t.Context(), c), "a member", true)
+	if _, err := l.calls.Take(t.Context(), fair.Holder{Host: "a stranger", Connection: 9}, MaxCalls, func() {}); err != nil || c.ctx.Err() != nil {
+		t.Errorf("taking every place of strangers: %v, and the member's connection: %v", err, c.ctx.Err())
+	}
 }

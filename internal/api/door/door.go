@@ -9,6 +9,8 @@
 //  3. no connection has more than [maxUnreadBytes] of bodies that await their handlers,
 //     or more than a few answers to control frames that await the socket.
 //
+// Connections that are known to be members' have the first two bounds once more, to themselves.
+//
 // It follows HTTP/2 by the nine bytes that begin each frame, and changes nothing.
 package door
 
@@ -53,13 +55,30 @@ const (
 	bodyBytesPerCost, headerBytesPerCost = 128, 8
 )
 
-// A listener hands out connections that share one pool and one rate.
+// A listener hands out connections that share a room.
 type listener struct {
 	net.Listener
-	tls    *tls.Config
-	calls  *fair.Pool
-	work   *fair.Rate[string] // by host
-	serial atomic.Uint64
+	tls *tls.Config
+	room
+	// members is apart, since strangers with enough addresses can crowd a room however it is shared.
+	members room
+	serial  atomic.Uint64
+}
+
+// A room is a pool of places and a rate, which hosts share.
+type room struct {
+	calls *fair.Pool
+	work  *fair.Rate[string] // by host
+}
+
+func newRoom() room {
+	return room{fair.NewPool(MaxCalls, MaxCalls), fair.NewRate[string](costPerSecond, costBurst)}
+}
+
+// A payer is a host or a member, in its room.
+type payer struct {
+	name string
+	*room
 }
 
 // Listen returns a listener for a server of plain HTTP/1.1 and HTTP/2, whose
@@ -70,12 +89,7 @@ func Listen(inner net.Listener, config *tls.Config) net.Listener {
 		config = config.Clone()
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}
-	return &listener{
-		Listener: inner,
-		tls:      config,
-		calls:    fair.NewPool(MaxCalls, MaxCalls),
-		work:     fair.NewRate[string](costPerSecond, costBurst),
-	}
+	return &listener{Listener: inner, tls: config, room: newRoom(), members: newRoom()}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -122,10 +136,19 @@ func Spend(ctx context.Context, cost int) error {
 	return c.spend(ctx, cost)
 }
 
-// Bill has all that a request's connection sends from now on count against payer.
-func Bill(ctx context.Context, payer string) {
-	if c, ok := ctx.Value(connKey{}).(*conn); ok {
-		c.payer.Store(&payer)
+// Bill has all that a request's connection sends from now on count against a host, or
+// against a member.
+func Bill(ctx context.Context, name string, member bool) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return
+	}
+	to := payer{name, &c.door.room}
+	if member {
+		to.room = &c.door.members
+	}
+	if from := c.payer.Swap(&to); *from != to && !c.framed.Load() && c.holdForHTTP1() != nil {
+		_ = c.hangUp()
 	}
 }
 

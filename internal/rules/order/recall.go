@@ -91,24 +91,21 @@ func (r *Record) Leftovers(g *genesis.Genesis, batches func() ([]*format.Batch, 
 // bundles of its transcript. The archive is trusted. It is asked for no record
 // and no batches but that height's own.
 func Recall(g *genesis.Genesis, archive Archive, height format.Height, transcript format.Transcript) ([]Work, []*bundle.Bundle, error) {
-	record, err := archive.Record(height)
+	r, err := Recollect(g, archive, height)
 	if err != nil {
 		return nil, nil, err
 	}
-	batches := func() ([]*format.Batch, error) { return archive.Batches(height) }
-	r := recollection{leftovers{g, archive}, record.Manifest, sync.OnceValues(func() (*pastCut, error) { return loadCut(g, record, batches) })}
-
 	bundles := make([]*bundle.Bundle, len(transcript))
 	for i, entry := range transcript {
-		if bundles[i], err = r.bundle(entry.Bundle); err != nil {
+		if bundles[i], err = r.Bundle(entry.Bundle); err != nil {
 			return nil, nil, err
 		}
 	}
 	work := make([]Work, len(g.Applications))
 	for part, share := range bundle.Split(len(work), bundles, transcript) {
 		work[part].Legs = share
-		for _, ordered := range record.Settled[part] {
-			segment, err := r.segment(ordered, format.Part(part))
+		for _, ordered := range r.settled[part] {
+			segment, err := r.Segment(ordered, format.Part(part))
 			if err != nil {
 				return nil, nil, err
 			}
@@ -140,14 +137,27 @@ func (l leftovers) bundle(at format.Position) (*bundle.Bundle, error) {
 	return asBundle(l.genesis, at, left.Txs[0])
 }
 
-// A recollection finds the work of one megablock: in its own cut, or else among leftovers.
-type recollection struct {
+// A Recollection finds the work of one megablock, a piece at a time: in its own cut, or else among leftovers.
+type Recollection struct {
 	earlier  leftovers
 	manifest *format.Manifest
+	settled  [][]format.Height
 	cut      func() (*pastCut, error)
 }
 
-func (r recollection) segment(ordered format.Height, part format.Part) (*Segment, error) {
+// Recollect returns the recollection of a past height. It uses the archive as [Recall] does.
+func Recollect(g *genesis.Genesis, archive Archive, height format.Height) (Recollection, error) {
+	record, err := archive.Record(height)
+	if err != nil {
+		return Recollection{}, err
+	}
+	batches := func() ([]*format.Batch, error) { return archive.Batches(height) }
+	cut := sync.OnceValues(func() (*pastCut, error) { return loadCut(g, record, batches) })
+	return Recollection{leftovers{g, archive}, record.Manifest, record.Settled, cut}, nil
+}
+
+// Segment returns an application's segment that the megablock settled.
+func (r Recollection) Segment(ordered format.Height, part format.Part) (*Segment, error) {
 	if ordered != r.manifest.Height {
 		return r.earlier.segment(ordered, part)
 	}
@@ -158,7 +168,8 @@ func (r recollection) segment(ordered format.Height, part format.Part) (*Segment
 	return newSegment(ordered, r.manifest.Time, cut.singles[part]), nil
 }
 
-func (r recollection) bundle(at format.Position) (*bundle.Bundle, error) {
+// Bundle returns a bundle that the megablock settled.
+func (r Recollection) Bundle(at format.Position) (*bundle.Bundle, error) {
 	if at.Ordered != r.manifest.Height {
 		return r.earlier.bundle(at)
 	}

@@ -1731,8 +1731,13 @@ type GetMegablockRequest struct {
 	Height           uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	WithTransactions bool   `protobuf:"varint,2,opt,name=with_transactions,json=withTransactions,proto3" json:"with_transactions,omitempty"`
 	MinHeight        uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the caller follows next_part. Otherwise a megablock that one reply
+	// cannot hold is refused as TOO_LARGE.
+	Paged bool `protobuf:"varint,4,opt,name=paged,proto3" json:"paged,omitempty"`
+	// The next_part of an earlier reply, whose height must be given.
+	FirstPart     uint32 `protobuf:"varint,5,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetMegablockRequest) Reset() {
@@ -1782,6 +1787,20 @@ func (x *GetMegablockRequest) GetWithTransactions() bool {
 func (x *GetMegablockRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *GetMegablockRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *GetMegablockRequest) GetFirstPart() uint32 {
+	if x != nil {
+		return x.FirstPart
 	}
 	return 0
 }
@@ -1843,8 +1862,10 @@ type StreamMegablocksRequest struct {
 	// Zero means the newest.
 	FromHeight       uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	WithTransactions bool   `protobuf:"varint,2,opt,name=with_transactions,json=withTransactions,proto3" json:"with_transactions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in GetMegablockRequest. The stream has only the first page of each height.
+	Paged         bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamMegablocksRequest) Reset() {
@@ -1887,6 +1908,13 @@ func (x *StreamMegablocksRequest) GetFromHeight() uint64 {
 func (x *StreamMegablocksRequest) GetWithTransactions() bool {
 	if x != nil {
 		return x.WithTransactions
+	}
+	return false
+}
+
+func (x *StreamMegablocksRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
 	}
 	return false
 }
@@ -1952,7 +1980,10 @@ type Megablock struct {
 	Transcript []byte `protobuf:"bytes,2,opt,name=transcript,proto3" json:"transcript,omitempty"`
 	// The applications in genesis order, then the node's own part, whose last
 	// results are those of the transcript.
-	Parts         []*SubBlock `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*SubBlock `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Unless zero, the parts from this index on were left out, because those before
+	// came to 64 MiB. GetMegablock gives them, with this as its first_part.
+	NextPart      uint32 `protobuf:"varint,4,opt,name=next_part,json=nextPart,proto3" json:"next_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2006,6 +2037,13 @@ func (x *Megablock) GetParts() []*SubBlock {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Megablock) GetNextPart() uint32 {
+	if x != nil {
+		return x.NextPart
+	}
+	return 0
 }
 
 type SubBlock struct {
@@ -2264,28 +2302,33 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x1d\n" +
 	"\n" +
 	"state_root\x18\x02 \x01(\tR\tstateRoot\x12!\n" +
-	"\fresults_root\x18\x03 \x01(\tR\vresultsRoot\"y\n" +
+	"\fresults_root\x18\x03 \x01(\tR\vresultsRoot\"\xae\x01\n" +
 	"\x13GetMegablockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x11with_transactions\x18\x02 \x01(\bR\x10withTransactions\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"i\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
+	"\x05paged\x18\x04 \x01(\bR\x05paged\x12\x1d\n" +
+	"\n" +
+	"first_part\x18\x05 \x01(\rR\tfirstPart\"i\n" +
 	"\x14GetMegablockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
-	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"g\n" +
+	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"}\n" +
 	"\x17StreamMegablocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12+\n" +
-	"\x11with_transactions\x18\x02 \x01(\bR\x10withTransactions\"m\n" +
+	"\x11with_transactions\x18\x02 \x01(\bR\x10withTransactions\x12\x14\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\"m\n" +
 	"\x18StreamMegablocksResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
-	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\x7f\n" +
+	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\x9c\x01\n" +
 	"\tMegablock\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
 	"transcript\x120\n" +
-	"\x05parts\x18\x03 \x03(\v2\x1a.megablock.api.v1.SubBlockR\x05parts\"}\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1a.megablock.api.v1.SubBlockR\x05parts\x12\x1b\n" +
+	"\tnext_part\x18\x04 \x01(\rR\bnextPart\"}\n" +
 	"\bSubBlock\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x125\n" +

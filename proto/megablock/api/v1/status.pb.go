@@ -286,8 +286,8 @@ type GetStatusResponse struct {
 	Equivocations []*Equivocation      `protobuf:"bytes,17,rep,name=equivocations,proto3" json:"equivocations,omitempty"`
 	// Why it distrusts some validators at present, in the order of the genesis.
 	Offences []*Offence `protobuf:"bytes,23,rep,name=offences,proto3" json:"offences,omitempty"`
-	// Whether it takes submissions. It does while the chain is stalled, and while
-	// an application is down, though it is not ready then.
+	// Whether it takes submissions. It does while the chain is stalled with a
+	// quorum connected, and while an application is down, though it is not ready then.
 	Admitting bool `protobuf:"varint,20,opt,name=admitting,proto3" json:"admitting,omitempty"`
 	// Set while it has seen nothing commit for too long, whatever its phase.
 	Stall *Stall `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`

@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/internal/api/apitest"
+)
+
+func TestAMegablockOfSeveralPagesIsReadAndFollowed(t *testing.T) {
+	n := newNetwork(t, 1)
+	height, singles := n.SettleBacklog()
+	n.Offer(n.Sign(0, height+1, sink))
+	n.Commit(apitest.Plan{})
+	check := func(block *client.Megablock, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for part, list := range block.Singles {
+			if block.Height == height && (len(list) != singles || list[0].Tx == nil || list[0].Time != 1000*int64(height-1)) {
+				t.Errorf("application %d ran %d singles of %d, or they lack their bytes or times", part, len(list), singles)
+			}
+		}
+		if len(block.Singles) != len(n.Genesis.Applications) {
+			t.Errorf("height %d has %d applications", block.Height, len(block.Singles))
+		}
+	}
+	c, route := n.client(), client.Route{Retry: client.Retry{After: time.Minute, Tries: 100}}
+	check(c.Megablock(t.Context(), true, client.ReadOptions{Height: height, Route: route}))
+	next := height - 1
+	for block, err := range c.Megablocks(t.Context(), true, client.ReadOptions{Height: next, Route: route}) {
+		if check(block, err); block.Height != next {
+			t.Fatalf("got height %d, want %d", block.Height, next)
+		}
+		if next++; next > height+1 {
+			break
+		}
+	}
+}

@@ -1,0 +1,9 @@
+# A kept megablock could not be read once the height that ordered its work was pruned
+
+**How it showed.** After a long outage of an application, the client failed on the height that ended it: "the time of height 2: pruned".
+
+**Cause.** The client dates late work by the certificate of the height that ordered it. History keeps that for as long as it keeps the megablock, but `GetRoots` refused every height below the oldest.
+
+**Fix.** `GetRoots` serves every certificate that history has. Sending them along with the megablock would have added up to a window of certificates to one reply.
+
+**Test.** `TestAMegablockThatSettlesOldWorkCanBeReadWhileItIsKept`. The fix costs nothing.
