@@ -78,7 +78,11 @@ groups:
           summary: An application is so far behind that history cannot be pruned, and the disk is filling.
 
       - alert: MegablockStateFilling
-        expr: megablock_execute_state_limit_bytes > 0 and (megablock_execute_state_bytes > 0.9 * megablock_execute_state_limit_bytes or predict_linear(megablock_execute_state_bytes[10m], 3600) > megablock_execute_state_limit_bytes)
+        # With many accounts the first state is most of the limit, so a tenth may be all the room that there ever was.
+        expr: >
+          megablock_execute_state_limit_bytes > 0 and (
+            megablock_execute_state_limit_bytes - megablock_execute_state_bytes < clamp_max(megablock_execute_state_limit_bytes / 10, 64 * 2^20)
+            or predict_linear(megablock_execute_state_bytes[10m], 3600) > megablock_execute_state_limit_bytes)
         for: 2m
         labels: { severity: warning }
         annotations:

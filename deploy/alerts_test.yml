@@ -59,6 +59,8 @@ tests:
       - { series: 'megablock_execute_state_limit_bytes{instance="nearly"}', values: 10000x60 }
       - { series: 'megablock_execute_state_bytes{instance="soon"}', values: 0+50x60 }
       - { series: 'megablock_execute_state_limit_bytes{instance="soon"}', values: 10000x60 }
+      - { series: 'megablock_execute_state_bytes{instance="large"}', values: 2450000000x60 }
+      - { series: 'megablock_execute_state_limit_bytes{instance="large"}', values: 2694000000x60 }
       - { series: 'megablock_execute_state_bytes{instance="unlimited"}', values: 0+50x60 }
       - { series: 'megablock_execute_state_limit_bytes{instance="unlimited"}', values: 0x60 }
     promql_expr_test:
