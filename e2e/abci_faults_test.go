@@ -290,3 +290,26 @@ func TestMendingAnABCIApplicationEndsADispute(t *testing.T) {
 			stood, n.highest(), n.nodes[0].name, n.nodes[0].status().GetDetail())
 	}
 }
+
+// The same cure, for a validator whose result the others have overruled.
+func TestMendingAnABCIApplicationEndsADissent(t *testing.T) {
+	sound := abciProgram{PersistEvery: 1}.command(t)
+	n := newKVNetwork(t, `{}`, sound)
+	v := n.nodes[3]
+	serveKV(abciProgram{PersistEvery: 1, Faulty: true}.command(t), v)
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+	applyKV(n, "count=1")
+	height := applyKV(n, "count=2")
+	var files []string
+	await(t, "the dissent and its evidence", func() bool {
+		files, _ = filepath.Glob(filepath.Join(v.dataDir(), "evidence/kv-*.json"))
+		return v.shows(apiv1.Disagreement_KIND_DISSENT) && len(files) > 0
+	})
+	stopCleanly(v)
+	serveKV(sound, v)
+	wantText(t, run(t, "replay", "--home", string(v.home), files[0]), "replayed root")
+	start(v)
+	wantKVCount(n, "2", height, v)
+	await(t, "its vote", func() bool { return v.status().GetVoting() })
+}

@@ -9,6 +9,6 @@ on the way, and runs the segment. The journal then has the new result for the no
 
 Going back whenever the program has changed was rejected: the adapter cannot see a change behind a wrapper or in a configuration file. Going back at every start would make each restart of a busy application a restore.
 
-**Tests.** `TestMendingAnABCIApplicationEndsADispute`, `TestAReplayRunsACommittedBlockWithTheMendedProgram`, `TestAReplayThatCannotGoBackSaysSoAndChangesNothing`.
+**Tests.** `TestMendingAnABCIApplicationEndsADispute`, `TestMendingAnABCIApplicationEndsADissent`, `TestAReplayRunsACommittedBlockWithTheMendedProgram`, `TestAReplayThatCannotGoBackSaysSoAndChangesNothing`.
 
 **Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An old application without snapshots needs its own rollback, a backup, or a copy of another node's directory.

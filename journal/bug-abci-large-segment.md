@@ -9,4 +9,4 @@ Each block is in the journal before it is committed, so a copy that is killed am
 
 **Tests.** `TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC`, `TestALargeSegmentBecomesSeveralBlocks`. The two tests of a full block's export now raise the limit, so that they still have one.
 
-**Cost.** A full cut takes nine commits and not one. A block's encoding has one more number. In return the journal's bound falls from 128 GiB to 16.
+**Cost.** A full cut takes nine commits and not one, so under a flood the application also replaces its snapshots sooner. A block's encoding has one more number. In return the journal's bound falls from 128 GiB to 16.

@@ -12,7 +12,7 @@ A start no longer deletes blocks either: the state that a wrong command missed m
 A first fix let an application at block 0 run on from the journal. With a command that keeps nothing, that hid the mistake until the journal had forgotten block 1. So the journal now forgets nothing while the
 application has no files, or has found nothing in them.
 
-**Tests.** `TestAnABCIApplicationThatMissesItsStateDoesNotLoseIt`, `TestACommandThatMissesTheStateCostsNothing`, `TestAStateThatTheJournalCannotExplainIsLeftAlone`, `TestAnImportThatDoesNotEndLeavesTheOldState`,
+**Tests.** `TestAnABCIApplicationThatMissesItsStateDoesNotLoseIt`, `TestACommandThatMissesTheStateCostsNothing`, `TestAStateThatTheJournalCannotExplainIsLeftAlone`, `TestAnImportThatDoesNotEndLeavesTheOldState`, `TestAKillAmidAChangeOfStateNeedsNoOperator`,
 `TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave`, `TestADamagedJournalDoesNotCostTheApplicationItsState`, `TestAnyDamageEndsInARecoveryOrAClearStop`.
 A failed write of the journal was a panic, and now ends the adapter with a remedy: `TestAFailedWriteEndsTheAdapterWithARemedy`.
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
@@ -179,6 +180,7 @@ func TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave(t *testing.T
 	noFiles.open = func(string) (types.Application, error) { return &versioned{}, nil }
 	for name, p := range map[string]program{"it has no files": noFiles, "it has found nothing in its files": counting()} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			dir := shortDir(t)
 			check(t, p.start(t, dir).close())
 			r, height := startOld(t, p, dir)
@@ -193,11 +195,16 @@ func TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave(t *testing.T
 
 // copyAsKilled copies to another directory what a kill would now leave of an adapter's.
 func (r rig) copyAsKilled(dir string) error {
-	names, err := filepath.Glob(r.stateDir() + "*")
+	return errors.Join(copyStates(r.config.Dir, dir), r.journal.db.Checkpoint(filepath.Join(dir, "journal"), pebble.WithFlushedWAL()))
+}
+
+// copyStates copies the state, and any that is set aside, between the directories of two adapters.
+func copyStates(from, to string) error {
+	names, err := filepath.Glob(filepath.Join(from, "state*"))
 	for _, name := range names {
-		err = errors.Join(err, os.CopyFS(filepath.Join(dir, filepath.Base(name)), os.DirFS(name)))
+		err = errors.Join(err, os.CopyFS(filepath.Join(to, filepath.Base(name)), os.DirFS(name)))
 	}
-	return errors.Join(err, r.journal.db.Checkpoint(filepath.Join(dir, "journal"), pebble.WithFlushedWAL()))
+	return err
 }
 
 func TestAnImportThatDoesNotEndLeavesTheOldState(t *testing.T) {
@@ -224,6 +231,51 @@ func TestAnImportThatDoesNotEndLeavesTheOldState(t *testing.T) {
 		check(t, err)
 		rig{Adapter: a, t: t}.wantRead(2, "2")
 		check(t, a.Close())
+	}
+}
+
+// The adapter is killed before each write of its journal, from its first start to the end of an import.
+func TestAKillAmidAChangeOfStateNeedsNoOperator(t *testing.T) {
+	type image struct {
+		journal *vfs.MemFS
+		states  string
+	}
+	var (
+		p, dir, disk = snapshotting(1), shortDir(t), vfs.NewCrashableMem()
+		source       = p.start(t, shortDir(t))
+		images       []image
+	)
+	source.advance(5)
+	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileWrite || !strings.HasSuffix(op.Path, ".log") {
+			return nil
+		}
+		images = append(images, image{disk.CrashClone(vfs.CrashCloneCfg{}), shortDir(t)})
+		return copyStates(dir, images[len(images)-1].states)
+	}))
+	r := p.start(t, dir)
+	r.advance(2)
+	check(t, r.importFrom(source, bytes.Clone))
+	check(t, r.close())
+
+	heights := map[format.Height]bool{}
+	for _, image := range images {
+		check(t, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), copyStates(image.states, dir)))
+		p.disk = image.journal
+		r := p.start(t, dir)
+		height := r.info().Height
+		if heights[height] = true; height > 0 && r.committed == r.spans.last().block {
+			r.wantRead(height, fmt.Sprint(height))
+		}
+		check(t, r.importFrom(source, bytes.Clone))
+		r.wantRead(5, "5")
+		check(t, r.close())
+		if left, _ := filepath.Glob(filepath.Join(dir, "state.*")); len(left) > 0 {
+			t.Errorf("%v are left", left)
+		}
+	}
+	if !heights[0] || !heights[2] || !heights[5] {
+		t.Errorf("%d kills end only at the heights %v", len(images), heights)
 	}
 }
 
