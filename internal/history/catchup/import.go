@@ -19,7 +19,7 @@ const (
 	// chunksEach bounds the chunks on their way to one application. Imports share
 	// nothing, so an application that hangs in one holds up no other.
 	chunksEach = 4
-	// chunkTimeout is how long a chunk is sought before a newer height is tried.
+	// chunkTimeout is how long the first chunk is sought before a newer height is tried. The others share the link.
 	chunkTimeout = 2 * attemptTimeout
 )
 
@@ -107,9 +107,9 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 // patience returns how long to seek the next chunk.
 func (i importer) patience() time.Duration {
 	if i.deadline.IsZero() {
-		return chunkTimeout
+		return replyTimeout
 	}
-	return min(chunkTimeout, time.Until(i.deadline))
+	return min(replyTimeout, time.Until(i.deadline))
 }
 
 // chunk imports one chunk, which it asks peers for until seeking ends.

@@ -27,12 +27,12 @@ type liveLink struct {
 
 const liveValidators, liveMissed, liveHeightBytes = 10, 150, 100_000
 
-// carry reports whether a height's bytes have come through a connection before ctx has ended.
-func (l *liveLink) carry(ctx context.Context, connection int) bool {
-	x := &parcel{liveHeightBytes, make(chan struct{})}
-	l.mu.Lock()
-	l.queues[connection] = append(l.queues[connection], x)
-	l.mu.Unlock()
+// carry reports whether so many bytes have come through a connection before ctx has ended.
+func (p *pipe) carry(ctx context.Context, connection, bytes int) bool {
+	x := &parcel{bytes, make(chan struct{})}
+	p.mu.Lock()
+	p.queues[connection] = append(p.queues[connection], x)
+	p.mu.Unlock()
 	select {
 	case <-x.done:
 		return true
@@ -46,7 +46,7 @@ func (l *liveLink) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message
 	if q.kind != kindTranscript && q.height > liveMissed {
 		l.copies.Add(1)
 	}
-	if !wait.Sleep(ctx, 40*time.Millisecond) || q.kind != kindTranscript && !l.carry(ctx, int(to)) {
+	if !wait.Sleep(ctx, 40*time.Millisecond) || q.kind != kindTranscript && !l.carry(ctx, int(to), liveHeightBytes) {
 		return nil, ctx.Err()
 	}
 	return l.history.answer(ctx, l.self, message)
@@ -82,7 +82,7 @@ func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing
 			}
 			if h.Manifest.Height > liveMissed {
 				running.Go(func() {
-					link.carry(ctx, liveValidators+int(h.Manifest.Height%liveValidators))
+					link.carry(ctx, liveValidators+int(h.Manifest.Height%liveValidators), liveHeightBytes)
 					for _, batch := range h.Batches {
 						link.arrived.Store(batch.Digest, batch)
 					}
