@@ -100,13 +100,13 @@ We staged it in simulated time: 100 validators 80 ms apart, 90 heights that the 
   Stripes are held on their senders' word until the walk reaches them, and a false one names its sender. A list of digests from one peer would have been simpler, but a mismatch would not say who lied.
 - **Stripes are dealt at random.** The asker knows no sizes, and a proposer could put all the bytes into any fixed stripe.
 - **Our wrong guess** was that only the stripes had to leave the neighbours. Certificates then waited behind pages there, which lengthened the usual time, and with it the patience for a peer that stalls.
-- **A fixed bound on a slow call was wrong too.** With 240 ms to move a page, every honest peer was passed over, and the 90 heights took 57 s. The bound now grows with the bytes. The last row is from before that.
+- **A fixed bound on a slow call was wrong too.** With 240 ms to move a page, every honest peer was passed over, and the 90 heights took 57 s. One that grew with the bytes only moved that cliff, and [there is now none](bug-catch-up-slow-connections.md). The last row is from before both.
 - **The backfill does not use stripes**, since its pace may be charged only for what is verified. A height that fits in a page is still one request to a neighbour.
 
 ## A peer that answers ever later
 
-A request goes to a second peer once it has taken four times as long as is usual, and "usual" was a mean over all replies. So one peer of three could answer truly, each time just within that patience,
-and raise it without end. It was never overtaken, and so never blamed. In simulated time it took a node from 1,000 heights behind to over 2,000 in four minutes.
+This section is of two rules that [have been replaced](bug-catch-up-patience.md). A request went to a second peer once it had taken four times as long as was usual, and "usual" was a mean over all replies.
+So one peer of three could answer truly, each time just within that patience, and raise it without end. It was never overtaken, and so never blamed. In simulated time it took a node from 1,000 heights behind to over 2,000 in four minutes.
 
 | Patience goes by | |
 |---|---|
@@ -116,7 +116,7 @@ and raise it without end. It was never overtaken, and so never blamed. In simula
 
 A slow link of the node's own slows every peer, so it still raises the patience.
 
-**This is half a cure.** We knew that a faulty peer could hold the patience at its least, 500 ms, by serving only small heights, and guessed that this would cost a few requests. On a thin link it costs the return.
+**That was half a cure.** We knew that a faulty peer could hold the patience at its least, 500 ms, by serving only small heights, and guessed that this would cost a few requests. On a thin link it costs the return.
 These are from the test that `538dc36` adds, in simulated time, with a model of the link and no snapshots. The node begins 500 heights behind, and a thin link carries twice the chain's rate.
 
 | | The mean | The quickest peer |
@@ -126,4 +126,4 @@ These are from the test that `538dc36` adds, in simulated time, with a model of 
 | 7 of 25 validators answer ever later | **2,050 behind** | Back in 4 s |
 | 8 do, and they are all of the node's neighbours | **2,050 behind** | **2,030 behind** |
 
-We kept the quickest peer, since the attack on the mean needs only one peer and any link. Two further rules are untried: back off after a second request that did not help, and now and then ask a validator that is no neighbour.
+No timer can tell a request that is held from a link that is full. An idle peer can, and with that rule the node is back in all four cases.

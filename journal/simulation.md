@@ -194,8 +194,8 @@ A backfill that misses a pruning outlasted 400 whole seeds, and has a unit test.
 | Links that turned slow cost eight heights of twenty rounds each. | [Two of eight](budget.md). |
 | On a halted chain, pruning did not hear that an application had come back lower. | It hears at once. |
 
-Two limits stay. The last copy of a certificate is [not taken from over a third at once](#two-later-halts). And a node with one honest peer cannot follow a chain from a round trip of more than about 16 heights, since the mesh allows 16 calls and each brings one height.
-Slow links were first drawn within that for every node. Once a height took one call, we ran 1,528 worlds that the limit would have eased, all with links of up to a second. Three failed, each a follower with one honest peer and blocks of 100 ms. Seed 2584 fails in the same way without the limit. It now holds only where some node can have a single honest peer.
+One limit stays. The last copy of a certificate is [not taken from over a third at once](#two-later-halts).
+Another is gone: links were eased wherever a node could have a single honest peer, which [hid a bug](bug-one-peer-on-a-slow-link.md).
 
 A whole seed costs 270 to 460 ms of CPU, the higher figure at a load of 50 on 32 cores. Before, it cost 150 ms on idle cores. A bare one costs 60 to 70 ms.
 
