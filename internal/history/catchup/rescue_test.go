@@ -69,6 +69,47 @@ func TestOnlyAPeerThatIsOvertakenWithoutCauseIsPassedOver(t *testing.T) {
 	}
 }
 
+// A stallingNetwork has peers that never answer, and the others are far away.
+type stallingNetwork struct {
+	scriptedNetwork
+	stallers mesh.Peer // from peer 1 up to this one
+}
+
+func (n stallingNetwork) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	if to <= n.stallers {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.scriptedNetwork.Call(ctx, to, topic, message)
+}
+
+// The chain goes on, so the honest peers always have a call open.
+func TestADistantPeerTakesOverRequestsThoughItIsNeverIdle(t *testing.T) {
+	const trip, near = time.Second, 100
+	chain := newClockedChain(validators + 1)
+	for stallers := mesh.Peer(1); stallers < validators; stallers++ {
+		synctest.Test(t, func(t *testing.T) {
+			chain.began = time.Now()
+			script := func(q request) (time.Duration, []byte) {
+				return trip, codec.AppendBytes(nil, chain.certificates[q.height])
+			}
+			config := Config{Genesis: chain.genesis, Engine: chain, Network: stallingNetwork{scriptedNetwork{script: script}, stallers}}
+			config.History, config.Log = openInMemory(t, config.Genesis)
+			s := New(config)
+			defer s.replay.close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for height := format.Height(1); height+near < chain.Newest(); height++ {
+				if _, err := s.Replay(ctx, height); err != nil {
+					t.Fatalf("beside %d peers that stall, the node is %d heights behind after a minute", stallers, chain.Newest()-height)
+				}
+				s.Passed(height)
+			}
+			t.Log("back after", time.Since(chain.began))
+		})
+	}
+}
+
 // The first request for height 1 is held. Peers are idle between their replies, and none must
 // be asked for that height again while there is another to ask for. After that, one must be.
 func TestAnIdlePeerIsAskedForANewHeightBeforeACopy(t *testing.T) {
