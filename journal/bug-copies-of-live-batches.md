@@ -21,7 +21,7 @@ Each copy delayed the new batches, and so caused the next. No connection was res
 - The feed's head start for the replay grows with the node's lag, up to 30 s. Whoever signed the newest height has the older ones, so the lanes are needed only near the tip.
 - A node that is over 2 s of heights behind prefetches nothing.
 
-AUDITRESULT
+The same validator is then back in about 30 s, on a link of 650 kB a second.
 
 **Tests.** `TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay`, `TestABatchThatWasWithheldIsAwaitedOnlyForAWhile`, two cases of `TestCatchUpIsAskedOnlyWhenTheLiveWayWillNotDo`, and `TestANodeThatIsFarBehindPrefetchesNothing`.
 
