@@ -3,6 +3,7 @@ package privval
 import (
 	"net"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,7 +38,8 @@ func TestASignerThatIsAlwaysSlowSignsInTheEnd(t *testing.T) {
 		failures := 0
 		for round := 0; round < 3 && failures < 10; {
 			near, far := net.Pipe()
-			go answer(far)
+			var answering sync.WaitGroup
+			answering.Go(func() { answer(far) })
 			l := must.Get(k.greet(near))
 			k.current.Store(l)
 			for ; round < 3; round++ {
@@ -49,7 +51,7 @@ func TestASignerThatIsAlwaysSlowSignsInTheEnd(t *testing.T) {
 				}
 			}
 			near.Close()
-			time.Sleep(signing)
+			answering.Wait()
 		}
 		if failures > 3 {
 			t.Errorf("%d requests were given up", failures)
