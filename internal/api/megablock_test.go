@@ -49,9 +49,9 @@ func TestALargeMegablockComesInPagesAndFewAtOnce(t *testing.T) {
 	request := &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true}
 
 	release, _ := node.Server.TakeLargeTurns()
+	must.Get(getMegablock(t, node, &apiv1.GetMegablockRequest{Height: uint64(height)})) // without transactions it is small
 	_, err := getMegablock(t, node, request)
 	wantRefusal(t, err, apiv1.ErrorCode_ERROR_CODE_OVERLOADED)
-	must.Get(getMegablock(t, node, &apiv1.GetMegablockRequest{Height: uint64(height)})) // without transactions it is small
 	release()
 
 	// Each is asked of a node that it does not owe yet.
