@@ -39,6 +39,7 @@ type ReadOptions struct {
 
 // A reading is the heights that one read may be answered from.
 type reading struct {
+	ofSegment    bool // its height ordered work that a later megablock settled
 	exact, least format.Height
 	holding
 }
@@ -78,7 +79,7 @@ func (c *Client) Roots(ctx context.Context, o ReadOptions) (*Certificate, error)
 }
 
 func (r reading) roots(ctx context.Context, l *link) (*Certificate, error) {
-	request := &apiv1.GetRootsRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
+	request := &apiv1.GetRootsRequest{Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof(), OfSegment: r.ofSegment}
 	response, err := l.service.GetRoots(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err

@@ -4,6 +4,6 @@
 
 **Cause.** The client dates late work by the certificate of the height that ordered it. History keeps that for as long as it keeps the megablock, but `GetRoots` refused every height below the oldest.
 
-**Fix.** `GetRoots` serves every certificate that history has. Sending them along with the megablock would have added up to a window of certificates to one reply.
+**Fix.** With `of_segment`, `GetRoots` serves every certificate that history has. Other reads still agree on which height is the oldest. Sending them along with the megablock would have added up to a window of certificates to one reply.
 
-**Test.** `TestAMegablockThatSettlesOldWorkCanBeReadWhileItIsKept`. The fix costs nothing.
+**Test.** `TestAMegablockThatSettlesOldWorkCanBeReadWhileItIsKept`. The fix costs one field of a request.

@@ -95,7 +95,11 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		c := s.newCall(context.WithoutCancel(r.Context()), w, r, terms{})
 		defer c.end()
 		c.ignoreBody()
-		_ = errorWriter.Write(c, r, why) // finish knows if it failed
+		if r.URL.Path == "/livez" && connect.CodeOf(why) == connect.CodeUnavailable {
+			serveLiveness(c, r) // a node that is stopping is alive, and must not be killed for it
+		} else {
+			_ = errorWriter.Write(c, r, why) // finish knows if it failed
+		}
 		c.finish()
 	})
 }

@@ -102,17 +102,18 @@ func (s *Server) wanted(request heightRequest) (height format.Height, exact bool
 	}
 }
 
-// oldest returns the lowest height that a query may name. History has scraps of
+// oldest returns the lowest height that a read may name. History has scraps of
 // those below, for its own use. Right after a snapshot it is the newest height.
 func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.height()) }
 
-// certificateFor returns the certificate of the height that answers a request. History
-// keeps some from before its oldest height, for the work that those left waiting, and a
-// client needs them to date that work.
-func (s *Server) certificateFor(ctx context.Context, request heightRequest) (c *certificate.Certificate, err error) {
+// certificateFor returns the certificate of the height that answers a request.
+func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequest) (c *certificate.Certificate, err error) {
 	height, exact, err := s.wanted(request)
 	if err != nil {
 		return nil, err
+	}
+	if oldest := s.oldest(); exact && height < oldest && !s.history.Keeps(height) && !request.GetOfSegment() {
+		return nil, prunedBelow(oldest)
 	}
 	err = s.awaitHistory(ctx, height, time.Now().Add(maxHeightWait), polling, func() (err error) {
 		if !exact {

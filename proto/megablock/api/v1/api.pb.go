@@ -1529,9 +1529,12 @@ func (x *Read) GetProof() []byte {
 type GetRootsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in QueryRequest.
-	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	Proof         *Proof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	Height    uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Proof     *Proof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Whether the height is that of a late segment, whose time is wanted. A node has
+	// its roots while it keeps the megablock that settled the segment, pruned or not.
+	OfSegment     bool `protobuf:"varint,4,opt,name=of_segment,json=ofSegment,proto3" json:"of_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1588,13 @@ func (x *GetRootsRequest) GetProof() *Proof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetRootsRequest) GetOfSegment() bool {
+	if x != nil {
+		return x.OfSegment
+	}
+	return false
 }
 
 type GetRootsResponse struct {
@@ -2285,12 +2295,14 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"w\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x96\x01\n" +
 	"\x0fGetRootsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12-\n" +
-	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\xe5\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\x12\x1d\n" +
+	"\n" +
+	"of_segment\x18\x04 \x01(\bR\tofSegment\"\xe5\x01\n" +
 	"\x10GetRootsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
