@@ -1,12 +1,16 @@
 package execute_test
 
 import (
+	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/report"
 )
@@ -90,6 +94,62 @@ func TestOneHonestValidatorThatDiffersStopsTheHeight(t *testing.T) {
 			t.Error("the script has failed: nobody differs")
 		case votes >= c.genesis.Quorum():
 			bug.Errorf("%d of 4 validators vote for it", votes)
+		}
+	})
+}
+
+// stageFalseSplit has validator 3 use its turn to make validator 0 alone run a step, and lie about the result.
+func (c *cluster) stageFalseSplit() {
+	c.t.Helper()
+	liar := c.nodes[3]
+	liar.alterStandings(func(_ mesh.Peer, s *report.Standing) {
+		s.Reports = slices.Clone(s.Reports)
+		for i := range s.Reports {
+			s.Reports[i].Root[0]++
+		}
+	})
+	lie := *liar.lie.Load()
+	liar.lie.Store(new(func(to mesh.Peer, topic mesh.Topic, message []byte) []byte {
+		if to != 0 && topic != execute.ReportTopic {
+			return nil
+		}
+		return lie(to, topic, message)
+	}))
+	c.submit(touching("a"))
+	c.propose(3)
+	c.mu.Lock()
+	c.unordered = nil // Nobody else has the batch.
+	c.mu.Unlock()
+	time.Sleep(7 * time.Second)
+	if !c.nodes[0].Status().Applications[partOf("a")].Split {
+		c.t.Fatalf("the script has failed: no split is shown")
+	}
+}
+
+func TestAFalseSplitKeepsNoBundleOutUnderQuarantine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Quarantine = true
+		c := newCluster(t, g)
+		c.stageFalseSplit()
+		c.decide(1)
+		bundle := c.submit(touching("a", "b"))
+		c.decide(0)
+		c.expect(c.nodes[0], bundle, "applied")
+	})
+}
+
+// The liar chooses the step, so each file could be as large as a cut.
+func TestFalseSplitsDoNotFillTheDiskWithEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		for range 3 {
+			c.stageFalseSplit()
+			c.decide(1)
+			time.Sleep(time.Minute)
+		}
+		if files := must.Get(os.ReadDir(c.nodes[0].evidence)); len(files) != 1 {
+			t.Errorf("the evidence is %v", files)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -85,7 +86,11 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 			e.Transaction = r.firstDifference(s.ctx, &st)
 		}
 	}
-	path, err := e.save(r.evidenceDir)
+	label := strconv.FormatUint(uint64(height), 10)
+	if message == splitMessage {
+		label = "split" // One faulty proposer can stage any number, so each replaces the last.
+	}
+	path, err := e.save(r.evidenceDir, label)
 	if err != nil {
 		r.log.Error("evidence not saved", "error", err)
 	}

@@ -72,7 +72,7 @@ func describe(result protocol.Result) string {
 	return fmt.Sprintf("%s; checksum of writes %08x", words, result.Effects)
 }
 
-func (e *evidence) save(dir string) (string, error) {
+func (e *evidence) save(dir, label string) (string, error) {
 	data, err := json.Marshal(e)
 	if err != nil {
 		return "", err
@@ -80,7 +80,7 @@ func (e *evidence) save(dir string) (string, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
-	path := filepath.Join(dir, fmt.Sprintf("%s-%d.json", e.Application, e.Height))
+	path := filepath.Join(dir, fmt.Sprintf("%s-%s.json", e.Application, label))
 	return path, os.WriteFile(path, data, 0o644)
 }
 

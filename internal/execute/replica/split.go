@@ -17,7 +17,8 @@ const (
 
 // A split is a disagreement that validators who have not reported could still decide: the reports
 // on a step differ, and no result has a quorum. If those validators are down it lasts as long as a
-// dispute does. But a liar beside a partition looks the same, so no vote depends on it.
+// dispute does. But a liar looks the same, beside a partition or on a step that it has
+// proposed to a few. So no vote depends on it.
 type split struct {
 	// Since that time there has always been such a step, and nothing has settled on the head.
 	// Rounds replace their steps, so it need not have been the same one.

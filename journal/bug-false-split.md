@@ -1,0 +1,13 @@
+# One faulty proposer could stage a split, to keep bundles out or to fill a disk
+
+**How it showed.** A proposer tells one validator alone of a batch, so that only that one runs the step, and then reports another result. No quorum ever reports on it. If the application settles nothing else for five seconds,
+that validator shows a [split](bug-split-without-an-alarm.md), with every honest validator up. Under `quarantine` it then left the application's bundles out of its proposals for 30 seconds each time.
+With or without quarantine it saved the step as evidence, in a new file each time, of a size that the liar chose.
+
+**Cause.** The split was new, and was thought to need an outage beside the liar.
+
+**Fix.** Under quarantine a split counts only once a round of the height has failed, which an honest proposer's round does not for a false one. The evidence of a split has one file for each application, which the next replaces.
+
+**Tests.** `TestAFalseSplitKeepsNoBundleOutUnderQuarantine`, `TestFalseSplitsDoNotFillTheDiskWithEvidence`. They play consensus by hand, and give the liar its five seconds in one turn; a real network's would have to come from several.
+
+**Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. The false alarm itself remains, and stops nothing.
