@@ -5,6 +5,7 @@
 **Cause.** The note was a file of its own, and a failure to write it stopped nothing. It had no checksum either, so a flipped digit could keep a mended node from voting.
 
 **Fix.** The note is now a key in history, which is checksummed and already open. If history cannot sync it, the node stops. That is as if it had crashed just before it ran the height, and it never goes on with a dissent that it has not saved.
+The key is flushed to a table at once. While it was only in the newest log, damage to that passed for a torn write, and ended the dissent (`TestNoDamageToAFileEndsADissent`).
 
 **Tests.** `TestADissentThatCouldNotBeSavedAtOnceOutlivesARestart`, `TestADissentOutlivesARestartWhileNoEvidenceCanBeWritten` and `TestADissentSurvivesAPowerLoss`.
 

@@ -12,6 +12,9 @@ A manifest that is cut between records does the same, and so does an older log t
 
 If the newest log loses its end, history is whole up to an earlier height. That is an old disk, and the node catches up.
 
+**The first fix missed one way to a hole.** A pruning noted the new base in the log, and then deleted the heights below it by an edit of the manifest. If that log then lost its end, history came back
+with the old base, and denied the receipts that it had pruned. The base now goes into a table first, at the cost of a flush for each pruning (`TestDamageAfterAPruningMakesNoReceiptUnknown`).
+
 **Tests.** `TestNoDamageToAFileMakesHistoryDenyAReceiptOrDeleteASoundFile`, `TestAFlippedBitInTheManifestMakesNoReceiptUnknown`, `TestAFlippedBitDoesNotMakeAValidatorSignThatAPaymentHasLapsed` and `TestAPaymentAppliesOnceBesideADamagedValidatorAndALiar`.
 
 **Cost.** One sync of the directory for each flush, compaction or ingestion. Two small keys in each batch, and history's commits take turns. A start reads the logs twice. A node with such damage stops, and needs its operator.

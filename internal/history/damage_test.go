@@ -193,3 +193,44 @@ func TestNoDamageToAFileMakesHistoryDenyAReceiptOrDeleteASoundFile(t *testing.T)
 		}
 	}
 }
+
+// A pruning deletes tables by an edit of the manifest. If the new base were only in the newest log,
+// the loss of that log's end would bring back the old base, without the heights above it.
+func TestDamageAfterAPruningMakesNoReceiptUnknown(t *testing.T) {
+	sound := agedHistory{historytest.Genesis(4, 3, window), vfs.NewCrashableMem(), map[format.ID]format.Height{}}
+	chain, f := historytest.NewChain(sound.genesis), open(t, sound.genesis, sound.disk, Retention{Age: 100 * time.Second})
+	for chain.Height() < 200 {
+		tx := chain.Tx(chain.Height()+window, 0)
+		f.add(chain.Next([]*format.Tx{tx}))
+		sound.settled[tx.ID] = chain.Height()
+	}
+	f.check(f.db.pebble.Flush())
+	f.Retain(chain.Height())
+	if f.check(f.Prune()); f.Oldest() == 1 {
+		t.Fatal("nothing was pruned")
+	}
+	f.close()
+	for damage, disk := range disktest.Damaged(sound.disk, "/history") {
+		if denied, _, _ := (agedHistory{sound.genesis, disk, sound.settled}).survey(); denied > 0 {
+			t.Errorf("%v, and history calls %d of %d receipts unknown", damage, denied, len(sound.settled))
+		}
+	}
+}
+
+// Unlike a height, a dissent does not come back from the peers.
+func TestNoDamageToAFileEndsADissent(t *testing.T) {
+	g, sound := historytest.Genesis(4, 3, window), vfs.NewCrashableMem()
+	f := open(t, g, sound, Retention{})
+	f.check(f.SetDissent(1, 7))
+	f.close()
+	for damage, disk := range disktest.Damaged(sound, "/history") {
+		log := must.Get(batchlog.Open("/batches", batchlog.Options{FS: disk}))
+		if s, err := Open(Config{Genesis: g, Dir: "/history", FS: disk, Log: log}); err == nil {
+			if height, err := s.Dissent(1); err == nil && height != 7 {
+				t.Errorf("%v, and a dissent at height 7 comes back as %d", damage, height)
+			}
+			_ = s.Close() // It fails if a table is damaged.
+		}
+		must.Do(log.Close())
+	}
+}
