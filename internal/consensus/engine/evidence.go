@@ -59,6 +59,7 @@ func openEvidence(fs vfs.FS, dir string, roster *roster, record *blame.Record, l
 			return nil, err
 		}
 		if err == nil && json.Unmarshal(data, &saved) == nil {
+			saved.Validator = validator // The file has no checksum, and its name says whose it is.
 			e.caught = append(e.caught, saved)
 		}
 	}
