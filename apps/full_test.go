@@ -3,12 +3,14 @@ package apps_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -31,13 +33,19 @@ func TestTheFirstStateTakesLittleOfTheRoomToGrow(t *testing.T) {
 	}
 }
 
-func TestMoneyStillMovesAmongExistingRecordsWhenTheStateIsFull(t *testing.T) {
+// startCramped returns a network whose applications have room for some hundreds of records.
+func startCramped(t *testing.T) *appkittest.Network {
 	sections := apps.Genesis(len(funded))
 	for i := range sections {
 		sections[i].MaxGrowth = 320_000
 	}
 	network := must.Get(appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: funded}))
-	defer network.Close()
+	t.Cleanup(network.Close)
+	return network
+}
+
+func TestMoneyStillMovesAmongExistingRecordsWhenTheStateIsFull(t *testing.T) {
+	network := startCramped(t)
 	usd, one := format.Text("USD"), format.Uint(1)
 	leg := func(app, method string, args ...format.Value) format.Leg {
 		return format.Leg{App: app, Call: format.EncodeCall(method, args...)}
@@ -65,5 +73,77 @@ func TestMoneyStillMovesAmongExistingRecordsWhenTheStateIsFull(t *testing.T) {
 		if outcome, _ := network.Run("bob", legs...); outcome.Status != format.Applied {
 			t.Errorf("a payment to %s is %s", legs[len(legs)-1].App, outcome)
 		}
+	}
+}
+
+// The last quarter of the records expire. A creation that meets two of the others at the head
+// of the queue is full, and is undone, so the next one meets them too.
+func TestAFullStateGetsBackTheRoomOfItsExpiredRecords(t *testing.T) {
+	for app, create := range map[string]string{
+		"names":    "names register n%d %d 0",
+		"escrow":   "escrow open %d @bob @carol %d 0",
+		"auction":  "auction list %d %d 0",
+		"invoices": "invoices issue %d @bob 1 %d 0",
+	} {
+		t.Run(app, func(t *testing.T) {
+			network, made := startCramped(t), 0
+			// fill adds records while they fit, up to a number, and returns how many.
+			fill := func(most, seconds int) (added int) {
+				for ; added < most; added, made = added+1, made+1 {
+					if outcome := network.Send("dave", fmt.Sprintf(create, made, seconds)); outcome.Code == appkit.CodeFull {
+						break
+					} else if outcome.Status != format.Applied {
+						t.Fatal(outcome)
+					}
+				}
+				return added
+			}
+			tidy := func(times int) {
+				for range times {
+					if outcome := network.Send("erin", app+" tidy"); outcome.Status != format.Applied {
+						t.Fatal(outcome)
+					}
+				}
+			}
+			const all, minute, day = 5000, 60, 86400
+			room := fill(all, minute)
+			if tidy(room); fill(all, minute) > room/20 {
+				t.Fatal("live records have made room")
+			}
+
+			network = startCramped(t)
+			tidy(1) // of an empty queue
+			fill(room*3/4, day)
+			expiring := fill(all, minute)
+			network.Wait(time.Hour)
+			if expiring == 0 || fill(all, day) > 0 {
+				t.Fatal("the script has failed: the queue is not stuck")
+			}
+			tidy(room)
+			if added := fill(all, day); added < expiring*9/10 {
+				t.Errorf("%d records have expired, and %d fit in their place", expiring, added)
+			}
+		})
+	}
+}
+
+// Erin owns nothing, and opens accounts with the tips of a till.
+func TestAStrangerCannotKeepAPayeeFromItsMoney(t *testing.T) {
+	bug := knownbug.Expect(t, "anyone can use up an application's room, and then nobody can open an account there")
+	network := startCramped(t)
+	network.Play(t, `
+		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all
+		bob: escrow release @bob 7`)
+	for i := range 5000 {
+		if network.Send("erin", "loyalty visit 0 1", fmt.Sprintf("ledger deposit @key%d USD all", i)).Status != format.Applied {
+			break
+		}
+	}
+	switch outcome := network.Send("dave", "escrow collect @bob 7", "ledger deposit @dave USD all"); {
+	case outcome.Code == appkit.CodeFull:
+		bug.Errorf("the payee is told: %v", outcome)
+		network.Play(t, "dave: escrow collect @bob 7; exchange deposit @dave USD 500") // Nothing is lost.
+	case outcome.Status != format.Applied:
+		t.Error(outcome)
 	}
 }

@@ -18,6 +18,7 @@ var App = appkit.App{
 		"list":    appkit.Method(list),
 		"bid":     owned.Method(lots, bid),
 		"collect": owned.Method(lots, collect),
+		"tidy":    appkit.Method(lots.Tidy),
 	}).Run,
 }
 

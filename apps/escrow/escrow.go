@@ -19,6 +19,7 @@ var App = appkit.App{
 		"release": owned.Method(deals, release),
 		"refund":  owned.Method(deals, refund),
 		"collect": owned.Method(deals, collect),
+		"tidy":    appkit.Method(deals.Tidy),
 	}).Run,
 }
 

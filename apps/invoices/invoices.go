@@ -17,6 +17,7 @@ var App = appkit.App{
 		"pay":     owned.Method(invoices, pay),
 		"waive":   owned.Method(invoices, waive),
 		"collect": owned.Method(invoices, collect),
+		"tidy":    appkit.Method(invoices.Tidy),
 	}).Run,
 }
 

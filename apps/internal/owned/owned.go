@@ -70,15 +70,24 @@ func (t Table[R]) Create(leg *appkit.Leg, reference, lapses uint64, object R) er
 	if stored || lapses == Never {
 		return nil
 	}
-	t.lapsing.Add(leg, id, func(oldest ID) bool {
-		r := t.records.Get(leg, oldest)
-		if r.lapsed(leg.Now) {
-			t.records.Delete(leg, oldest)
-			return false
-		}
-		return r.lapses != Never
-	})
+	t.lapsing.Add(leg, id, func(oldest ID) bool { return t.examine(leg, oldest) })
 	return nil
+}
+
+// Tidy is the method that deletes lapsed objects and creates none.
+func (t Table[R]) Tidy(leg *appkit.Leg, _ struct{}) error {
+	t.lapsing.Tidy(leg, func(oldest ID) bool { return t.examine(leg, oldest) })
+	return nil
+}
+
+// examine deletes an object that has lapsed, and reports whether it may still do so.
+func (t Table[R]) examine(leg *appkit.Leg, id ID) bool {
+	r := t.records.Get(leg, id)
+	if r.lapsed(leg.Now) {
+		t.records.Delete(leg, id)
+		return false
+	}
+	return r.lapses != Never
 }
 
 // Find returns an object, or rejects.

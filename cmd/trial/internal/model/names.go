@@ -31,6 +31,7 @@ func foundNames(app *application) {
 		queue: newQueue[string](app),
 	}
 	app.on("register name seconds tip", x.register)
+	app.on("tidy", x.tidy)
 	app.on("renew name seconds", func(l *leg) {
 		seconds := goodTerm(l.uint(1))
 		name, r := x.live(l)
@@ -77,13 +78,17 @@ func (x names) register(l *leg) {
 	x.names.set(name, registration{l.sender, add(l.now, seconds), 0})
 	if !recorded {
 		x.queue.push(name)
-		for range 2 {
-			if oldest := x.queue.pop(); l.now < x.names.get(oldest).Expiry {
-				x.queue.push(oldest)
-			} else {
-				x.names.delete(oldest)
-			}
-		}
+		x.tidy(l)
 	}
 	x.till.tip(l)
+}
+
+func (x names) tidy(l *leg) {
+	for i := 0; i < 2 && !x.queue.isEmpty(); i++ {
+		if oldest := x.queue.pop(); l.now < x.names.get(oldest).Expiry {
+			x.queue.push(oldest)
+		} else {
+			x.names.delete(oldest)
+		}
+	}
 }

@@ -23,6 +23,11 @@ func (q queue[K]) push(key K) {
 	q.ends.store(queueEnds{ends.Head, ends.Tail + 1})
 }
 
+func (q queue[K]) isEmpty() bool {
+	ends := q.ends.load()
+	return ends.Head == ends.Tail
+}
+
 func (q queue[K]) pop() K {
 	ends := q.ends.load()
 	key := q.queued.get(ends.Head)
@@ -71,7 +76,11 @@ func (o owned[R]) create(l *leg, lapses uint64, object R) {
 		return
 	}
 	o.queue.push(id)
-	for range 2 {
+	o.tidy(l)
+}
+
+func (o owned[R]) tidy(l *leg) {
+	for i := 0; i < 2 && !o.queue.isEmpty(); i++ {
 		oldest := o.queue.pop()
 		switch r := o.get(oldest); {
 		case r.hasLapsed(l.now):

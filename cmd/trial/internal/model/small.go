@@ -15,6 +15,7 @@ func foundEscrow(app *application) {
 	}
 	till, operator := newTill(app), app.model.operator
 	deals := newOwned(app, "deal", deal{operator, operator, operator, open, 0}, func(d deal) Amounts { return dollars(d.Held) })
+	app.on("tidy", deals.tidy)
 	app.on("open reference @payee @arbiter seconds tip", func(l *leg) {
 		deals.create(l, add(l.now, l.positive(3)), deal{l.sender, l.address(1), l.address(2), open, 0})
 		till.tip(l)
@@ -56,6 +57,7 @@ func foundAuction(app *application) {
 	}
 	till, operator := newTill(app), app.model.operator
 	lots := newOwned(app, "lot", lot{operator, far, operator, 0, 0}, func(o lot) Amounts { return dollars(o.Held) })
+	app.on("tidy", lots.tidy)
 	app.on("list reference seconds tip", func(l *leg) {
 		end := add(l.now, l.positive(1))
 		lots.create(l, end, lot{l.sender, end, l.sender, 0, 0})
@@ -87,6 +89,7 @@ func foundInvoices(app *application) {
 	}
 	till, operator := newTill(app), app.model.operator
 	invoices := newOwned(app, "invoice", invoice{operator, operator, firstDue, 0}, func(i invoice) Amounts { return dollars(i.Held) })
+	app.on("tidy", invoices.tidy)
 	app.on("issue reference @buyer amount seconds tip", func(l *leg) {
 		due := l.positive(2)
 		invoices.create(l, add(l.now, l.positive(3)), invoice{l.sender, l.address(1), due, 0})
