@@ -9,4 +9,7 @@ Each block is in the journal before it is committed, so a copy that is killed am
 
 **Tests.** `TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC`, `TestALargeSegmentBecomesSeveralBlocks`. The two tests of a full block's export now raise the limit, so that they still have one.
 
-**Cost.** A full cut takes nine commits and not one, so under a flood the application also replaces its snapshots sooner. A block's encoding has one more number. In return the journal's bound falls from 128 GiB to 16.
+**Cost.** A full cut takes nine commits and not one, so under a flood the application also replaces its snapshots sooner. A segment's later blocks have one more number in their encoding. In return the journal's bound falls from 128 GiB to 16.
+
+**A bug of the fix.** At first every block had that number. An upgraded adapter then refused its own journal, on every validator at once, and gave each block another hash than its peers and its history had.
+Now a segment's first block is encoded as before, and a half-collected plan in the earlier format gives way to a new one: `TestTheFirstBlockOfASegmentKeepsItsEncoding`, `TestAPlanOfAnEarlierReleaseGivesWay`.

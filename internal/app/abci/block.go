@@ -36,19 +36,26 @@ func rootOf(appHash []byte) format.Hash {
 }
 
 // appendContent appends what the application is given, which is the same on
-// every validator.
+// every validator. A part of 0 is left out, as in the journals from before there were parts.
 func (b *block) appendContent(out []byte) []byte {
-	out = codec.AppendUint(codec.AppendUint(codec.AppendUint(out, uint64(b.number)), uint64(b.time)), b.part)
-	return codec.AppendList(out, b.txs, func(tx, out []byte) []byte { return codec.AppendBytes(out, tx) })
+	out = codec.AppendUint(codec.AppendUint(out, uint64(b.number)), uint64(b.time))
+	out = codec.AppendList(out, b.txs, func(tx, out []byte) []byte { return codec.AppendBytes(out, tx) })
+	if b.part == 0 {
+		return out
+	}
+	return codec.AppendUint(out, b.part)
 }
 
 func readContent(r *codec.Reader) *block {
-	return &block{
+	b := &block{
 		number: int64(r.Int(math.MaxInt, "block number")),
 		time:   int64(r.Int(math.MaxInt, "time")),
-		part:   r.Int(protocol.MaxItems, "part"),
 		txs:    codec.List(r, protocol.MaxItems, 1, "transactions", func(r *codec.Reader) []byte { return r.Bytes(format.MaxTxBytes, "transaction") }),
 	}
+	if r.Len() > 0 {
+		b.part = r.Int(protocol.MaxItems, "part")
+	}
+	return b
 }
 
 // appendAnswer appends the request that made the block, and its results.

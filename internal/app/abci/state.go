@@ -2,7 +2,6 @@ package abci
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,6 +57,14 @@ func (a *Adapter) remove(dir string) error {
 		return err
 	}
 	return durable.SyncDir(vfs.Default, a.config.Dir)
+}
+
+// discard deletes an old state. That may take long, so it first gives up the name by which a start would undo the change.
+func (a *Adapter) discard(dir string) error {
+	if err := a.rename(dir, a.supersededDir()); err != nil {
+		return err
+	}
+	return a.remove(a.supersededDir())
 }
 
 // unusable says what an operator can do about a directory from which the adapter cannot go on.
@@ -135,7 +142,10 @@ func (a *Adapter) giveBack(info *types.ResponseInfo, settled int64) error {
 	if err != nil {
 		return err
 	}
-	return a.rebuild(cmp.Or(imported, genesisSnapshot()), settled)
+	if imported == nil || imported.Height > uint64(settled) { // The second is left by an import that was cut short.
+		imported = genesisSnapshot()
+	}
+	return a.rebuild(imported, settled)
 }
 
 // rebuild brings an application without state to a block of the journal, from a snapshot whose chunks are there too.
@@ -229,7 +239,7 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.journal.settle(only, b.number); err != nil {
 		return err
 	}
-	if err := a.remove(a.unrecordedDir()); err != nil {
+	if err := a.discard(a.unrecordedDir()); err != nil {
 		return err
 	}
 	return a.begin(spans{only}, b.root(), b.number)
@@ -285,10 +295,7 @@ func (a *Adapter) goBack(number int64) error {
 	}
 	a.committed, a.open = number, false
 	a.setFinalized(number)
-	if err := a.rename(a.previousDir(), a.supersededDir()); err != nil {
-		return a.fatal(err)
-	}
-	return a.fatal(a.remove(a.supersededDir()))
+	return a.fatal(a.discard(a.previousDir()))
 }
 
 // holdSnapshot sees that the journal has the chunks of the newest snapshot up to a block,

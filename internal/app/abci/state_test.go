@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // filesIn returns the content of every file below a directory, by its path from there.
@@ -257,6 +258,8 @@ func TestAKillAmidAChangeOfStateNeedsNoOperator(t *testing.T) {
 	r.advance(2)
 	check(t, r.importFrom(source, bytes.Clone))
 	check(t, r.close())
+	images = append(images, image{disk, shortDir(t)}) // and after the last write
+	check(t, copyStates(dir, images[len(images)-1].states))
 
 	heights := map[format.Height]bool{}
 	for _, image := range images {
@@ -277,6 +280,84 @@ func TestAKillAmidAChangeOfStateNeedsNoOperator(t *testing.T) {
 	if !heights[0] || !heights[2] || !heights[5] {
 		t.Errorf("%d kills end only at the heights %v", len(images), heights)
 	}
+}
+
+// The adapter is killed before each write of its journal amid an import, and the application had saved nothing.
+func TestAKillAmidAnImportLeavesAWayToRebuildTheState(t *testing.T) {
+	var (
+		p, dir, disk = snapshotting(1).inMemory(t), shortDir(t), vfs.NewCrashableMem()
+		source       = p.start(t, shortDir(t))
+		images       = map[*vfs.MemFS]string{}
+	)
+	source.advance(5)
+	snap := func() error {
+		states := shortDir(t)
+		images[disk.CrashClone(vfs.CrashCloneCfg{})] = states
+		return copyStates(dir, states)
+	}
+	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileWrite || !strings.HasSuffix(op.Path, ".log") {
+			return nil
+		}
+		return snap()
+	}))
+	r := p.start(t, dir)
+	check(t, r.importFrom(source, bytes.Clone))
+	check(t, r.close())
+	check(t, os.Mkdir(r.unrecordedDir(), 0o700)) // A kill after the last write leaves this.
+	check(t, snap())
+
+	for journal, states := range images {
+		check(t, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), copyStates(states, dir)))
+		p.disk = journal
+		check(t, p.start(t, dir).close())
+		r := p.start(t, dir)
+		check(t, r.importFrom(source, bytes.Clone))
+		r.wantRead(5, "5")
+		if _, err := r.Export(t.Context(), 5, 1, 0); err != nil {
+			t.Errorf("it cannot serve the snapshot that it was restored from: %v", err)
+		}
+		check(t, r.close())
+	}
+}
+
+// To delete a large state takes long. A kill meanwhile must not cost the new one too.
+func TestAnImportStandsWhileTheOldStateIsDeleted(t *testing.T) {
+	const files = 2000
+	p := snapshotting(1)
+	source, r := p.start(t, shortDir(t)), p.start(t, shortDir(t))
+	source.advance(5)
+	for i := range files {
+		check(t, os.WriteFile(filepath.Join(r.stateDir(), fmt.Sprint("file", i)), nil, 0o600))
+	}
+	done := make(chan error, 1)
+	go func() { done <- r.importFrom(source, bytes.Clone) }()
+	for len(done) == 0 {
+		if left, err := os.ReadDir(r.unrecordedDir()); err == nil && len(left) < files && exists(r.unrecordedDir()) {
+			t.Error("the old state is being deleted, and a start would delete the new one")
+			break
+		}
+	}
+	check(t, <-done)
+}
+
+// The journal is kept across an upgrade of the node, and an application may store a block's hash.
+func TestTheFirstBlockOfASegmentKeepsItsEncoding(t *testing.T) {
+	const want = "\x02\xe8\x07\x01\x03a=b"
+	b, err := codec.Parse([]byte(want), readContent)
+	check(t, err)
+	if got := b.appendContent(nil); b.number != 2 || b.time != 1000 || b.part != 0 || string(got) != want {
+		t.Errorf("it reads as %+v, and is written as %x", b, got)
+	}
+}
+
+func TestAPlanOfAnEarlierReleaseGivesWay(t *testing.T) {
+	p := snapshotting(1)
+	source, r := p.start(t, shortDir(t)), p.start(t, shortDir(t))
+	source.advance(5)
+	old := (&plan{snapshot: types.Snapshot{Height: 4, Chunks: 1}}).encode()
+	check(t, r.journal.addChunk(0, old[:len(old)-1])) // It had no height.
+	check(t, r.importFrom(source, bytes.Clone))
 }
 
 // replay asks for a segment as 'megablock replay' does.
