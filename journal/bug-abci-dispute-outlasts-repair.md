@@ -11,4 +11,5 @@ Going back whenever the program has changed was rejected: the adapter cannot see
 
 **Tests.** `TestMendingAnABCIApplicationEndsADispute`, `TestMendingAnABCIApplicationEndsADissent`, `TestAReplayRunsACommittedBlockWithTheMendedProgram`, `TestAReplayThatCannotGoBackSaysSoAndChangesNothing`.
 
-**Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An old application without snapshots needs its own rollback, a backup, or a copy of another node's directory.
+**Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An old application without snapshots needs its own rollback, a backup, or a copy of another node's directory
+(`TestABackupOrAnotherNodesDirectoryEndsADispute`). The README lists that as open.

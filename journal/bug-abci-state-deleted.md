@@ -10,7 +10,7 @@ says that a state is unfinished. It is no record in the journal, since a cut log
 A start no longer deletes blocks either: the state that a wrong command missed may be ahead of settlement, and needs them when the right command is back.
 
 A first fix let an application at block 0 run on from the journal. With a command that keeps nothing, that hid the mistake until the journal had forgotten block 1. So the journal now forgets nothing while the
-application has no files, or has found nothing in them.
+application leaves its files unchanged, or has found nothing in them.
 
 Two moments of an import were still open to a kill. While the old state was being deleted, which may take minutes, it kept the name by which a start deletes the new one, so both were lost. It is now renamed first.
 And the new state counted before the journal had noted its snapshot, so that the copy could neither serve that nor be rebuilt from it, and one that had saved nothing never started again. The note now comes first.

@@ -8,8 +8,8 @@ import (
 )
 
 // keptBlocks is how many blocks before the settled one the journal keeps. It
-// bounds how far back queries reach, how much an application may lose in a
-// crash, and how old a snapshot can be.
+// bounds how far back queries reach, and how old a snapshot can be. More are
+// kept while the application is not seen to save.
 const keptBlocks = 4096
 
 // A span is the heights at which one block was the settled state. A block that

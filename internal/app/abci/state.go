@@ -294,6 +294,7 @@ func (a *Adapter) goBack(number int64) error {
 		return errors.Join(refusal(err), a.fatal(a.resume()))
 	}
 	a.committed, a.open = number, false
+	a.watchAnew()
 	a.setFinalized(number)
 	return a.fatal(a.discard(a.previousDir()))
 }

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // filesIn returns the content of every file below a directory, by its path from there.
@@ -109,10 +110,15 @@ func startOld(t *testing.T, p program, dir string) (rig, format.Height) {
 	return r, 2
 }
 
-// counting is a cheap program, with its journal in memory. It has a file, and saves nothing in it.
+// counting is a cheap program, with its journal in memory. It changes a file at each block, and saves nothing in it.
 func counting() program {
 	return program{disk: vfs.NewMem(), open: func(dir string) (types.Application, error) {
-		return &versioned{}, os.WriteFile(filepath.Join(dir, "LOCK"), nil, 0o600)
+		log := filepath.Join(dir, "log")
+		grow := func(request *types.RequestFinalizeBlock) { _ = os.Truncate(log, request.Height) }
+		if exists(log) {
+			return watched{&versioned{}, grow}, nil
+		}
+		return watched{&versioned{}, grow}, os.WriteFile(log, nil, 0o600)
 	}}
 }
 
@@ -192,6 +198,87 @@ func TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave(t *testing.T
 			}
 		})
 	}
+}
+
+// savingEvery returns a cheap program that has a file from its start, and saves in it at every so many blocks.
+func savingEvery(blocks int64) program {
+	return program{disk: vfs.NewMem(), open: func(dir string) (types.Application, error) {
+		app, file := new(versioned), filepath.Join(dir, "saved")
+		if saved, _ := os.ReadFile(file); len(saved) > 0 {
+			app.hash, app.number = format.Hash(saved), int64(len(saved)-len(app.hash))
+		} else if err := os.WriteFile(file, nil, 0o600); err != nil {
+			return nil, err
+		}
+		return watched{app, func(*types.RequestFinalizeBlock) {
+			if app.number > 0 && app.number%blocks == 0 { // The file's length tells the number.
+				_ = os.WriteFile(file, slices.Concat(app.hash[:], make([]byte, app.number)), 0o600)
+			}
+		}}, nil
+	}}
+}
+
+func TestTheJournalKeepsWhatARareSaverHasNotSaved(t *testing.T) {
+	p, dir := savingEvery(keptBlocks+100), shortDir(t)
+	r, height := startOld(t, p, dir)
+	want := r.info().Root
+	check(t, r.close())
+	if r = p.start(t, dir); r.info().Height != height || r.info().Root != want {
+		t.Errorf("it comes back as %+v, not at height %d with the root %s", r.info(), height, want)
+	}
+}
+
+func TestTheJournalForgetsOnceARareSaverHasSaved(t *testing.T) {
+	p, dir := savingEvery(keptBlocks+100), shortDir(t)
+	r, height := startOld(t, p, dir)
+	r.advance(height + lookEvery)
+	if oldest, err := r.journal.oldest(); err != nil || oldest != r.finalized-keptBlocks {
+		t.Errorf("at block %d the journal begins with block %d: %v", r.finalized, oldest, err)
+	}
+	check(t, r.close())
+	p.start(t, dir).advance(height + lookEvery + 1)
+}
+
+func TestAnApplicationThatWritesWithoutSavingLosesNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "an ABCI application that writes to its directory, and saves more rarely than every 4,096 blocks, loses its state")
+	p, dir := counting(), shortDir(t)
+	r, _ := startOld(t, p, dir)
+	check(t, r.close())
+	a, err := Open(t.Context(), p.config(dir))
+	if errors.Is(err, errNoBlock) {
+		bug.Errorf("the journal has forgotten block 1")
+		return
+	}
+	check(t, err)
+	check(t, a.Close())
+}
+
+func TestTheJournalOfAnApplicationThatNeverSavesIsBounded(t *testing.T) {
+	bug := knownbug.Expect(t, "the journal of an ABCI application that never saves grows without bound")
+	r, _ := startOld(t, savingEvery(1<<62), shortDir(t))
+	oldest, err := r.journal.oldest()
+	if check(t, err); oldest == 1 {
+		bug.Errorf("it has all %d blocks", r.finalized)
+	}
+}
+
+func TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport(t *testing.T) {
+	bug := knownbug.Expect(t, "a restored ABCI application that never saves waits for its operator after a kill amid its next import")
+	p, dir := snapshotting(1).inMemory(t), shortDir(t)
+	source, r := p.start(t, shortDir(t)), p.start(t, dir)
+	source.advance(5)
+	check(t, r.importFrom(source, bytes.Clone))
+	source.advance(9)
+	plan, err := source.Export(t.Context(), 9, 0, 0)
+	check(t, err)
+	_, err = r.Import(t.Context(), 9, source.info().Root, plan.Data)
+	check(t, errors.Join(err, r.close()))
+	a, err := Open(t.Context(), p.config(dir))
+	if errors.Is(err, errNoBlock) {
+		bug.Errorf("the new plan has displaced the snapshot that it was restored from")
+		return
+	}
+	check(t, err)
+	check(t, a.Close())
 }
 
 // copyAsKilled copies to another directory what a kill would now leave of an adapter's.
@@ -418,6 +505,44 @@ func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
 		check(t, r.close())
 		want(t, p.faultyOn("height=").start(t, dir), 2, "runs block 2 to the hash")
 	})
+}
+
+func TestAReplayRunsTheBlockOfAnOldApplicationWithoutSnapshots(t *testing.T) {
+	bug := knownbug.Expect(t, "a replay cannot end the dispute of an ABCI application that has no snapshot from its last 4,096 blocks")
+	r, height := startOld(t, counting(), shortDir(t))
+	r.execute(r.info().Version, height+1, "disputed=1")
+	if _, err := r.replay(height+1, "disputed=1"); errors.Is(err, errNoBlock) {
+		bug.Errorf("it is refused")
+	} else {
+		check(t, err)
+	}
+}
+
+// These are the remedies that a refused replay names.
+func TestABackupOrAnotherNodesDirectoryEndsADispute(t *testing.T) {
+	for _, remedy := range []string{"backup", "copy"} {
+		t.Run(remedy, func(t *testing.T) {
+			p, dir, other, backup := snapshotting(1), shortDir(t), shortDir(t), shortDir(t)
+			sound, r := p.start(t, other), p.faultyOn("disputed=").start(t, dir)
+			r.advance(1)
+			check(t, copyStates(dir, backup))
+			r.advance(3)
+			sound.advance(3)
+			want := sound.execute(sound.execute(sound.info().Version, 4, "disputed=1").Version, 5, "later=1")
+			r.execute(r.execute(r.info().Version, 4, "disputed=1").Version, 5, "later=1")
+			check(t, errors.Join(r.close(), sound.close()))
+
+			if remedy == "backup" {
+				check(t, errors.Join(os.RemoveAll(r.stateDir()), copyStates(backup, dir)))
+			} else {
+				check(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(other))))
+			}
+			r = p.start(t, dir)
+			if got := r.execute(r.execute(r.info().Version, 4, "disputed=1").Version, 5, "later=1"); got.Root != want.Root {
+				t.Errorf("the root is %s, not %s", got.Root, want.Root)
+			}
+		})
+	}
 }
 
 func TestAnApplicationIsExportedBeforeItsFirstSnapshot(t *testing.T) {
