@@ -7,9 +7,13 @@ A faulty batch can weigh 400 times as much as an honest one, and a dozen fill a 
 
 **Fix.** A lane starts the next cut at the weight that the last cuts took of it beyond an equal share. That debt is never more than the largest batch that made it.
 
-**Tests.** `TestLanesWithTheLargestBatchesDoNotKeepTheOthersOutOfACut`, `TestTwoValidatorsOfSevenCannotKeepTheOthersOutOfTheCuts` and `TestALaneOfSmallBatchesOwesLittleForTheRoomThatItHasUsed`.
+That debt alone left a gap. A node counts only what came down the lane, since anyone can forge the rest. So an owner that sent each proposer other batches owed that proposer nothing, and nor did one that had been quiet.
+A cut made from such lanes had 1 of 1,809 honest batches. Seven real validators did not show it: their clients' payments all settled.
+The first half of a cut is now filled in the order of a lane's weight *with* the batch, which puts small batches first. The second half goes as before, so that an honest lane's large batch is not starved.
 
-**Cost.** An integer for each lane. Faulty lanes that have been quiet can still fill a few cuts in a row, once.
+**Tests.** `TestLanesWithTheLargestBatchesDoNotKeepTheOthersOutOfACut`, `TestLargeBatchesForEachProposerAloneDoNotKeepTheOthersOutOfItsCut`, `TestTwoValidatorsOfSevenCannotKeepTheOthersOutOfTheCuts` and `TestALaneOfSmallBatchesOwesLittleForTheRoomThatItHasUsed`.
+
+**Cost.** An integer for each lane, and a second sort for each cut. Lanes that owe nothing can still take half of a cut with large batches.
 
 **Tried in vain.** At first the debt could reach the weight of the largest batch that is valid. A busy honest lane then ran up that much in cuts that had room to spare,
 and by arithmetic would have been left out of 100 full ones at a low capacity.
