@@ -7,3 +7,5 @@
 **Fix.** A validator is excused only if it dissents, its copy is below the history that it can replay, and no honest peer's copy answers. The applications are then brought back, and it must vote within the same time. The node has not changed.
 
 **Left.** By reading, the demand that a height is decided has the same flaw if a quorum needs that dissenter. No seed has shown it.
+
+**Checked.** The excused validator must still have followed the chain. At the commit where the seed failed, it fails with the old check and passes with this one. Later changes gave that seed another history, which needs no excuse.
