@@ -7,7 +7,10 @@ Once mended, the honest copies took that validator's true snapshot, and it refus
 
 **Fix.** Before any import, the node fetches the results that it lacks of the heights which the application could still replay. If one does not come within 10 s, the application replays.
 That holds too where it must import in the end, because its node has skipped heights: it runs what lies before the gap, fails there, and imports then. A program that lacks the rules of those
-heights waits, and `status` asks for the earlier one, unless over a third of the power says that the results are pruned.
+heights waits, and `status` asks for the earlier one, unless over two thirds of the other validators' power say that their history starts above them.
+
+That first took only a third. A liar and one honest validator that had come back by a snapshot were then enough to make the others skip the last copy. Nor were the fetched results synced before
+the import began, though a small state is replaced by its first chunk. `TestAnUpgradedApplicationSkipsNoResultsUntilMostPeersHavePrunedThem` and `TestResultsAreDurableBeforeAnImportPassesOverThem` show both.
 
 Heights in a gap need no such care. Over two thirds computed the height, and over two thirds voted on the next. So one honest validator did both, and has the height and a state below it.
 
@@ -15,3 +18,4 @@ Heights in a gap need no such care. Over two thirds computed the height, and ove
 and `TestAnApplicationRunsWhatOnlyItsNodeHasBeforeItImportsPastAGap`.
 
 **Cost.** An import first scans the heights that it passes over, and fetches results that it used to fetch afterwards. Where the peers have pruned them, the application replays first, and the log says once that it is away.
+After an upgrade, an application that lacks results which nobody supplies waits for its earlier program, for as long as a third of the others are away or deny that they have pruned them.
