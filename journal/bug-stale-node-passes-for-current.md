@@ -8,6 +8,8 @@ And over round trips of 2 s or more no lease could be renewed, so honest nodes r
 **Fix.** The lease is made only of answers to the node's own questions, from a quorum. Each counts from when it was asked for, and only once the node knows of the height that it names.
 Questions overlap on a slow link, so a lease of 5 s holds without a gap up to round trips of 4.5 s. The term does not grow with the round trip, since whoever delays the link would then choose it.
 A follower counts a quorum too. If it has links to fewer, it needs both one validator's word and a header that is young by its clock, so that neither a liar nor a wrong clock is enough.
+The monotonic clock stands still while a machine is suspended, which left it up to 5 s of its lease on waking. So the lease ends by the wall clock too (`TestALeaseDoesNotOutlastASuspension`).
+A clock that is set forward by seconds then costs about a second of refusals.
 
 **Tests.** `TestAValidatorBehindAnEverSlowerLinkDoesNotPassForCurrent`, `TestOneLiarCannotKeepACutOffValidatorCurrent` and `TestAPaymentSettlesOverSlowLinks` use real processes. In fake time there are
 `TestALiarKeepsNobodyCurrent`, `TestOldCertificatesKeepNobodyCurrent`, `TestAnAnswerIsAsOldAsItsQuestion` and `TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock`.

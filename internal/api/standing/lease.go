@@ -124,7 +124,11 @@ func (l *lease) confirmedBy(power int64, now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (v verdict) holds(now time.Time) bool { return now.Before(v.until) }
+// holds goes by both clocks. The wall clock may be set back, and the monotonic clock
+// stands still while the machine is suspended.
+func (v verdict) holds(now time.Time) bool {
+	return now.Before(v.until) && now.Round(0).Before(v.until)
+}
 
 // check returns why a node that has reached a height is not current, or nil.
 func (v verdict) check(now time.Time, height format.Height) error {
