@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // A handbook hands out the shell blocks of operations.md, and fails its test if
@@ -63,7 +64,7 @@ func (m *machine) run(block string) (output string) {
 	if stops {
 		m.service.stop()
 	}
-	scripts := regexp.MustCompile(`sudo systemctl (re)?start megablock\n`).Split(block, -1)
+	scripts := regexp.MustCompile(`sudo systemctl (start|restart|enable --now) megablock\n`).Split(block, -1)
 	for i, script := range scripts {
 		if i > 0 {
 			m.start()
@@ -141,8 +142,10 @@ func TestTheOperatorsHandbook(t *testing.T) {
 	t.Log("the network upgrades, and one validator reaches the halt height only after the rest have gone on")
 	late, rest := machines[0], machines[1:]
 	late.service.stop()
-	rest[0].service.stop() // without a quorum, the height cannot pass meanwhile
-	height := runJSON[struct{ Height int }](t, "roots", "--home", rest[1].home, "--node", specs[2].API, "--timeout", patience.String()).Height
+	rest[0].service.stop() // without a quorum the height cannot pass meanwhile, and only the status tells it
+	status, err := ask(rawClient(specs[2].API).GetStatus, &apiv1.GetStatusRequest{})
+	check(t, err)
+	height := status.NetworkHeight
 	rest[1].service.stop()
 	rest[2].service.stop()
 	halt := strings.Replace(h.block("= 500000"), "500000", fmt.Sprint(height+10), 1)

@@ -16,6 +16,7 @@ A clock that is set forward by seconds then costs about a second of refusals.
 
 Two tests stated the old rule. The one that nobody is asked while heights commit became `TestEachValidatorIsAskedOnceASecondAndNobodyLapses`. The one that a stall leaves a third current became `TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum`.
 `TestOperatorsRecoverAChainThatLostAThirdOfItsRecords` now wants the whole validators to show the stall and to admit nothing, where it wanted the phase `stalled`.
+`TestTheOperatorsHandbook` chooses its halt height while half of the validators are down, and now takes it from a status, not from the newest roots.
 
 **Cost.** While no quorum is connected, as in an even split, no node answers for the newest state or admits anything. Its phase is then `starting`, and it still shows the stall and the votes.
 A follower of less than a quorum refuses in every stall. Each node makes one small call a second to each validator.
