@@ -247,9 +247,12 @@ func (x *extremes) frames(address string) {
 
 var localFault = regexp.MustCompile(`(?m)^.*(panic|local fault|ALARM).*$`)
 
-// These alarms only say that a few seconds have passed without a quorum, as they do on a
-// crowded machine, even before any attack. Each test demands progress at its end instead.
-var slowQuorum = regexp.MustCompile(`ALARM: (this node sees nothing commit|validators report different results)`)
+// A crowded machine can stall a network while its nodes start, so that alarm counts only once the attack has begun.
+// The alarm of a split says that a quorum is late while somebody reports another result, which a faulty validator may.
+var (
+	stallAlarm = regexp.MustCompile(`ALARM: this node sees nothing commit`)
+	splitAlarm = regexp.MustCompile(`ALARM: validators report different results`)
+)
 
 // logPanics sets the level at which net/http tells of a handler's panic.
 func logPanics(nodes ...*node) {
@@ -258,11 +261,22 @@ func logPanics(nodes ...*node) {
 	}
 }
 
-func wantNoFault(v *node) (log []byte) {
+// begin notes what the nodes have logged before the attack.
+func (x *extremes) begin(nodes ...*node) {
+	x.logged = map[string][]byte{}
+	for _, v := range nodes {
+		path := v.home.Path("node.log")
+		x.logged[path] = []byte(readFile(v.t, path))
+	}
+}
+
+func (x *extremes) wantNoFault(v *node) (log []byte) {
 	logs, _ := filepath.Glob(v.home.Path("logs/*.log"))
 	for _, path := range append(logs, v.home.Path("node.log")) {
 		log, _ = os.ReadFile(path)
-		faults := slices.DeleteFunc(localFault.FindAll(log, -1), slowQuorum.Match)
+		before, since := x.logged[path], bytes.TrimPrefix(log, x.logged[path])
+		faults := append(slices.DeleteFunc(localFault.FindAll(before, -1), stallAlarm.Match), localFault.FindAll(since, -1)...)
+		faults = slices.DeleteFunc(faults, splitAlarm.Match)
 		for _, line := range faults[:min(len(faults), 3)] {
 			v.t.Errorf("%s: %.3000s", v.name, line)
 		}
@@ -271,9 +285,9 @@ func wantNoFault(v *node) (log []byte) {
 }
 
 // wantUndisturbed also fails if a node has had to take up any application a second time.
-func wantUndisturbed(nodes ...*node) {
+func (x *extremes) wantUndisturbed(nodes ...*node) {
 	for _, v := range nodes {
-		if starts := bytes.Count(wantNoFault(v), []byte("application is running")); starts != len(v.genesis.Applications) {
+		if starts := bytes.Count(x.wantNoFault(v), []byte("application is running")); starts != len(v.genesis.Applications) {
 			v.t.Errorf("%s has taken up its applications %d times", v.name, starts)
 		}
 	}
@@ -287,6 +301,7 @@ func TestExtremeRequestsEndNoNodeAndNoApplication(t *testing.T) {
 	start(n.nodes...)
 	awaitReady(n.nodes...)
 	x := newExtremes(t, n)
+	x.begin(n.nodes...)
 	ctx, cancel := context.WithTimeout(t.Context(), *extremeTime)
 	defer cancel()
 	var (
@@ -319,7 +334,7 @@ func TestExtremeRequestsEndNoNodeAndNoApplication(t *testing.T) {
 	}
 	tasks.Wait()
 	t.Logf("%d calls and %d connections of raw frames, up to height %d", calls.Load(), conns.Load(), x.height.Load())
-	if wantUndisturbed(n.nodes...); !t.Failed() {
+	if x.wantUndisturbed(n.nodes...); !t.Failed() {
 		awaitReady(n.nodes...)
 		n.nodes[1].awaitHeight(format.Height(x.height.Load() + 10))
 	}

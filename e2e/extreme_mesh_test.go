@@ -49,7 +49,7 @@ import (
 //
 //	go test ./e2e -run Extreme -v -extreme-time 5m -extreme-seed 0
 var (
-	extremeTime = flag.Duration("extreme-time", 5*time.Second, "how long each test of extreme inputs goes on")
+	extremeTime = flag.Duration("extreme-time", 20*time.Second, "how long each test of extreme inputs goes on")
 	extremeSeed = flag.Uint64("extreme-seed", 1, "the seed of the extreme inputs, or 0 for a new one")
 )
 
@@ -99,6 +99,8 @@ func (h *hoard[T]) any() (v T) {
 
 // extremes makes values at and around the limits, and around the chain's height.
 type extremes struct {
+	logged map[string][]byte // by path, what a log held when the attack began
+
 	genesis format.Hash
 	height  atomic.Uint64
 	hashes  hoard[format.Hash]
@@ -360,7 +362,7 @@ func (v *vandal) falseReply(topic mesh.Topic, reply []byte) []byte {
 			a.Certificates[i] = v.falseCertificate(c)
 		}
 		a.Votes = append(a.Votes, some(func() wire.Vote {
-			return oneOf(v.votes.any(), wire.Vote{Validator: int(v.Self()), Statement: v.vote()})
+			return oneOf(v.votes.any(), wire.Vote{Validator: v.signer(), Statement: v.vote()})
 		})...)
 		slices.SortStableFunc(a.Votes, func(a, b wire.Vote) int { return a.Validator - b.Validator })
 		if p := v.proposals.any(); p != nil && oneIn(2) {
@@ -394,12 +396,15 @@ func (v *vandal) moment() time.Time {
 		time.Date(9999, 12, 31, 23, 59, 59, 999999999, time.UTC), time.Now().Add(math.MaxInt64).Add(math.MaxInt64)).UTC()
 }
 
+// signer returns the validator as which it signs. A follower, which validators ask too, poses as the last.
+func (v *vandal) signer() int { return min(int(v.Self()), v.validators-1) }
+
 // resign replaces this validator's precommit in a commit by another that is rightly signed.
 func (v *vandal) resign(commit *types.Commit) {
 	if len(commit.Signatures) == 0 {
 		return
 	}
-	seat := v.comet.Seat[v.Self()]
+	seat := v.comet.Seat[v.signer()]
 	commit.Signatures[seat] = types.CommitSig{
 		BlockIDFlag: oneOf(types.BlockIDFlagCommit, types.BlockIDFlagNil), ValidatorAddress: v.comet.Validators.Validators[seat].Address, Timestamp: v.moment(),
 	}
@@ -691,7 +696,9 @@ func (v *vandal) run(ctx context.Context, ids ...uint8) {
 
 func startVandal(ctx context.Context, tasks *sync.WaitGroup, x *extremes, home *node, spoils func(uint8) bool) *vandal {
 	v := &vandal{extremes: x, spoils: spoils, comet: comet.NewNetwork(home.genesis), validators: len(home.genesis.Validators)}
-	v.key, _ = keyfile.Load(home.home.ConsensusKeyFile())
+	if v.key, _ = keyfile.Load(home.home.ConsensusKeyFile()); v.key == nil {
+		v.key = alice // a follower has none, and forges
+	}
 	tasks.Go(func() {
 		err := realnode.Run(ctx, realnode.Options{
 			Home: home.home, Logger: slog.New(slog.DiscardHandler), AppCommand: []string{megablock, "app"}, BuiltIn: apps.Names(),
@@ -737,6 +744,7 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	validator.topics.Store(execute.ReportTopic.ID, execute.ReportTopic)
 	follower.topics.Store(lane.TopicSubmit.ID, lane.TopicSubmit)
 
+	x.begin(steady...)
 	ctx, cancel := context.WithTimeout(life, *extremeTime)
 	defer cancel()
 	attacks.Go(func() { x.followAndPay(ctx, steady...) })
@@ -763,7 +771,7 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	cancel()
 	attacks.Wait()
 	t.Logf("%d messages and replies, up to height %d", validator.acts.Load()+follower.acts.Load(), x.height.Load())
-	if wantUndisturbed(steady...); t.Failed() {
+	if x.wantUndisturbed(steady...); t.Failed() {
 		return
 	}
 	for _, v := range slices.Concat(steady, returning) {
@@ -812,6 +820,7 @@ func TestExtremeProposalsEndNoNode(t *testing.T) {
 		return topic == 0x11 && spoilt.Add(1) > 0 || (topic == 0x10 || topic == 0x30) && oneIn(2)
 	})
 	awaitReady(n.nodes...)
+	x.begin(honest...)
 	ctx, cancel := context.WithTimeout(life, *extremeTime)
 	defer cancel()
 	attacks.Go(func() { x.followAndPay(ctx, honest...) })
@@ -820,7 +829,7 @@ func TestExtremeProposalsEndNoNode(t *testing.T) {
 	attacks.Go(func() { v.run(ctx, 0x14, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x30, 0x31, 0x32) })
 	attacks.Wait()
 	t.Logf("%d proposals and %d other messages, up to height %d", spoilt.Load(), v.acts.Load(), x.height.Load())
-	wantUndisturbed(honest...)
+	x.wantUndisturbed(honest...)
 	for _, v := range honest {
 		if !t.Failed() {
 			v.awaitHeight(format.Height(x.height.Load() + 10))
@@ -849,6 +858,7 @@ func TestExtremeHistoryEndsNoNode(t *testing.T) {
 	x := newExtremes(t, n)
 	liar := startVandal(life, &tasks, x, n.nodes[1], func(topic uint8) bool { return ctx.Err() == nil && topic>>4 == 4 && oneIn(4) })
 	awaitReady(n.nodes[:2]...)
+	x.begin(followers...)
 	defer time.AfterFunc(*extremeTime, cancel).Stop()
 	attacks.Go(func() { x.followAndPay(ctx, source) })
 	for _, v := range followers {
@@ -872,7 +882,7 @@ func TestExtremeHistoryEndsNoNode(t *testing.T) {
 	for _, v := range followers {
 		log, _ := os.ReadFile(v.home.Path("node.log"))
 		t.Logf("%s restored its state %d times, and applications %d times", v.name, bytes.Count(log, []byte("restored the node's state")), bytes.Count(log, []byte("restored an application")))
-		wantNoFault(v)
+		x.wantNoFault(v)
 	}
 	for _, v := range followers {
 		if !t.Failed() {
