@@ -135,8 +135,15 @@ func TestForgedReadsAreCaught(t *testing.T) {
 		"stale fate": {fate, lie(func(r *apiv1.GetReceiptsResponse) {
 			r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_PENDING, Height: 3}
 		})},
-		"transcript":    {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Transcript = nil })},
-		"results":       {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0] = r.Megablock.Parts[1] })},
+		"transcript": {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Transcript = nil })},
+		"results":    {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0] = r.Megablock.Parts[1] })},
+		"a short page": {block, lie(func(r *apiv1.GetMegablockResponse) {
+			r.Megablock.Parts, r.Megablock.NextPart = r.Megablock.Parts[:2], 2
+		})},
+		"an empty page": {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts = nil })},
+		"an extra part": {block, lie(func(r *apiv1.GetMegablockResponse) {
+			r.Megablock.Parts = append(r.Megablock.Parts, r.Megablock.Parts[2])
+		})},
 		"transaction":   {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0].Segments[0].Transactions[0] = other.Bytes })},
 		"hidden bundle": {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[2].Segments[0].Transactions[1] = nil })},
 	} {
