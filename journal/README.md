@@ -80,3 +80,108 @@ The *earlier research* and *early measurements* that some entries cite are not i
 | [adversaries](adversaries.md) | How are dishonest validators built, and what did they break? |
 | [flaky-tests](flaky-tests.md) | Which tests failed by chance, and which rules had no test? |
 | [simulation](simulation.md) | How does one seed repeat a whole network's faults exactly? |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed and at what cost, and which test shows it. The [README](../README.md#known-issues) lists those that are still open.
+
+| Entry | Bug |
+|---|---|
+| **In consensus and the signer** | |
+| [damaged-proof-accuses-another](bug-damaged-proof-accuses-another.md) | A damaged proof of equivocation accused another validator |
+| [damaged-record-passes-for-torn](bug-damaged-record-passes-for-torn.md) | A damaged record passed for a torn one, and an honest key signed twice |
+| [false-builder](bug-false-builder.md) | A proposer could name another validator as the builder of its megablock |
+| [halts-that-stay](bug-halts-that-stay.md) | Three halts of consensus that stay open |
+| [lock-without-its-polka](bug-lock-without-its-polka.md) | A damaged justification left a lock that nothing could release |
+| [many-validators](bug-many-validators.md) | With 313 validators or more, every proposer panicked |
+| [minority-does-not-stop-a-height](bug-minority-does-not-stop-a-height.md) | A height commits although an honest minority has another result |
+| [ran-alone](bug-ran-alone.md) | A validator that had once run alone could not join its network by the advice that it gave |
+| [record-written-back](bug-record-written-back.md) | A backup that was written back in place passed for the signer's record |
+| [recovery-past-a-follower](bug-recovery-past-a-follower.md) | A recovery of the signers went on from an older block, although a follower had the newest |
+| [remote-signer-kept-out](bug-remote-signer-kept-out.md) | Idle connections kept a remote signer out |
+| [rolled-back-disk](bug-rolled-back-disk.md) | A validator whose disk was rolled back signed twice before its witness had answered |
+| [waits-that-never-grew](bug-waits-that-never-grew.md) | Round trips of 3 s halted consensus, because some waits never grew |
+| [wiped-without-vouchers](bug-wiped-without-vouchers.md) | One validator that never vouched kept a wiped one out for good |
+| **In ABCI applications and halts** | |
+| [abci-abandoned-queries](bug-abci-abandoned-queries.md) | Abandoned queries filled an ABCI application's memory |
+| [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
+| [abci-import-of-another-height](bug-abci-import-of-another-height.md) | An interrupted ABCI import was taken for that of a later height |
+| [abci-kvstore-crash](bug-abci-kvstore-crash.md) | Twelve bytes ended the documented kvstore on every validator |
+| [abci-large-segment](bug-abci-large-segment.md) | A burst of 4 MiB ended an ABCI application on gRPC for good |
+| [abci-late-saver](bug-abci-late-saver.md) | An ABCI application that saved late lost settled transactions |
+| [abci-no-snapshot-yet](bug-abci-no-snapshot-yet.md) | An ABCI application could not be restored before its first snapshot |
+| [abci-state-deleted](bug-abci-state-deleted.md) | The ABCI adapter deleted a state that it did not expect |
+| [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
+| [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
+| **In disks and clocks** | |
+| [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |
+| [dissent-not-saved](bug-dissent-not-saved.md) | A dissent that could not be saved was forgotten at a restart |
+| [genesis-never-synced](bug-genesis-never-synced.md) | A power loss soon after init emptied the genesis |
+| [history-unsynced-without-commits](bug-history-unsynced-without-commits.md) | While no application committed, a power loss took heights |
+| [hole-in-history](bug-hole-in-history.md) | A hole in history passed for proof that a payment had lapsed |
+| [restart-trusts-the-page-cache](bug-restart-trusts-the-page-cache.md) | After a failed sync, a restart trusted the page cache |
+| [start-deletes-sound-tables](bug-start-deletes-sound-tables.md) | A start deleted sound tables after damage to one small file |
+| **In history and catching up** | |
+| [application-never-restored](bug-application-never-restored.md) | An application never came back, although a peer had what it needed |
+| [backfill-during-pruning](bug-backfill-during-pruning.md) | A backfill could count on batches that a pruning was about to delete |
+| [backfill-ended-at-missing-results](bug-backfill-ended-at-missing-results.md) | One sub-block's missing results ended every backfill |
+| [backfill-filled-the-disk](bug-backfill-filled-the-disk.md) | A backfill for an application that was down filled the disk, and stopped the node |
+| [catch-up-last-heights](bug-catch-up-last-heights.md) | Peers that answer just in time keep a returning node a few heights behind |
+| [catch-up-patience](bug-catch-up-patience.md) | Late but true answers kept a returning node behind for good |
+| [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
+| [copies-of-live-batches](bug-copies-of-live-batches.md) | A validator on a thin link fetched again what it was being sent, and never caught up |
+| [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grows without bound while an application is down (open) |
+| [liar-spoiled-every-landmark](bug-liar-spoiled-every-landmark.md) | A liar could spoil every landmark, and keep an application from being restored |
+| [no-snapshots-cost-a-validator](bug-no-snapshots-cost-a-validator.md) | One application without snapshots kept a validator that had been away from ever voting again |
+| [one-peer-on-a-slow-link](bug-one-peer-on-a-slow-link.md) | A node with one honest peer on a slow link stayed behind for good |
+| [remedy-for-lost-data](bug-remedy-for-lost-data.md) | After a third had lost its data, the handbook's remedy could fail, and no node named the height |
+| [replies-on-a-thin-link](bug-replies-on-a-thin-link.md) | Over a thin link, large chunks and pages were given up just before they arrived |
+| [snapshot-skipped-results](bug-snapshot-skipped-results.md) | An application's snapshot skipped results that only its replay could make |
+| [two-peers-hid-a-pruning](bug-two-peers-hid-a-pruning.md) | Two faulty peers kept a node from ever believing that a height was pruned |
+| **In lanes and the mesh** | |
+| [bad-hand-offs-cost-nothing](bug-bad-hand-offs-cost-nothing.md) | Hand-offs with wrong signatures cost their sender nothing |
+| [far-links-never-open](bug-far-links-never-open.md) | No link was made over delays of more than 1.25 s |
+| [far-links-reset-each-other](bug-far-links-reset-each-other.md) | The two ends of a far link reset each other for ever |
+| [hand-off-keeps-its-message](bug-hand-off-keeps-its-message.md) | An admitted transaction kept its whole message in memory |
+| [lane-outruns-its-links](bug-lane-outruns-its-links.md) | A lane admits more than its links carry (open) |
+| [lane-sent-again-without-limit](bug-lane-sent-again-without-limit.md) | A peer could have a whole lane sent again ten times a second |
+| [large-batches-fill-cuts](bug-large-batches-fill-cuts.md) | A few lanes with the largest batches kept the others out of every cut |
+| [large-batches-starve-verification](bug-large-batches-starve-verification.md) | The largest batches of a third kept honest lanes from being verified |
+| [weight-of-many-legs](bug-weight-of-many-legs.md) | Limits by weight counted a quarter of what small bundles take in memory |
+| **In execution** | |
+| [dead-application-before-the-first-height](bug-dead-application-before-the-first-height.md) | An application that was down before the first height stopped all the others |
+| [dissenter-wrongly-made-to-vote](bug-dissenter-wrongly-made-to-vote.md) | The simulation demanded a vote of a dissenter that could not be shown right |
+| [false-split](bug-false-split.md) | One faulty proposer could stage a split, to keep bundles out or to fill a disk |
+| [floods-from-fresh-keys](bug-floods-from-fresh-keys.md) | Floods of bundles from fresh keys make honest ones expire, or be refused |
+| [full-state-kept-expired-records](bug-full-state-kept-expired-records.md) | A full state stayed full after its records had expired |
+| [hung-application-kept-batches](bug-hung-application-kept-batches.md) | A hung application kept everybody's batches in memory |
+| [quarantine-halted-the-chain](bug-quarantine-halted-the-chain.md) | Quarantine did not let the other applications go on |
+| [reasons-depended-on-unicode](bug-reasons-depended-on-unicode.md) | A result depended on the release of Go that built the application |
+| [slow-commit-froze-an-application](bug-slow-commit-froze-an-application.md) | An application whose Commit outlasts a height never ran another transaction |
+| [split-without-an-alarm](bug-split-without-an-alarm.md) | A disagreement beside an absent validator raised no alarm |
+| [state-without-a-bound](bug-state-without-a-bound.md) | Keys that own nothing could fill every validator's memory for good |
+| [unknown-method-was-costly](bug-unknown-method-was-costly.md) | A call of an unknown method cost far more than its size |
+| **In the client and the commands** | |
+| [a-liar-made-status-succeed](bug-a-liar-made-status-succeed.md) | One liar could make megablock status succeed during an outage |
+| [a-node-drew-on-the-terminal](bug-a-node-drew-on-the-terminal.md) | A node could draw on the user's terminal |
+| [a-node-hung-the-client](bug-a-node-hung-the-client.md) | One node could hang the client and the commands for good |
+| [commands-replaced-keys](bug-commands-replaced-keys.md) | init, genesis and testnet could replace a key or a genesis |
+| [dev-deleted-keys](bug-dev-deleted-keys.md) | dev deleted keys that it had not made |
+| [hang-up-stopped-a-node](bug-hang-up-stopped-a-node.md) | SIGHUP stopped a node for good, even under nohup |
+| [null-detail-ended-the-client](bug-null-detail-ended-the-client.md) | One reply of a node ended the client's process |
+| [seen-height-not-synced](bug-seen-height-not-synced.md) | A power loss could lower the height that the command had seen |
+| [signing-by-an-old-height](bug-signing-by-an-old-height.md) | A client could sign for heights that were pruned, and never learn the fate |
+| [tx-misreported](bug-tx-misreported.md) | megablock tx misreported what a transaction did |
+| **In the API** | |
+| [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |
+| [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |
+| [connections-take-every-descriptor](bug-connections-take-every-descriptor.md) | Idle connections could take a node's last file descriptor |
+| [dry-run-leaves-a-version](bug-dry-run-leaves-a-version.md) | A dry run whose reply was late or too large left a version in the application |
+| [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
+| [late-work-cannot-be-dated](bug-late-work-cannot-be-dated.md) | A kept megablock could not be read once the height that ordered its work was pruned |
+| [megablock-too-large-to-read](bug-megablock-too-large-to-read.md) | A valid megablock could be too large for any client, and cost its node gigabytes |
+| [newest-megablock-called-pruned](bug-newest-megablock-called-pruned.md) | Just after a snapshot, the newest megablock was called pruned |
+| [old-submissions-escape-their-bounds](bug-old-submissions-escape-their-bounds.md) | Old submissions took memory without bound, and were looked up outside the budget |
+| [stale-node-passes-for-current](bug-stale-node-passes-for-current.md) | A node passed off an ever older height as the newest |
+| [stopping-node-is-not-live](bug-stopping-node-is-not-live.md) | A node that was stopping answered its liveness probe with 503 |
+| [strangers-crowd-out-members](bug-strangers-crowd-out-members.md) | Strangers with many addresses could close a member's connections |
