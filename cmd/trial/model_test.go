@@ -103,7 +103,7 @@ func newDuel(t *testing.T, seed uint64, methods [][]string, applied map[string]b
 }
 
 // open reaches the states that chance would not: an auction that has ended with
-// a bid, lots that lapse, a deal that is paid out, a swap whose output is spent, and a card with a hundred visits.
+// a bid, lots that lapse, deals that are paid out, a swap whose output is spent, and a card with a hundred visits.
 func (d *duel) open(t *testing.T) {
 	leg, n, usd, all := modeltest.Leg, format.Uint, format.Text("USD"), format.Text("all")
 	bob := d.real.Address("bob").Value()
@@ -113,11 +113,28 @@ func (d *duel) open(t *testing.T) {
 		d.wait(time.Second)
 	}
 	d.run(t, "bob", leg("auction", "collect", bob, n(1)), leg("auction", "sponsor", all))
-	d.run(t, "bob", leg("escrow", "open", n(1), bob, bob, n(60), n(5)), leg("escrow", "fund", bob, n(1), bob, bob, all),
-		leg("escrow", "release", bob, n(1)), leg("escrow", "collect", bob, n(1)), leg("escrow", "sponsor", all))
+	d.payOutDeals(t)
 	d.run(t, "bob", leg("ledger", "withdraw", usd, n(500)), leg("exchange", "swap", n(0), usd, all, n(0)), leg("exchange", "sell", n(1), format.Text("EUR"), all, n(0)))
 	for range 101 {
 		d.run(t, "bob", leg("loyalty", "visit", n(0), n(1000)), leg("loyalty", "purchase", n(0), all))
+	}
+}
+
+// payOutDeals has a deal released and one refunded. Its three parties differ, and each tries to collect before and after.
+func (d *duel) payOutDeals(t *testing.T) {
+	leg, n, all := modeltest.Leg, format.Uint, format.Text("all")
+	payer, payee, arbiter := d.real.Address("bob").Value(), d.real.Address("alice").Value(), d.real.Address("carol").Value()
+	for i, end := range []string{"release", "refund"} {
+		reference := n(uint64(1 + i))
+		collect := func() {
+			for _, who := range []string{"carol", "bob", "alice", "bob"} {
+				d.run(t, who, leg("escrow", "collect", payer, reference), leg("escrow", "sponsor", all))
+			}
+		}
+		d.run(t, "bob", leg("escrow", "open", reference, payee, arbiter, n(60), n(5)), leg("escrow", "fund", payer, reference, payee, arbiter, all))
+		collect()
+		d.run(t, "carol", leg("escrow", end, payer, reference))
+		collect()
 	}
 }
 
