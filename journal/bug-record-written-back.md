@@ -6,13 +6,16 @@
 
 **Fix.** `durable.Odometer` is an empty file beside the record. Its name has the record's serial and its own identity, and it is renamed after each save, before the signature leaves.
 A restore that only writes leaves the later name standing. One that also deletes must make the earlier name anew, which is then a copy. Either way the record is lost, and the key abstains.
-The rename is not synced. After a crash the reading can only be too low, which loses no record, and the next start brings it up to date.
+The rename is synced too. At first it was not, and a power loss then took the reading back, so that a backup from just before passed for the record.
+A crash between the save and the rename leaves the reading too low, which loses no record, and the next start brings it up to date.
 
-**Tests.** `TestARecordThatIsWrittenBackInPlaceIsLost`, `TestHousekeepingLosesNoRecord`, `TestAStartBringsTheOdometerUpToDate` and, with a real process, `TestABackupThatIsWrittenBackInPlaceIsNoticed`.
+**Tests.** `TestARecordThatIsWrittenBackInPlaceIsLost`, `TestHousekeepingLosesNoRecord`, `TestAStartBringsTheOdometerUpToDate`, `TestABackupOfTheMomentBeforeAPowerLossIsLostInPlace`, `TestAPowerLossAtAnyStepLosesNoRecord` and, with a real process, `TestABackupThatIsWrittenBackInPlaceIsNoticed`.
 `TestNeverSignsTwice` stages a torn write after the save has returned, so it now turns the odometer back too, as does the engine's `restoreSigner`.
+The simulation's planted missing sync leaves out the odometer's too, or that would show the loss. It spares the first save and the rewrite at a start, whose syncs the tests of `durable` check.
 
-**Cost.** One rename a signature. A used record without an odometer counts as a copy.
+**Cost.** A rename and a second sync for each signature: on ext4 a save takes about 0.65 ms for 0.25. A used record without an odometer counts as a copy, so validators that come from a build
+without one must change builds one at a time, or run `recover-signer`. To trust such a record would be to trust every backup from before the change.
 
 **Rejected.** The time of last change moves with `chmod`, `chown` and a hard link too, and nothing else in `stat` tells those from `cp -a`. A change of owner on all validators at once would have halted the chain.
 
-**What is left.** A power loss takes back the renames of the last seconds, so a backup from within those seconds, written back before the next start, is left to [the witnesses](bug-rolled-back-disk.md). So is a whole disk.
+**What is left.** A whole disk is left to [the witnesses](bug-rolled-back-disk.md). So is a restore that also deletes the later name, where the file system keeps no time of birth and no copy can be told.

@@ -15,7 +15,7 @@ state machine never asks again for a refused vote, so a gate that refuses can st
 | new file, sync, rename, sync the directory | 3.3 ms |
 | overwrite the older of two checksummed copies, sync | 0.6 ms |
 
-It is paid twice a height, on the critical path, so the second won (`durable.Register`). A torn copy falls back to the other one, which is right
+It is paid twice a height, on the critical path, so the second won (`durable.Register`). [The odometer](bug-record-written-back.md) has since added a rename and a sync of the directory. A torn copy falls back to the other one, which is right
 because its signature had not left. Each file has its value [twice](bug-damaged-record-passes-for-torn.md), so that one which rots later does not pass for torn. The [justification](termination.md) is [saved to both files](bug-lock-without-its-polka.md).
 
 ## A gate that refuses nothing

@@ -16,12 +16,13 @@ import (
 // has the register's serial in its name, and is renamed after each save. A restore must either leave
 // the later name standing, or make the earlier one anew, which is then a copy.
 //
-// A rename is not synced. After a power loss the reading may be too low, but never too high.
+// A crash between a save and the rename leaves the reading too low, but nothing leaves it too high.
 //
 // An Odometer is not safe for concurrent use.
 type Odometer struct {
 	fs          vfs.FS
 	dir, prefix string
+	directory   vfs.File // stays open, so that a process which is short of descriptors can still save
 
 	reading  uint64
 	name     string   // of the file that is no copy, if there is one
@@ -58,8 +59,14 @@ func OpenOdometer(fs vfs.FS, path string) (*Odometer, error) {
 		}
 		o.reading = max(o.reading, serial)
 	}
+	if o.directory, err = fs.OpenDir(o.dir); err != nil {
+		return nil, err
+	}
 	return o, nil
 }
+
+// Close releases the directory.
+func (o *Odometer) Close() error { return o.directory.Close() }
 
 // Reading returns a serial that the register has reached.
 func (o *Odometer) Reading() uint64 { return o.reading }
@@ -67,10 +74,9 @@ func (o *Odometer) Reading() uint64 { return o.reading }
 // Copied reports whether the odometer is a copy or is missing, so that its reading proves nothing.
 func (o *Odometer) Copied() bool { return o.name == "" }
 
-// Set takes the serial of a save that has returned. If it replaces the odometer,
-// that is synced, or a power loss would raise the same alarm again.
+// Set takes the serial of a save that has returned, and syncs it. If a power loss
+// could take the reading back, a backup from just before would pass for the register.
 func (o *Odometer) Set(serial uint64) error {
-	mended := o.Copied() || len(o.others) > 0
 	if o.Copied() {
 		draft := o.prefix + "new"
 		file, err := o.fs.Create(o.fs.PathJoin(o.dir, draft), vfs.WriteCategoryUnspecified)
@@ -94,8 +100,5 @@ func (o *Odometer) Set(serial uint64) error {
 		}
 	}
 	o.reading, o.name, o.others = serial, name, nil
-	if mended {
-		return SyncDir(o.fs, o.dir)
-	}
-	return nil
+	return o.directory.Sync()
 }
