@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -70,6 +71,26 @@ func TestNodesThatServeOnlyMembers(t *testing.T) {
 	if strings.Contains(readFile(t, follower.home.Path("node.log")), token) {
 		t.Error("the token is in the log")
 	}
+}
+
+func TestAConfigurationThatHasLostItsMembersServesNobody(t *testing.T) {
+	n := newNetwork(t, 1)
+	v := n.nodes[0]
+	cut := readFile(t, v.home.ConfigFile())
+	whole := fmt.Sprintf("%s\n[api.members.bank]\ntoken_hashes = ['%s']\n", cut, format.Sum([]byte("a secret")))
+	check(t, os.WriteFile(v.home.ConfigFile(), []byte(whole), 0o644))
+	start(v)
+	await(t, "the node to be ready", func() bool {
+		response, err := http.Get("http://" + v.API + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	kill(v)
+
+	check(t, os.WriteFile(v.home.ConfigFile(), []byte(cut), 0o644))
+	runFailing(t, "has served only members", "start", "--home", string(v.home))
+	check(t, os.Remove(v.home.MembersMark()))
+	start(v)
+	(&books{network: n}).pay(n.client)
 }
 
 // The flood comes from the payer's own address.

@@ -9,4 +9,4 @@ An empty `config.toml` passed for the defaults, which serve anyone.
 
 **Tests.** `TestAReceiptSurvivesAPowerLossSoonAfterInit` and `TestWhatInitWritesSurvivesAPowerLoss`, which need root, `TestAFailedSaveLeavesNoFile`, `TestEveryDirectoryThatIsMadeSurvivesAPowerLoss` and `TestAnEmptyFileDoesNotPassForTheDefaults`.
 
-**Cost.** Two syncs for each file that a command writes, and four at a start. A `config.toml` that has lost whole lines at its end still cannot be told from one that was edited.
+**Cost.** Two syncs for each file that a command writes, and four at a start. A `config.toml` that has lost whole lines at its end is [another bug](bug-cut-configuration-served-anyone.md).

@@ -13,6 +13,7 @@ import (
 // A Home is the directory of one node:
 //
 //	config.toml         the operator's choices
+//	MEMBERS             there once the node has served only members
 //	genesis.json        the network's, with accounts.bin if it funds accounts
 //	keys/node.key       authenticates the node's connections
 //	keys/consensus.key  signs its votes; a follower has none
@@ -36,6 +37,9 @@ func (h Home) Path(path string) string {
 
 // ConfigFile returns the path of the configuration.
 func (h Home) ConfigFile() string { return h.Path("config.toml") }
+
+// MembersMark returns the file that keeps a node from serving anyone by mistake.
+func (h Home) MembersMark() string { return h.Path("MEMBERS") }
 
 // GenesisFile returns the path of the genesis.
 func (h Home) GenesisFile() string { return h.Path("genesis.json") }
