@@ -12,6 +12,7 @@ Under `megablock conform` it refuses instead, or the check would no longer find 
 
 **Rare savers.** At first any file counted as saving, so an application with only a lock file, or one that saves every 5,000 blocks, still lost its state. Now the adapter looks at the files' sizes and times every 1,024 blocks,
 and forgets no block until they have changed after it: `TestTheJournalKeepsWhatARareSaverHasNotSaved`, `TestTheJournalForgetsOnceARareSaverHasSaved`.
+At first it did not look behind a symbolic link, and so never forgot for an application whose files were on another disk: `TestTheJournalForgetsWhatIsSavedBehindASymbolicLink`.
 
 **Cost.** A start may run every block since the last save, and the journal grows until the next. After a start it may hold 1,024 blocks more. Queries wait for each look.
 

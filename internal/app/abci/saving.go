@@ -19,18 +19,26 @@ type sighting struct {
 	files format.Hash
 }
 
-// sight leaves out a file that it cannot read about, as when a compaction has just deleted it.
 func sight(dir string, block int64) sighting {
-	var list []byte
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+	return sighting{block, format.Sum(appendFiles(nil, os.DirFS(dir), ".", true))}
+}
+
+// appendFiles leaves out a file that it cannot read about, as when a compaction has just deleted it.
+// It may follow symbolic links, as to another disk, but no further ones from there, which could loop.
+func appendFiles(list []byte, dir fs.FS, root string, follow bool) []byte {
+	_ = fs.WalkDir(dir, root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || entry.IsDir():
+		case follow && entry.Type() == fs.ModeSymlink:
+			list = appendFiles(list, dir, path, false)
+		default:
 			if info, err := entry.Info(); err == nil {
 				list = fmt.Appendln(list, path, info.Size(), info.ModTime().UnixNano())
 			}
 		}
 		return nil
 	})
-	return sighting{block, format.Sum(list)}
+	return list
 }
 
 // watchAnew forgets what was seen of an earlier state, or of an earlier run of the application.

@@ -238,6 +238,23 @@ func TestTheJournalForgetsOnceARareSaverHasSaved(t *testing.T) {
 	p.start(t, dir).advance(height + lookEvery + 1)
 }
 
+// An operator may keep the bulk of an application's files on another disk.
+func TestTheJournalForgetsWhatIsSavedBehindASymbolicLink(t *testing.T) {
+	p, elsewhere := savingEvery(1), shortDir(t)
+	open := p.open
+	p.open = func(dir string) (types.Application, error) {
+		link := filepath.Join(dir, "data")
+		if err := errors.Join(os.Symlink(elsewhere, link), os.Symlink(".", filepath.Join(elsewhere, "loop"))); err != nil {
+			return nil, err
+		}
+		return open(link)
+	}
+	r, _ := startOld(t, p, shortDir(t))
+	if oldest, err := r.journal.oldest(); err != nil || oldest != r.finalized-keptBlocks {
+		t.Errorf("at block %d the journal begins with block %d: %v", r.finalized, oldest, err)
+	}
+}
+
 func TestAnApplicationThatWritesWithoutSavingLosesNothing(t *testing.T) {
 	bug := knownbug.Expect(t, "an ABCI application that writes to its directory, and saves more rarely than every 4,096 blocks, loses its state")
 	p, dir := counting(), shortDir(t)
