@@ -28,4 +28,8 @@ The same validator is then back in about 30 s, on a link of 650 kB a second.
 **What it cost.** A batch that was withheld from a node that is behind is fetched up to 10 s later, if its other requests are slow. A height that only the lanes can supply comes up to 30 s later.
 At the tip the lanes still ask several peers for a late batch, so on such a link a node falls some heights back now and then.
 
+**The fix at first kept a distant node 10 s behind.** Over round trips of half a second every request is slow. If one lane's batches never came, as over a broken link, the requests for each height that had waited made the next one wait.
+The node stayed 107 heights behind, and refused to answer. Now every 32nd wait in vain suspends the waiting for 10 s: `TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome`.
+Such a node still trails by up to three round trips, where it would by one without any waiting.
+
 **Tried in vain.** The change to the feed alone left the node 89 behind. So, on a tighter link, did a replay that asked for no newer height while one was overdue: each wave began with batches that were still on their way.

@@ -142,3 +142,70 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 		})
 	}
 }
+
+// A farLink is empty, and every call takes a round trip.
+type farLink struct {
+	crowdMember
+	history *server
+	trip    time.Duration
+}
+
+func (l *farLink) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
+func (l *farLink) Call(ctx context.Context, _ mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
+	if !wait.Sleep(ctx, l.trip) {
+		return nil, ctx.Err()
+	}
+	return l.history.answer(ctx, l.self, message)
+}
+
+// Every height has a batch whose owner does not send it to this validator, or cannot reach it.
+func TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome(t *testing.T) {
+	for _, trip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, time.Second, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const interval, settled, limit = 100 * time.Millisecond, 30 * time.Second, time.Minute
+			g := historytest.Genesis(validators, 2, 480)
+			g.BlockInterval.Duration = interval
+			chain, tip := historytest.NewChain(g), newEngine()
+			store, log := openInMemory(t, g)
+			var running sync.WaitGroup
+			defer running.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			decide := func() {
+				h := chain.Next(chain.Traffic(2))
+				h.Log(t, log)
+				h.Write(t, store)
+				tip.Learn(must.Get(certificate.Parse(h.Certificate)))
+			}
+			for range liveMissed {
+				decide()
+			}
+			running.Go(func() {
+				for wait.Sleep(ctx, interval) {
+					decide()
+				}
+			})
+
+			link := &farLink{history: newServer(Config{History: store}, newMetrics(nil, nil)), trip: trip}
+			config := Config{Genesis: g, Network: link, Engine: tip, Held: func(format.Hash) *format.Batch { return nil }}
+			config.History, config.Log = openInMemory(t, g)
+			s, began := New(config), time.Now()
+			defer s.replay.close()
+			var worst format.Height
+			for height := format.Height(1); time.Since(began) < limit; height++ {
+				for tip.Newest() < height {
+					time.Sleep(interval)
+				}
+				must.Get(s.Replay(ctx, height))
+				if s.Passed(height); time.Since(began) > settled {
+					worst = max(worst, tip.Newest()-height)
+				}
+			}
+			// A wait lasts for a request and as long again, and then comes its own.
+			if time.Duration(worst)*interval > 3*trip+minPatience {
+				t.Errorf("over round trips of %v it is still up to %d heights behind after %v", trip, worst, settled)
+			}
+		})
+	}
+}
