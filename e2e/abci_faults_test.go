@@ -194,6 +194,7 @@ func TestAnABCIApplicationThatMissesItsStateDoesNotLoseIt(t *testing.T) {
 
 // CometBFT's gRPC server takes 4 MiB in one call, and a segment may have 32.
 func TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC(t *testing.T) {
+	t.Parallel()
 	for _, transport := range []string{"socket", "grpc"} { // The first is the control.
 		t.Run(transport, func(t *testing.T) {
 			n := newKVNetwork(t, `{"committed_reads": true, "deterministic_prepare": true}`, kvstore(t, transport))

@@ -54,6 +54,7 @@ func resizeTables(ctx context.Context, address string) {
 
 // A stranger needs one connection and no key. /livez is open even where only members are served.
 func TestAStrangerCannotCrashANodeByResizingItsHeaderTable(t *testing.T) {
+	t.Parallel()
 	t.Run("open", func(t *testing.T) { resizeTablesOf(t, startNetwork(t, 1).nodes[0]) })
 	t.Run("members only", func(t *testing.T) {
 		v := newNetwork(t, 1).nodes[0]

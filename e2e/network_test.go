@@ -36,19 +36,31 @@ var (
 )
 
 // networkSlots keeps each network, which is some fifty processes, to about
-// eight cores.
-var networkSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+// five cores.
+var networkSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/5))
+
+// slotHolders has the tests that hold one.
+var slotHolders sync.Map
 
 func takeSlot(t *testing.T) {
 	t.Parallel()
 	networkSlots <- struct{}{}
-	t.Cleanup(func() { <-networkSlots })
+	slotHolders.Store(t, true)
+	t.Cleanup(func() { leaveSlot(t) })
+}
+
+func leaveSlot(t *testing.T) {
+	if _, held := slotHolders.LoadAndDelete(t); held {
+		<-networkSlots
+	}
 }
 
 var largeDisk sync.Mutex
 
 // takeDisk lets the tests that write gigabytes take turns, so that all fit where the largest does.
+// The disk serves as a slot of its own, so that those who wait for it hold up nobody else.
 func takeDisk(t *testing.T) {
+	leaveSlot(t)
 	largeDisk.Lock()
 	t.Cleanup(largeDisk.Unlock)
 }
