@@ -17,10 +17,12 @@ import (
 // stall describes the open height if it is overdue, and otherwise returns nil. It
 // goes by the monotonic clock alone: neither links nor a header's time can hide one.
 func (s *Server) stall(consensus engine.Status) *apiv1.Stall {
-	if consensus.Waiting < standing.Patience(s.genesis) {
+	// The last height was decided before it arrived here.
+	waited := consensus.Waiting + s.config.Standing.Delay()
+	if waited < standing.Patience(s.genesis) {
 		return nil
 	}
-	stall := &apiv1.Stall{Height: uint64(consensus.Height), Round: uint32(consensus.Round), WaitedMs: uint64(consensus.Waiting.Milliseconds())}
+	stall := &apiv1.Stall{Height: uint64(consensus.Height), Round: uint32(consensus.Round), WaitedMs: uint64(waited.Milliseconds())}
 	for i, voter := range consensus.Voters {
 		validator := s.genesis.Validators[i]
 		stall.Voters = append(stall.Voters, &apiv1.Voter{

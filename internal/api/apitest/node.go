@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api"
@@ -52,6 +53,7 @@ type Health struct {
 	Kept        format.Height // the oldest height that the applications can read
 	Doubt       error         // why it is not current, other than that
 	Goal        format.Height // the height at which it found the network
+	Delay       time.Duration // of news from a quorum
 	Consensus   engine.Status // all but whether it votes
 	// Trail is how far each application is behind the node. Replaying says that
 	// they have not caught up since they started, and Down that they do not run.
@@ -239,6 +241,8 @@ func (x executor) Status() execute.Status {
 }
 
 type source struct{ *Node }
+
+func (s source) Delay() time.Duration { return s.health.Load().Delay }
 
 func (s source) Goal() format.Height { return s.health.Load().Goal }
 

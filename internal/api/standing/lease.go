@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type verdict struct {
 	// goal is the network's height when the lease was last granted or brought back.
 	// It never falls.
 	goal format.Height
+	// delay is how long news takes to come from the nearest quorum.
+	delay time.Duration
 }
 
 // A witness is what one validator has answered.
@@ -39,11 +42,14 @@ type witness struct {
 	confirmed time.Time
 	// ahead has the answers whose heights are still on their way here.
 	ahead []answer
+	// roundTrip is how long its last answer took.
+	roundTrip time.Duration
 }
 
 // An answer says that a validator knew of no later height when it was asked.
 type answer struct {
 	asked  time.Time
+	took   time.Duration
 	newest format.Height
 }
 
@@ -60,6 +66,7 @@ type sighting struct {
 func (l *lease) hear(from mesh.Peer, a answer) {
 	w := &l.witnesses[from]
 	w.ahead = append(w.ahead, a)
+	w.roundTrip = a.took
 }
 
 // due reports whether it is time to ask a validator again.
@@ -90,6 +97,7 @@ func (l *lease) observe(now time.Time, s sighting) {
 		}
 		return
 	}
+	l.delay = l.roundTripToQuorum(now) / 2
 	l.until = l.freshAsOf(now, s.header).Add(l.term)
 	if !held && l.holds(now) {
 		l.goal = max(l.goal, s.newest)
@@ -122,6 +130,20 @@ func (l *lease) confirmedBy(power int64, now time.Time) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// roundTripToQuorum returns the time within which a quorum has lately answered, or
+// else all that have. While the honest are a quorum, a faulty third cannot lengthen it.
+func (l *lease) roundTripToQuorum(now time.Time) (longest time.Duration) {
+	power := l.needed
+	nearestFirst := func(a, b witness) int { return cmp.Compare(a.roundTrip, b.roundTrip) }
+	for _, w := range slices.SortedFunc(slices.Values(l.witnesses), nearestFirst) {
+		if power > 0 && now.Sub(w.confirmed) < l.term {
+			power -= w.power
+			longest = w.roundTrip
+		}
+	}
+	return longest
 }
 
 // holds goes by both clocks. The wall clock may be set back, and the monotonic clock

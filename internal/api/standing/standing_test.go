@@ -351,3 +351,19 @@ func TestARequestForTheNewestHeightCostsOneSmallReply(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDelayIsHalfTheRoundTripToTheNearestQuorum(t *testing.T) {
+	for want, roundTrips := range map[time.Duration][]time.Duration{
+		1600 * time.Millisecond: {time.Second, 3200 * time.Millisecond, 4 * time.Second},
+		40 * time.Millisecond:   {4 * time.Second, 80 * time.Millisecond, 0}, // one dawdles, and is not needed
+	} {
+		now := time.Now()
+		l := lease{term: patience, needed: 2, witnesses: []witness{{power: 1}, {power: 1}, {power: 1}, {power: 1}}}
+		for i, took := range roundTrips {
+			l.hear(mesh.Peer(i+1), answer{asked: now.Add(-took), took: took})
+		}
+		if l.observe(now, sighting{greeted: true, reached: 3}); l.delay != want {
+			t.Errorf("with round trips of %v the delay is %v", roundTrips, l.delay)
+		}
+	}
+}
