@@ -115,6 +115,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | **In disks and clocks** | |
 | [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |
+| [cut-configuration-served-anyone](bug-cut-configuration-served-anyone.md) | A configuration that was cut between two lines opened a node to anyone |
 | [dissent-not-saved](bug-dissent-not-saved.md) | A dissent that could not be saved was forgotten at a restart |
 | [genesis-never-synced](bug-genesis-never-synced.md) | A power loss soon after init emptied the genesis |
 | [history-unsynced-without-commits](bug-history-unsynced-without-commits.md) | While no application committed, a power loss took heights |
@@ -183,5 +184,6 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [newest-megablock-called-pruned](bug-newest-megablock-called-pruned.md) | Just after a snapshot, the newest megablock was called pruned |
 | [old-submissions-escape-their-bounds](bug-old-submissions-escape-their-bounds.md) | Old submissions took memory without bound, and were looked up outside the budget |
 | [stale-node-passes-for-current](bug-stale-node-passes-for-current.md) | A node passed off an ever older height as the newest |
+| [stall-seen-late-from-afar](bug-stall-seen-late-from-afar.md) | Behind a slow link, a stalled chain looked healthy for longer than promised |
 | [stopping-node-is-not-live](bug-stopping-node-is-not-live.md) | A node that was stopping answered its liveness probe with 503 |
 | [strangers-crowd-out-members](bug-strangers-crowd-out-members.md) | Strangers with many addresses could close a member's connections |
