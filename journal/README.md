@@ -79,6 +79,7 @@ The *earlier research* and *early measurements* that some entries cite are not i
 | [checker](checker.md) | How is every receipt and read checked while a run goes on? |
 | [adversaries](adversaries.md) | How are dishonest validators built, and what did they break? |
 | [flaky-tests](flaky-tests.md) | Which tests failed by chance, and which rules had no test? |
+| [extreme-inputs](extreme-inputs.md) | How are real nodes and clients searched for inputs that end them? |
 | [simulation](simulation.md) | How does one seed repeat a whole network's faults exactly? |
 
 ## Bugs

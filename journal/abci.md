@@ -1,5 +1,7 @@
 # ABCI applications: one line of blocks behind a tree of versions
 
+Recovery after a crash, reads of the past and one block for every segment have since been amended. Each section links to its bug.
+
 ## The problem
 
 The node expects an application to branch, and to answer for past heights. An ABCI application has one line of blocks, runs each before any

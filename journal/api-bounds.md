@@ -1,5 +1,7 @@
 # What a stranger can hold of a node
 
+The API now uses [another HTTP/2 server](bug-header-table-crash.md), a large megablock [comes in pages](bug-megablock-too-large-to-read.md), and members have [places of their own](bug-strangers-crowd-out-members.md). The rest stands.
+
 ## The problem
 
 The API bounded a message (512 KiB) and the calls under way (8,192), and nothing bounded their product, or what a message became once decoded. Two bytes make an

@@ -1,5 +1,8 @@
 # History after a snapshot
 
+A backfill now [goes on below results that no peer has](bug-backfill-ended-at-missing-results.md), and takes the settled segments from the manifest. It [pauses before the disk is full](bug-backfill-filled-the-disk.md),
+and followers are [asked for more](bug-application-never-restored.md) than pruned heights. The rest stands.
+
 ## The problem
 
 An audit replaced the disks of four validators one at a time, on a chain of 10,000 heights. Each came back by snapshot, and none fetched

@@ -1,6 +1,7 @@
 # One budget for a round
 
 The budget stands. The bench, which this entry sets beside it, has since been replaced by [a draw and a roll call](proposers.md).
+The bound of 20 s on a wait [now rises](bug-waits-that-never-grew.md) in very late rounds.
 
 ## The problem
 

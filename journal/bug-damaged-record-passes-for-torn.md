@@ -10,4 +10,4 @@ The saves after a loss are numbered above the odometer, or an earlier backup tha
 
 **Tests.** `TestADamagedRecordDoesNotMakeAValidatorSignTwice` and `TestADamagedFileOfARegisterBringsBackNoOlderValue`.
 
-**Cost.** A save writes 8 KiB in place of 4, still with one sync. Damage to both halves that spares the first header still passes for a torn write.
+**Cost.** A save writes 8 KiB in place of 4, and both halves share one sync. Damage to both halves that spares the first header still passes for a torn write.

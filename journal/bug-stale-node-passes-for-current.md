@@ -14,7 +14,7 @@ A clock that is set forward by seconds then costs about a second of refusals.
 **Tests.** `TestAValidatorBehindAnEverSlowerLinkDoesNotPassForCurrent`, `TestOneLiarCannotKeepACutOffValidatorCurrent` and `TestAPaymentSettlesOverSlowLinks` use real processes. In fake time there are
 `TestALiarKeepsNobodyCurrent`, `TestOldCertificatesKeepNobodyCurrent`, `TestAnAnswerIsAsOldAsItsQuestion` and `TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock`.
 
-Two tests stated the old rule. The one that nobody is asked while heights commit became `TestEachValidatorIsAskedOnceASecondAndNobodyLapses`. The one that a stall leaves a third current became `TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum`.
+Two tests stated the old rule. `TestNobodyIsAskedWhileHeightsCommit` became `TestEachValidatorIsAskedOnceASecondAndNobodyLapses`. `TestAStallLeavesCurrentThoseWithoutWhomNothingCommits` became `TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum`.
 `TestOperatorsRecoverAChainThatLostAThirdOfItsRecords` now wants the whole validators to show the stall and to admit nothing, where it wanted the phase `stalled`.
 `TestTheOperatorsHandbook` chooses its halt height while half of the validators are down, and now takes it from a status, not from the newest roots.
 

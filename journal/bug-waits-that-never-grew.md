@@ -4,7 +4,7 @@
 
 **Cause.** An ask was given up after 3 s, a request to a remote signer after 2 s, and no wait of a round went beyond 20 s.
 
-**Fix.** An ask gets twice what the last one to that peer took, and at least 3 s. The bound on a round's waits rises by half a second a round after 128 late rounds. A remote signer's time doubles whenever it runs out, and its handshake has 15 s.
+**Fix.** An ask gets twice what the last one to that peer took, and at least 3 s, or 6 for a greeting. The bound on a round's waits rises by half a second a round after 128 late rounds. A remote signer's time doubles whenever it runs out, and its handshake has 15 s.
 
 **Tests.** `TestHeightsAreDecidedUnderAnyBoundedDelay`, `TestVotesThatAreLostOnSlowLinksAreRepaired`, `TestASignerThatIsAlwaysSlowSignsInTheEnd`.
 Three assertions in `budget` had pinned the bound of 20 s, and now follow the bound that rises.

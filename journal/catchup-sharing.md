@@ -1,5 +1,8 @@
 # Sharing in catch-up
 
+The patience for a slow peer has since been [replaced](bug-catch-up-patience.md). A page now has [eight minutes](bug-replies-on-a-thin-link.md), an application keeps [two landmarks](bug-liar-spoiled-every-landmark.md),
+and a large ABCI segment is [several blocks](bug-abci-large-segment.md). The rest stands.
+
 ## The problem
 
 An attack on c808963 found five ways in which one party spent what all of them shared, each with a test:

@@ -1,6 +1,7 @@
 # What a client believes
 
 The rules of belief stand. The way back [after a blackout](#after-a-blackout) has since been replaced by [probes](client-routing.md).
+A client now [hears a third of the power](bug-signing-by-an-old-height.md) before it signs, and a validator [refuses without a quorum's word](bug-stale-node-passes-for-current.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Current and ready
 
+The first lease, which certificates extended, has been [replaced](bug-stale-node-passes-for-current.md) by a quorum's word. So the reasons against refusing in a stall hold only while a quorum is connected.
+
 ## The problem
 
 A node refused reads only when it *knew* of later heights. One restored from an old copy, with its peers out of reach, knew of none, and answered 1 USD at height 5 where it had answered 7 at 77.

@@ -1,6 +1,7 @@
 # Slow, full and damaged disks, and wrong clocks
 
 Probation and the brief waits, which this entry set against slow disks, have since been replaced by [the roll call](proposers.md).
+Harder faults later found what these had missed: [a jump of clocks](bug-clock-jump-prunes-receipts.md), [a damaged manifest](bug-hole-in-history.md) and [a failed sync](bug-restart-trusts-the-page-cache.md), among others.
 
 "A slow disk or a wrong clock on under a third does not slow the rest" had been argued and never tried, and no test had filled
 a real disk or damaged a real node's files. The figures here are single runs on one 32-core machine that other work kept at a load of 20 to 70.

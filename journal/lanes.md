@@ -1,6 +1,7 @@
 # Lanes: gaps, reports, credit and hand-offs
 
-[Polls](polls.md) have since replaced the rules under [Reports](#reports), and verification now runs [in spare time](spare-time.md). The rest stands.
+[Polls](polls.md) have since replaced the rules under [Reports](#reports), and verification now runs [in spare time](spare-time.md).
+Credit also [counts a transaction's legs](bug-weight-of-many-legs.md), and a lane is [sent again at most once a second](bug-lane-sent-again-without-limit.md). The rest stands.
 
 ## Gaps
 

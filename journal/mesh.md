@@ -1,5 +1,7 @@
 # The mesh: connections, and knowing who is up
 
+A new connection now has [longer to prove itself](bug-far-links-reset-each-other.md), and one attempt to dial [waits longer](bug-far-links-never-open.md). The rest stands.
+
 ## The problem
 
 Every validator sends to every other, and votes must never wait behind batches. The engine passes over a

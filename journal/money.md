@@ -1,5 +1,7 @@
 # Where the money is, in twelve applications
 
+Each state has since got [a limit](bug-state-without-a-bound.md), and anyone can [move the queue](bug-full-state-kept-expired-records.md) without a creation. The rest stands.
+
 ## The problem
 
 Money moves between applications only in a bundle's purse, and 94% of Tidewater's transactions are singles, whose purse starts and ends empty.

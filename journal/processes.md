@@ -1,6 +1,6 @@
 # One node, thirteen processes
 
-The signer's record [has since moved out of `data/`](current.md#the-signers-record). The rest stands.
+The signer's record [has since moved out of `data/`](current.md#the-signers-record), and a halt [waits until the applications have saved](bug-halt-before-save.md). The rest stands.
 
 A validator is a node and twelve applications. That is 1,300 processes for `dev --validators 100`, and any of them may be
 killed at any instant. This entry is about who starts them, where they write, and how they end. Figures are from a 32-core

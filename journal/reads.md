@@ -1,5 +1,7 @@
 # What answers may cost, and who may ask
 
+Members have since got [places and a rate of their own](bug-strangers-crowd-out-members.md), which strangers do not dilute. The rest stands.
+
 ## The problem
 
 [The API's bounds](api-bounds.md) paid for reading a request, and limited how many were answered at once. Nothing limited for how long. Eight turns that never end are every core of a validator.

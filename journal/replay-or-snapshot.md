@@ -1,5 +1,8 @@
 # Replay or snapshot
 
+Time is no longer all that decides: no import [skips results that only a replay can make](bug-snapshot-skipped-results.md). After a minute [one peer's word](bug-remedy-for-lost-data.md) that a height is pruned is enough,
+and a slow request now [goes to an idle peer](bug-catch-up-patience.md). The rest stands.
+
 ## The problem
 
 A validator that was away for two hours has missed 216 million transactions, and must vote again within two minutes.

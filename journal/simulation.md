@@ -299,7 +299,7 @@ The mesh, the API, the client, a remote signer and the kit's store are not simul
 A disk in memory does not show that a file is a copy. Among whole nodes only one validator loses its record, and
 progress has its bounds mostly in time. Promise 5 is checked at the executor, not through the client. Goroutines switch
 only where they block, so data races are the race detector's to find. A seed reaches the bounds on a cut, but none on a queue of
-segments or bundles, so the oracle has no refusals. Nothing measures memory or computing time. No node is an archive, and a snapshot is one chunk. History's syncs never fail. Evidence of a wrong result and the note of a dissent are real files, which no
+segments or bundles, so the oracle has no refusals. Nothing measures memory or computing time. No node is an archive, and a snapshot is one chunk. History's syncs never fail. Evidence of a wrong result is in real files, which no
 power loss touches.
 
 A seed names one history only for one commit and one Go. The go command refuses to overlay files in its module cache,

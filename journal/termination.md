@@ -44,7 +44,7 @@ proposer proposes its own with the polka attached. That polka releases each earl
 **Nor can the faulty keep making new ones.** They could complete a polka for one straggler just after the next proposer had chosen, in every round. So once a third has
 precommitted nil, everyone precommits at once. The next proposer waits for the precommits of those present, and fetches the block of any that has locked.
 
-**Everyone comes to accept the valid block.** Its proposer chose its size and shape, and the waits stop growing, so no wait can be trusted to be long enough for its data. A voter
+**Everyone comes to accept the valid block.** Its proposer chose its size and shape, and the waits grow too slowly, so no wait can be trusted to be long enough for its data. A voter
 therefore seeks that data until the height is decided, whatever becomes of the round (`pursuit`), and what it has found stays pinned in memory. Over a third of the power are honest
 and have the data on disk. Each of their replies brings 2 MB of what is missing, or all of it, and a request may take as long as the whole search has lasted. So the search ends on any link.
 
