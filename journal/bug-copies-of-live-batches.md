@@ -30,6 +30,9 @@ At the tip the lanes still ask several peers for a late batch, so on such a link
 
 **The fix at first kept a distant node 10 s behind.** Over round trips of half a second every request is slow. If one lane's batches never came, as over a broken link, the requests for each height that had waited made the next one wait.
 The node stayed 107 heights behind, and refused to answer. Now every 32nd wait in vain suspends the waiting for 10 s: `TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome`.
-Such a node still trails by up to three round trips, where it would by one without any waiting.
+Such a node still trails by up to three round trips, where it would by one without any waiting: `TestADistantValidatorThatLacksALaneStaysCurrent` is expected to fail.
+
+**Also open.** The lanes keep a new batch for 36 s of heights at most, or a long replay would fill them. From further behind a node is sent each batch, forgets it, and fetches it again.
+`TestANodeThatIsFarBehindNeedsNoBatchTwice` shows the forgetting, and is expected to fail. That the link must then carry over twice the chain's bytes is arithmetic.
 
 **Tried in vain.** The change to the feed alone left the node 89 behind. So, on a tighter link, did a replay that asked for no newer height while one was overdue: each wave began with batches that were still on their way.

@@ -10,4 +10,4 @@ With or without quarantine it saved the step as evidence, in a new file each tim
 
 **Tests.** `TestAFalseSplitKeepsNoBundleOutUnderQuarantine`, `TestFalseSplitsDoNotFillTheDiskWithEvidence`. They play consensus by hand, and give the liar its five seconds in one turn; a real network's would have to come from several.
 
-**Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. The false alarm itself remains, and stops nothing.
+**Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. The false alarm itself remains, and stops nothing: `TestOneLiarRaisesNoSplitAlarm` is expected to fail.

@@ -18,4 +18,4 @@ without one must change builds one at a time, or run `recover-signer`. To trust 
 
 **Rejected.** The time of last change moves with `chmod`, `chown` and a hard link too, and nothing else in `stat` tells those from `cp -a`. A change of owner on all validators at once would have halted the chain.
 
-**What is left.** A whole disk is left to [the witnesses](bug-rolled-back-disk.md). So is a restore that also deletes the later name, where the file system keeps no time of birth and no copy can be told.
+**What is left.** A whole disk is left to [the witnesses](bug-rolled-back-disk.md). So is a restore that also deletes the later name, where the file system keeps no time of birth and no copy can be told: `TestARestoreThatAlsoDeletesIsNoticedWithoutTimesOfBirth` is expected to fail.

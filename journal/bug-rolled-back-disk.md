@@ -16,4 +16,4 @@ That is what a first answer takes at the promised 1.5 s each way: a round trip e
 **Still open.** A witness that stays out of reach cannot be covered by the node. After a power loss in which the witness has died, the validator has the same bytes and hears the same messages, and must vote in the end.
 Only its signatures wait: meanwhile it vouches for its old tip, so a quorum of such validators, laggards and liars takes that tip for the newest until a witness answers.
 Only a counter outside the image closes that, such as a remote signer on another machine. A machine that is resumed from a snapshot of its memory does not greet at all, and looks like one that was paused.
-`TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` is expected to fail.
+`TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` and `TestARestoredDiskDoesNotVouchForItsOldTipWhileItWaitsForAWitness` are expected to fail.

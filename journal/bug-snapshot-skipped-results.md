@@ -19,3 +19,6 @@ and `TestAnApplicationRunsWhatOnlyItsNodeHasBeforeItImportsPastAGap`.
 
 **Cost.** An import first scans the heights that it passes over, and fetches results that it used to fetch afterwards. Where the peers have pruned them, the application replays first, and the log says once that it is away.
 After an upgrade, an application that lacks results which nobody supplies waits for its earlier program, for as long as a third of the others are away or deny that they have pruned them.
+
+**Still open.** A peer says only where its newest run of history starts, so a gap looks like a pruning. If over two thirds of the others have a gap above the height or lie, the only validator that could make the results
+imports after an upgrade: `TestAnUpgradedApplicationSkipsNoResultsThatItsPeersHaveOnlyJumpedOver` is expected to fail. No fix was tried. Peers would have to say which of the two it is.

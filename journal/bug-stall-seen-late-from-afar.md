@@ -9,3 +9,7 @@
 **Tests.** `TestTheDelayIsHalfTheRoundTripToTheNearestQuorum`, and the case "stalled, as seen from afar" of `TestLivenessIsNotReadiness`.
 
 **Cost.** A far node calls a slow height a stall sooner by that delay. It assumes that delays are about equal both ways.
+
+**Open, and new with this fix.** If every link is slow, all decide a height at once, and yet each adds the delay. A height takes three trips, so above 1.25 s each way every node is `stalled`, and logs its alarm, at the end of each height.
+With four engines in fake time that was 5% of the time at 1.3 s and 21% at 1.5 s, and never without the fix. Requests are still served, and no alert waits so briefly.
+`TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled` is expected to fail.

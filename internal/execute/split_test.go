@@ -126,6 +126,18 @@ func (c *cluster) stageFalseSplit() {
 	}
 }
 
+// Every honest validator is up, and none differs from another.
+func TestOneLiarRaisesNoSplitAlarm(t *testing.T) {
+	bug := knownbug.Expect(t, "one faulty proposer can raise a false alarm of a split")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.stageFalseSplit()
+		if c.nodes[0].Status().Applications[partOf("a")].Alarm != nil {
+			bug.Errorf("validator 0 raises it")
+		}
+	})
+}
+
 func TestAFalseSplitKeepsNoBundleOutUnderQuarantine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := vaultGenesis(4)

@@ -278,6 +278,27 @@ func TestTheJournalOfAnApplicationThatNeverSavesIsBounded(t *testing.T) {
 	}
 }
 
+// Neither the node nor the adapter can tell how large a state is, so only the kit applies the limit.
+func TestTheStateOfAnABCIApplicationStaysWithinItsMaxGrowth(t *testing.T) {
+	bug := knownbug.Expect(t, "the state of an application that is not on the kit has no bound")
+	const maxGrowth, records, recordBytes = 64 << 10, 30, 10 << 10
+	config := program{open: forgetful}.config(shortDir(t))
+	config.Genesis.Applications[0].MaxGrowth = maxGrowth
+	a, err := Open(t.Context(), config)
+	check(t, err)
+	r, grown := rig{a, t, a.Close}, 0
+	defer func() { check(t, r.close()) }()
+	for height := format.Height(1); height <= records; height++ {
+		response := r.execute(r.info().Version, height, fmt.Sprint(height, "=", strings.Repeat("x", recordBytes)))
+		if r.commit(response.Version, height); response.Results[0].Code == "" {
+			grown += recordBytes
+		}
+	}
+	if grown > 2*maxGrowth {
+		bug.Errorf("it has taken %d KiB of new records, with a limit of %d", grown>>10, maxGrowth>>10)
+	}
+}
+
 func TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport(t *testing.T) {
 	bug := knownbug.Expect(t, "a restored ABCI application that never saves waits for its operator after a kill amid its next import")
 	p, dir := snapshotting(1).inMemory(t), shortDir(t)

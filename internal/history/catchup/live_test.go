@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -159,53 +161,65 @@ func (l *farLink) Call(ctx context.Context, _ mesh.Peer, _ mesh.Topic, message [
 	return l.history.answer(ctx, l.self, message)
 }
 
-// Every height has a batch whose owner does not send it to this validator, or cannot reach it.
 func TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome(t *testing.T) {
 	for _, trip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, time.Second, 2 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			const interval, settled, limit = 100 * time.Millisecond, 30 * time.Second, time.Minute
-			g := historytest.Genesis(validators, 2, 480)
-			g.BlockInterval.Duration = interval
-			chain, tip := historytest.NewChain(g), newEngine()
-			store, log := openInMemory(t, g)
-			var running sync.WaitGroup
-			defer running.Wait()
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			decide := func() {
-				h := chain.Next(chain.Traffic(2))
-				h.Log(t, log)
-				h.Write(t, store)
-				tip.Learn(must.Get(certificate.Parse(h.Certificate)))
-			}
-			for range liveMissed {
+		// A wait lasts for a request and as long again, and then comes its own.
+		if g, worst := trailWithoutALane(t, trip); time.Duration(worst)*g.BlockInterval.Duration > 3*trip+minPatience {
+			t.Errorf("over round trips of %v it is still up to %d heights behind", trip, worst)
+		}
+	}
+}
+
+// A node that asked at once would trail by one round trip, which is within the lag that it may have.
+func TestADistantValidatorThatLacksALaneStaysCurrent(t *testing.T) {
+	bug := knownbug.Expect(t, "a distant validator that is not sent one lane's batches trails by up to three round trips")
+	if g, worst := trailWithoutALane(t, 1500*time.Millisecond); worst > g.MaxLag() {
+		bug.Errorf("it is up to %d heights behind, and answers only within %d", worst, g.MaxLag())
+	}
+}
+
+// trailWithoutALane returns a validator's greatest lag once it has had time to settle.
+// Every height has a batch whose owner does not send it to this validator, or cannot reach it.
+func trailWithoutALane(t *testing.T, trip time.Duration) (g *genesis.Genesis, worst format.Height) {
+	const interval, settled, limit = 100 * time.Millisecond, 30 * time.Second, time.Minute
+	g = historytest.Genesis(validators, 2, 480)
+	g.BlockInterval.Duration = interval
+	synctest.Test(t, func(t *testing.T) {
+		chain, tip := historytest.NewChain(g), newEngine()
+		store, log := openInMemory(t, g)
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		decide := func() {
+			h := chain.Next(chain.Traffic(2))
+			h.Log(t, log)
+			h.Write(t, store)
+			tip.Learn(must.Get(certificate.Parse(h.Certificate)))
+		}
+		for range liveMissed {
+			decide()
+		}
+		running.Go(func() {
+			for wait.Sleep(ctx, interval) {
 				decide()
 			}
-			running.Go(func() {
-				for wait.Sleep(ctx, interval) {
-					decide()
-				}
-			})
-
-			link := &farLink{history: newServer(Config{History: store}, newMetrics(nil, nil)), trip: trip}
-			config := Config{Genesis: g, Network: link, Engine: tip, Held: func(format.Hash) *format.Batch { return nil }}
-			config.History, config.Log = openInMemory(t, g)
-			s, began := New(config), time.Now()
-			defer s.replay.close()
-			var worst format.Height
-			for height := format.Height(1); time.Since(began) < limit; height++ {
-				for tip.Newest() < height {
-					time.Sleep(interval)
-				}
-				must.Get(s.Replay(ctx, height))
-				if s.Passed(height); time.Since(began) > settled {
-					worst = max(worst, tip.Newest()-height)
-				}
-			}
-			// A wait lasts for a request and as long again, and then comes its own.
-			if time.Duration(worst)*interval > 3*trip+minPatience {
-				t.Errorf("over round trips of %v it is still up to %d heights behind after %v", trip, worst, settled)
-			}
 		})
-	}
+
+		link := &farLink{history: newServer(Config{History: store}, newMetrics(nil, nil)), trip: trip}
+		config := Config{Genesis: g, Network: link, Engine: tip, Held: func(format.Hash) *format.Batch { return nil }}
+		config.History, config.Log = openInMemory(t, g)
+		s, began := New(config), time.Now()
+		defer s.replay.close()
+		for height := format.Height(1); time.Since(began) < limit; height++ {
+			for tip.Newest() < height {
+				time.Sleep(interval)
+			}
+			must.Get(s.Replay(ctx, height))
+			if s.Passed(height); time.Since(began) > settled {
+				worst = max(worst, tip.Newest()-height)
+			}
+		}
+	})
+	return g, worst
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestSaveThenLoad(t *testing.T) {
@@ -126,6 +128,25 @@ func TestAnEmptyFileDoesNotPassForTheDefaults(t *testing.T) {
 		}
 		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), "is empty") {
 			t.Errorf("Load() of %q = %v", content, err)
+		}
+	}
+}
+
+func TestAFileThatHasLostItsLastLinesDoesNotLowerTheRetention(t *testing.T) {
+	bug := knownbug.Expect(t, "a configuration that is cut between two lines has the default retention")
+	path, whole := filepath.Join(t.TempDir(), "config.toml"), Default()
+	whole.History.Retention = Retention{Bytes: 1 << 40}
+	if err := whole.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	var cut string
+	for line := range strings.Lines(string(must.Get(os.ReadFile(path)))) {
+		cut += line
+		if err := os.WriteFile(path, []byte(cut), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if c, err := Load(path); err == nil && c.History.Retention != whole.History.Retention {
+			bug.Errorf("it keeps %d GiB of %d", c.History.Retention.Bytes>>30, whole.History.Retention.Bytes>>30)
 		}
 	}
 }
