@@ -34,5 +34,6 @@ Such a node still trails by up to three round trips, where it would by one witho
 
 **Also open.** The lanes keep a new batch for 36 s of heights at most, or a long replay would fill them. From further behind a node is sent each batch, forgets it, and fetches it again.
 `TestANodeThatIsFarBehindNeedsNoBatchTwice` shows the forgetting, and is expected to fail. That the link must then carry over twice the chain's bytes is arithmetic.
+A node that is only 15 s behind also loses ground on a link with 1.6 times those bytes, where it asks for most new batches: `TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes` is expected to fail.
 
 **Tried in vain.** The change to the feed alone left the node 89 behind. So, on a tighter link, did a replay that asked for no newer height while one was overdue: each wave began with batches that were still on their way.

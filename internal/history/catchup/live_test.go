@@ -64,13 +64,23 @@ func (l *liveLink) held(digest format.Hash) *format.Batch {
 // The link carries 2.2 times the chain's bytes, so the node can be back in 11 s, unless it also fetches
 // what it is being sent. The certificates are small, and overtake the batches.
 func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing.T) {
+	returnOnAFullLink(t, 22*liveHeightBytes, 20*time.Second, t.Errorf)
+}
+
+// With 1.6 times the chain's bytes it could be back in 25 s.
+func TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes(t *testing.T) {
+	bug := knownbug.Expect(t, "a returning validator does not gain on a link with 1.6 times the chain's bytes")
+	returnOnAFullLink(t, 16*liveHeightBytes, 50*time.Second, bug.Errorf)
+}
+
+func returnOnAFullLink(t *testing.T, rate int, limit time.Duration, tooSlow func(format string, args ...any)) {
 	synctest.Test(t, func(t *testing.T) {
-		const near, interval, limit = 16, 100 * time.Millisecond, 20 * time.Second
+		const near, interval = 16, 100 * time.Millisecond
 		g := historytest.Genesis(liveValidators, 2, 480)
 		chain, tip := historytest.NewChain(g), newEngine()
 		store, log := openInMemory(t, g)
 		link := &liveLink{history: newServer(Config{History: store}, newMetrics(nil, nil))}
-		link.rate, link.queues = 22*liveHeightBytes, make([][]*parcel, 2*liveValidators)
+		link.rate, link.queues = rate, make([][]*parcel, 2*liveValidators)
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
@@ -106,8 +116,11 @@ func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing
 		s, began := New(config), time.Now()
 		defer s.replay.close()
 		for height := format.Height(1); height+near < tip.Newest(); height++ {
-			if _, err := s.Replay(ctx, height); err != nil {
-				t.Fatalf("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
+			if _, err := s.Replay(ctx, height); ctx.Err() != nil {
+				tooSlow("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
+				return
+			} else if err != nil {
+				t.Fatal(err)
 			}
 			s.Passed(height)
 		}
