@@ -10,3 +10,6 @@ The promise is that it does "while some peer still has its state or the history 
 
 **Cost.** A request that every validator declines now reaches the listed followers too. A reopened gap may be the whole chain, as far as [the disk has room](bug-backfill-filled-the-disk.md).
 An ABCI application still takes no snapshot on a follower's word, since its chunks cannot be checked. It replays.
+
+**A height that only a follower has.** The same rule lets a validator fetch a height that all validators have lost, and none has pruned: `TestAValidatorGetsAHeightThatOnlyAFollowerHas`.
+The simulation halted on that in seed 5840. It counted the follower's copy as one that was left, but, unlike a real node, told no validator that it had a follower. It now does, and the seed's story is the same until the follower is first asked.

@@ -3,7 +3,10 @@ package catchup
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
@@ -38,4 +41,24 @@ func TestAnArchiveKeepsWhatItHadBelowAGap(t *testing.T) {
 		t.Fatalf("history starts at %d", o.history.Oldest())
 	}
 	must.Get(o.history.Megablock(n.ctx, 10, true))
+}
+
+// Nobody has pruned it. The validators have all lost it, and say "not yet".
+func TestAValidatorGetsAHeightThatOnlyAFollowerHas(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, historytest.Genesis(validators, 1, window))
+	o := n.open(0, vfs.NewMem(), Config{Followers: 1})
+	for i := 1; i < validators; i++ {
+		n.open(i, vfs.NewMem(), Config{})
+	}
+	holder := n.open(follower, vfs.NewMem(), Config{})
+	n.cluster.Start()
+	h := n.chain.Next(n.chain.Traffic(8))
+	h.Log(t, holder.log)
+	h.Write(t, holder.history)
+	n.heights = append(n.heights, h)
+	n.announce(o)
+	if block, err := o.Replay(n.ctx, 1); err != nil || block.Manifest.Root != h.Manifest.Root {
+		t.Errorf("it does not get the height: %v", err)
+	}
 }
