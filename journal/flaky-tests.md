@@ -37,6 +37,12 @@ Slower tests caught two of those 67, and the other 65 got a test, each of which 
 Most of the new tests show that a rule does what it says, and not that a network is faster for it. In catch-up above all, a whole siege
 passes without any one of several rules for choosing peers, so some may be worth less than their lines.
 
+## Two traitors that were starved
+
+`TestATraitorsRequestsCannotKeepARealNodeFromCatchingUp` and `TestOneTraitorCannotHaltRealNodesWithDataThatIsSlowToFetch` once failed together under the race detector, both before their attacks had begun.
+Each runs its traitor's node in the test's process. The honest nodes went on committing, and the traitor never got its large cut proposed. Seven networks had just been allowed at once in place of four, and a sweep of the simulation took every core.
+We take starvation for the cause, but the traitors' nodes keep no log that could prove it. Under the race detector each of the two now has a process of its own, after the other tests. Their limits and workloads are unchanged.
+
 ## What is left
 
 Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
