@@ -10,6 +10,8 @@ That is what a first answer takes at the promised 1.5 s each way: a round trip e
 **Test.** `TestARestoredDiskWaitsForAWitnessThatIsAMomentLate`. The engine's tests in real time wait 3 s in place of 15. Eight of eleven seeds of the simulation do not wait, since the wait would outlast their storms.
 
 **Cost.** If a validator is down and a quorum needs one that restarts, the chain stands still for 15 s more. So does a new network that starts without one of its validators.
+The wait begins anew at each start, so a quorum that restarts more often than that never votes while another validator is down. `workloads/audit/flicker.json` thus had a gap of 15.3 s against its limit of 15, in its one run.
+That is open, and no cure has been tried: `TestAQuorumThatKeepsRestartingCommitsWhileAnotherValidatorIsDown`. The fork that the wait prevents is worse.
 
 **Tried in vain.** A wait of 3 s is less than a link within the promise takes to come up. A key that waited while the pacer did not lost its first turn.
 
