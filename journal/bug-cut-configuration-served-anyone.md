@@ -10,5 +10,4 @@
 
 **Cost.** To open such a node to anyone, its operator must also remove the mark. The refusal says so.
 
-**Left.** A home that has never started with members has no mark. Other lost keys still fall back on their defaults: a node that is no archive then keeps 50 GiB of history, whatever its retention was.
-`TestAFileThatHasLostItsLastLinesDoesNotLowerTheRetention` is expected to fail.
+**The other keys.** A cut file also fell back on the default retention of 50 GiB, and so [pruned receipts early](bug-cut-configuration-pruned-history.md).

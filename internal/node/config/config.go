@@ -147,7 +147,7 @@ type Application struct {
 	Key format.Address `toml:"key,omitzero"`
 }
 
-// Default returns the configuration that an empty file gives.
+// Default returns the configuration of a new home.
 func Default() Config {
 	return Config{
 		Data:    "data",
@@ -171,10 +171,33 @@ func Load(path string) (Config, error) {
 		return Config{}, fmt.Errorf("%s is empty: restore it, or copy one from a new home and edit that", path)
 	}
 	c, err := Parse(text)
+	if err == nil {
+		err = checkStated(text)
+	}
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+// checkStated demands the keys whose defaults could do lasting harm if the file has lost its end:
+// one would prune history, and the other could revive an old record of signatures.
+func checkStated(text []byte) error {
+	var stated struct {
+		History struct{ Retention *string }
+		Signer  struct{ Record *string }
+	}
+	if err := toml.Unmarshal(text, &stated); err != nil {
+		return err
+	}
+	const advice = "is not set, so the file may have lost its end: restore the file, or set that key"
+	switch {
+	case stated.History.Retention == nil:
+		return errors.New("history.retention " + advice)
+	case stated.Signer.Record == nil:
+		return errors.New("signer.record " + advice)
+	}
+	return nil
 }
 
 // Parse decodes and checks a configuration. Absent keys keep their defaults.

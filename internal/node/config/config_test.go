@@ -14,7 +14,6 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -133,9 +132,9 @@ func TestAnEmptyFileDoesNotPassForTheDefaults(t *testing.T) {
 }
 
 func TestAFileThatHasLostItsLastLinesDoesNotLowerTheRetention(t *testing.T) {
-	bug := knownbug.Expect(t, "a configuration that is cut between two lines has the default retention")
 	path, whole := filepath.Join(t.TempDir(), "config.toml"), Default()
 	whole.History.Retention = Retention{Bytes: 1 << 40}
+	whole.Signer.Record = "elsewhere"
 	if err := whole.Save(path); err != nil {
 		t.Fatal(err)
 	}
@@ -145,8 +144,15 @@ func TestAFileThatHasLostItsLastLinesDoesNotLowerTheRetention(t *testing.T) {
 		if err := os.WriteFile(path, []byte(cut), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if c, err := Load(path); err == nil && c.History.Retention != whole.History.Retention {
-			bug.Errorf("it keeps %d GiB of %d", c.History.Retention.Bytes>>30, whole.History.Retention.Bytes>>30)
+		c, err := Load(path)
+		if err == nil && c.History.Retention != whole.History.Retention {
+			t.Errorf("it keeps %d GiB of %d", c.History.Retention.Bytes>>30, whole.History.Retention.Bytes>>30)
 		}
+		if err == nil && c.Signer.Record != whole.Signer.Record {
+			t.Errorf("it looks for the signer's record in %q", c.Signer.Record)
+		}
+	}
+	if _, err := Load(path); err != nil {
+		t.Errorf("the whole file is refused: %v", err)
 	}
 }
