@@ -10,6 +10,9 @@
 
 **Cost.** A far node calls a slow height a stall sooner by that delay. It assumes that delays are about equal both ways.
 
-**Open, and new with this fix.** If every link is slow, all decide a height at once, and yet each adds the delay. A height takes three trips, so above 1.25 s each way every node is `stalled`, and logs its alarm, at the end of each height.
-With four engines in fake time that was 5% of the time at 1.3 s and 21% at 1.5 s, and never without the fix. Requests are still served, and no alert waits so briefly.
-`TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled` is expected to fail.
+**A bug that this fix brought.** If every link is slow, all decide a height at once, and yet each added the delay. A height takes three trips, so above 1.25 s each way every node was `stalled`, and logged its alarm,
+at the end of each height: 21% of the time at 1.5 s. Now each answer also says for how long its validator has known its newest height. Once all validators have said so of the last height, a node adds only the lead of the first, if that is less.
+While one is silent the whole delay counts, since that one may have been first. So a node is still called stalled only when, for all that it can know, the chain has stood for 5 s. The reply on the wire grew by up to four bytes.
+
+`TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled` shows it. It moved from the API's package, where a fake gave it the very delay that was wrong, to four real monitors.
+`TestAStallCountsFromTheFirstValidatorThatHadTheLastHeight` guards the first fix.

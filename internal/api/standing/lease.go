@@ -19,6 +19,10 @@ type lease struct {
 	needed    int64
 	follower  bool
 	witnesses []witness // by validator
+	self      mesh.Peer
+	// newest is the last height that was sighted, and since is when, unless that was at the start.
+	newest format.Height
+	since  time.Time
 
 	verdict
 }
@@ -31,7 +35,7 @@ type verdict struct {
 	// goal is the network's height when the lease was last granted or brought back.
 	// It never falls.
 	goal format.Height
-	// delay is how long news takes to come from the nearest quorum.
+	// delay is how long the newest height may have been on its way here.
 	delay time.Duration
 }
 
@@ -42,8 +46,7 @@ type witness struct {
 	confirmed time.Time
 	// ahead has the answers whose heights are still on their way here.
 	ahead []answer
-	// roundTrip is how long its last answer took.
-	roundTrip time.Duration
+	last  answer
 }
 
 // An answer says that a validator knew of no later height when it was asked.
@@ -51,6 +54,8 @@ type answer struct {
 	asked  time.Time
 	took   time.Duration
 	newest format.Height
+	// since is about when it had learnt of that height, or zero if it did not say.
+	since time.Time
 }
 
 // A sighting is what the engine, history and the mesh say at one moment.
@@ -66,7 +71,7 @@ type sighting struct {
 func (l *lease) hear(from mesh.Peer, a answer) {
 	w := &l.witnesses[from]
 	w.ahead = append(w.ahead, a)
-	w.roundTrip = a.took
+	w.last = a
 }
 
 // due reports whether it is time to ask a validator again.
@@ -84,6 +89,10 @@ func (l *lease) observe(now time.Time, s sighting) {
 		}
 		w.ahead = slices.DeleteFunc(w.ahead, func(a answer) bool { return a.newest <= s.newest || now.Sub(a.asked) >= l.term })
 	}
+	if s.newest != l.newest && l.greeted {
+		l.since = now
+	}
+	l.newest = s.newest
 	held := l.holds(now)
 	l.greeted = s.greeted
 	l.isolated = s.reached < l.needed && (!l.follower || s.reached == 0)
@@ -98,6 +107,9 @@ func (l *lease) observe(now time.Time, s sighting) {
 		return
 	}
 	l.delay = l.roundTripToQuorum(now) / 2
+	if lead, known := l.lead(); known {
+		l.delay = min(l.delay, lead)
+	}
 	l.until = l.freshAsOf(now, s.header).Add(l.term)
 	if !held && l.holds(now) {
 		l.goal = max(l.goal, s.newest)
@@ -136,14 +148,29 @@ func (l *lease) confirmedBy(power int64, now time.Time) time.Time {
 // else all that have. While the honest are a quorum, a faulty third cannot lengthen it.
 func (l *lease) roundTripToQuorum(now time.Time) (longest time.Duration) {
 	power := l.needed
-	nearestFirst := func(a, b witness) int { return cmp.Compare(a.roundTrip, b.roundTrip) }
+	nearestFirst := func(a, b witness) int { return cmp.Compare(a.last.took, b.last.took) }
 	for _, w := range slices.SortedFunc(slices.Values(l.witnesses), nearestFirst) {
 		if power > 0 && now.Sub(w.confirmed) < l.term {
 			power -= w.power
-			longest = w.roundTrip
+			longest = w.last.took
 		}
 	}
 	return longest
+}
+
+// lead returns how long before this node the first validator had the newest height, once all
+// of them have said when they had it. A liar can only make it longer, or leave it unknown.
+func (l *lease) lead() (lead time.Duration, known bool) {
+	for i, w := range l.witnesses {
+		if mesh.Peer(i) == l.self {
+			continue
+		}
+		if w.last.newest != l.newest || w.last.since.IsZero() {
+			return 0, false
+		}
+		lead = max(lead, l.since.Sub(w.last.since))
+	}
+	return lead, !l.since.IsZero()
 }
 
 // holds goes by both clocks. The wall clock may be set back, and the monotonic clock

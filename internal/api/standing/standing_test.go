@@ -38,6 +38,7 @@ type node struct {
 	mostUnderWay             atomic.Int64
 	header                   atomic.Int64 // of its newest megablock, in Unix milliseconds
 	delay                    atomic.Int64 // of the answers that it gets
+	outbound                 atomic.Int64 // the delay of its questions
 	hidden                   atomic.Bool  // it has no link to a follower
 	lies                     atomic.Bool  // it tells everybody, on every side, that nothing is decided
 }
@@ -63,6 +64,9 @@ func (n *node) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []b
 	}
 	if peer.side.Load() != n.side.Load() {
 		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if delay := time.Duration(n.outbound.Load()); delay > 0 && !wait.Sleep(ctx, delay) {
 		return nil, ctx.Err()
 	}
 	reply, err := peer.serve(ctx, n.self, request)
