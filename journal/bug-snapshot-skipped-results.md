@@ -20,5 +20,6 @@ and `TestAnApplicationRunsWhatOnlyItsNodeHasBeforeItImportsPastAGap`.
 **Cost.** An import first scans the heights that it passes over, and fetches results that it used to fetch afterwards. Where the peers have pruned them, the application replays first, and the log says once that it is away.
 After an upgrade, an application that lacks results which nobody supplies waits for its earlier program, for as long as a third of the others are away or deny that they have pruned them.
 
-**Still open.** A peer says only where its newest run of history starts, so a gap looks like a pruning. If over two thirds of the others have a gap above the height or lie, the only validator that could make the results
-imports after an upgrade: `TestAnUpgradedApplicationSkipsNoResultsThatItsPeersHaveOnlyJumpedOver` is expected to fail. No fix was tried. Peers would have to say which of the two it is.
+**The peers' word was still too much.** A peer says only where its newest run of history starts, so a gap looks like a pruning. If over two thirds of the others had a gap above the height or lied, the only validator
+that could make the results imported after an upgrade: `TestAnUpgradedApplicationSkipsNoResultsThatItsPeersHaveOnlyJumpedOver`. Now the height must also lie beyond the node's own retention, which would delete the results
+as soon as a replay had made them. So the import takes nothing that the node would have kept, whatever its peers say. The price is that a node which keeps more than its peers needs the earlier program for results that they have pruned.

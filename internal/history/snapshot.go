@@ -27,8 +27,8 @@ type Past struct {
 	Batches []format.Hash
 }
 
-func (p Past) summary() *summary {
-	return &summary{time: p.Certificate.Time, oldest: p.Record.Oldest, batches: p.Batches}
+func (p Past) summary(seen int64) *summary {
+	return &summary{time: p.Certificate.Time, seen: seen, oldest: p.Record.Oldest, batches: p.Batches}
 }
 
 // staged is an [order.Archive] of a snapshot that is not installed yet, but for its leftovers.
@@ -74,14 +74,14 @@ func (s *Store) Install(snapshot Snapshot) error {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 
-	next := extent{last: top.Certificate.Height, tip: *top.summary()}
+	next := extent{last: top.Certificate.Height, tip: *top.summary(s.ranFor())}
 	// The applications will not run the old heights whose results they still owe.
 	next.layout = held.jumped(held.last, next.last).doubted(s.checked(), held.last)
 	if held.last == 0 {
 		next.floor = heights[0]
 	}
 	err = s.db.commit(func(b *pebble.Batch) {
-		s.writeSnapshot(b, snapshot, dataBytes)
+		s.writeSnapshot(b, snapshot, dataBytes, next.tip.seen)
 		set(b, lastKey, codec.AppendUint(nil, next.last))
 		next.write(b)
 	})
@@ -97,13 +97,13 @@ func (s *Store) Install(snapshot Snapshot) error {
 
 // writeSnapshot adds to a batch what the store lacks of a snapshot. Of a height that
 // it holds, that can only be the list of batches.
-func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot, dataBytes map[format.Height]int) {
+func (s *Store) writeSnapshot(b *pebble.Batch, snapshot Snapshot, dataBytes map[format.Height]int, seen int64) {
 	for height, past := range snapshot {
 		held, err := s.summary(height)
 		if err == nil && len(held.batches) >= len(past.Batches) {
 			continue
 		}
-		record, summary := past.Record.Encode(), past.summary()
+		record, summary := past.Record.Encode(), past.summary(seen)
 		summary.restored = true
 		summary.bytes = int64(len(past.Certificate.Bytes) + len(record) + dataBytes[height])
 		set(b, key(height, kindSummary), summary.encode())

@@ -43,7 +43,7 @@ func openWithFiles(t testing.TB, g *genesis.Genesis, fs vfs.FS, retention Retent
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = log.Run(ctx) })
-	s, err := Open(Config{Genesis: g, Dir: dir + "/history", FS: fs, Log: log, Retention: retention})
+	s, err := Open(Config{Genesis: g, Dir: dir + "/history", FS: fs, Log: log, Retention: retention, Stopwatch: historytest.Leaping()})
 	if err != nil {
 		t.Fatal(err)
 	}
