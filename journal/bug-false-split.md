@@ -11,3 +11,6 @@ With or without quarantine it saved the step as evidence, in a new file each tim
 **Tests.** `TestAFalseSplitKeepsNoBundleOutUnderQuarantine`, `TestFalseSplitsDoNotFillTheDiskWithEvidence`. They play consensus by hand, and give the liar its five seconds in one turn; a real network's would have to come from several.
 
 **Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. The false alarm itself remains, and stops nothing: `TestOneLiarRaisesNoSplitAlarm` is expected to fail.
+
+**It also hid the evidence of a dispute.** An application has one alarm at a time. So if a dispute began while a split was shown, the log said nothing of it, and `status` named the split's evidence, which may be of another step.
+An ABCI application needs the right file to leave a dispute. A dispute now takes the place of a split's alarm: `TestAFalseSplitDoesNotHideTheEvidenceOfADispute`.

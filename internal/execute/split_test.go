@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/report"
@@ -163,5 +165,70 @@ func TestFalseSplitsDoNotFillTheDiskWithEvidence(t *testing.T) {
 		if files := must.Get(os.ReadDir(c.nodes[0].evidence)); len(files) != 1 {
 			t.Errorf("the evidence is %v", files)
 		}
+	})
+}
+
+// The operator needs the evidence of the dispute, and an ABCI application cannot leave it without.
+func TestAFalseSplitDoesNotHideTheEvidenceOfADispute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[1].restart("a", wrongVault(500))
+		c.nodes[2].restart("a", wrongVault(600))
+		time.Sleep(5 * time.Second)
+		c.stageFalseSplit()
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.votes(0, c.propose(0))
+		time.Sleep(5 * time.Second)
+		if !c.nodes[0].Status().Applications[partOf("a")].Disputed {
+			t.Fatal("the script has failed: there is no dispute")
+		}
+		evidence := c.nodes[0].Status().Applications[partOf("a")].Alarm.Evidence
+		if !bytes.Contains(must.Get(os.ReadFile(evidence)), []byte(ids[0].String())) {
+			t.Errorf("%s lacks the disputed transaction", evidence)
+		}
+	})
+}
+
+// The rounds go on for as long as the dispute does, and only a new height prunes the log.
+func TestADisputeStoresNoCutOfItsLaterRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].restart("a", wrongVault(600))
+		time.Sleep(5 * time.Second)
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		play := func(number int) (m *format.Manifest, votes int) {
+			c.submit(touching("b"))
+			encoded := must.Get(c.nodes[0].Propose(t.Context(), c.laterRound(0, number)))
+			for _, n := range c.nodes {
+				if n.Verify(t.Context(), c.laterRound(0, number), encoded) {
+					votes++
+				}
+			}
+			time.Sleep(5 * time.Second)
+			return must.Get(format.ParseManifest(encoded)), votes
+		}
+		play(0)
+		before := c.cutsStored.Load()
+		for number := budget.BriskRounds; number < 20; number++ {
+			if _, votes := play(number); votes > 0 {
+				t.Fatalf("round %d has %d votes", number, votes)
+			}
+		}
+		// The proposer reads its own cut.
+		if stored := c.cutsStored.Load() - before; stored > 20-budget.BriskRounds {
+			t.Errorf("%d cuts were stored, for notices and proposals that nobody may vote for", stored)
+		}
+
+		for _, n := range c.nodes[2:] {
+			n.restart("a", vault)
+		}
+		time.Sleep(5 * time.Second)
+		m, votes := play(20)
+		if votes != 4 {
+			t.Fatalf("once it is mended there are %d votes", votes)
+		}
+		c.commit(m)
+		c.expect(c.nodes[0], ids, "applied")
 	})
 }

@@ -19,6 +19,8 @@ type Alarm struct {
 	// no peer could say.
 	Transaction format.ID
 	Evidence    string // the file that [Replay] takes
+
+	ofSplit bool
 }
 
 // keptFingerprints bounds the steps whose fingerprints are kept for peers that differ.
@@ -40,6 +42,9 @@ func (r *Replica) WatchReports() {
 	r.watchSplit()
 	inputs := r.tally.Disputed()
 	message := disputeMessage
+	if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
+		r.alarm = nil // The dispute may be on another step, and a liar may have staged the split.
+	}
 	if len(inputs) == 0 && r.split.shown {
 		inputs, message = []format.Hash{r.split.input}, splitMessage
 	}
@@ -53,7 +58,7 @@ func (r *Replica) WatchReports() {
 	for _, input := range inputs {
 		if steps := s.head.path(input); steps != nil {
 			height := steps[len(steps)-1].task.height
-			r.alarm = &Alarm{Height: height}
+			r.alarm = &Alarm{Height: height, ofSplit: message == splitMessage}
 			go r.raise(s, message, height, steps, format.Hash{})
 			return
 		}
@@ -101,7 +106,7 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path}
+	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path, ofSplit: message == splitMessage}
 }
 
 // firstDifference returns the first transaction of a step for which a validator
