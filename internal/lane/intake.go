@@ -33,6 +33,7 @@ type intake struct {
 	fresh    []*format.Tx // waiting, and may be handed off
 	bound    []*format.Tx // waiting for our own lane
 	waiting  int          // weight of both, and of the batch being made
+	admitted int          // weight of all that has ever begun to wait
 
 	slowSince time.Time // since when every cut has come after a long wait; zero if the last did not
 	flooded   bool
@@ -104,6 +105,7 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool) {
 		}
 		in.inFlight[tx.ID] = struct{}{}
 		in.waiting += weigh(tx)
+		in.admitted += weigh(tx)
 		if mayHandOff {
 			in.fresh = append(in.fresh, tx)
 		} else {
@@ -154,6 +156,9 @@ func (in *intake) nextBatch(lane *laneState) (txs []*format.Tx) {
 
 func (in *intake) batched(txs []*format.Tx) { in.waiting -= weighAll(txs) }
 
+// sent returns the weight of all that has ever left in a batch or a hand-off.
+func (in *intake) sent() int { return in.admitted - in.waiting }
+
 // order moves on to a height that ordered these batches, and took from our lane
 // the transactions in ordered and stale. It returns the validators that have let
 // a hand-off down.
@@ -198,5 +203,6 @@ func (in *intake) retry(height format.Height, txs []*format.Tx) {
 		}
 		in.bound = append(in.bound, tx)
 		in.waiting += weigh(tx)
+		in.admitted += weigh(tx)
 	}
 }
