@@ -63,6 +63,7 @@ type Host struct {
 	log     *slog.Logger
 	store   *store.Store
 	limit   sizeLimit
+	trials  trials
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -149,6 +150,7 @@ func (h *Host) Seal(_ context.Context, version protocol.Version) (format.Hash, e
 
 // Commit makes a version the state at a height, and returns the durable height.
 func (h *Host) Commit(ctx context.Context, version protocol.Version, height format.Height) (format.Height, error) {
+	defer h.store.Release(h.trials.expire()...)
 	return h.store.Commit(ctx, version, height)
 }
 

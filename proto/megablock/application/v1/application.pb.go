@@ -238,7 +238,8 @@ type ExecuteRequest struct {
 	// and versions that are already gone. Their descendants stay usable.
 	Release []uint64 `protobuf:"varint,6,rep,packed,name=release,proto3" json:"release,omitempty"`
 	// Unless zero, the call returns after this long with the items finished so far,
-	// even if one is still running.
+	// even if one is still running. The node never commits such a version, and
+	// cannot release it if the reply is lost, so forget it after 30 seconds.
 	BudgetNanoseconds int64 `protobuf:"varint,7,opt,name=budget_nanoseconds,json=budgetNanoseconds,proto3" json:"budget_nanoseconds,omitempty"`
 	// Asks for the new version's root, which spares a call.
 	Seal bool `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
