@@ -8,5 +8,4 @@
 
 **Cost.** If members and strangers flood at once, requests may take twice the memory and time.
 
-**Still open.** On a node that serves anyone, each new address has its first reads before it pays, so thousands get past the budget: `TestCostlyReadsFromEverNewAddressesStayWithinTheBudget` is expected to fail.
-A debt for all hosts together would bound that, but one host's first eight costly reads would then stop everybody's. That was not built.
+Strangers' reads have [a ceiling](bug-new-addresses-get-past-the-budget.md) of their own.

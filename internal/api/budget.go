@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/megablock/internal/base/cputime"
 	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 const (
@@ -14,6 +15,13 @@ const (
 	// budgetSavings. A smaller machine gets one core all the same.
 	budgetShare   = 4
 	budgetSavings = 2 * time.Second
+	// With what they have yet to pay for, all hosts together may take ceilingPercent of that. It is
+	// over 100, so that hosts which go on paying their debts cannot keep the others at the ceiling.
+	ceilingPercent = 150
+	// The ceiling spares so many times the largest debt, which is more than one host can have.
+	sparedDebts = 8
+	// ceilingPoll is the least wait between two looks at the ceiling.
+	ceilingPoll = 5 * time.Millisecond
 
 	// The node cannot see an application's processor time, so it charges about what a
 	// query, or a leg of a dry run, takes on the kit.
@@ -47,10 +55,50 @@ type debtor struct {
 	kind kind
 }
 
-// newBudget returns the processor time that answers may take, in nanoseconds.
-func newBudget(cores int) *fair.Rate[debtor] {
+// A budget is the processor time that answers may take, in nanoseconds.
+//
+// A turn is paid for afterwards, so debts alone would not stop addresses that never come back.
+// Every charge therefore counts against a ceiling too, which the kinds of work share.
+type budget struct {
+	*fair.Rate[debtor]
+	ceiling          *fair.Rate[kind]
+	ceilingPerSecond int
+}
+
+func newBudget(cores int) *budget {
 	cores = max(cores, budgetShare)
-	return fair.NewRate[debtor](cores*int(time.Second)/budgetShare, cores*int(budgetSavings)/budgetShare)
+	perSecond, savings := cores*int(time.Second)/budgetShare, cores*int(budgetSavings)/budgetShare
+	most := perSecond * ceilingPercent / 100
+	return &budget{fair.NewRate[debtor](perSecond, savings), fair.NewRate[kind](most, savings), most}
+}
+
+// Charge adds the cost of work that is already done to a debt, and counts it against the ceiling.
+func (b *budget) Charge(d debtor, cost int) {
+	b.Rate.Charge(d, cost)
+	b.ceiling.Charge(d.kind, cost)
+}
+
+// overrun returns for how long at least a kind of work is above the ceiling. That takes more
+// than [sparedDebts] debtors, since the ceiling is never owed more than they owe together.
+func (b *budget) overrun(k kind) time.Duration {
+	owed := b.ceiling.Owed(k)
+	if owed > 0 {
+		owed -= sparedDebts * b.MostOwed()
+	}
+	return time.Duration(float64(owed) / float64(b.ceilingPerSecond) * float64(time.Second))
+}
+
+// awaitRoom reports whether a kind of work is below the ceiling within [maxQueueWait].
+func (b *budget) awaitRoom(ctx context.Context, k kind) bool {
+	for deadline := time.Now().Add(maxQueueWait); ; {
+		overrun := b.overrun(k)
+		if overrun <= 0 {
+			return true
+		}
+		if left := time.Until(deadline); left <= 0 || !wait.Sleep(ctx, min(max(overrun, ceilingPoll), left)) {
+			return false
+		}
+	}
 }
 
 // pay waits until a call's host has paid its debt for a kind of work, and cost.
@@ -71,6 +119,7 @@ func (s *Server) pay(ctx context.Context, k kind, cost time.Duration) error {
 //
 // The debt is paid once the host has a turn of its own, so that it can overdraw by no
 // more than those, and before it has the node's, so that it keeps nobody else waiting.
+// The ceiling comes last, so that all hosts together can overdraw it by no more than the node's turns.
 func (s *Server) work(ctx context.Context, k kind) (done func(), err error) {
 	c, node, r := callOf(ctx), s.connections.node, turns[k]
 	releaseOwn, err := c.quotas.take(ctx, r, node, maxQueueWait)
@@ -85,6 +134,12 @@ func (s *Server) work(ctx context.Context, k kind) (done func(), err error) {
 	if err != nil {
 		releaseOwn()
 		return nil, err
+	}
+	// Members are few, so their debts bound them.
+	if !s.members.only && !s.budget.awaitRoom(ctx, k) {
+		releaseShared()
+		releaseOwn()
+		return nil, errBusy
 	}
 	stop := cputime.Start()
 	return func() {

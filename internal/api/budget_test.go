@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/cputime"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -170,7 +169,6 @@ func TestStrangersOfManyAddressesCannotPushOutAMembersConnections(t *testing.T) 
 
 // A read is paid for afterwards, and each comes from an address that owes nothing.
 func TestCostlyReadsFromEverNewAddressesStayWithinTheBudget(t *testing.T) {
-	bug := knownbug.Expect(t, "strangers with thousands of addresses get past the budget for reads")
 	synctest.Test(t, func(t *testing.T) {
 		const cost, period = 100 * time.Millisecond, 10 * time.Second
 		s := spentServer()
@@ -195,7 +193,61 @@ func TestCostlyReadsFromEverNewAddressesStayWithinTheBudget(t *testing.T) {
 		}
 		flood.Wait()
 		if used := time.Duration(served.Load()) * cost; used > 2*period {
-			bug.Errorf("with a budget of one core, %d addresses had %v in %v", addresses.Load(), used, period)
+			t.Errorf("with a budget of one core, %d addresses had %v in %v", addresses.Load(), used, period)
+		}
+	})
+}
+
+// Its first turns of every kind are free, however costly, and it may have them again once it has paid.
+func TestNoHostAloneBringsTheOthersToTheCeiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := spentServer()
+		flood, other := s.callFrom(t, "192.0.2.1"), s.callFrom(t, "192.0.2.2")
+		for k := polling; k <= submitting; k++ {
+			s.budget.Charge(flood.debtor(k), int(nodeLimits.reads)*int(5*time.Second))
+		}
+		for s.budget.Owed(flood.debtor(polling)) > 0 {
+			for k := range turns {
+				began := time.Now()
+				done, err := s.work(other.ctx, k)
+				if err != nil || time.Since(began) > 0 {
+					t.Fatalf("another host waited %v: %v", time.Since(began), err)
+				}
+				done()
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestTheCeilingHoldsUpOnlyTheFloodedKindAndOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hosts, cost = 50, 100 * time.Millisecond
+		s := spentServer()
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		end := time.Now().Add(3 * time.Minute)
+		for i := range hosts * connectionLimits.megablocks {
+			c := s.callFrom(t, fmt.Sprintf("10.0.0.%d", i%hosts))
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					if done, err := s.work(c.ctx, following); err == nil {
+						time.Sleep(cost)
+						s.budget.Charge(c.debtor(following), int(cost))
+						done()
+					}
+				}
+			})
+		}
+		other := s.callFrom(t, "192.0.2.2")
+		for ; time.Now().Before(end); time.Sleep(time.Second) {
+			began := time.Now()
+			if must.Get(s.work(other.ctx, polling))(); time.Since(began) > 0 {
+				t.Fatalf("a poll waited %v beside a flood of megablocks", time.Since(began))
+			}
+			if overrun := s.budget.overrun(following); overrun > 0 && time.Until(end) < 2*time.Minute {
+				t.Fatalf("%v before the end, the same addresses still keep the ceiling overrun by %v", time.Until(end), overrun)
+			}
 		}
 	})
 }

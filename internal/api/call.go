@@ -45,7 +45,7 @@ type call struct {
 	request    *http.Request
 	connection *connection
 	pools      *pools
-	budget     *fair.Rate[debtor]
+	budget     *budget
 	terms      terms
 
 	// These are the connection's, unless the caller is a member.

@@ -106,6 +106,26 @@ func (r *Rate[K]) Delay(key K) (delay time.Duration) {
 	return delay
 }
 
+// Owed returns the party's debt.
+func (r *Rate[K]) Owed(key K) (owed int) {
+	r.update(func() {
+		if d := r.debts[key]; d != nil {
+			owed = int(d.cleared - r.level)
+		}
+	})
+	return owed
+}
+
+// MostOwed returns the largest debt of any party. It looks at them all.
+func (r *Rate[K]) MostOwed() (most int) {
+	r.update(func() {
+		for _, d := range r.soonest {
+			most = max(most, int(d.cleared-r.level))
+		}
+	})
+	return most
+}
+
 // Do is for work whose cost is known only afterwards. It waits for the party's debt
 // to be paid, runs work, and charges what that returns, even if ctx has ended meanwhile.
 //
