@@ -145,6 +145,35 @@ func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
 	}
 }
 
+// On a slow link the chain moves on while a snapshot comes. If that much were reason for another, the node would never arrive.
+func TestASnapshotIsNotFollowedByOneThatGainsNothing(t *testing.T) {
+	t.Parallel()
+	const lost = 2 * window // heights for each snapshot
+	n := start(t, Config{})
+	n.grow(4*lost, 8)
+	o := n.open(0, vfs.NewMem(), Config{Snapshots: true})
+	n.cluster.Start()
+	learn := func(height format.Height) {
+		o.engine.Learn(must.Get(certificate.Parse(n.heights[min(height, 4*lost)-1].Certificate)))
+	}
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
+			if q.kind == kindRecord && q.height%lost == 0 {
+				learn(q.height + lost)
+			}
+			return honest(q)
+		})
+	}
+	learn(lost)
+	n.check(o.restore(n.ctx))
+	if o.surveyDue(lost + 1) {
+		t.Error("it considers a second snapshot, which would leave it as far behind as the first")
+	}
+	if learn(4 * lost); !o.surveyDue(lost + 1) {
+		t.Error("it considers no snapshot though it is now three times as far behind")
+	}
+}
+
 // A replay yields to a survey that is due. Were that never to end, no archive would be asked.
 func TestANodeThatCannotImportGoesOnAskingForAPrunedHeight(t *testing.T) {
 	t.Parallel()
