@@ -156,7 +156,7 @@ The lanes' cache stays at the 4 kB that it had here before, which is a sixteenth
 | Snubs and echoes | Whom to leave out of which topic, and overheard messages with one byte nudged. They know no format, so they reached polls and the roll call as those were added. |
 | Abstention | Which of its own votes an adversary keeps to itself, through the calm. |
 | Times | A block's or a vote's, at or next to the present or an edge of a way of counting time. |
-| Links | Thin ones, of 1 to 16 MB a second before scaling, and in a calm slow ones, of up to a second. A link has the mesh's bounds on its queue and its calls. |
+| Links | Thin ones, of 1 to 16 MB a second before scaling, and in a calm slow ones, of up to a second. A link has the mesh's bounds on its queue and its calls. Worlds that prune [have them too](bug-snapshot-after-snapshot.md). |
 | Applications | Down, hung, frozen or sluggish, on one node or on all, and into the calm. History may be bounded by bytes. |
 
 The lemmas are checked as each step is taken. A restored record bars all that the key *could* have signed, which needs no second accident to show. Only a recovery's opening has an opening's form.

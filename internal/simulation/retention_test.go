@@ -8,13 +8,23 @@ import (
 	"tidewater.example/megablock/internal/history"
 )
 
-// drawRetention returns one node's, which covers some tens of heights.
+// snapshotTrips is for how many trips over a slow link a retention lasts longer. A snapshot and the first replay
+// after it take a dozen, one after another, and a liar can add some to each. No node can catch up with peers
+// that forget a height sooner. The product keeps a minute with the default window, and here keeps 8 heights.
+const snapshotTrips = 30
+
+// snapshotTime is what slow links add to a retention, and so to the absence that outlasts it.
+func (w *world) snapshotTime() time.Duration { return snapshotTrips * w.comingLag }
+
+// drawRetention returns one node's, which covers some tens of heights and the [world.snapshotTime].
 func (w *world) drawRetention() history.Retention {
 	switch w.theme {
 	case aging:
-		return history.Retention{Age: pick(w.dice, time.Second, time.Second, time.Second, 3*time.Second)}
+		return history.Retention{Age: pick(w.dice, time.Second, time.Second, time.Second, 3*time.Second) + w.snapshotTime()}
 	case filling:
-		return history.Retention{Bytes: pick[int64](w.dice, 160<<10, 192<<10, 256<<10)}
+		const heightBytes = 4 << 10
+		heights := int64(w.snapshotTime() / w.genesis.BlockInterval.Duration)
+		return history.Retention{Bytes: pick[int64](w.dice, 160<<10, 192<<10, 256<<10) + heights*heightBytes}
 	default:
 		return history.Retention{}
 	}

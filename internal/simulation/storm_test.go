@@ -53,6 +53,21 @@ func (w *world) storm() {
 		}
 		pick(w.dice, kinds...)(pick(w.dice, victims...))
 	}
+	if w.comingLag > 0 {
+		w.outlastRetention(w.victim())
+	}
+}
+
+// outlastRetention keeps a node away into the calm, until the others have pruned what it lacks.
+func (w *world) outlastRetention(n *node) {
+	if w.power(func(other *node) bool { return other != n && other.alive() }) < w.quorum() {
+		return
+	}
+	w.strike("absence beyond the retention", n)
+	n.losePower()
+	for end := time.Now().Add(w.snapshotTime()*5/4 + 5*time.Second); time.Now().Before(end) && sleep(w.ctx, 100*ms); {
+		n.kill() // The end of an earlier fault may have started it.
+	}
 }
 
 // heal ends every fault but those that only keep an application from answering, and the
