@@ -162,10 +162,15 @@ func (r *rollRecord) read(ctx context.Context, c *client.Client, options client.
 	return r.reads[len(r.reads)-1], true
 }
 
-func (r *rollRecord) count() int {
+func (r *rollRecord) applied() (count int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.receipts)
+	for _, receipt := range r.receipts {
+		if receipt.Outcome.Status == format.Applied {
+			count++
+		}
+	}
+	return count
 }
 
 // check requires that every read lists, once each and in the order of the last, exactly the transactions that were applied by then.
@@ -176,6 +181,11 @@ func (r *rollRecord) check(t *testing.T, last rollRead) {
 			t.Errorf("%s ran twice", name)
 		}
 		place[name] = i
+	}
+	for name, receipt := range r.receipts {
+		if receipt.Outcome.Status == format.Rejected {
+			t.Errorf("%s was %v, and the application accepts anything", name, receipt.Outcome)
+		}
 	}
 	for _, read := range r.reads {
 		names := strings.Fields(read.names)
@@ -190,6 +200,21 @@ func (r *rollRecord) check(t *testing.T, last rollRead) {
 		}
 	}
 	t.Logf("%d transactions ran, %d have receipts, and %d reads agree with them", len(all), len(r.receipts), len(r.reads))
+}
+
+// killKV kills the process of the application kv that a file names, as soon as there is one. The file outlives a killed parent, and
+// its number may be a stranger's by then. So the process is first held by a handle, and then recognized by its environment.
+func (v *node) killKV(pidFile string) {
+	await(v.t, "a process in "+pidFile, func() bool {
+		pid, err := supervise.ReadPID(pidFile)
+		if err != nil {
+			return false
+		}
+		process := must.Get(os.FindProcess(pid))
+		defer func() { _ = process.Release() }()
+		environment, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/environ"))
+		return slices.Contains(strings.Split(string(environment), "\x00"), "MEGABLOCK_DATA="+v.kvDir()) && process.Kill() == nil
+	})
 }
 
 // Segments are of several blocks. History is short, so with many -abci-faults a copy that has lost its directory needs a snapshot.
@@ -207,7 +232,8 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stop()
-	for sender := range 8 {
+	const senders = 8
+	for sender := range senders {
 		clients.Go(func() {
 			for i, pace := 0, time.Tick(blockInterval/4); ctx.Err() == nil; i++ {
 				name := fmt.Sprint(sender, ".", i)
@@ -232,14 +258,9 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 		})
 	}
 
-	killByFile := func(file string) {
-		if pid, _ := supervise.ReadPID(file); pid != 0 {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // It may have just killed itself.
-		}
-	}
 	faults := []func(v *node){
-		func(v *node) { killByFile(filepath.Join(v.kvDir(), "abci.pid")) },
-		func(v *node) { killByFile(v.home.ApplicationPIDFile("kv")) },
+		func(v *node) { v.killKV(filepath.Join(v.kvDir(), "abci.pid")) },
+		func(v *node) { v.killKV(v.home.ApplicationPIDFile("kv")) },
 		func(v *node) { kill(v); start(v) },
 		func(*node) { kill(n.nodes...); start(n.nodes...) },
 		func(*node) { // Always the same one, so that the others have what it lacks.
@@ -249,13 +270,17 @@ func TestAnABCIApplicationKeepsItsWordThroughRandomKills(t *testing.T) {
 			start(v)
 		},
 	}
+	awaitApplied := func(more int) {
+		target := record.applied() + more
+		await(t, "more transactions to apply", func() bool { return record.applied() >= target })
+	}
 	check(t, os.WriteFile(hazard, nil, 0o600))
 	for i := range *abciFaults {
-		target := record.count() + 1 + rand.N(30)
-		await(t, "more receipts", func() bool { return record.count() >= target })
+		awaitApplied(1 + rand.N(30))
 		faults[i%len(faults)](n.nodes[rand.N(len(n.nodes))])
 	}
 	check(t, os.Remove(hazard))
+	awaitApplied(senders + 1) // So one was sent after the last fault.
 	stop()
 	clients.Wait()
 
