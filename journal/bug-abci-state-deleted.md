@@ -9,8 +9,8 @@ and on a chain older than its retention nothing was left. A journal that looked 
 says that a state is unfinished. It is no record in the journal, since a cut log could bring such a record back. In any other case that it cannot explain, the adapter stops and names the remedies.
 A start no longer deletes blocks either: the state that a wrong command missed may be ahead of settlement, and needs them when the right command is back.
 
-A first fix let an application at block 0 run on from the journal. With a command that keeps nothing, that hid the mistake until the journal had forgotten block 1. So the journal now forgets nothing while the
-application leaves its files unchanged, or has found nothing in them.
+A first fix let an application at block 0 run on from the journal. With a command that keeps nothing, that hid the mistake until the journal had forgotten block 1. So the journal now forgets only
+[what the application has been seen to do without](bug-abci-saves-were-guessed.md).
 
 Two moments of an import were still open to a kill. While the old state was being deleted, which may take minutes, it kept the name by which a start deletes the new one, so both were lost. It is now renamed first.
 And the new state counted before the journal had noted its snapshot, so that the copy could neither serve that nor be rebuilt from it, and one that had saved nothing never started again. The note now comes first.
@@ -20,4 +20,4 @@ Tests: `TestAnImportStandsWhileTheOldStateIsDeleted`, `TestAKillAmidAnImportLeav
 `TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave`, `TestADamagedJournalDoesNotCostTheApplicationItsState`, `TestAnyDamageEndsInARecoveryOrAClearStop`.
 A failed write of the journal was a panic, and now ends the adapter with a remedy: `TestAFailedWriteEndsTheAdapterWithARemedy`.
 
-**Cost.** An import needs room for two states. An application that loses `state/` and keeps its journal, past 4,096 blocks, now waits for its operator. The journal of one that keeps no file grows without bound.
+**Cost.** An import needs room for two states. An application that loses `state/` and keeps its journal, past 4,096 blocks, now waits for its operator. The journal of one that neither saves nor takes snapshots grows without bound.

@@ -15,6 +15,6 @@ No root has changed, nor the hash of a genesis that does not set the field. The 
 
 **Cost.** Each write looks up the old record: a ledger single took 1.0 µs for 0.88, and a listing 2.2 for 1.9. **An attacker can use the room up** in under half a minute, and then nobody can add an account or an object until the application is upgraded.
 That is a known issue, which `TestAStrangerCannotKeepAPayeeFromItsMoney` shows; only a price on records would end it. A full state also [kept its expired records](bug-full-state-kept-expired-records.md). Filling all eight applications at the default grew them by 3.8 GiB, most of it for recent heights; one full auction kept 187 MiB after a restart.
-By arithmetic the shipped workloads need at most about 65 MB in any application. Applications that are not on the kit have no limit: `TestTheStateOfAnABCIApplicationStaysWithinItsMaxGrowth` is expected to fail.
+By arithmetic the shipped workloads need at most about 65 MB in any application. Applications that are not on the kit [have no limit](bug-abci-state-without-a-bound.md): `TestTheStateOfAnABCIApplicationStaysWithinItsMaxGrowth` is expected to fail.
 
 **Not chosen.** Measuring growth from the first state needs its size on a node that began from a snapshot, and a later release may write another genesis. A counter in the state would have changed every root.

@@ -70,6 +70,14 @@ func (a *Adapter) launch() error {
 	return p.connect(ctx, dial, a.config.GRPC)
 }
 
+// launchAndAsk returns what the application says of its state at its start.
+func (a *Adapter) launchAndAsk() (*types.ResponseInfo, error) {
+	if err := a.launch(); err != nil {
+		return nil, err
+	}
+	return a.process.info(a.life)
+}
+
 type dialer func(context.Context) (net.Conn, error)
 
 // await waits until somebody is listening, or nobody.

@@ -9,7 +9,7 @@ import (
 
 // keptBlocks is how many blocks before the settled one the journal keeps. It
 // bounds how far back queries reach, and how old a snapshot can be. More are
-// kept while the application is not seen to save.
+// kept until the application has been seen to start from a later block.
 const keptBlocks = 4096
 
 // A span is the heights at which one block was the settled state. A block that

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/abci/types"
@@ -86,30 +87,43 @@ func (a *Adapter) resume() error {
 	if len(spans) == 0 {
 		return a.startAtGenesis()
 	}
-	hadFiles := hasFiles(a.stateDir())
-	if err := a.launch(); err != nil {
-		return err
-	}
-	info, err := a.process.info(a.life)
-	if err != nil {
-		return err
-	}
-	number := info.LastBlockHeight
 	settled, err := a.journal.block(spans.last().block)
-	if err == nil {
-		err = a.giveBack(info, settled.number)
+	saved, savedErr := a.journal.saved()
+	if err := errors.Join(err, savedErr); err != nil {
+		return a.unusable(err)
 	}
+	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
+	if spans.last().last < a.config.RulesFrom && !slices.Contains(a.copies, settled.number) {
+		if err := a.beginCopy(); err != nil {
+			return err
+		}
+	}
+	number, start, err := a.comeBack(settled.number)
 	if err != nil {
-		return a.unusable(fmt.Errorf("the application is at block %d in %s, and block %d is settled: %w", number, a.stateDir(), spans.last().block, err))
-	}
-	if number == 0 && hadFiles {
-		a.mu.Lock()
-		a.ignoresFiles = true
-		a.mu.Unlock()
-		a.config.Logger.Warn("the application found no state among its files, so the journal forgets no block until the next start: check the command", "dir", a.stateDir())
+		return err
 	}
 	// The journal's later blocks stay until they are run again. They may be in a state that this command did not find.
-	return a.begin(spans, settled.root(), max(number, settled.number))
+	committed := max(number, settled.number)
+	if err := a.dropCopiesAfter(committed); err != nil {
+		return err
+	}
+	// What the application has saved since the adapter last restarted it may not be synced.
+	return a.begin(spans, settled.root(), committed, min(saved, start))
+}
+
+// comeBack starts the application from its files, and brings it to the block last unless it is further. It returns
+// the block that it found there, and that from which it went on: the same, or a snapshot's if it found nothing.
+func (a *Adapter) comeBack(last int64) (number, start int64, err error) {
+	info, err := a.launchAndAsk()
+	if err != nil {
+		return 0, 0, err
+	}
+	number = info.LastBlockHeight
+	if start, err = a.giveBack(info, last); err != nil {
+		return 0, 0, a.unusable(fmt.Errorf("the application is at block %d in %s, and must get to block %d: %w", number, a.stateDir(), last, err))
+	}
+	a.savesRarely = last-number >= keptBlocks
+	return number, start, a.endCopy(number)
 }
 
 // tidy clears up after a change of state that was cut short.
@@ -119,42 +133,42 @@ func (a *Adapter) tidy() error {
 			return err
 		}
 	}
-	return errors.Join(a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack())
+	return errors.Join(a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack(), a.findCopies())
 }
 
-// giveBack checks the block that the application has come back with, and runs again the settled
-// ones that it has lost. Their heights were called durable, so the node may have pruned them.
-func (a *Adapter) giveBack(info *types.ResponseInfo, settled int64) error {
+// giveBack checks the block that the application has come back with, and runs again those up to last
+// that it has lost. Their heights were called durable, so the node may have pruned them.
+func (a *Adapter) giveBack(info *types.ResponseInfo, last int64) (start int64, _ error) {
 	number := info.LastBlockHeight
 	if number != 0 {
-		if err := a.journal.confirm(number, info.LastBlockAppHash); err != nil || number >= settled {
-			return err
+		if err := a.journal.confirm(number, info.LastBlockAppHash); err != nil || number >= last {
+			return number, err
 		}
 	}
 	if a.config.Strict {
-		return errors.New("ABCI requires it to save each block in Commit")
+		return 0, errors.New("ABCI requires it to save each block in Commit")
 	}
-	a.config.Logger.Warn("the application has lost blocks, and gets them again from the journal", "block", number, "settled", settled)
+	a.config.Logger.Warn("the application has lost blocks, and gets them again from the journal", "block", number, "last", last)
 	if number != 0 {
-		return a.runAgain(number, settled)
+		return number, a.runAgain(number, last)
 	}
-	imported, err := a.journal.imported()
+	s, err := a.journal.kept()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if imported == nil || imported.Height > uint64(settled) { // The second is left by an import that was cut short.
-		imported = genesisSnapshot()
+	if s == nil || s.Height > uint64(last) { // The second is left by an import that was cut short.
+		s = genesisSnapshot()
 	}
-	return a.rebuild(imported, settled)
+	return int64(s.Height), a.rebuild(s, a.journal.keptChunk, last)
 }
 
 // rebuild brings an application without state to a block of the journal, from a snapshot whose chunks are there too.
-func (a *Adapter) rebuild(s *types.Snapshot, last int64) error {
+func (a *Adapter) rebuild(s *types.Snapshot, chunk chunkSource, last int64) error {
 	heads, err := a.journal.heads(int64(s.Height), last)
 	if err != nil {
 		return err
 	}
-	if err := a.applySnapshot(s, heads[0].appHash); err != nil {
+	if err := a.applySnapshot(s, chunk, heads[0].appHash); err != nil {
 		return err
 	}
 	return a.runAgain(int64(s.Height), last)
@@ -182,14 +196,19 @@ func (a *Adapter) runAgain(number, last int64) error {
 	return nil
 }
 
-// buildAnew sets the state aside, and has build make another in an application that has none.
-// If that fails, the old state is back in its place and the application is stopped.
-func (a *Adapter) buildAnew(build func() error) (err error) {
+// setAside stops the application, and moves its state away.
+func (a *Adapter) setAside() error {
 	a.process.stop()
 	if err := os.MkdirAll(a.stateDir(), 0o700); err != nil {
 		return err
 	}
-	if err := a.rename(a.stateDir(), a.previousDir()); err != nil {
+	return a.rename(a.stateDir(), a.previousDir())
+}
+
+// buildAnew sets the state aside, and has build make another. The application starts from the copy of the block
+// start, or without state if that is 0. If anything fails, the old state is back in its place and the application is stopped.
+func (a *Adapter) buildAnew(start int64, build func() error) (err error) {
+	if err := a.setAside(); err != nil {
 		return err
 	}
 	defer func() {
@@ -198,20 +217,27 @@ func (a *Adapter) buildAnew(build func() error) (err error) {
 			err = errors.Join(err, a.putBack())
 		}
 	}()
-	if err := a.launch(); err != nil {
-		return err
+	if start != 0 {
+		if err := copyFiles(a.copyDir(start), a.stateDir()); err != nil {
+			return err
+		}
 	}
-	info, err := a.process.info(a.life)
+	info, err := a.launchAndAsk()
 	if err != nil {
 		return err
 	}
-	if info.LastBlockHeight != 0 {
-		return fmt.Errorf("the application should be new, but is at block %d: make it keep its state in %s", info.LastBlockHeight, a.stateDir())
+	if info.LastBlockHeight != start {
+		return fmt.Errorf("the application should be at block %d, but is at block %d: make it keep its state in %s", start, info.LastBlockHeight, a.stateDir())
+	}
+	if start != 0 {
+		if err := a.journal.confirm(start, info.LastBlockAppHash); err != nil {
+			return err
+		}
 	}
 	return build()
 }
 
-// putBack undoes an [Adapter.buildAnew] whose state was not adopted, if there was one.
+// putBack undoes an [Adapter.setAside] whose new state was not adopted, if there was one.
 func (a *Adapter) putBack() error {
 	if !exists(a.previousDir()) {
 		return nil
@@ -231,18 +257,21 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.journal.clear(); err != nil {
 		return err
 	}
+	if err := a.dropCopiesAfter(0); err != nil {
+		return err
+	}
 	b, err := record()
 	if err != nil {
 		return err
 	}
 	only := span{block: b.number, first: height, last: height}
-	if err := a.journal.settle(only, b.number); err != nil {
+	if err := a.journal.settle(only, 0, 0); err != nil {
 		return err
 	}
 	if err := a.discard(a.unrecordedDir()); err != nil {
 		return err
 	}
-	return a.begin(spans{only}, b.root(), b.number)
+	return a.begin(spans{only}, b.root(), b.number, 0)
 }
 
 // startAtGenesis makes the state of height 0, when the journal has none. That includes one
@@ -252,7 +281,7 @@ func (a *Adapter) startAtGenesis() error {
 		return a.unusable(fmt.Errorf("%s has files, and the journal that says which heights they belong to is lost or damaged", a.stateDir()))
 	}
 	var first *block
-	if err := a.buildAnew(func() (err error) {
+	if err := a.buildAnew(0, func() (err error) {
 		first, err = a.initChain()
 		return err
 	}); err != nil {
@@ -277,7 +306,7 @@ func (a *Adapter) initChain() (*block, error) {
 
 // goBack takes the application back to a block that is settled or later, so that the
 // following ones are run again and not answered from the journal. ABCI has no call for that,
-// so the state is built anew from a snapshot. If that cannot be done, it stays as it was.
+// so the state is built anew from a snapshot or a copy. If that cannot be done, it stays as it was.
 func (a *Adapter) goBack(number int64) error {
 	a.gate.Lock()
 	defer a.gate.Unlock()
@@ -286,34 +315,42 @@ func (a *Adapter) goBack(number int64) error {
 			"Roll its state in %s back with its own tools or from a backup, or replace all of %s with a copy from a stopped node whose result is right",
 			a.config.Name, number+1, number, err, a.stateDir(), a.config.Dir)
 	}
-	s, err := a.holdSnapshot(number)
+	a.mu.Lock()
+	settled := a.spans.last().block
+	a.mu.Unlock()
+	s, kept, err := a.newestSnapshot(a.life, a.process.snapshot, settled)
 	if err != nil {
 		return refusal(err)
 	}
-	if err := a.buildAnew(func() error { return a.rebuild(s, number) }); err != nil {
+	start := int64(s.Height)
+	for _, block := range a.copies {
+		if start < block && block <= number {
+			start = block
+		}
+	}
+	if _, err := a.journal.heads(start, number); err != nil {
+		return refusal(fmt.Errorf("it has no snapshot, and no copy of its files, from the last %d blocks: %w", keptBlocks, err))
+	}
+	if start == int64(s.Height) {
+		err = a.rebuildFromSnapshot(s, kept, number)
+	} else {
+		err = a.buildAnew(start, func() error { return a.runAgain(start, number) })
+	}
+	if err != nil {
+		a.process.stop()
 		return errors.Join(refusal(err), a.fatal(a.resume()))
 	}
-	a.committed, a.open = number, false
-	a.watchAnew()
-	a.setFinalized(number)
-	return a.fatal(a.discard(a.previousDir()))
+	return a.fatal(a.replaceState(start, number))
 }
 
-// holdSnapshot sees that the journal has the chunks of the newest snapshot up to a block,
-// which the application may keep among its state.
-func (a *Adapter) holdSnapshot(number int64) (*types.Snapshot, error) {
-	s, imported, err := a.newestSnapshot(a.life, a.process.snapshot, number)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := a.journal.heads(int64(s.Height), number); err != nil {
-		return nil, fmt.Errorf("it has no snapshot from the last %d blocks: %w", keptBlocks, err)
-	}
-	if imported || s.Format == genesisFormat {
-		return s, nil
+// rebuildFromSnapshot is an [Adapter.buildAnew] up to a block of the journal. The application may keep its snapshot
+// among its state, so the journal first takes the chunks. They displace the kept ones only once they have proved sound.
+func (a *Adapter) rebuildFromSnapshot(s *types.Snapshot, kept bool, last int64) error {
+	if kept || s.Format == genesisFormat {
+		return a.buildAnew(0, func() error { return a.rebuild(s, a.journal.keptChunk, last) })
 	}
 	if err := a.journal.dropChunks(); err != nil {
-		return nil, err
+		return err
 	}
 	for index := 1; index <= int(s.Chunks); index++ {
 		data, err := a.snapshotChunk(a.life, a.process.snapshot, s, index)
@@ -321,8 +358,27 @@ func (a *Adapter) holdSnapshot(number int64) (*types.Snapshot, error) {
 			err = a.journal.addChunk(index, data)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return s, a.journal.keepImported(s)
+	return a.buildAnew(0, func() error {
+		if err := a.rebuild(s, a.journal.chunk, last); err != nil {
+			return err
+		}
+		return a.journal.keep(s)
+	})
+}
+
+// replaceState ends an [Adapter.buildAnew] that has led from one block of the journal to another.
+func (a *Adapter) replaceState(start, last int64) error {
+	a.committed, a.open = last, false
+	a.setFinalized(last)
+	// Until the old state is gone, a start may put it back.
+	if err := errors.Join(a.dropCopiesAfter(last), a.setSaved(min(start, a.saved), last)); err != nil {
+		return err
+	}
+	if err := a.discard(a.previousDir()); err != nil {
+		return err
+	}
+	return a.setSaved(start, last)
 }

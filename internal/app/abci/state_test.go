@@ -166,9 +166,9 @@ func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
 		p.refuse(t, dir, "is lost or damaged")
 	})
 	t.Run("the blocks that it lacks are forgotten", func(t *testing.T) {
-		p, dir := counting(), shortDir(t)
+		p, dir := savingEvery(1), shortDir(t)
 		r, _ := startOld(t, p, dir)
-		check(t, r.close())
+		check(t, errors.Join(r.close(), os.Truncate(filepath.Join(r.stateDir(), "saved"), 0)))
 		p.refuse(t, dir, "is at block 0")
 	})
 	t.Run("the program runs a lost block otherwise", func(t *testing.T) {
@@ -230,12 +230,12 @@ func TestTheJournalKeepsWhatARareSaverHasNotSaved(t *testing.T) {
 func TestTheJournalForgetsOnceARareSaverHasSaved(t *testing.T) {
 	p, dir := savingEvery(keptBlocks+100), shortDir(t)
 	r, height := startOld(t, p, dir)
-	r.advance(height + lookEvery)
+	r.advance(height + retryBlocks)
 	if oldest, err := r.journal.oldest(); err != nil || oldest != r.finalized-keptBlocks {
 		t.Errorf("at block %d the journal begins with block %d: %v", r.finalized, oldest, err)
 	}
 	check(t, r.close())
-	p.start(t, dir).advance(height + lookEvery + 1)
+	p.start(t, dir).advance(height + retryBlocks + 1)
 }
 
 // An operator may keep the bulk of an application's files on another disk.
@@ -244,7 +244,7 @@ func TestTheJournalForgetsWhatIsSavedBehindASymbolicLink(t *testing.T) {
 	open := p.open
 	p.open = func(dir string) (types.Application, error) {
 		link := filepath.Join(dir, "data")
-		if err := errors.Join(os.Symlink(elsewhere, link), os.Symlink(".", filepath.Join(elsewhere, "loop"))); err != nil {
+		if err := errors.Join(os.Symlink(elsewhere, link), os.Symlink(".", filepath.Join(elsewhere, "loop"))); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 		return open(link)
@@ -256,21 +256,19 @@ func TestTheJournalForgetsWhatIsSavedBehindASymbolicLink(t *testing.T) {
 }
 
 func TestAnApplicationThatWritesWithoutSavingLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "an ABCI application that writes to its directory, and saves more rarely than every 4,096 blocks, loses its state")
 	p, dir := counting(), shortDir(t)
 	r, _ := startOld(t, p, dir)
 	check(t, r.close())
 	a, err := Open(t.Context(), p.config(dir))
 	if errors.Is(err, errNoBlock) {
-		bug.Errorf("the journal has forgotten block 1")
-		return
+		t.Fatal("the journal has forgotten block 1")
 	}
 	check(t, err)
 	check(t, a.Close())
 }
 
 func TestTheJournalOfAnApplicationThatNeverSavesIsBounded(t *testing.T) {
-	bug := knownbug.Expect(t, "the journal of an ABCI application that never saves grows without bound")
+	bug := knownbug.Expect(t, "the journal of an ABCI application that neither saves nor takes snapshots grows without bound")
 	r, _ := startOld(t, savingEvery(1<<62), shortDir(t))
 	oldest, err := r.journal.oldest()
 	if check(t, err); oldest == 1 {
@@ -300,7 +298,6 @@ func TestTheStateOfAnABCIApplicationStaysWithinItsMaxGrowth(t *testing.T) {
 }
 
 func TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport(t *testing.T) {
-	bug := knownbug.Expect(t, "a restored ABCI application that never saves waits for its operator after a kill amid its next import")
 	p, dir := snapshotting(1).inMemory(t), shortDir(t)
 	source, r := p.start(t, shortDir(t)), p.start(t, dir)
 	source.advance(5)
@@ -312,8 +309,7 @@ func TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport(t *tes
 	check(t, errors.Join(err, r.close()))
 	a, err := Open(t.Context(), p.config(dir))
 	if errors.Is(err, errNoBlock) {
-		bug.Errorf("the new plan has displaced the snapshot that it was restored from")
-		return
+		t.Fatal("the new plan has displaced the snapshot that it was restored from")
 	}
 	check(t, err)
 	check(t, a.Close())
@@ -533,7 +529,8 @@ func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
 		}
 	}
 	t.Run("it has no snapshot", func(t *testing.T) {
-		r, height := startOld(t, counting(), shortDir(t))
+		r, height := startOld(t, savingEvery(1), shortDir(t))
+		check(t, r.dropCopiesAfter(0)) // as when the disk had no room for one
 		want(t, r, height+1, "no snapshot")
 	})
 	t.Run("the program runs a settled block otherwise", func(t *testing.T) {
@@ -545,14 +542,63 @@ func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
 	})
 }
 
+// The dispute is about each of the blocks around the one at which the adapter copies the files for the second time.
 func TestAReplayRunsTheBlockOfAnOldApplicationWithoutSnapshots(t *testing.T) {
-	bug := knownbug.Expect(t, "a replay cannot end the dispute of an ABCI application that has no snapshot from its last 4,096 blocks")
-	r, height := startOld(t, counting(), shortDir(t))
-	r.execute(r.info().Version, height+1, "disputed=1")
-	if _, err := r.replay(height+1, "disputed=1"); errors.Is(err, errNoBlock) {
-		bug.Errorf("it is refused")
-	} else {
-		check(t, err)
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r, height := startOld(t, p, dir)
+	// A start puts the next copy off, so that the first is more than keptBlocks before it.
+	height = r.runTo(2*keptBlocks, height)
+	check(t, r.close())
+	r = p.start(t, dir)
+	height = r.runTo(2*keptBlocks+retryBlocks-2, height)
+	for range 3 {
+		check(t, r.close())
+		disputed := fmt.Sprint("disputed=", height)
+		r = p.faultyOn(disputed).start(t, dir)
+		settled := r.info()
+		want := format.Sum(fmt.Append(settled.Root[:], r.spans.last().block+1, []byte(disputed)))
+		faulty := r.execute(settled.Version, height+1, disputed)
+		r.execute(r.execute(faulty.Version, height+2).Version, height+3)
+		r.commit(settled.Version, height)
+		check(t, r.close())
+
+		r = p.start(t, dir)
+		got, err := r.replay(height+1, disputed)
+		if err != nil || got.Root != want || faulty.Root == want {
+			t.Fatalf("the replay of block %d gives the root %s, not %s: %v", r.spans.last().block+1, got.Root, want, err)
+		}
+		height++
+		r.commit(got.Version, height)
+	}
+	if oldest, err := r.journal.oldest(); err != nil || oldest == 1 {
+		t.Errorf("the journal has forgotten nothing: %v", err)
+	}
+}
+
+// The first blocks under new rules are the likeliest to be disputed, and those rules cannot run the earlier ones.
+func TestAReplayRunsTheFirstBlocksAfterAnUpgrade(t *testing.T) {
+	for _, settled := range []format.Height{5, 6} {
+		p, dir, other := snapshotting(1), shortDir(t), shortDir(t)
+		upgraded := func(p program, dir string) rig {
+			config := p.faultyOn("height=").config(dir)
+			config.RulesFrom = 6
+			return open(t, config)
+		}
+		for _, dir := range []string{dir, other} {
+			r := p.start(t, dir)
+			r.advance(5)
+			check(t, r.close())
+		}
+		sound, r := upgraded(p, other), upgraded(p.faultyOn("disputed="), dir)
+		sound.advance(settled)
+		r.advance(settled)
+		want := sound.execute(sound.info().Version, settled+1, "disputed=1")
+		r.execute(r.info().Version, settled+1, "disputed=1")
+		check(t, r.close())
+		if got, err := upgraded(p, dir).replay(settled+1, "disputed=1"); err != nil || got.Root != want.Root {
+			t.Errorf("after height %d the replay gives the root %s, not %s: %v", settled, got.Root, want.Root, err)
+		}
 	}
 }
 

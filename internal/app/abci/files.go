@@ -1,0 +1,165 @@
+package abci
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A file is a regular file, a directory or a symbolic link among an application's.
+type file struct {
+	name   string // from the top of the application's directory
+	path   string // where it really is
+	mode   fs.FileMode
+	size   int64
+	link   string // of a link: where it leads in a copy
+	linked bool   // it is reached by a link out of the directory
+}
+
+// listFiles lists a directory and all below it, parents first. It follows links that lead elsewhere, as to
+// another disk. It leaves out what cannot be read, since the application runs as the same user.
+func listFiles(dir string) ([]file, error) {
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var files []file
+	// A tree is the directory, or the target of a link that leads out of the earlier ones.
+	trees := []file{{name: ".", path: dir}}
+	for i := 0; i < len(trees); i++ {
+		top := trees[i]
+		if err := filepath.WalkDir(top.path, func(path string, entry fs.DirEntry, err error) error {
+			var info fs.FileInfo
+			if err == nil {
+				info, err = entry.Info()
+			}
+			if err != nil {
+				return unlessDenied(err)
+			}
+			name, _ := top.nameOf(path)
+			f := file{name: name, path: path, mode: info.Mode(), size: info.Size(), linked: i > 0}
+			if f.mode.Type() == fs.ModeSymlink {
+				var elsewhere string
+				if f.link, elsewhere, err = f.resolve(trees); elsewhere != "" {
+					trees = append(trees, file{name: name, path: elsewhere})
+					return nil
+				}
+			}
+			if f.mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+				files = append(files, f)
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+func unlessDenied(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// nameOf returns the name of what lies at a path, if that is f or below it.
+func (f file) nameOf(path string) (name string, below bool) {
+	rest, err := filepath.Rel(f.path, path)
+	return filepath.Join(f.name, rest), err == nil && filepath.IsLocal(rest)
+}
+
+// resolve returns either what a link should be in a copy, or its target if that is a new tree.
+func (f file) resolve(trees []file) (link, elsewhere string, err error) {
+	if target, err := filepath.EvalSymlinks(f.path); err == nil {
+		for _, tree := range trees {
+			if name, below := tree.nameOf(target); below {
+				link, err = filepath.Rel(filepath.Dir(f.name), name)
+				return link, "", err
+			}
+		}
+		info, err := os.Stat(target)
+		_, above := file{path: target}.nameOf(trees[0].path)
+		if err == nil && !above && (info.IsDir() || info.Mode().IsRegular()) {
+			return "", target, nil
+		}
+	}
+	link, err = os.Readlink(f.path)
+	return link, "", err
+}
+
+// syncFiles makes a directory's content survive a power loss. Nothing may be changing it.
+func syncFiles(dir string) error {
+	files, err := listFiles(dir)
+	for _, f := range files {
+		if f.link == "" {
+			err = errors.Join(err, unlessDenied(syncFile(f.path)))
+		}
+	}
+	return err
+}
+
+func syncFile(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// hasLinkOut reports whether a directory has a link that leads out of it.
+func hasLinkOut(dir string) bool {
+	files, _ := listFiles(dir)
+	return slices.ContainsFunc(files, func(f file) bool { return f.linked })
+}
+
+// copyFiles makes a synced copy of a directory, which shares nothing with it. It leaves
+// at least half of the disk's free room, which the node needs too.
+func copyFiles(from, to string) error {
+	files, err := listFiles(from)
+	if err != nil {
+		return err
+	}
+	var size uint64
+	for _, f := range files {
+		size += uint64(f.size)
+	}
+	if disk, err := vfs.Default.GetDiskUsage(filepath.Dir(to)); err == nil && size > disk.AvailBytes/2 {
+		return fmt.Errorf("%s has %d MiB, and only %d are free", from, size>>20, disk.AvailBytes>>20)
+	}
+	for _, f := range files {
+		if err := f.copyTo(filepath.Join(to, f.name)); err != nil {
+			return err
+		}
+	}
+	return syncFiles(to)
+}
+
+func (f file) copyTo(path string) error {
+	switch {
+	case f.link != "":
+		return os.Symlink(f.link, path)
+	case f.mode.IsDir():
+		return os.Mkdir(path, f.mode.Perm()|0o700)
+	}
+	in, err := os.Open(f.path)
+	if err != nil {
+		return unlessDenied(err)
+	}
+	defer in.Close()
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, f.mode.Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Close())
+}
