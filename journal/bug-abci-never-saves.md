@@ -7,7 +7,8 @@
 **Fix.** Chunks are collected under the next generation, and displace the kept snapshot only once a state has been built from them and checked. An application that [a restart](bug-abci-saves-were-guessed.md) finds
 4,096 blocks behind is rebuilt from its next snapshot, which the journal then keeps in place of the blocks before it.
 
-**Tests.** `TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport`, `TestTheJournalOfAnApplicationThatOnlyTakesSnapshotsIsBounded`, `TestAKillAmidARestartCostsNothing`.
+**Tests.** `TestARestoredApplicationThatNeverSavesOutlivesAKillAmidItsNextImport`, `TestAnyKillAmidTheSecondImportOfAnApplicationThatNeverSavesNeedsNoOperator`,
+`TestTheJournalOfAnApplicationThatOnlyTakesSnapshotsIsBounded`, `TestAKillAmidARestartCostsNothing`.
 
 **Cost.** During an import the journal holds two snapshots. Such an application waits for a restore every 4,096 blocks or more. An import that an earlier release left unfinished begins again.
 

@@ -221,7 +221,6 @@ func (l listing) ListSnapshots(context.Context, *types.RequestListSnapshots) (*t
 	return &types.ResponseListSnapshots{Snapshots: []*types.Snapshot{{Height: l.block}}}, nil
 }
 
-// The adapter is killed whenever it starts the application, and before each write of its journal, while it finds out what is saved.
 func TestAKillAmidARestartCostsNothing(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -233,50 +232,82 @@ func TestAKillAmidARestartCostsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var (
-				p, dir, disk = c.p, shortDir(t), vfs.NewCrashableMem()
-				images       = map[*vfs.MemFS]string{}
-				armed        atomic.Bool
-			)
-			snap := func() error {
-				if !armed.Load() {
-					return nil
-				}
-				files := shortDir(t)
-				images[disk.CrashClone(vfs.CrashCloneCfg{})] = files
-				return copyDirs(dir, files)
-			}
-			p.open = func(dir string) (types.Application, error) {
-				err := snap()
-				app, openErr := c.p.open(dir)
-				return app, errors.Join(err, openErr)
-			}
-			p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind != errorfs.OpFileWrite || !strings.HasSuffix(op.Path, ".log") {
-					return nil
-				}
-				return snap()
-			}))
-			r := p.start(t, dir)
+			r, k := c.p.startKillable(t)
 			height := r.runTo(c.block, 0)
 			want, saved := r.info().Root, r.saved
-			armed.Store(true)
+			k.armed.Store(true)
 			next := r.execute(r.info().Version, height+1, "a=b").Root
-			armed.Store(false)
 			if check(t, r.close()); r.saved <= saved {
 				t.Fatal("the adapter has found out nothing")
 			}
-
-			for journal, files := range images {
-				check(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(files))))
-				p.disk = journal
-				r := p.start(t, dir)
+			k.each(func(r rig) {
 				if got := r.info(); got.Height != height || got.Root != want || r.execute(got.Version, height+1, "a=b").Root != next {
 					t.Errorf("it comes back at height %d with the root %s, or goes on to another", got.Height, got.Root)
 				}
-				check(t, r.close())
-			}
+			})
 		})
+	}
+}
+
+func TestAnyKillAmidTheSecondImportOfAnApplicationThatNeverSavesNeedsNoOperator(t *testing.T) {
+	p := snapshotting(1).inMemory(t)
+	source := p.start(t, shortDir(t))
+	r, k := p.startKillable(t)
+	source.advance(5)
+	check(t, r.importFrom(source, slices.Clone))
+	source.advance(9)
+	k.armed.Store(true)
+	check(t, errors.Join(r.importFrom(source, slices.Clone), r.close()))
+	k.each(func(r rig) {
+		check(t, r.importFrom(source, slices.Clone))
+		r = r.wantBack(k.program)
+		r.wantRead(9, "9")
+		check(t, r.close())
+	})
+}
+
+// While kills are armed, they record what a kill would leave at each start of an application, and before each write of its journal.
+type kills struct {
+	program
+	t      *testing.T
+	dir    string
+	armed  atomic.Bool
+	images map[*vfs.MemFS]string
+}
+
+func (p program) startKillable(t *testing.T) (rig, *kills) {
+	k, disk := &kills{program: p, t: t, dir: shortDir(t), images: map[*vfs.MemFS]string{}}, vfs.NewCrashableMem()
+	record := func() error {
+		if !k.armed.Load() {
+			return nil
+		}
+		files := shortDir(t)
+		k.images[disk.CrashClone(vfs.CrashCloneCfg{})] = files
+		return copyDirs(k.dir, files)
+	}
+	p.open = func(dir string) (types.Application, error) {
+		if err := record(); err != nil {
+			return nil, err
+		}
+		return k.open(dir)
+	}
+	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileWrite || !strings.HasSuffix(op.Path, ".log") {
+			return nil
+		}
+		return record()
+	}))
+	return p.start(t, k.dir), k
+}
+
+// each starts an adapter from every record.
+func (k *kills) each(visit func(rig)) {
+	for journal, files := range k.images {
+		check(k.t, errors.Join(os.RemoveAll(k.dir), os.CopyFS(k.dir, os.DirFS(files))))
+		k.disk = journal
+		r := k.start(k.t, k.dir)
+		visit(r)
+		check(k.t, r.close())
 	}
 }
 

@@ -251,13 +251,13 @@ func (a *Adapter) putBack() error {
 // adopt ends an [Adapter.buildAnew] whose state the journal does not lead to. It empties the journal,
 // and has record add the blocks and return the last, which becomes the settled state at height.
 func (a *Adapter) adopt(height format.Height, record func() (*block, error)) error {
+	if err := a.dropCopiesAfter(0); err != nil {
+		return err
+	}
 	if err := a.rename(a.previousDir(), a.unrecordedDir()); err != nil {
 		return err
 	}
 	if err := a.journal.clear(); err != nil {
-		return err
-	}
-	if err := a.dropCopiesAfter(0); err != nil {
 		return err
 	}
 	b, err := record()
@@ -277,8 +277,8 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 // startAtGenesis makes the state of height 0, when the journal has none. That includes one
 // empty block, since until then an application need neither save nor serve its genesis.
 func (a *Adapter) startAtGenesis() error {
-	if hasFiles(a.stateDir()) {
-		return a.unusable(fmt.Errorf("%s has files, and the journal that says which heights they belong to is lost or damaged", a.stateDir()))
+	if hasFiles(a.stateDir()) || len(a.copies) > 0 {
+		return a.unusable(fmt.Errorf("%s has a state, and the journal that says which heights it belongs to is lost or damaged", a.config.Dir))
 	}
 	var first *block
 	if err := a.buildAnew(0, func() (err error) {

@@ -165,6 +165,11 @@ func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
 		check(t, os.RemoveAll(filepath.Join(dir, "journal")))
 		p.refuse(t, dir, "is lost or damaged")
 	})
+	t.Run("only a copy is left", func(t *testing.T) {
+		p, dir := snapshotting(1), shortDir(t)
+		check(t, errors.Join(os.Mkdir(filepath.Join(dir, "state"), 0o700), os.Mkdir(filepath.Join(dir, "copy.4097"), 0o700)))
+		p.refuse(t, dir, "is lost or damaged")
+	})
 	t.Run("the blocks that it lacks are forgotten", func(t *testing.T) {
 		p, dir := savingEvery(1), shortDir(t)
 		r, _ := startOld(t, p, dir)
