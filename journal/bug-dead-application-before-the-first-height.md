@@ -1,12 +1,15 @@
 # An application that was down before the first height stopped all the others
 
-**How it showed.** With one application's process ended before height 1, no validator voted.
+**How it showed.** With one application's process ended before height 1, or never started, on a third of the power, no height committed.
 
-**Cause.** The first manifest names every application's root, and a node forgot a root that it had been told as soon as that process ended.
+**Cause.** The first manifest had to name every application's root, which only the application can compute. A node also forgot a root that it had been told as soon as that process ended.
 
-**Fix, in part.** The replica remembers the root of the last process that was at height 0. It costs nothing.
+**Fix.** The replica remembers the root. A manifest may also leave an application's root zero, for as long as it has run nothing and no manifest has named one. A voter accepts a first root only if its own copy has it, or on a polka.
+A proposer names it at height 1 unless a round has failed for it, and later as soon as a quorum says that its copies are on time. A node waits 20 s for its applications before the first height, so an ordinary start has every root at once.
+No snapshot can be checked against a zero root. None is needed, since the state is that of the genesis: a copy whose node lacks the early history commits the newest height directly.
 
-**Test.** `TestAnApplicationThatDiesBeforeTheFirstHeightHoldsUpOnlyItself`.
+**Tests.** `TestAnApplicationThatDiesBeforeTheFirstHeightHoldsUpOnlyItself`, `TestAnApplicationThatHasNeverAnsweredHoldsUpOnlyItself`, `TestALateApplicationGetsItsTrueRootAndKeepsIt`,
+`TestAnApplicationWithoutARootNeedsNeitherHistoryNorASnapshot`, `TestAnApplicationIsNotReadAtAHeightThatHasNoRootOfIt`. The simulation no longer brings applications back for the first height.
 
-**Still open.** An application that has never answered since its node started still holds up the first height, since nobody else can compute its root. Only roots in the genesis would mend that.
-`TestAnApplicationThatHasNeverAnsweredHoldsUpOnlyItself` is expected to fail, and the simulation still brings applications back while at most one height is decided.
+**Cost.** A zero root is a new value in the manifest, whose encoding is unchanged. An application cannot be read at such a height, and a faulty proposer of the first height can make that one such.
+Roots in the genesis would have done too, but whoever writes a genesis would have had to run every application.

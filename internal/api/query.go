@@ -141,13 +141,16 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	if err != nil {
 		return answer, err
 	}
+	sub, _ := c.Manifest.SubBlock(part)
+	if sub.IsUnnamed() {
+		return answer, errUnavailable // No quorum has confirmed this node's copy.
+	}
 	question.Time = c.Manifest.Time
 	answer, err = s.executor.Query(ctx, part, question)
 	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok && exact {
 		return answer, prunedBelow(max(gone.Oldest, s.history.Oldest()))
 	}
 	if err == nil && question.Prove && len(question.Key) > 0 {
-		sub, _ := c.Manifest.SubBlock(part)
 		err = checkProof(sub.Root, question.Key, answer)
 	}
 	return answer, s.applicationError(err)

@@ -65,6 +65,13 @@ func (v nodeView) Missed() format.Height { return format.Height(v.x.missed.Load(
 
 func (v nodeView) Retain() { v.x.retain() }
 
+func (v nodeView) Unnamed(part format.Part) format.Height {
+	if h := v.x.current(); h.isUnnamed(part) {
+		return h.height - 1
+	}
+	return 0
+}
+
 func (v nodeView) Await(ctx context.Context, height format.Height) error {
 	return v.x.Await(ctx, height)
 }

@@ -65,10 +65,7 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 	if err != nil {
 		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
 	}
-	bases, err := h.bases()
-	if err != nil {
-		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
-	}
+	bases := h.bases()
 	branches := make([]*replica.Branch, len(x.apps))
 	for _, part := range b.Parts {
 		branches[part] = x.apps[part].Branch(wait, bases[part], nil)

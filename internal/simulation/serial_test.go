@@ -20,7 +20,8 @@ type serial struct {
 	holdings []uint64
 	queues   [][]segment
 	waiting  map[format.Position]*format.Tx
-	fates    map[format.ID]fate // of every transaction ever ordered
+	fates    map[format.ID]fate   // of every transaction ever ordered
+	named    [format.MaxApps]bool // by application: some manifest has given its root
 }
 
 type segment struct {
@@ -53,7 +54,7 @@ func newSerial(g *genesis.Genesis) *serial {
 func (s *serial) begin(time int64, batches []*format.Batch) *serial {
 	s = &serial{
 		s.genesis, s.height + 1, slices.Clone(s.vaults), slices.Clone(s.holdings), slices.Clone(s.queues),
-		maps.Clone(s.waiting), maps.Clone(s.fates),
+		maps.Clone(s.waiting), maps.Clone(s.fates), s.named,
 	}
 	var txs []*format.Tx
 	for _, b := range batches {
@@ -86,6 +87,10 @@ func (s *serial) next(m *format.Manifest, batches []*format.Batch, transcript fo
 		}
 	}
 	for part, sub := range m.Apps {
+		if sub == (format.SubBlock{}) && legs[part] == 0 && !s.named[part] {
+			continue
+		}
+		s.named[part] = true
 		if sub.Root != s.vaults[part].root() || sub.Legs != legs[part] {
 			return nil, fmt.Errorf("promise 3: the root or the legs of app%d are not those of a serial run", part)
 		}

@@ -162,6 +162,8 @@ func (c *Chain) Height() format.Height {
 
 // A Plan says what a height leaves undone.
 type Plan struct {
+	// Unnamed leaves the root of the first application zero.
+	Unnamed bool
 	// Lose drops what was offered. Stall orders it, and settles nothing.
 	Lose, Stall bool
 	// Withhold, unless nil, is given the step that stores the applications'
@@ -210,7 +212,9 @@ func (c *Chain) Commit(plan Plan) format.Height {
 		}
 		manifest.Apps = append(manifest.Apps, format.SubBlock{Segments: segments[part], Results: results[part].Root()})
 	}
-	manifest.Apps[0].Root = must.Get(c.host.Seal(context.Background(), c.version))
+	if root := must.Get(c.host.Seal(context.Background(), c.version)); !plan.Unnamed {
+		manifest.Apps[0].Root = root
+	}
 	must.Get(c.host.Commit(context.Background(), c.version, height))
 	manifest.Node, manifest.Transcript = settlement.Node, transcript.Digest()
 	manifest.Root = manifest.CombinedRoot()

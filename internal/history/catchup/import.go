@@ -45,7 +45,11 @@ func (i importer) run(ctx, offer context.Context) error {
 	if err != nil {
 		return err
 	}
-	i.root = c.Manifest.Apps[i.part].Root
+	sub := c.Manifest.Apps[i.part]
+	if sub.IsUnnamed() {
+		return errGone // Every honest chunk would be taken for a lie.
+	}
+	i.root = sub.Root
 	name := s.config.Genesis.Applications[i.part].Name
 	defer s.progress.end(i.part)
 	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
