@@ -3,10 +3,13 @@
 **How it showed.** With commits of 200 ms and heights of 125, a single was still pending after five minutes. The kit's own commits are far quicker.
 
 **Cause.** The driver commits every height, empty or not, so such a copy falls 240 heights behind and stays there. It ran its backlog only at the node's own height.
+Its receipts were as late as the copy, and it ran no bundles, which need it at the node's height.
 
-**Fix, in part.** A copy that lacks only empty heights has the right state, and runs its backlog. A replay of empty heights also keeps the head that it had: a new one dropped the backlog's steps at every commit, so a transaction slower than a commit never finished.
+**Fix.** A copy that lacks only empty heights has the right state, and runs its backlog. A replay of empty heights also keeps the head that it had: a new one dropped the backlog's steps at every commit, so a transaction slower than a commit never finished.
+Once its commits alone have put a copy two seconds behind, the driver no longer waits for them. It runs, checks and answers each decided height meanwhile, and the next commit takes the newest. It returns to committing every height when the commits have made that time up.
 
-**Tests.** `TestAnApplicationWhoseCommitOutlastsAHeightStillSettles`, `TestAReplayOfEmptyHeightsLetsASlowTransactionFinish`.
+**Tests.** `TestAnApplicationWhoseCommitOutlastsAHeightStillSettles`, `TestAnApplicationWhoseCommitOutlastsAHeightStillTakesBundles`, `TestOnlyCommitsThatStaySlowSkipHeights`, `TestACopyThatSkipsHeightsStillChecksEachOne`.
+`TestAReplayOfEmptyHeightsLetsASlowTransactionFinish` now has commits of 5 s and a transaction of 15, since a copy with commits of 1 s keeps up and replays nothing.
 
-**Still open.** Its receipts are as late as the copy, and it runs no bundles, which need it at the node's height: `TestAnApplicationWhoseCommitOutlastsAHeightStillTakesBundles` is expected to fail.
-Skipping empty heights would mend that, but a skipped height cannot be read, so reads would have to be mapped to the height before.
+**Cost.** The skipped heights cannot be read there, and are called pruned. Before, no height of the last 30 s could be. It takes 16 slow commits or more to tell, and again after each restart.
+An archive must keep every height, so its copy still falls behind, and does not count towards the quorum that bundles need. So does a copy whose commits take over 8 s.
