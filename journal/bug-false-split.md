@@ -1,4 +1,4 @@
-# One faulty proposer could stage a split, to keep bundles out or to fill a disk
+# One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk
 
 **How it showed.** A proposer tells one validator alone of a batch, so that only that one runs the step, and then reports another result. No quorum ever reports on it. If the application settles nothing else for five seconds,
 that validator shows a [split](bug-split-without-an-alarm.md), with every honest validator up. Under `quarantine` it then left the application's bundles out of its proposals for 30 seconds each time.
@@ -6,11 +6,13 @@ With or without quarantine it saved the step as evidence, in a new file each tim
 
 **Cause.** The split was new, and was thought to need an outage beside the liar.
 
-**Fix.** Under quarantine a split counts only once a round of the height has failed, which an honest proposer's round does not for a false one. The evidence of a split has one file for each application, which the next replaces.
+**Fix.** Silence counts only from a validator that is disconnected, dissents, or says that it is overdue at that height. Or else the step must be known to have been shown to all: it is ordered, or this node has proposed it.
+So while the honest validators are up and their copies answer, liars raise nothing. Beside an outage a liar still cannot be told from a copy that is wrong, so two more guards remain.
+Under quarantine a split counts only once a round of the height has failed, which an honest proposer's round does not for a false one. The evidence of a split has one file for each application, which the next replaces.
 
-**Tests.** `TestAFalseSplitKeepsNoBundleOutUnderQuarantine`, `TestFalseSplitsDoNotFillTheDiskWithEvidence`. They play consensus by hand, and give the liar its five seconds in one turn; a real network's would have to come from several.
+**Tests.** `TestOneLiarRaisesNoSplitAlarm`, `TestASplitIsShownBesideAValidatorThatKeepsSilent`, and beside a validator that is out of reach `TestAFalseSplitKeepsNoBundleOutUnderQuarantine` and `TestFalseSplitsDoNotFillTheDiskWithEvidence`. They play consensus by hand, and give the liar its five seconds in one turn; a real network's would have to come from several.
 
-**Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. The false alarm itself remains, and stops nothing: `TestOneLiarRaisesNoSplitAlarm` is expected to fail.
+**Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. Beside a validator that is connected and merely silent, a node shows a true split on unordered work only after its own turn to propose.
 
 **It also hid the evidence of a dispute.** An application has one alarm at a time. So if a dispute began while a split was shown, the log said nothing of it, and `status` named the split's evidence, which may be of another step.
 An ABCI application needs the right file to leave a dispute. A dispute now takes the place of a split's alarm: `TestAFalseSplitDoesNotHideTheEvidenceOfADispute`.

@@ -9,6 +9,6 @@ No vote depends on it. The demand that nothing settles keeps one liar from raisi
 
 **Tests.** `TestADisagreementBesideAnAbsentValidatorRaisesTheAlarm`, `TestASplitIsShownWithItsEvidenceAndStopsNothing`, `TestALiarBesideABusyApplicationShowsNoSplit`.
 
-**Cost.** One liar can raise a false split, beside an outage or [in its own turn](bug-false-split.md). The API has a new kind of disagreement.
+**Cost.** One liar can raise a false split, beside an outage. At first it could also [in its own turn](bug-false-split.md). The API has a new kind of disagreement.
 
 **Tried in vain.** Leaving validators that are not connected out of a dispute's count. A liar beside a partition then made a false dispute, which stops votes, in 6 seeds of 400.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,19 +101,21 @@ func TestOneHonestValidatorThatDiffersStopsTheHeight(t *testing.T) {
 	})
 }
 
-// stageFalseSplit has validator 3 use its turn to make validator 0 alone run a step, and lie about the result.
-func (c *cluster) stageFalseSplit() {
+// showToFew has validator 3 use its turn to make only some validators run a step, and lie about the result.
+func (c *cluster) showToFew(few ...mesh.Peer) {
 	c.t.Helper()
-	liar := c.nodes[3]
+	liar, before := c.nodes[3], c.nodes[0].process("a").singles.Load()
+	var lied atomic.Bool
 	liar.alterStandings(func(_ mesh.Peer, s *report.Standing) {
 		s.Reports = slices.Clone(s.Reports)
 		for i := range s.Reports {
+			lied.Store(true)
 			s.Reports[i].Root[0]++
 		}
 	})
 	lie := *liar.lie.Load()
 	liar.lie.Store(new(func(to mesh.Peer, topic mesh.Topic, message []byte) []byte {
-		if to != 0 && topic != execute.ReportTopic {
+		if !slices.Contains(few, to) && topic != execute.ReportTopic {
 			return nil
 		}
 		return lie(to, topic, message)
@@ -123,6 +126,17 @@ func (c *cluster) stageFalseSplit() {
 	c.unordered = nil // Nobody else has the batch.
 	c.mu.Unlock()
 	time.Sleep(7 * time.Second)
+	if !lied.Load() || c.nodes[0].process("a").singles.Load() == before {
+		c.t.Fatalf("the script has failed: validator 0 has not run the step, or heard no lie")
+	}
+}
+
+// stageFalseSplit does that while validator 2 is out of reach, which cannot be told from a true split.
+func (c *cluster) stageFalseSplit() {
+	c.t.Helper()
+	c.nodes[2].unreachable.Store(true)
+	defer c.nodes[2].unreachable.Store(false)
+	c.showToFew(0)
 	if !c.nodes[0].Status().Applications[partOf("a")].Split {
 		c.t.Fatalf("the script has failed: no split is shown")
 	}
@@ -130,13 +144,51 @@ func (c *cluster) stageFalseSplit() {
 
 // Every honest validator is up, and none differs from another.
 func TestOneLiarRaisesNoSplitAlarm(t *testing.T) {
-	bug := knownbug.Expect(t, "one faulty proposer can raise a false alarm of a split")
-	synctest.Test(t, func(t *testing.T) {
+	for _, few := range [][]mesh.Peer{{0}, {0, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			c.showToFew(few...)
+			for _, n := range c.nodes[:3] {
+				if s := n.Status().Applications[partOf("a")]; s.Split || s.Alarm != nil {
+					t.Errorf("when %v are shown the step, validator %d raises it", few, n.self)
+				}
+			}
+		})
+	}
+}
+
+// Validator 3 is connected and says that it is well, but reports nothing. Of the other three one differs.
+func TestASplitIsShownBesideAValidatorThatKeepsSilent(t *testing.T) {
+	stage := func(t *testing.T) *cluster {
 		c := newCluster(t, vaultGenesis(4))
-		c.stageFalseSplit()
-		if c.nodes[0].Status().Applications[partOf("a")].Alarm != nil {
-			bug.Errorf("validator 0 raises it")
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].alterStandings(func(_ mesh.Peer, s *report.Standing) { *s = report.Standing{Part: s.Part} })
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		return c
+	}
+	expect := func(t *testing.T, nodes []*node) {
+		time.Sleep(10 * time.Second)
+		for _, n := range nodes {
+			if s := n.Status().Applications[partOf("a")]; !s.Split || s.Alarm == nil {
+				t.Errorf("node %d says %+v", n.self, s)
+			}
 		}
+	}
+	t.Run("by whoever has proposed the work", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := stage(t)
+			c.propose(0)
+			expect(t, c.nodes[:1])
+		})
+	})
+	t.Run("by all, once it is ordered", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := stage(t)
+			c.nodes[3].process("a").stall(time.Minute)
+			c.decide(3)
+			expect(t, c.nodes[:3])
+		})
 	})
 }
 

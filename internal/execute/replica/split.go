@@ -17,8 +17,7 @@ const (
 
 // A split is a disagreement that validators who have not reported could still decide: the reports
 // on a step differ, and no result has a quorum. If those validators are down it lasts as long as a
-// dispute does. But a liar looks the same, beside a partition or on a step that it has
-// proposed to a few. So no vote depends on it.
+// dispute does. But a liar looks the same beside an outage, so no vote depends on it.
 type split struct {
 	// Since that time there has always been such a step, and nothing has settled on the head.
 	// Rounds replace their steps, so it need not have been the same one.
@@ -46,15 +45,32 @@ func (r *Replica) watchSplit() {
 }
 
 // splitStep returns the input of the copy's first unsettled step on which the reports are split.
+// Validators that are well and have not reported may never have been shown it, since a faulty
+// proposer can tell only a few. So their silence counts only if the step is known to be public.
 func (r *Replica) splitStep() (input format.Hash, found bool) {
-	if r.session != nil {
-		for _, own := range r.session.reports() {
-			if r.tally.Split(own.Input) {
-				return own.Input, true
-			}
+	if r.session == nil {
+		return format.Hash{}, false
+	}
+	for _, own := range r.session.reports() {
+		if !r.tally.Split(own.Input) {
+			continue
+		}
+		st := last(nil, r.session.head.path(own.Input))
+		if st.public || r.tally.NeedsAbsentees(own.Input, st.task.height, r.isUp) {
+			return own.Input, true
 		}
 	}
 	return format.Hash{}, false
+}
+
+// Offer says that this node proposes tasks on the base, and so has shown them to every validator.
+func (r *Replica) Offer(b Base, tasks []*Task) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	steps, _ := r.steps(b, tasks)
+	for _, st := range steps {
+		st.public = true
+	}
 }
 
 // Split reports whether the validators have long been split on a result. Only operators

@@ -160,16 +160,7 @@ func (t *Tally) Disputed() []format.Hash {
 		if len(p.options) == 1 && !dissent {
 			continue
 		}
-		var reach int64
-		for _, o := range p.options {
-			reach = max(reach, o.power)
-		}
-		for i, s := range t.senders {
-			if p.choices[i] == 0 && !s.dissenting {
-				reach += s.power
-			}
-		}
-		if reach < t.quorum {
+		if t.reach(p, func(int, sender) bool { return true }) < t.quorum {
 			inputs = append(inputs, input)
 		}
 	}
@@ -191,6 +182,28 @@ func (t *Tally) Split(input format.Hash) bool {
 		}
 	}
 	return results > 1
+}
+
+// NeedsAbsentees reports whether every result for an input needs, for a quorum, validators that are not
+// present, dissent, or still lack a result for a proposal at height. While the honest are present and
+// well, liars cannot bring that about.
+func (t *Tally) NeedsAbsentees(input format.Hash, height format.Height, present func(validator int) bool) bool {
+	p := t.polls[input]
+	return p != nil && t.reach(p, func(i int, s sender) bool { return present(i) && (!s.late || s.missed != height) }) < t.quorum
+}
+
+// reach returns the power of a poll's strongest result, once all who may yet report have joined it.
+// One that dissents will not.
+func (t *Tally) reach(p *poll, mayReport func(validator int, s sender) bool) (power int64) {
+	for _, o := range p.options {
+		power = max(power, o.power)
+	}
+	for i, s := range t.senders {
+		if p.choices[i] == 0 && !s.dissenting && mayReport(i, s) {
+			power += s.power
+		}
+	}
+	return power
 }
 
 // Opponents returns the validators behind the strongest result for an input
