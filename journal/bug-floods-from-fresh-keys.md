@@ -1,9 +1,21 @@
-# Floods of bundles from fresh keys make honest ones expire, or be refused
+# Floods of bundles from fresh keys made honest ones expire, or be refused
 
-**How it shows.** In the scheduler's model, a chain with 700 new links a height fills the first turn and the front of every line, and heavier bundles of its applications expire. Wasted turns make no height full, so the door stays open.
-A flood of 8,000 a height over 4,083 sets of applications has too few in any one flow to be narrowed, and fills the room for waiting bundles, so the oldest are refused. Neither gives a wrong answer.
+**How it showed.** In the scheduler's model, a chain with 700 new links a height made the heavier bundles of its applications expire. One with 100 costlier links had the door turn away two in three.
+A flood of 8,000 a height over 4,083 sets of applications filled the room for waiting bundles, and the oldest were refused after they had been ordered. None gave a wrong answer.
 
-**Still open.** Three changes were thought through, and none was built. A line that draws by lot, or a first turn that goes on through the whole newest cut, would only raise the number of links that it takes.
-A gate for each application would turn honest bundles away in the same share as the flood's, since a fresh key looks like any other. The cure is a cost that keys cannot multiply.
+**Cause.** The lines closed after a few windows of links, the same at every height, so what stood behind those was never tried. If the wasted turns used up the pace, a line that had had none made the height full.
+The door had gates only for sets, and the flood was too thin in each.
 
-**Tests.** `TestAChainFromFreshKeysStarvesNoHonestBundle` and `TestAFloodOverThousandsOfSetsHasNoHonestBundleRefused` are expected to fail, but for their controls. Each siege ends as soon as it is lost. They are not built under the race detector.
+**Fix.** Keys cannot be told apart, but two things about a bundle can. A link's guess keeps changing, so a sieve now gives each bundle of the newest cut one turn, and those that are no links settle. Only a sieve that cannot finish makes such a height full.
+And a bundle's weight is plain, so each application's door turns away the heaviest first once four heights' worth wait in many sets. [scheduling.md](../docs/scheduling.md) has the rules. No result depends on them.
+
+**Tests.** `TestAChainFromFreshKeysStarvesNoHonestBundle`, `TestABundleThatItsProposerLeftIsStillSiftedFromAChain`, `TestAShortChainOfCostlyLinksDoesNotNarrowTheDoor`, `TestAFloodOverThousandsOfSetsHasNoHonestBundleRefused`,
+`TestWhatTheDoorAdmitsBesideAFloodSettlesAndOthersAreSpared`, `TestOnlyACrowdThatLacksTimeNarrowsTheDoorOfAnApplication`, `TestBundlesThatWaitForAnApplicationNarrowNoOthersDoor`. The sieges are not built under the race detector.
+
+**Cost.** Beside a chain the passes take longer, up to the pace. During a flood over many sets, bundles that are heavier than the flood's are turned away with it, but for one in a thousand.
+
+**Tried in vain.** Sifting older cuts only in time that no line wants: wasted turns leave none. Giving them the whole pace changed nothing either.
+
+**What cannot be mended.** Let a flood copy the applications, lengths and calls of honest bundles, with a key for each. Swapping an honest bundle with one of the flood then changes nothing that a node sees, so any rule admits both in the same share.
+Let their calls differ only in what they cost to run. The node cannot read calls, so it admits a burst before it knows. 3,000 bundles of 40 ms are two minutes' work, so in the half minute that a bundle lives any order reaches a quarter of them,
+and of the honest ones among them. `TestABurstOfCostlyBundlesFromFreshKeysMakesNoOtherExpire` is expected to fail, with 14 of 50. The cure is a cost that keys cannot multiply.

@@ -63,7 +63,7 @@ func (x *Executor) findRoom(tx *format.Tx) error {
 	}
 	b, _ := bundle.New(x.genesis, format.Position{}, tx)
 	// A lot that followed from the transaction would let its sender try salts until one wins.
-	retryAfter, ok := x.door.Admit(b.Apps, b.Payer(), rand.Float64())
+	retryAfter, ok := x.door.Admit(b, rand.Float64())
 	if ok {
 		return nil
 	}

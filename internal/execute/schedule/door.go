@@ -47,6 +47,7 @@ type Door struct {
 	gates    map[flow]*gate
 	byPayer  map[flow]int       // waiting bundles; no entry is zero
 	bySet    map[bundle.Set]int // likewise
+	crowd    crowd
 }
 
 // A gate is the door's view of one flow. Its rates are in bundles a height.
@@ -65,6 +66,7 @@ type gate struct {
 // NewDoor returns a door that is wide open, beside the bundles that wait.
 func NewDoor(interval time.Duration, waiting *order.Waiting) *Door {
 	d := &Door{interval: interval, gates: map[flow]*gate{}, byPayer: map[flow]int{}, bySet: map[bundle.Set]int{}}
+	d.crowd.waiting = map[kind]int{}
 	for b := range waiting.All() {
 		d.count(b, 1)
 	}
@@ -73,12 +75,16 @@ func NewDoor(interval time.Duration, waiting *order.Waiting) *Door {
 
 // Admit reports whether a bundle may come in, given a lot drawn evenly from [0, 1). If it
 // may not, it returns about how long the bundles that are ahead will take.
-func (d *Door) Admit(apps bundle.Set, payer format.Address, lot float64) (retryAfter time.Duration, ok bool) {
-	g := cmp.Or(d.gates[flow{apps, payer}], d.gates[flow{apps: apps}])
-	if g == nil || lot < g.shares[0] {
+func (d *Door) Admit(b *bundle.Bundle, lot float64) (retryAfter time.Duration, ok bool) {
+	var heights float64
+	switch g := cmp.Or(d.gates[flow{b.Apps, b.Payer()}], d.gates[flow{apps: b.Apps}]); {
+	case g != nil && lot >= g.shares[0]:
+		heights = max(float64(g.waiting)/max(g.capacity, 1), 1)
+	case lot >= d.crowd.share(b):
+		heights = crowdHeights
+	default:
 		return 0, true
 	}
-	heights := max(float64(g.waiting)/max(g.capacity, 1), 1)
 	return min(time.Duration(heights*float64(max(d.interval, 2*pace(d.interval)))), max(longestRetry, d.interval)), false
 }
 
@@ -94,6 +100,7 @@ func (d *Door) Advance(s *order.Settlement, full bool) {
 		d.count(b, -1)
 	}
 	d.measure(s)
+	d.crowd.advance(s, full)
 	for f, g := range d.gates {
 		g.adjust(full && f.apps.Within(s.CaughtUp))
 		if g.shares[0] == 1 && g.waiting == 0 && (g.added == 0 || f.payer != format.Address{}) {
@@ -105,6 +112,7 @@ func (d *Door) Advance(s *order.Settlement, full bool) {
 func (d *Door) count(b *bundle.Bundle, n int) {
 	addTo(d.byPayer, flow{b.Apps, b.Payer()}, n)
 	addTo(d.bySet, b.Apps, n)
+	d.crowd.count(b, n)
 }
 
 func addTo[K comparable](counts map[K]int, key K, n int) {

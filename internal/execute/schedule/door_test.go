@@ -1,13 +1,16 @@
 package schedule_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
@@ -27,19 +30,20 @@ func newDoorway(capacity, lag int) *doorway {
 	return &doorway{newWorld(), schedule.NewDoor(interval, new(order.Waiting)), rand.New(rand.NewPCG(1, 2)), capacity, make([][]*format.Tx, lag)}
 }
 
+func bundleOf(payer int, text string) *bundle.Bundle {
+	unsigned := format.Draft{Legs: legs(text)}.Unsigned(address(payer))
+	b, _ := bundle.New(network, format.Position{}, must.Get(format.ParseTx(append(unsigned, make([]byte, ed25519.SignatureSize)...))))
+	return b
+}
+
 // offer returns how many bundles are refused. A negative payer is a new key for each.
 func (d *doorway) offer(payer, count int, text string) (refused int) {
-	var apps bundle.Set
-	for _, leg := range legs(text) {
-		part, _ := network.Part(leg.App)
-		apps = apps.With(part)
-	}
 	for range count {
 		sender := payer
 		if payer < 0 {
 			sender = 1000 + int(d.salt)
 		}
-		if retryAfter, ok := d.door.Admit(apps, address(sender), d.lots.Float64()); ok {
+		if retryAfter, ok := d.door.Admit(bundleOf(sender, text), d.lots.Float64()); ok {
 			d.send(sender, 1, text)
 		} else if refused++; retryAfter < interval {
 			panic("a refusal does not say when to retry")
@@ -192,5 +196,22 @@ func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*780 || d.waiting() > 1800 {
 			t.Errorf("of %d a height, %d settled with a p99 of %d heights, and %d wait", offered, len(waits), p99, d.waiting())
 		}
+	}
+}
+
+// The bundles wait in every class of every set that has the application, and others fill the heights.
+func TestBundlesThatWaitForAnApplicationNarrowNoOthersDoor(t *testing.T) {
+	d := newDoorway(1000, 0)
+	d.stalled = d.stalled.With(0)
+	for range 30 {
+		for _, text := range []string{"a b", "a b c", "a b d", "a b c d"} {
+			for more := range 8 {
+				d.offer(-1, 2, text+strings.Repeat(" b", more))
+			}
+		}
+		if refused := d.offer(-1, 20, strings.Repeat("b ", 12)); refused > 0 {
+			t.Fatalf("%d are refused at height %d", refused, d.state.Height())
+		}
+		d.height(func(bool) bool { return true })
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/execute/schedule"
-	"tidewater.example/megablock/internal/rules/bundle"
 )
 
 // The legs must run once more before the deadline, which may take as long as finding them did.
@@ -22,12 +21,7 @@ func TestARefusalAdvisesAWaitOfSecondsHoweverLongTheQueue(t *testing.T) {
 		d.offer(-1, 200, ordinary)
 		d.height(func(full bool) bool { return full })
 	}
-	var apps bundle.Set
-	for _, leg := range legs(ordinary) {
-		part, _ := network.Part(leg.App)
-		apps = apps.With(part)
-	}
-	if retryAfter, ok := d.door.Admit(apps, address(1), 0.999); ok || retryAfter != 5*time.Second {
+	if retryAfter, ok := d.door.Admit(bundleOf(1, ordinary), 0.999); ok || retryAfter != 5*time.Second {
 		t.Errorf("admitted: %t; the wait is %v", ok, retryAfter)
 	}
 }

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -22,23 +23,27 @@ type line struct {
 	most   int           // the size of its next window at most
 	wasted bool          // its last turn was
 	closed bool
+	sieve  bool // see [Scheduler.openSieves]
 }
 
 func (l *line) isOldestFirst() bool { return l.source != nil && l.source.read.by == oldest }
 
-// A precedence says which bundles of a line come first. In a tie the older does.
+// A precedence says which bundles of a line come first. In a tie the older does, as a rule.
 type precedence int
 
 const (
 	oldest precedence = iota
 	lightest
-	newest // by cut, and within a cut the lightest
+	newest   // by cut, and within a cut the lightest
+	leftOver // by cut, and within a cut what [newest] has last
 )
 
 func (p precedence) compare(a, b *bundle.Bundle) int {
 	switch {
-	case p == newest && a.Position.Ordered != b.Position.Ordered:
+	case (p == newest || p == leftOver) && a.Position.Ordered != b.Position.Ordered:
 		return cmp.Compare(b.Position.Ordered, a.Position.Ordered)
+	case p == leftOver:
+		return newest.compare(b, a)
 	case p != oldest && a.Load != b.Load:
 		return cmp.Compare(a.Load, b.Load)
 	}
@@ -46,7 +51,10 @@ func (p precedence) compare(a, b *bundle.Bundle) int {
 }
 
 // front returns a stand-in that no bundle of a page comes before.
-func front(page *order.Page) *bundle.Bundle {
+func (p precedence) front(page *order.Page) *bundle.Bundle {
+	if p == leftOver {
+		return &bundle.Bundle{Load: math.MaxInt, Position: page.Bundles[0].Position}
+	}
 	return &bundle.Bundle{Load: page.Lightest, Position: page.Bundles[0].Position}
 }
 
@@ -58,14 +66,14 @@ type source struct {
 	read            runs
 }
 
-func newSource(waiting *order.Waiting, touching, ready bundle.Set, by precedence) *source {
+func newSource(pages []*order.Page, touching, ready bundle.Set, by precedence) *source {
 	s := &source{touching: touching, ready: ready, read: runs{by: by}}
-	for _, page := range waiting.Pages() {
+	for _, page := range pages {
 		if page.Any&touching != 0 && page.Every.Within(ready) {
 			s.pages = append(s.pages, page)
 		}
 	}
-	slices.SortFunc(s.pages, func(a, b *order.Page) int { return by.compare(front(a), front(b)) })
+	slices.SortFunc(s.pages, func(a, b *order.Page) int { return by.compare(by.front(a), by.front(b)) })
 	if by != oldest {
 		// Every page may have one light bundle, and then all would be read for the first few.
 		pages := 0
@@ -80,7 +88,7 @@ func newSource(waiting *order.Waiting, touching, ready bundle.Set, by precedence
 // next returns nil at the end.
 func (s *source) next() *bundle.Bundle {
 	r := &s.read
-	for len(s.pages) > 0 && (r.Len() == 0 || r.by.compare(front(s.pages[0]), r.lists[0][0]) < 0) {
+	for len(s.pages) > 0 && (r.Len() == 0 || r.by.compare(r.by.front(s.pages[0]), r.lists[0][0]) < 0) {
 		s.readPage()
 	}
 	if r.Len() == 0 {

@@ -69,6 +69,7 @@ type job struct {
 // So lines are charged the time that they take, and whoever proves slow stands back.
 type Scheduler struct {
 	limits   Limits
+	ordering *order.Ordering
 	resolver *bundle.Resolver
 	jobs     map[*bundle.Bundle]*job
 	lines    []*line
@@ -87,6 +88,7 @@ type Scheduler struct {
 	ready           bundle.Set    // those that can run legs
 	servedOldest    bool          // a line with the oldest first has had a turn
 	slowApps        bundle.Set
+	sieved          bundle.Set // the applications that have a sieve
 	callTime        [format.MaxApps]time.Duration
 	slowPayers      map[format.Address]bool
 	overruns        []*job
@@ -127,9 +129,9 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 		limits.LeastPace = limits.Pace
 	}
 	s := &Scheduler{
-		limits: limits, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready, waiting: o.Waiting.Len(),
+		limits: limits, ordering: o, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready, waiting: o.Waiting.Len(),
 		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
-		common:  &line{source: newSource(&o.Waiting, ready, ready, newest), most: mostWindow},
+		common:  &line{source: newSource(o.Waiting.Pages(), ready, ready, newest), most: mostWindow},
 		retries: &line{most: mostWindow},
 	}
 	for _, b := range below.overruns(&o.Waiting) {
@@ -146,7 +148,7 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 	for i := range apps {
 		app := bundle.Set(0).With(apps[(int(o.Height)+i)%len(apps)])
 		for _, by := range []precedence{lightest, oldest} {
-			s.lines = append(s.lines, &line{app: app, source: newSource(&o.Waiting, app, ready, by), most: mostWindow})
+			s.lines = append(s.lines, &line{app: app, source: newSource(o.Waiting.Pages(), app, ready, by), most: mostWindow})
 		}
 	}
 	s.lines = append(s.lines, s.retries)
@@ -215,6 +217,9 @@ func (s *Scheduler) beginTurn() bool {
 			break
 		}
 		size := min(s.size, next.most, s.affordable())
+		if next.sieve {
+			size = next.most
+		}
 		window := s.window(next, next.rank, size)
 		if len(window) == 0 {
 			next.rank++
@@ -290,10 +295,12 @@ func (s *Scheduler) open(t turn) {
 
 func (s *Scheduler) mayGo(l *line) bool {
 	switch {
+	case l.sieve:
+		return s.maySift(l)
 	case l.closed || l.rank == done || l.wasted && s.wasted >= s.limits.Waste:
 		return false
 	case s.paceLeft() > 0:
-		return true
+		return !s.awaitsSieve(l)
 	case l == s.retries:
 		return l.used == 0
 	}
@@ -307,7 +314,7 @@ func (s *Scheduler) window(l *line, most rank, size int) (window []*bundle.Attem
 	for ; kept-len(window) < horizon && (i < len(l.drawn) || s.draw(l)); i++ {
 		j := l.drawn[i]
 		rank := s.rank(j)
-		if rank == done || rank == overrun && l != s.retries {
+		if rank == done || rank == overrun && l != s.retries || rank == ofSlowPayer && l.sieve {
 			continue
 		}
 		if rank <= most {
@@ -411,6 +418,8 @@ func (s *Scheduler) endTurn() {
 	wasted := !finished && settled < leastYield*t.passes
 	switch {
 	case t.sifted:
+	case l.sieve:
+		l.most = s.sieveWindow(t)
 	case finished:
 		s.unitTime = (spent - t.took + t.variable()) / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
@@ -429,6 +438,7 @@ func (s *Scheduler) endTurn() {
 		return
 	}
 	s.wasted += t.took
+	s.openSieves(t.window[settled].Apps)
 	// The guesses of the others are right by now, so one more lap finishes them cheaply.
 	if others := s.sift(t.window[settled]); len(others) > 0 && !t.sifted {
 		s.open(turn{line: l, window: others, sifted: true})
@@ -466,9 +476,11 @@ func (s *Scheduler) Overruns() (positions []format.Position) {
 }
 
 // Full reports, after the last pass, whether bundles are left only for lack of time. Those
-// that waste it do not count: turning them away at the door would turn away others too.
+// that waste it do not count: turning them away at the door would turn away others too. So in an
+// application with a sieve only that counts, and only if it could not try the whole newest cut.
 func (s *Scheduler) Full() bool {
 	return slices.ContainsFunc(s.lines, func(l *line) bool {
-		return l != s.retries && !l.closed && !l.wasted && len(s.window(l, ofSlowApp, 0)) > 0
+		counts := l.sieve && !l.isSpare() || l != s.retries && l.app&s.sieved == 0 && !l.closed && !l.wasted
+		return counts && len(s.window(l, ofSlowApp, 0)) > 0
 	})
 }
