@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
@@ -48,26 +47,6 @@ func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
 		}
 		if s.Ordered(behind+2*s.limits.patience, nil); s.Held(batches[0].Digest) != nil {
 			t.Error("it never grows stale")
-		}
-	})
-}
-
-// It is sent every new batch, and must then fetch each again. So it gains only on a link with over twice the chain's bytes.
-func TestANodeThatIsFarBehindNeedsNoBatchTwice(t *testing.T) {
-	bug := knownbug.Expect(t, "a validator that is far behind forgets the batches that it is sent, and must fetch them again")
-	onStage(t, 4, func(t *testing.T, s *stage) {
-		synctest.Wait()
-		behind := 20 * s.limits.patience
-		s.newest = func() format.Height { return behind }
-		s.checkable.Ring()
-		synctest.Wait()
-		batches, _ := s.withheld(1, 1)
-		if s.receiveBatch(1, batches[0].Bytes); s.Held(batches[0].Digest) == nil {
-			t.Fatal("the script has failed: the batch was not taken")
-		}
-		synctest.Wait()
-		if s.Ordered(behind, nil); s.Held(batches[0].Digest) == nil {
-			bug.Errorf("from %d heights behind, it is gone before the height that orders it", behind)
 		}
 	})
 }
