@@ -11,5 +11,13 @@ It has the same four cases and three more. One answer differs: a peer that has w
 
 **What it cost.** A slow peer that nobody overtakes is asked again sooner.
 
-**What is still open.** Four cuts are fetched at once, so below about 27 Mbit/s a connection the node stays behind: `TestFullCutsAreFetchedInTimeOverVerySlowConnections` is expected to fail.
-Five or six at once need more memory, and were no steadier. No number helps a link that carries less than the faulty can commit. Only a bound on cuts that name old batches again would.
+**Below 27 Mbit/s the node still stayed behind.** Four cuts of eight stripes used 32 connections of 99, and each cut took as long as one connection needs for 4 MiB.
+A cut now has a stripe for every three peers, from 8 to 32, so four cuts use them all. `TestFullCutsAreFetchedInTimeOverVerySlowConnections` takes about 9.5 s of its 12.6 at 17 Mbit/s, where it took 19.
+The verified bytes in memory are the same, but liars' pages on their way can be four times as many. A server charges each request for all the digests of its cut, so a cut of over 16,384 batches gets fewer stripes, down to 16.
+
+**What remains is mostly arithmetic.** A faulty third can commit 76 MB a second of new batches, which a node must take in to run them. No fetching helps a link that carries less, or 66 honest connections of under 9.2 Mbit/s.
+`TestFullCutsAreFetchedInTimeOverConnectionsThatCarryLessThanTheChain` is expected to fail.
+Between that and 17 the loss is ours: a cut waits for its slowest stripe, and a liar's or a staller's is fetched again. We ran a stricter model once, whose connections send one reply at a time.
+At 17 Mbit/s, once under way, 90 heights took 7 to 10 s among peers that all serve, 9 to 12 beside stallers, and 12 to 13 beside liars, which is only the chain's pace. The honest connections then carry 1.8 times the chain's bytes.
+
+**Tried in vain.** Five or six cuts at once need more memory, and were no steadier. With 16 or 24 stripes the test took over 11 s.

@@ -30,10 +30,18 @@ At the tip the lanes still ask several peers for a late batch, so on such a link
 
 **The fix at first kept a distant node 10 s behind.** Over round trips of half a second every request is slow. If one lane's batches never came, as over a broken link, the requests for each height that had waited made the next one wait.
 The node stayed 107 heights behind, and refused to answer. Now every 32nd wait in vain suspends the waiting for 10 s: `TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome`.
-Such a node still trails by up to three round trips, where it would by one without any waiting: `TestADistantValidatorThatLacksALaneStaysCurrent` is expected to fail.
+It still trailed by up to three round trips. So a request now counts as slow only from half a second beyond that peer's quickest reply of the last minute: `TestADistantValidatorThatLacksALaneStaysCurrent`.
+A peer that is slow at times can still start the waiting.
 
-**Also open.** The lanes keep a new batch for 36 s of heights at most, or a long replay would fill them. From further behind a node is sent each batch, forgets it, and fetches it again.
-`TestANodeThatIsFarBehindNeedsNoBatchTwice` shows the forgetting, and is expected to fail. That the link must then carry over twice the chain's bytes is arithmetic.
-A node that is only 15 s behind also loses ground on a link with 1.6 times those bytes, where it asks for most new batches: `TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes` is expected to fail.
+**From further behind, every batch came twice.** The lanes keep a new batch for 36 s of heights at most, and a busy lane fills its room in 5 s. The node was sent each batch, forgot it, and fetched it again.
+Now it asks the owners for a pause while it is 16 s behind, or 4 s if that lane is full (`lane/pause.go`). That is a new message, `0x29`. An owner forgets a pause after 3 s, and ends it with its unordered batches, as after a broken link.
+To keep the batches on disk instead would need a second log, since one that is in the log counts as verified. Of ten real validators, one that was 321 heights behind on a link of 1.7 times its usual traffic was 23 behind after 100 s.
+`TestANodeThatIsFarBehindNeedsNoBatchTwice` demanded that the batch be kept. It now has three real lanes, and demands at six distances that a batch be kept if it is sent. See also `TestAPauseEndsWithTheBatchesThatAreStillUnordered`.
+
+**On a tighter link the waiting ended too soon.** The requests take half of the link, so the lanes fall seconds behind, and need longer to make that up than the 4 s for which the node waited after its last slow request. It then asked for all that was on its way.
+Now the waiting goes on while late batches keep arriving, for up to twice as long as the requests were slow, and a minute at most. In simulated time a node that is 15 s behind gains with 1.3 times the chain's bytes, where it needed 1.6. It does not with 1.2.
+The cost is that a faulty lane which sends late can keep a node up to 10 s behind for that minute.
+`TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes` had a flaw: its genesis named blocks of 1 s and its chain made ten a second, so the node took new heights for old. With that mended its 1.6 passed without the fix, so it has 1.4 as well, which did not.
+`TestAValidatorThatIsFarBehindGainsOnSuchALinkToo` adds a model of the pause.
 
 **Tried in vain.** The change to the feed alone left the node 89 behind. So, on a tighter link, did a replay that asked for no newer height while one was overdue: each wave began with batches that were still on their way.

@@ -9,7 +9,9 @@
 **Tests.** `TestANodeFollowsItsOnlyPeerFromARoundTripOfThreeSeconds` and `TestAsManyCallsForHistoryAreAnsweredAsANodeMayMake`. Of 400 worlds with a sole signer and links of a second, 6 failed before.
 
 Three of them still did, for two more reasons. A peer took over a held request only when idle, which a lone distant one never is: [that is mended](bug-catch-up-patience.md).
-The last two have the lowest serving rate. The simulation scales it down and not the certificates, so the honest peer cannot send four nodes ten a second. Both pass at the full rate, and the draw is left as it is.
+The last two had the lowest serving rate, at which the honest peer can send 17 certificates a second. We first blamed the rate, but a trace of the calls showed that peer nearly idle for seconds on end.
+It took over the requests that the faulty held, but only one in each round trip. It would have been given more if it had lately served all its requests quickly, but some had waited in its queue, and that fades slowly.
+Now a peer that overtakes another fourfold is taken to be as quick as that reply: `TestADistantPeerThatWasOnceSlowTakesOverManyRequestsInARoundTrip` takes 9 s, and took 24. One of the two worlds had begun to pass before this change, and the other passes with it.
 
 **What it cost.** A peer may have 128 calls for history in progress, where it had 32. The bounds on their bytes and on its share of the rate are the same.
 

@@ -20,6 +20,8 @@ const (
 	maxBatchesBytes = pageBytes + lengthBytes + format.MaxBatchBytes
 	// stripes is among how many requests the rest of a cut is dealt, if one page was not enough.
 	stripes = format.MaxCutBytes / pageBytes
+	// maxStripes is how many there may be among many validators.
+	maxStripes = 4 * stripes
 	// largeCuts bounds the cuts that are being fetched beyond their first page.
 	largeCuts = 4
 )
@@ -77,7 +79,7 @@ func (f *fetcher) batches(ctx context.Context, m *format.Manifest) ([]*format.Ba
 			}
 			defer done()
 			if f.peers.pace == nil { // A pace may be charged only for what is verified at once.
-				width = stripes
+				width = countStripes(len(f.peers.order), len(g.batches))
 				f.peers.spread()
 			}
 		}
@@ -90,6 +92,13 @@ func (f *fetcher) batches(ctx context.Context, m *format.Manifest) ([]*format.Ba
 		}
 	}
 	return g.batches, f.log.Put(g.unlogged...)
+}
+
+// countStripes returns enough for [largeCuts] to keep every connection busy, since a cut takes as long as one
+// connection needs for a stripe. But a server charges each request for all the digests of the cut,
+// and those of the longest would cost as much as its batches.
+func countStripes(peers, batches int) int {
+	return min(max(stripes, peers/3), maxStripes, 2*stripes*format.MaxCutBatches/batches)
 }
 
 // verify follows each run back as far as the log and the offers lead, and reports

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -23,6 +22,7 @@ import (
 type liveLink struct {
 	pipe
 	history *server
+	sent    sync.Map     // the heights whose batches were sent live
 	arrived sync.Map     // batches, by digest
 	copies  atomic.Int64 // requests for the batches of heights that were sent live
 }
@@ -45,7 +45,7 @@ func (p *pipe) carry(ctx context.Context, connection, bytes int) bool {
 
 func (l *liveLink) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
 	q := must.Get(parseRequest(message))
-	if q.kind != kindTranscript && q.height > liveMissed {
+	if _, sent := l.sent.Load(q.height); sent && q.kind != kindTranscript {
 		l.copies.Add(1)
 	}
 	if !wait.Sleep(ctx, 40*time.Millisecond) || q.kind != kindTranscript && !l.carry(ctx, int(to), liveHeightBytes) {
@@ -64,19 +64,26 @@ func (l *liveLink) held(digest format.Hash) *format.Batch {
 // The link carries 2.2 times the chain's bytes, so the node can be back in 11 s, unless it also fetches
 // what it is being sent. The certificates are small, and overtake the batches.
 func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing.T) {
-	returnOnAFullLink(t, 22*liveHeightBytes, 20*time.Second, t.Errorf)
+	returnOnAFullLink(t, liveMissed, 22*liveHeightBytes, 20*time.Second)
 }
 
-// With 1.6 times the chain's bytes it could be back in 25 s.
+// With 1.6 times the chain's bytes it could be back in 25 s, and with 1.4 times in 38 s. The lanes are then still late long after the last request.
 func TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes(t *testing.T) {
-	bug := knownbug.Expect(t, "a returning validator does not gain on a link with 1.6 times the chain's bytes")
-	returnOnAFullLink(t, 16*liveHeightBytes, 50*time.Second, bug.Errorf)
+	returnOnAFullLink(t, liveMissed, 16*liveHeightBytes, 50*time.Second)
+	returnOnAFullLink(t, liveMissed, 14*liveHeightBytes, 50*time.Second)
 }
 
-func returnOnAFullLink(t *testing.T, rate int, limit time.Duration, tooSlow func(format string, args ...any)) {
+// It has the lanes pause until it is 16 s behind, and so could be back in 67 s. While it hovers there, it is sent some heights and not others.
+func TestAValidatorThatIsFarBehindGainsOnSuchALinkToo(t *testing.T) {
+	returnOnAFullLink(t, 400, 16*liveHeightBytes, 200*time.Second)
+}
+
+func returnOnAFullLink(t *testing.T, missed format.Height, rate int, limit time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const near, interval = 16, 100 * time.Millisecond
+		var passed atomic.Uint64
 		g := historytest.Genesis(liveValidators, 2, 480)
+		g.BlockInterval.Duration = interval
 		chain, tip := historytest.NewChain(g), newEngine()
 		store, log := openInMemory(t, g)
 		link := &liveLink{history: newServer(Config{History: store}, newMetrics(nil, nil))}
@@ -89,10 +96,12 @@ func returnOnAFullLink(t *testing.T, rate int, limit time.Duration, tooSlow func
 			h := chain.Next(chain.Traffic(2))
 			h.Log(t, log)
 			h.Write(t, store)
-			if h.Manifest.Height >= liveMissed {
+			if h.Manifest.Height >= missed {
 				tip.Learn(must.Get(certificate.Parse(h.Certificate)))
 			}
-			if h.Manifest.Height > liveMissed {
+			paused := missed > liveMissed && h.Manifest.Height > format.Height(passed.Load())+160
+			if h.Manifest.Height > missed && !paused {
+				link.sent.Store(h.Manifest.Height, true)
 				running.Go(func() {
 					link.carry(ctx, liveValidators+int(h.Manifest.Height%liveValidators), liveHeightBytes)
 					for _, batch := range h.Batches {
@@ -101,7 +110,7 @@ func returnOnAFullLink(t *testing.T, rate int, limit time.Duration, tooSlow func
 				})
 			}
 		}
-		for range liveMissed {
+		for range missed {
 			decide()
 		}
 		running.Go(func() { link.run(ctx) })
@@ -117,14 +126,15 @@ func returnOnAFullLink(t *testing.T, rate int, limit time.Duration, tooSlow func
 		defer s.replay.close()
 		for height := format.Height(1); height+near < tip.Newest(); height++ {
 			if _, err := s.Replay(ctx, height); ctx.Err() != nil {
-				tooSlow("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
+				t.Errorf("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
 				return
 			} else if err != nil {
 				t.Fatal(err)
 			}
 			s.Passed(height)
+			passed.Store(uint64(height))
 		}
-		t.Logf("back after %v, and %d requests for the batches of %d new heights", time.Since(began), link.copies.Load(), tip.Newest()-liveMissed)
+		t.Logf("back after %v, and %d requests for the batches of %d new heights", time.Since(began), link.copies.Load(), tip.Newest()-missed)
 	})
 }
 
@@ -148,7 +158,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 			tip.newest = 1 + c.age
 			_, log := openInMemory(t, g)
 			f := &fetcher{genesis: g, engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
-			defer time.AfterFunc(c.held, f.peers.strain.begin()).Stop()
+			defer time.AfterFunc(c.held, f.peers.strain.begin(0)).Stop()
 			time.Sleep(minPatience)
 			began := time.Now()
 			if f.awaitLanes(t.Context(), h.Manifest); time.Since(began) < c.least || time.Since(began) > c.limit {
@@ -185,9 +195,8 @@ func TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome(t *testing.T
 
 // A node that asked at once would trail by one round trip, which is within the lag that it may have.
 func TestADistantValidatorThatLacksALaneStaysCurrent(t *testing.T) {
-	bug := knownbug.Expect(t, "a distant validator that is not sent one lane's batches trails by up to three round trips")
 	if g, worst := trailWithoutALane(t, 1500*time.Millisecond); worst > g.MaxLag() {
-		bug.Errorf("it is up to %d heights behind, and answers only within %d", worst, g.MaxLag())
+		t.Errorf("it is up to %d heights behind, and answers only within %d", worst, g.MaxLag())
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // A scriptedNetwork answers each request after as long as its script says.
@@ -108,6 +109,30 @@ func TestADistantPeerTakesOverRequestsThoughItIsNeverIdle(t *testing.T) {
 			t.Log("back after", time.Since(chain.began))
 		})
 	}
+}
+
+// The only honest peer is far away, and its last reply had to wait behind many. The others hold two thirds of the requests.
+func TestADistantPeerThatWasOnceSlowTakesOverManyRequestsInARoundTrip(t *testing.T) {
+	const trip, requests, limit = time.Second, 64, 12 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		script := func(request) (time.Duration, []byte) { return trip, []byte{0} }
+		network := stallingNetwork{scriptedNetwork{script: script}, validators - 2}
+		g := historytest.Genesis(validators, 1, window)
+		p := newPeers(Config{Genesis: g, Network: network, Blame: blame.New(g, nil, nil)}, newMetrics(nil, nil))
+		p.linger = lingerWithin(t)
+		p.standings[validators-1].slowest.note(10 * trip)
+		var asking sync.WaitGroup
+		began := time.Now()
+		for range requests {
+			asking.Go(func() {
+				must.Get(askWhole(t.Context(), p, request{kind: kindMegablock, height: 1}, pageBytes, func([]byte) (any, error) { return nil, nil }))
+			})
+		}
+		if asking.Wait(); time.Since(began) > limit {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		t.Log(time.Since(began))
+	})
 }
 
 // The first request for height 1 is held. Peers are idle between their replies, and none must
