@@ -175,6 +175,10 @@ func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
 		r, _ := startOld(t, p, dir)
 		check(t, errors.Join(r.close(), os.Truncate(filepath.Join(r.stateDir(), "saved"), 0)))
 		p.refuse(t, dir, "is at block 0")
+
+		// The guide's remedy.
+		check(t, errors.Join(os.RemoveAll(r.stateDir()), os.CopyFS(r.stateDir(), os.DirFS(r.copyDir(r.copies[0])))))
+		p.start(t, dir).advance(3)
 	})
 	t.Run("the program runs a lost block otherwise", func(t *testing.T) {
 		p, dir := snapshotting(3), shortDir(t)
