@@ -3,10 +3,13 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // An Odometer shows that a [Register]'s files have been overwritten in place with older content.
@@ -15,6 +18,9 @@ import (
 // their time of last change also moves with chmod and chown. So the odometer is an empty file that
 // has the register's serial in its name, and is renamed after each save. A restore must either leave
 // the later name standing, or make the earlier one anew, which is then a copy.
+//
+// Where the file system keeps no time of birth, only the time of last change tells a copy, and a rename
+// moves that too. There the odometer is a directory, and takes its identity from a [seal] inside it.
 //
 // A crash between a save and the rename leaves the reading too low, but nothing leaves it too high.
 //
@@ -45,17 +51,14 @@ func OpenOdometer(fs vfs.FS, path string) (*Odometer, error) {
 		if _, err := fmt.Sscanf(rest, "%d-%d-%d", &serial, &stated.Inode, &stated.Born); !ours || err != nil {
 			continue
 		}
-		file, err := fs.Open(fs.PathJoin(o.dir, name))
+		found, telling, err := o.identify(name)
 		if err != nil {
 			return nil, err
 		}
-		if identify(file) == stated && o.name == "" {
+		if telling && found == stated && o.name == "" {
 			o.name, o.identity = name, stated
 		} else {
 			o.others = append(o.others, name)
-		}
-		if err := file.Close(); err != nil {
-			return nil, err
 		}
 		o.reading = max(o.reading, serial)
 	}
@@ -63,6 +66,70 @@ func OpenOdometer(fs vfs.FS, path string) (*Odometer, error) {
 		return nil, err
 	}
 	return o, nil
+}
+
+// identify returns the identity of an odometer's file or directory, and whether that would tell it from a copy.
+// A file system in memory gives no identity at all. Only tests use it, and its files pass for the originals.
+func (o *Odometer) identify(name string) (id identity, telling bool, err error) {
+	path := o.fs.PathJoin(o.dir, name)
+	info, err := o.fs.Stat(path)
+	if err != nil {
+		return id, false, err
+	}
+	if info.IsDir() {
+		return readSeal(o.fs.PathJoin(path, seal))
+	}
+	file, err := o.fs.Open(path)
+	if err != nil {
+		return id, false, err
+	}
+	id = identify(file)
+	return id, id != identity{} || info.Sys() == nil, file.Close()
+}
+
+// seal names an empty file that is never touched once it is made. No restore can bring back its time of last
+// change. Its time of modification lies far back, which shows up a file system that reports the one for the other.
+const seal = "seal"
+
+func readSeal(path string) (id identity, telling bool, err error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); errors.Is(err, os.ErrNotExist) {
+		return id, false, nil
+	} else if err != nil {
+		return id, false, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return identity{Born: stat.Ctim.Nano()}, stat.Ctim.Nano() > stat.Mtim.Nano(), nil
+}
+
+// create makes a new odometer under a name, in place of whatever a crash has left there.
+func (o *Odometer) create(name string) (identity, error) {
+	path := o.fs.PathJoin(o.dir, name)
+	if err := o.fs.RemoveAll(path); err != nil {
+		return identity{}, err
+	}
+	file, err := o.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return identity{}, err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return identity{}, err
+	}
+	if id, telling, err := o.identify(name); telling || err != nil {
+		return id, err
+	}
+
+	if err := errors.Join(o.fs.Remove(path), o.fs.MkdirAll(path, 0o700)); err != nil {
+		return identity{}, err
+	}
+	sealPath := o.fs.PathJoin(path, seal)
+	if file, err = o.fs.Create(sealPath, vfs.WriteCategoryUnspecified); err != nil {
+		return identity{}, err
+	}
+	if err := errors.Join(os.Chtimes(sealPath, time.Time{}, time.Unix(1e9, 0)), file.Sync(), file.Close(), SyncDir(o.fs, path)); err != nil {
+		return identity{}, err
+	}
+	id, _, err := o.identify(name)
+	return id, err
 }
 
 // Close releases the directory.
@@ -79,17 +146,14 @@ func (o *Odometer) Copied() bool { return o.name == "" }
 func (o *Odometer) Set(serial uint64) error {
 	if o.Copied() {
 		draft := o.prefix + "new"
-		file, err := o.fs.Create(o.fs.PathJoin(o.dir, draft), vfs.WriteCategoryUnspecified)
+		id, err := o.create(draft)
 		if err != nil {
 			return err
 		}
-		o.name, o.identity = draft, identify(file)
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
+		o.name, o.identity = draft, id
 	}
 	for _, other := range o.others {
-		if err := o.fs.Remove(o.fs.PathJoin(o.dir, other)); err != nil {
+		if err := o.fs.RemoveAll(o.fs.PathJoin(o.dir, other)); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/disktest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -58,31 +57,5 @@ func TestABackupOfTheMomentBeforeAPowerLossIsLostInPlace(t *testing.T) {
 	s = must.Get(Open(disk, "/signer", key, signBytes))
 	if _, err := s.Sign(statement(5, 0, Prevote, blocks[2]), false); !errors.Is(err, ErrAbstaining) {
 		t.Errorf("asked for a second prevote, it says: %v", err)
-	}
-}
-
-// The file system in memory stands for one that keeps no times of birth: neither gives a file an identity.
-func TestARestoreThatAlsoDeletesIsNoticedWithoutTimesOfBirth(t *testing.T) {
-	bug := knownbug.Expect(t, "without times of birth, a restore that also deletes passes for the signer's record")
-	disk := vfs.NewCrashableMem()
-	check(t, Create(disk, "/signer"))
-	s := must.Get(Open(disk, "/signer", key, signBytes))
-	must.Get(s.Sign(statement(4, 0, Precommit, blocks[1]), false))
-	backup := disktest.Clone(disk)
-	must.Get(s.Sign(statement(5, 0, Prevote, blocks[1]), false))
-	check(t, s.Close())
-
-	for _, path := range disktest.Gone(disk, backup, "/signer") {
-		check(t, disk.Remove(path))
-	}
-	for _, path := range disktest.Files(backup, "/signer") {
-		disktest.Write(disk, path, disktest.Read(backup, path))
-	}
-	s = must.Get(Open(disk, "/signer", key, signBytes))
-	switch _, err := s.Sign(statement(5, 0, Prevote, blocks[2]), false); {
-	case err == nil:
-		bug.Errorf("it signs a second prevote")
-	case !errors.Is(err, ErrAbstaining):
-		t.Error(err)
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -101,5 +104,63 @@ func TestABackupFromBeforeALossIsLostInPlace(t *testing.T) {
 		if _, err := open(t, path).Sign(statement(12, 0, Prevote, blocks[2]), false); !errors.Is(err, ErrAbstaining) {
 			t.Errorf("after %q, asked for a second prevote, it says: %v", loss, err)
 		}
+	}
+}
+
+// A birthless disk is the real one, with the descriptors hidden by which times of birth are asked for.
+type birthless struct{ vfs.FS }
+
+type birthlessFile struct{ vfs.File }
+
+func (birthlessFile) Fd() uintptr { return vfs.InvalidFd }
+
+func (d birthless) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(path, category)
+	return birthlessFile{file}, err
+}
+
+func (d birthless) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, options...)
+	return birthlessFile{file}, err
+}
+
+func (d birthless) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(path, category, options...)
+	return birthlessFile{file}, err
+}
+
+func TestARestoreThatAlsoDeletesIsNoticedWithoutTimesOfBirth(t *testing.T) {
+	const deleteNewer = `for f in $(ls signer); do [ -e backup/$f ] || rm -r signer/$f; done; `
+	for name, restore := range map[string]string{
+		"with its times":           deleteNewer + "cp -a backup/. signer",
+		"without its times":        deleteNewer + "cp -r backup/. signer",
+		"only what differs":        deleteNewer + "cp backup/record.* signer; cp -an backup/odometer* signer",
+		"without the seal":         deleteNewer + "cp backup/record.* signer; mkdir signer/$(basename backup/odometer*)",
+		"in place of the original": "rm -r signer; mv backup signer",
+		"with nothing deleted":     "cp -a backup/. signer",
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, path := birthless{vfs.Default}, filepath.Join(t.TempDir(), "signer")
+			check(t, Create(disk, path))
+			start := func() *Signer {
+				s := must.Get(Open(disk, path, key, signBytes))
+				t.Cleanup(func() { s.Close() })
+				return s
+			}
+			must.Get(start().Sign(statement(4, 0, Precommit, blocks[1]), false))
+			time.Sleep(20 * time.Millisecond) // The clock of a file system ticks coarsely.
+			inParent(t, path, "cp -a signer backup")
+			must.Get(start().Sign(statement(5, 0, Prevote, blocks[1]), false))
+			inParent(t, path, restore)
+			for range 2 {
+				if _, err := start().Sign(statement(5, 0, Prevote, blocks[2]), false); !errors.Is(err, ErrAbstaining) {
+					t.Fatalf("asked for a second prevote, it says: %v", err)
+				}
+			}
+			check(t, start().Abstain(6))
+			for height := range format.Height(2) {
+				must.Get(start().Sign(statement(7+height, 0, Prevote, blocks[1]), false))
+			}
+		})
 	}
 }
