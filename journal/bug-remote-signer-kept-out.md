@@ -4,10 +4,12 @@
 
 **Cause.** All callers queued for 16 places, of 2 s each.
 
-**Fix.** Nobody queues. There are 1,024 places for handshakes, shared by host as the mesh's are, and when they are full the host with the most loses its oldest.
+**Fix.** Nobody queues. There are up to 1,024 places for handshakes, shared by host as the mesh's are, and when they are full the host with the most loses its oldest.
 
 **Test.** `TestIdleConnectionsDoNotKeepAPinnedSignerOut`, with one host and with more hosts than places.
 
-**Cost.** Up to 1,024 descriptors. A thousand hosts that each connect anew during every handshake still win, so the port needs a firewall.
+At first the places ignored the limit on open files, so strangers could take a node's last descriptor, which stops it. They are now a sixteenth of that limit at most: `TestStrangersAtTheRemoteSignersPortLeaveTheFileDescriptors`.
+
+**Cost.** Up to 1,024 descriptors. As many hosts as there are places that each connect anew during every handshake still win, so the port needs a firewall.
 
 **Tried in vain.** Four places to a host, which four hosts defeat.

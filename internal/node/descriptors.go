@@ -9,9 +9,10 @@ import (
 // open its next file must stop. So each port gets one in so many of those that the process
 // may have, which leaves over half for the node's files and its peers.
 const (
-	apiShare   = 4
-	guestShare = 16 // for each of the mesh's two lobbies
-	adminShare = 32
+	apiShare    = 4
+	guestShare  = 16 // for each of the mesh's two lobbies
+	adminShare  = 32
+	signerShare = 16
 )
 
 // descriptors returns a share of the limit on open files, which Go has raised as far as it may.

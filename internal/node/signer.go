@@ -32,7 +32,9 @@ func (n *node) openKey() (crypto.Signer, error) {
 		port = socket
 		n.onClose(func() error { socket.Close(); return nil })
 	}
-	key := privval.New(privval.Config{Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peer: c.Key, Logger: n.log})
+	key := privval.New(privval.Config{
+		Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peer: c.Key, MaxGuests: descriptors(signerShare), Logger: n.log,
+	})
 	n.add("remote signer", func(ctx context.Context) error { return key.Run(ctx, port) })
 	return key, nil
 }
