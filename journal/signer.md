@@ -41,10 +41,10 @@ the lock across a restart, since the state machine starts with none.
 ## After a start
 
 A node greets every validator, and signs nothing until more than two thirds of the power have **vouched** for their newest certificate. A validator vouches, to
-others or to itself, only if its record is whole and it holds the certificate below its last signature. An answer also has the latest statement seen
+others or to itself, only if its record is whole, it holds the certificate below its last signature, and [the witnesses have had their time](bug-rolled-back-disk.md). An answer also has the latest statement seen
 from the greeter's key. Certificates and statements are signed, so a liar can only keep quiet.
 
-If the record is whole the key then votes, once [the witnesses have had their time](bug-rolled-back-disk.md). If it is lost, the key abstains through the newest height shown plus two. To vote at h+2 it saw a quorum precommit h+1.
+If the record is whole the key then votes, once its own wait for witnesses is over. If it is lost, the key abstains through the newest height shown plus two. To vote at h+2 it saw a quorum precommit h+1.
 That quorum shares an honest validator with the one that vouched, which therefore holds h. The limit is saved, so a restart does not lift it.
 
 **The first version's proof was off by one.** It let the wiped validator count itself, so the shared validator could be the one that had forgotten. With a traitor and a laggard it
@@ -114,6 +114,9 @@ so its recovery refused for good. The certificate is now saved before the bar, a
 
 **The ninth kept a validator out.** A traitor helped the chain along and never vouched, and on a slow link no answer was ever about the open height. So neither an abstention nor a recovery could begin.
 But on the operator's word, answers from all who are not gone bound the heights just as a vouching quorum does. Once the chain has passed that bound, the key now simply votes again.
+
+**An opening does not wait for execution,** unlike every other vote. It is made at the newest height that any validator has shown, and says nothing about any block or result.
+Every other recovery waits for it, so behind that gate one validator whose application is down would hold up the rest, and nothing would be safer.
 
 ## Tests
 
