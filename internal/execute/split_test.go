@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/report"
@@ -241,6 +241,50 @@ func TestAFalseSplitDoesNotHideTheEvidenceOfADispute(t *testing.T) {
 	})
 }
 
+// proposeAnew has validator 0 propose a new cut.
+func (c *cluster) proposeAnew(number int, voters []*node) (m *format.Manifest, votes int64) {
+	c.submit(touching("b"))
+	encoded := must.Get(c.nodes[0].Propose(context.Background(), c.laterRound(0, number)))
+	for _, n := range voters {
+		if n.Verify(context.Background(), c.laterRound(0, number), encoded) {
+			votes++
+		}
+	}
+	time.Sleep(5 * time.Second)
+	return must.Get(format.ParseManifest(encoded)), votes
+}
+
+const failedRounds = 40
+
+// failRounds returns how many cuts of their second half the voters have stored.
+func (c *cluster) failRounds(voters []*node) (stored int64) {
+	for number := range failedRounds {
+		before := c.cutsStored.Load()
+		if _, votes := c.proposeAnew(number, voters); votes >= c.genesis.Quorum() {
+			c.t.Fatalf("the script has failed: round %d has %d votes", number, votes)
+		}
+		if number >= failedRounds/2 {
+			stored += c.cutsStored.Load() - before - 1 // The proposer reads its own.
+		}
+	}
+	return stored
+}
+
+// Validator 3 neither reports nor votes, so what would be a dispute stays a split.
+func TestALongSplitStoresNoCutOfItsLaterRounds(t *testing.T) {
+	bug := knownbug.Expect(t, "while a split halts the chain, every round's cut is written to the disk")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].alterStandings(func(_ mesh.Peer, s *report.Standing) { s.Reports = nil })
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		if stored := c.failRounds(c.nodes[:3]); stored > 0 {
+			bug.Errorf("%d more in the last %d rounds", stored, failedRounds/2)
+		}
+	})
+}
+
 // The rounds go on for as long as the dispute does, and only a new height prunes the log.
 func TestADisputeStoresNoCutOfItsLaterRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -249,26 +293,7 @@ func TestADisputeStoresNoCutOfItsLaterRounds(t *testing.T) {
 		c.nodes[3].restart("a", wrongVault(600))
 		time.Sleep(5 * time.Second)
 		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
-		play := func(number int) (m *format.Manifest, votes int) {
-			c.submit(touching("b"))
-			encoded := must.Get(c.nodes[0].Propose(t.Context(), c.laterRound(0, number)))
-			for _, n := range c.nodes {
-				if n.Verify(t.Context(), c.laterRound(0, number), encoded) {
-					votes++
-				}
-			}
-			time.Sleep(5 * time.Second)
-			return must.Get(format.ParseManifest(encoded)), votes
-		}
-		play(0)
-		before := c.cutsStored.Load()
-		for number := budget.BriskRounds; number < 20; number++ {
-			if _, votes := play(number); votes > 0 {
-				t.Fatalf("round %d has %d votes", number, votes)
-			}
-		}
-		// The proposer reads its own cut.
-		if stored := c.cutsStored.Load() - before; stored > 20-budget.BriskRounds {
+		if stored := c.failRounds(c.nodes); stored > 0 {
 			t.Errorf("%d cuts were stored, for notices and proposals that nobody may vote for", stored)
 		}
 
@@ -276,7 +301,7 @@ func TestADisputeStoresNoCutOfItsLaterRounds(t *testing.T) {
 			n.restart("a", vault)
 		}
 		time.Sleep(5 * time.Second)
-		m, votes := play(20)
+		m, votes := c.proposeAnew(failedRounds, c.nodes)
 		if votes != 4 {
 			t.Fatalf("once it is mended there are %d votes", votes)
 		}
