@@ -43,6 +43,9 @@ passes without any one of several rules for choosing peers, so some may be worth
 Each runs its traitor's node in the test's process. The honest nodes went on committing, and the traitor never got its large cut proposed. Seven networks had just been allowed at once in place of four, and a sweep of the simulation took every core.
 We take starvation for the cause, but the traitors' nodes keep no log that could prove it. Under the race detector each of the two now has a process of its own, after the other tests. Their limits and workloads are unchanged.
 
+The hoarder had a second weakness: it chose one height for its trap, and never another. Under the race detector on crowded cores its block was 0.2 to 0.3 s late. When we held it up for 4 s, the others decided the height without it,
+and the test gave up waiting for the trap, as it had that time. It now tries again at a later turn, and passes with that delay. A block that is only a little late still springs the trap without a polka, so it is the engine's test, in fake time, that is sure to stage the attack.
+
 ## What is left
 
 Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
