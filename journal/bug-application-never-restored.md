@@ -13,3 +13,4 @@ An ABCI application still takes no snapshot on a follower's word, since its chun
 
 **A height that only a follower has.** The same rule lets a validator fetch a height that all validators have lost, and none has pruned: `TestAValidatorGetsAHeightThatOnlyAFollowerHas`.
 The simulation halted on that in seed 5840. It counted the follower's copy as one that was left, but, unlike a real node, told no validator that it had a follower. It now does, and the seed's story is the same until the follower is first asked.
+Its engines are told too, so that a simulated recovery waits for the follower as a real one does.

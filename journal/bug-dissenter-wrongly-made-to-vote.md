@@ -4,7 +4,7 @@
 
 **Cause.** The check was wrong. Promise 4 keeps a dissenter silent until its copy reaches a committed result, and `demandReturn` wanted its vote however the applications fared.
 
-**Fix.** A validator is excused only if it dissents, its copy is below the history that it can replay, and no honest peer's copy answers. The applications are then brought back, and it must vote within the same time. The node has not changed.
+**Fix.** A validator is excused only if it dissents, its copy is below the history that it can replay, no honest peer has that history (in this seed they had pruned it), and no honest peer's copy answers. The applications are then brought back, and it must vote within the same time. The node has not changed.
 
 **Left.** By reading, the demand that a height is decided has the same flaw if a quorum needs that dissenter. No seed has shown it.
 
