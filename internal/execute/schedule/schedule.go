@@ -88,7 +88,9 @@ type Scheduler struct {
 	ready           bundle.Set    // those that can run legs
 	servedOldest    bool          // a line with the oldest first has had a turn
 	slowApps        bundle.Set
-	sieved          bundle.Set // the applications that have a sieve
+	sieved          bundle.Set    // the applications that have a sieve
+	sieveSize       int           // of their next window
+	spareTime       time.Duration // that the spare ones have used
 	callTime        [format.MaxApps]time.Duration
 	slowPayers      map[format.Address]bool
 	overruns        []*job
@@ -218,7 +220,7 @@ func (s *Scheduler) beginTurn() bool {
 		}
 		size := min(s.size, next.most, s.affordable())
 		if next.sieve {
-			size = next.most
+			size = s.sieveSize
 		}
 		window := s.window(next, next.rank, size)
 		if len(window) == 0 {
@@ -299,6 +301,8 @@ func (s *Scheduler) mayGo(l *line) bool {
 		return s.maySift(l)
 	case l.closed || l.rank == done || l.wasted && s.wasted >= s.limits.Waste:
 		return false
+	case l.app&s.sieved != 0 && l.rank >= ofSlowPayer && s.wasted >= s.limits.Waste:
+		return l.isOldestFirst() && !s.servedOldest // It has only links left.
 	case s.paceLeft() > 0:
 		return !s.awaitsSieve(l)
 	case l == s.retries:
@@ -352,6 +356,9 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 		t.calling = append(t.calling, took)
 	}
 	t.line.used += max(took, 1) // so that lines take turns even by a coarse clock
+	if t.line.isSpare() {
+		s.spareTime += took
+	}
 
 	var failed bundle.Set
 	results := make([][]protocol.Result, len(replies))
@@ -417,9 +424,7 @@ func (s *Scheduler) endTurn() {
 	finished := settled == len(t.window)
 	wasted := !finished && settled < leastYield*t.passes
 	switch {
-	case t.sifted:
-	case l.sieve:
-		l.most = s.sieveWindow(t)
+	case t.sifted, l.sieve:
 	case finished:
 		s.unitTime = (spent - t.took + t.variable()) / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
@@ -427,6 +432,9 @@ func (s *Scheduler) endTurn() {
 	default:
 		l.most = max(size, min(l.most, s.size)/4, leastWindow)
 		s.size = min(s.size, max(size, firstWindow))
+	}
+	if !t.sifted && (l.sieve || wasted && s.sieved == 0) {
+		s.sieveSize = s.sieveWindow(t)
 	}
 	l.wasted = wasted || t.sifted
 	if l == s.common && finished && !t.sifted {
@@ -439,6 +447,9 @@ func (s *Scheduler) endTurn() {
 	}
 	s.wasted += t.took
 	s.openSieves(t.window[settled].Apps)
+	if l.isSpare() {
+		s.lightestOf(l.app).wasted = true
+	}
 	// The guesses of the others are right by now, so one more lap finishes them cheaply.
 	if others := s.sift(t.window[settled]); len(others) > 0 && !t.sifted {
 		s.open(turn{line: l, window: others, sifted: true})

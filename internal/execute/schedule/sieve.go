@@ -30,17 +30,26 @@ func (s *Scheduler) openSieves(apps bundle.Set) {
 	}
 	for part := range (apps &^ s.sieved).All() {
 		app := bundle.Set(0).With(part)
-		s.lines = append(s.lines, &line{app: app, source: newSource(fresh, app, s.ready, newest), most: firstWindow, sieve: true})
-		s.lines = append(s.lines, &line{app: app, source: newSource(due, app, s.ready, leftOver), most: firstWindow, sieve: true})
+		s.lines = append(s.lines, &line{app: app, source: newSource(fresh, app, s.ready, newest), sieve: true})
+		s.lines = append(s.lines, &line{app: app, source: newSource(due, app, s.ready, leftOver), sieve: true})
 	}
 	s.sieved |= apps
 }
 
 func (l *line) isSpare() bool { return l.sieve && l.source.read.by == leftOver }
 
-// maySift is [Scheduler.mayGo] for a sieve. A spare one gets no more time than may be wasted.
+// maySift is [Scheduler.mayGo] for a sieve. The spare ones together get no more time than may be wasted. Each
+// wastes one turn at most, in place of the line with the lightest first, so a chain has no more turns to waste for them.
 func (s *Scheduler) maySift(l *line) bool {
-	return s.paceLeft() > 0 && l.rank < ofSlowPayer && (!l.isSpare() || l.used < s.limits.Waste && !s.awaitsSieve(l))
+	if s.paceLeft() <= 0 || l.rank >= ofSlowPayer {
+		return false
+	}
+	return !l.isSpare() || !l.wasted && s.lightestOf(l.app).used == 0 && s.spareTime < s.limits.Waste && !s.awaitsSieve(l)
+}
+
+// lightestOf returns the line with the lightest first of an application that has bundles.
+func (s *Scheduler) lightestOf(app bundle.Set) *line {
+	return s.lines[slices.IndexFunc(s.lines, func(l *line) bool { return l.app == app && l.source.read.by == lightest })]
 }
 
 // awaitsSieve reports whether a line leaves its turn to a sieve of its application, as it does
@@ -51,9 +60,13 @@ func (s *Scheduler) awaitsSieve(l *line) bool {
 	})
 }
 
-// sieveWindow returns the size of a sieve's window after a turn. It need not shrink for a chain, since
-// it is not meant to settle one, but it should take no longer than a line may waste.
+// sieveWindow returns the size of a window that would take as long as may be wasted, at the speed of a turn.
+// A sieve's does not shrink for a chain, as a line's does, since it is not meant to settle one.
 func (s *Scheduler) sieveWindow(t turn) int {
-	fitting := time.Duration(t.line.most) * s.limits.Waste / max(t.variable(), 1)
-	return min(max(int(min(fitting, mostWindow)), firstWindow/2), 2*t.line.most)
+	size := 0
+	for _, a := range t.window {
+		size += a.Cost
+	}
+	fitting := time.Duration(size) * s.limits.Waste / max(t.took, 1)
+	return int(min(max(fitting, firstWindow/2), mostWindow))
 }
