@@ -89,6 +89,10 @@ type Source interface {
 
 	// Newest returns the highest height known to be decided.
 	Newest() format.Height
+
+	// Secured reports whether the heights that the node fetched to catch up would survive a
+	// power loss. It is first called once the node has caught up, and must not block.
+	Secured() bool
 }
 
 // History is the executor's durable state. A failed write is fatal.

@@ -291,6 +291,16 @@ func TestOnlyANodeThatHasCaughtUpOnceMayVoteAMomentBehind(t *testing.T) {
 	})
 }
 
+func TestANodeMayNotVoteUntilWhatItHasFetchedIsSecured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		height := c.decide(0).Height
+		if c.unsecured.Store(true); c.nodes[0].MayVote(height, height+1) {
+			t.Error("it may vote, though a power loss would take the heights that it has fetched")
+		}
+	})
+}
+
 func TestOnlyAnApplicationThatRestartsHasToCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

@@ -170,3 +170,24 @@ func TestAValidatorSyncsWhatItHasReplayedBeforeItGetsTheNewestHeight(t *testing.
 		t.Errorf("history is durable at height %d", n.Durable())
 	}
 }
+
+// The chain goes on, so the validator is never given the newest height.
+func TestAValidatorThatStillTrailsIsSecuredOnlyByASync(t *testing.T) {
+	n := &node{newest: 10, lanes: fails, replay: works}
+	f := n.feed()
+	replayTo := func(last format.Height) {
+		for ; n.last < last; n.last, n.unsynced = n.last+1, n.unsynced+1 {
+			n.newest = max(n.newest, n.last+2)
+			if _, err := f.Next(t.Context(), n.last+1); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if replayTo(12); f.Secured() {
+		t.Errorf("it has replayed %d heights and synced %d, and is secured", n.last, n.Durable())
+	}
+	_ = n.Sync()
+	if replayTo(15); !f.Secured() {
+		t.Error("heights that were decided after its return keep it from voting")
+	}
+}
