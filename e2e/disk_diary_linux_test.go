@@ -124,13 +124,13 @@ func TestAValidatorThatReturnsHasWhatItMissedOnItsDiskBeforeItVotes(t *testing.T
 		others[0].awaitHeight(left + 10 + rand.N[format.Height](40))
 		missed := n.highest()
 
-		// The signer holds each vote until the switch is ready. The node may first ask again for what it has asked before.
+		// The signer holds each request until the switch is ready. The node may first ask again for what it has asked before.
 		cut := make(chan func(), 1)
 		var voted format.Height
 		var atNewVote func()
 		atNewVote = func() {
 			if height := format.Height(remote.last.height); height <= left+2 {
-				remote.onVote.armed.Store(&atNewVote)
+				remote.onRequest.armed.Store(&atNewVote)
 			} else {
 				(<-cut)()
 				remote.mu.Lock()
@@ -138,7 +138,7 @@ func TestAValidatorThatReturnsHasWhatItMissedOnItsDiskBeforeItVotes(t *testing.T
 				voted = height
 			}
 		}
-		remote.onVote.armed.Store(&atNewVote)
+		remote.onRequest.armed.Store(&atNewVote)
 		start(v)
 		cut <- powerSwitch(v)
 		await(t, "a vote", func() bool { remote.mu.Lock(); defer remote.mu.Unlock(); return voted > 0 })
