@@ -51,3 +51,20 @@ are from the fifth minute, when the caches are full, to the last.
 The suspected rates would have added 220 MB to the first and 23 MB to the second. The node's figures move by as much from one minute to the next as they did
 over a run, and its goroutines and metrics stayed as many. So **the node does not grow with heights or transactions**, as far as these runs can tell. The applications
 did grow, by under a MiB each on average, whether busy or nearly idle. Why was not found, and the 0.2 GiB was not reproduced: that takes the full rate, with a million accounts, and each process watched apart.
+
+A third run took 40 minutes: four validators of twelve applications, 3,000 transactions a second, 200,000 accounts, and a retention of 256 MiB. Two nodes and all applications were sampled every two minutes, from the 4th to the 38th.
+
+| | First sample | Range | Last |
+|---|---|---|---|
+| A node's live heap | 117 MB | 114 to 137 | 123 and 121 |
+| Its goroutines | 225 and 229 | 225 to 245 | 229 and 245 |
+| Its open files | 108 and 106 | 106 to 118 | 118 and 116 |
+| One validator's applications, resident | 452 MiB | 480 by the 22nd minute | 487 |
+
+The node's heap profiles differed only in batches and buffers on their way. The applications' states kept their sizes, and their memory rose in steps, four fifths of it in the first half.
+In the three whose mappings we compared, the trie's arena did not grow by a page from the 25th minute to the 40th. An arena never shrinks, and it holds the heights of the last 30 s, so it keeps the size of the worst half minute so far.
+That is the likeliest cause of the 0.2 GiB too, and it has a bound. It is still not reproduced at the full rate.
+
+To look further ahead, the kit's store ran alone in fake time for 700,000 heights, which is a day, with 5,000 keys, values of changing size and a rival version at every fifth height. Its live heap stayed between 3.2 and 4.4 MB, and its arena
+went from 2.2 MB to 2.3. Resident memory rose from 16 MB to 21. Two things in Go's runtime rose steadily: the table of the heap profiler by 2 MB, and other metadata by 1 MB. In a node that table grew by 1.5 MB in the 34 minutes, at first four times as fast as at the end.
+It has an entry for each stack and size that it samples. Nothing else that grows was found, and nothing was changed.
