@@ -17,9 +17,10 @@ The engine's tests in real time wait 3 s in place of 15. Eight of eleven seeds o
 **Cost.** If a validator is down and a quorum needs one that restarts, the chain stands still for 15 s more, and nobody answers for the newest state meanwhile. So does a new network that starts without one of its validators.
 When all start together, a second greeting fetches the vouchers, which is one more round trip.
 
-**The slowest start held up all.** In `workloads/audit/flicker.json` two validators on disks that stall for 300 ms took 8.5 s to start, and lost power every 10 s. The other five restart every 5 s, and waited for them:
+**The slowest start holds up all, which is still open.** In `workloads/audit/flicker.json` two validators on disks that stall for 300 ms took 8.5 s to start, and lost power every 10 s. The other five restart every 5 s, and waited for them:
 nothing committed for some 20 s, and one run missed the limit of 15 s between receipts. A start opened the batch log, history, the applications and the engine one after the other. The last two now open beside the first two,
-and such a start takes 4 to 6 s (`TestTheEngineOpensWhileHistoryWaitsForTheDisk`). To answer before history is open would take a mesh that runs before its topics are registered, and was not built.
+and such starts took 3.6 to 8 s (`TestTheEngineOpensWhileHistoryWaitsForTheDisk`). That is not enough. On a crowded machine the gap was 8.3 s in a run of that phase alone, and 21.5 s in a whole run, where one start took 8 s.
+The engine is open after 2 to 4 s, and the rest is history's. So what is left to try is to answer greetings from then on. That takes a mesh which runs before its other topics are registered, and was not built.
 
 **Tried in vain.** A wait of 3 s is less than a link within the promise takes to come up. A key that waited while the pacer did not lost its first turn.
 
