@@ -20,4 +20,4 @@ The verified bytes in memory are the same, but liars' pages on their way can be 
 Between that and 17 the loss is ours: a cut waits for its slowest stripe, and a liar's or a staller's is fetched again. We ran a stricter model once, whose connections send one reply at a time.
 At 17 Mbit/s, once under way, 90 heights took 7 to 10 s among peers that all serve, 9 to 12 beside stallers, and 12 to 13 beside liars, which is only the chain's pace. The honest connections then carry 1.8 times the chain's bytes.
 
-**Tried in vain.** Five or six cuts at once need more memory, and were no steadier. With 16 or 24 stripes the test took over 11 s.
+**Tried in vain.** Five or six cuts at once need more memory, and were no steadier. With 16 or 24 stripes the test took over 11 s. With 32 the worst of 225 runs took 11.7 s, since some stripes wait for a debt at their server. Neither six cuts at once nor turns for the lowest heights first shortened that tail.
