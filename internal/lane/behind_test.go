@@ -1,20 +1,15 @@
 package lane
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tidewater.example/megablock/format"
 )
 
 func TestANodeThatIsFarBehindVerifiesOnlyWhatIsWaitedFor(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		synctest.Wait()
-		var newest atomic.Uint64
-		s.newest = func() format.Height { return format.Height(newest.Load()) }
-		newest.Store(liveLag + 1)
+		s.tip.Store(liveLag + 1)
 		wanted, cut := s.withheld(1, 1)
 		other, _ := s.withheld(2, 1)
 		s.receiveBatch(1, wanted[0].Bytes)
@@ -37,7 +32,7 @@ func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		synctest.Wait()
 		behind := 10 * s.limits.patience
-		s.newest = func() format.Height { return behind }
+		s.tip.Store(uint64(behind))
 		s.checkable.Ring()
 		synctest.Wait()
 		batches, _ := s.withheld(1, 1)
@@ -54,7 +49,7 @@ func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
 func TestANodeThatIsFarBehindPrefetchesNothing(t *testing.T) {
 	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
 		synctest.Wait()
-		s.newest = func() format.Height { return s.limits.patience + 1 }
+		s.tip.Store(uint64(s.limits.patience + 1))
 		chain, _ := s.withheld(3, 1)
 		s.polledBy(t, proposer, chain...)
 		if time.Sleep(time.Second); len(s.takeAsked()) > 0 {

@@ -39,6 +39,7 @@ type stage struct {
 	asked   []mesh.Peer
 
 	connections, sent atomic.Uint64 // to validator 1
+	tip               atomic.Uint64 // the newest height that is known to be decided
 }
 
 type manner int
@@ -58,7 +59,8 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 		open := func() *Lanes {
 			log := must.Get(batchlog.Open(t.TempDir(), batchlog.Options{}))
 			t.Cleanup(func() { _ = log.Close() })
-			return New(Config{Genesis: testGenesis(validators, time.Second), Network: s, Log: log})
+			newest := func() format.Height { return format.Height(s.tip.Load()) }
+			return New(Config{Genesis: testGenesis(validators, time.Second), Network: s, Log: log, Newest: newest})
 		}
 		s.Lanes = open()
 		s.source = open()

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/blame"
 )
@@ -117,7 +116,7 @@ func TestAPollDoesNotWaitForADeafComplainer(t *testing.T) {
 func TestAValidatorThatTrailsTheChainComplainsOfNobody(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		synctest.Wait()
-		s.newest = func() format.Height { return 2 }
+		s.tip.Store(2)
 		s.limits.windowWeight = 1
 		_, cut := s.withheld(3, 2)
 		s.vote(t, cut, budget)
