@@ -13,6 +13,7 @@
 **A bug that this fix brought.** If every link is slow, all decide a height at once, and yet each added the delay. A height takes three trips, so above 1.25 s each way every node was `stalled`, and logged its alarm,
 at the end of each height: 21% of the time at 1.5 s. Now each answer also says for how long its validator has known its newest height. Once all validators have said so of the last height, a node adds only the lead of the first, if that is less.
 While one is silent the whole delay counts, since that one may have been first. So a node is still called stalled only when, for all that it can know, the chain has stood for 5 s. The reply on the wire grew by up to four bytes.
+At first it grew for every asker, and a node of the earlier release refused it, so amid a rolling upgrade those were cut off. Now a request of one byte asks for the addition: `TestAnEarlierReleaseCanReadTheAnswer`.
 
 `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled` shows it. It moved from the API's package, where a fake gave it the very delay that was wrong, to four real monitors.
 `TestAStallCountsFromTheFirstValidatorThatHadTheLastHeight` guards the first fix.

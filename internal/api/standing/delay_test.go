@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/megablock/internal/base/codec"
 )
 
 // slowest is the longest delay that is promised.
@@ -63,4 +65,20 @@ func TestAStallCountsFromTheFirstValidatorThatHadTheLastHeight(t *testing.T) {
 			}
 		})
 	}
+}
+
+// While validators are upgraded one at a time, those that still have the earlier release must stay current.
+func TestAnEarlierReleaseCanReadTheAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1)
+		commit(patience, nodes...)
+		time.Sleep(2 * glance)
+		reply, err := nodes[0].serve(t.Context(), 1, nil)
+		if err == nil {
+			_, err = codec.Parse(reply, (*codec.Reader).Uint)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
