@@ -20,6 +20,6 @@ Tests: `TestAReplayRunsTheBlockOfAnOldApplicationWithoutSnapshots`, `TestAReplay
 The first had an application that never saves. The journal now keeps all blocks of such a one, so that would pass without any copy. It now has one that saves, and demands the mended root too.
 For the same reason, the case "it has no snapshot" of `TestAReplayThatCannotGoBackSaysSoAndChangesNothing` has one that saves, and deletes its copy.
 
-**Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An application without snapshots waits for a copy of its state every 4,096 blocks, and takes two to three times the room.
+**Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An application without snapshots waits for a copy of its state at each restart, and takes two to three times the room.
 A copy that would take over half of the free room is left out, with a warning. A replay then needs the application's own rollback, a backup, or another node's directory (`TestABackupOrAnotherNodesDirectoryEndsADispute`).
 To link the files that look unchanged would make copies cheap, but is a guess from sizes and times.

@@ -12,9 +12,9 @@ Info does not say where a state came from. So once in each run of the adapter th
 A restart would end a snapshot that is being taken in the background, and with an interval of 4,096 every one. So it waits until a new one has appeared. If the application has not saved, the next restarts come at growing distances.
 
 **Tests.** `TestAnApplicationThatWritesWithoutSavingLosesNothing`, `TestWhatOthersWriteBehindALinkIsNoSave`, `TestASaveOutsideItsDirectoryDoesNotCount`, `TestASoundApplicationsJournalAndCopiesAreBounded`,
-`TestARestartWaitsForTheSnapshotThatIsBeingTaken`, `TestAKillAmidARestartCostsNothing`, `TestVainRestartsGrowRarer`. No test cuts the power after the sync.
+`TestARestartWaitsForTheSnapshotThatIsBeingTaken`, `TestAKillAmidARestartCostsNothing`, `TestVainRestartsGrowRarer`.
 The case "the blocks that it lacks are forgotten" of `TestAStateThatTheJournalCannotExplainIsLeftAlone` relied on the bug to make the journal forget. Its application now saves, and then loses its file.
 
-**Cost.** Every application is restarted about every 4,096 blocks, and its transactions and queries wait meanwhile. With `snapshots` the journal may hold twice as many. One that never saves runs each block up to four times more.
+**Cost.** Every application is restarted every 4,096 blocks, or [more rarely if that is slow](bug-abci-restarts-hurt-sound-applications.md), and its transactions and queries wait meanwhile. With `snapshots` the journal may hold twice as many. One that never saves runs each block up to four times more.
 
 **Not chosen.** `RetainHeight` is left at zero by most. To hold every application's snapshots in the journal would need no restart, but writes the whole state each time, and only a restore shows that a snapshot is sound.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +49,12 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 			}
 			options.Strict = os.Getenv(conformVariable) != ""
 			options.Logger = c.logger(config.Default().Log)
-			options.Run = func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir) }
+			program := &programFile{name: command[0]}
+			options.Replaced = program.replaced
+			options.Run = func(ctx context.Context, dir string) error {
+				program.note()
+				return runABCI(ctx, options, command, dir)
+			}
 			return serveABCI(cmd.Context(), options, listen)
 		},
 	}
@@ -61,6 +68,28 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 	flags.StringVar(&options.Dir, "dir", os.Getenv("MEGABLOCK_DATA"), "the `directory` for its state ($MEGABLOCK_DATA)")
 	flags.StringVar(&listen, "listen", os.Getenv("MEGABLOCK_LISTEN"), "where to await the node: `unix:PATH` ($MEGABLOCK_LISTEN)")
 	return cmd
+}
+
+// A programFile tells whether a command still names the file that was last started.
+type programFile struct {
+	name    string
+	started atomic.Pointer[os.FileInfo]
+}
+
+func (p *programFile) stat() os.FileInfo {
+	path, _ := exec.LookPath(p.name)
+	info, _ := os.Stat(path)
+	return info
+}
+
+func (p *programFile) note() {
+	info := p.stat()
+	p.started.Store(&info)
+}
+
+func (p *programFile) replaced() bool {
+	then, now := *p.started.Load(), p.stat()
+	return then != nil && (!os.SameFile(then, now) || !then.ModTime().Equal(now.ModTime()))
 }
 
 func runABCI(ctx context.Context, options abci.Config, command []string, dir string) error {

@@ -122,9 +122,9 @@ func hasLinkOut(dir string) bool {
 	return slices.ContainsFunc(files, func(f file) bool { return f.linked })
 }
 
-// copyFiles makes a synced copy of a directory, which shares nothing with it. It leaves
-// at least half of the disk's free room, which the node needs too.
-func copyFiles(from, to string) error {
+// checkRoom fails unless a copy of a directory would leave half of the room that is free at a path. The
+// node needs room too, and a replay, during which the node is stopped, needs it for a copy of the copy.
+func checkRoom(from, at string) error {
 	files, err := listFiles(from)
 	if err != nil {
 		return err
@@ -133,8 +133,17 @@ func copyFiles(from, to string) error {
 	for _, f := range files {
 		size += uint64(f.size)
 	}
-	if disk, err := vfs.Default.GetDiskUsage(filepath.Dir(to)); err == nil && size > disk.AvailBytes/2 {
+	if disk, err := vfs.Default.GetDiskUsage(at); err == nil && size > disk.AvailBytes/2 {
 		return fmt.Errorf("%s has %d MiB, and only %d are free", from, size>>20, disk.AvailBytes>>20)
+	}
+	return nil
+}
+
+// copyFiles makes a synced copy of a directory, which shares nothing with it.
+func copyFiles(from, to string) error {
+	files, err := listFiles(from)
+	if err != nil {
+		return err
 	}
 	for _, f := range files {
 		if err := f.copyTo(filepath.Join(to, f.name)); err != nil {

@@ -37,9 +37,9 @@ type process struct {
 	ended       chan struct{}
 }
 
-// launch runs the application and waits until it listens. If it ends unasked,
+// launch runs the application with its state in dir, and waits until it listens. If it ends unasked,
 // the adapter fails.
-func (a *Adapter) launch() error {
+func (a *Adapter) launch(dir string) error {
 	network, address, _ := strings.Cut(a.config.Address, "://")
 	dial := dialer(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
 	if network != "unix" && network != "tcp" {
@@ -51,7 +51,7 @@ func (a *Adapter) launch() error {
 	if info, err := os.Lstat(address); err == nil && info.Mode().Type() == os.ModeSocket {
 		os.Remove(address) // left by a crash; the application will say if it is still in the way
 	}
-	if err := os.MkdirAll(a.stateDir(), 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 
@@ -60,7 +60,7 @@ func (a *Adapter) launch() error {
 	a.process = p
 	go func() {
 		defer close(p.ended)
-		if err := a.config.Run(ctx, a.stateDir()); ctx.Err() == nil {
+		if err := a.config.Run(ctx, dir); ctx.Err() == nil {
 			a.fail(cmp.Or(err, errors.New("the application has ended")))
 		}
 	}()
@@ -71,8 +71,8 @@ func (a *Adapter) launch() error {
 }
 
 // launchAndAsk returns what the application says of its state at its start.
-func (a *Adapter) launchAndAsk() (*types.ResponseInfo, error) {
-	if err := a.launch(); err != nil {
+func (a *Adapter) launchAndAsk(dir string) (*types.ResponseInfo, error) {
+	if err := a.launch(dir); err != nil {
 		return nil, err
 	}
 	return a.process.info(a.life)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cometbft/cometbft/abci/types"
 )
@@ -20,6 +21,14 @@ import (
 // retryBlocks is the usual distance between two restarts of an application that saves too rarely.
 const retryBlocks = keptBlocks / 4
 
+const (
+	// spacingPerSecond is how many blocks a restart buys for each second that it has taken. At the
+	// default block interval, an application thus loses under a hundredth of its time.
+	spacingPerSecond = 1000
+	// maxSpacing bounds the blocks that a replay must run after a pause of any length.
+	maxSpacing = 256 * keptBlocks
+)
+
 // nextTry returns the first block at which a restart may follow one at the block last, which found the
 // application at saved. Each runs all the blocks since then again, so their distance grows with those.
 // It is a multiple of that distance, so that an adapter which is often restarted gets there too.
@@ -30,7 +39,7 @@ func nextTry(saved, last int64) int64 {
 
 // setSaved records a block from which the application can start, now that it is at the block last.
 func (a *Adapter) setSaved(saved, last int64) error {
-	if err := a.journal.setSaved(saved); err != nil {
+	if err := a.journal.setNumber(savedBlock, saved); err != nil {
 		return err
 	}
 	a.mu.Lock()
@@ -53,6 +62,10 @@ func (a *Adapter) secure() error {
 	if a.committed < due {
 		return nil
 	}
+	if spared, err := a.spared(); spared || err != nil {
+		a.notBefore = a.committed + retryBlocks
+		return err
+	}
 	// A restart ends a snapshot that is being taken, so it waits until one has just appeared.
 	s, kept, err := a.newestSnapshot(a.life, a.process.snapshot, settled)
 	fresh := err == nil && int64(s.Height) >= due
@@ -60,12 +73,48 @@ func (a *Adapter) secure() error {
 		return nil
 	}
 
+	if !fresh {
+		s = nil
+	}
 	a.gate.Lock()
 	defer a.gate.Unlock()
-	if !fresh {
-		return a.restart(nil)
+	began := a.config.clock()
+	if err := a.restartOrRebuild(s, kept); err != nil {
+		return a.fatal(err) // before the queries that wait at the gate can read what the application has come back with
 	}
-	if a.savesRarely {
+	pause := a.config.clock().Sub(began)
+	return a.journal.setNumber(restartSpacing, min(int64(pause.Seconds()*spacingPerSecond), maxSpacing))
+}
+
+// spared reports whether a restart that is due should wait for another retryBlocks. An application that is large,
+// or slow to stop or to start, is spared in proportion to its last pause, unless the journal might then outgrow keptBlocks full blocks.
+func (a *Adapter) spared() (bool, error) {
+	if a.config.Replaced != nil && a.config.Replaced() {
+		// It may be a release whose rules begin at a later height.
+		a.config.Logger.Warn("the application's program has been replaced, so the journal grows until the node is restarted")
+		return true, nil
+	}
+	spacing, err := a.journal.number(restartSpacing)
+	if err != nil || a.committed >= a.saved+spacing {
+		return false, err
+	}
+	heads, err := a.journal.heads(a.saved, a.committed)
+	if err != nil {
+		return false, err
+	}
+	room := (keptBlocks - retryBlocks) * int64(a.settings.MaxBlockBytes)
+	for _, h := range heads {
+		room -= int64(h.contentBytes)
+	}
+	if room >= 0 {
+		return true, nil
+	}
+	return false, a.journal.setNumber(restartSpacing, 0) // The blocks need not be counted again.
+}
+
+// restartOrRebuild gives the journal a newer start. s is a snapshot that has just appeared, or nil.
+func (a *Adapter) restartOrRebuild(s *types.Snapshot, kept bool) error {
+	if s != nil && a.savesRarely {
 		err := a.rebuildFromSnapshot(s, kept, a.committed)
 		if err == nil {
 			return a.replaceState(int64(s.Height), a.committed)
@@ -116,13 +165,16 @@ func (a *Adapter) restart(s *types.Snapshot) error {
 // checkStateDir starts the application without its files. If it has a state all the same, that lies
 // where the adapter can neither sync nor copy it, unless the application has made a link to there.
 func (a *Adapter) checkStateDir() error {
-	if err := a.setAside(); err != nil {
+	empty := a.stateDir()
+	if err := a.setAside(); errors.Is(err, syscall.EBUSY) { // A mount point cannot be moved.
+		empty = a.supersededDir()
+	} else if err != nil {
 		return err
 	}
-	info, err := a.launchAndAsk()
+	info, err := a.launchAndAsk(empty)
 	a.process.stop()
-	a.usesStateDir = err == nil && (info.LastBlockHeight == 0 || hasLinkOut(a.stateDir()))
-	return errors.Join(err, a.putBack())
+	a.usesStateDir = err == nil && (info.LastBlockHeight == 0 || hasLinkOut(empty))
+	return errors.Join(err, a.remove(a.supersededDir()), a.putBack())
 }
 
 // A copy of the stopped application's files is the only way back to a block for one that has
@@ -154,7 +206,10 @@ func (a *Adapter) findCopies() error {
 
 // beginCopy copies the stopped application's files. It goes on without a copy if it cannot.
 func (a *Adapter) beginCopy() error {
-	err := copyFiles(a.stateDir(), a.unfinishedCopyDir())
+	err := checkRoom(a.stateDir(), a.config.Dir)
+	if err == nil {
+		err = copyFiles(a.stateDir(), a.unfinishedCopyDir())
+	}
 	if err == nil {
 		return nil
 	}

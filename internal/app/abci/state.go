@@ -108,13 +108,17 @@ func (a *Adapter) resume() error {
 		return err
 	}
 	// What the application has saved since the adapter last restarted it may not be synced.
-	return a.begin(spans, settled.root(), committed, min(saved, start))
+	err = a.begin(spans, settled.root(), committed, min(saved, start))
+	if !a.savesRarely { // Then the next restart will run few blocks again, however long ago the last was.
+		a.notBefore = nextTry(committed, committed)
+	}
+	return err
 }
 
 // comeBack starts the application from its files, and brings it to the block last unless it is further. It returns
 // the block that it found there, and that from which it went on: the same, or a snapshot's if it found nothing.
 func (a *Adapter) comeBack(last int64) (number, start int64, err error) {
-	info, err := a.launchAndAsk()
+	info, err := a.launchAndAsk(a.stateDir())
 	if err != nil {
 		return 0, 0, err
 	}
@@ -222,7 +226,7 @@ func (a *Adapter) buildAnew(start int64, build func() error) (err error) {
 			return err
 		}
 	}
-	info, err := a.launchAndAsk()
+	info, err := a.launchAndAsk(a.stateDir())
 	if err != nil {
 		return err
 	}
