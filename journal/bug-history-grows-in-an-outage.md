@@ -1,8 +1,27 @@
-# History grows without bound while an application is down (open)
+# History grew without bound while an application was down
 
-Pruning spares every height that an application has yet to make durable, and the heights whose work waits for it. At full load that is 25 GB an hour, until the node stops. Nothing is lost.
+**How it showed.** Pruning spared every height that an application had yet to make durable, and all above the oldest whose work waited for it. At full load that is 25 GB an hour. If the application was down everywhere, every validator stopped.
 
-[growth.md](growth.md) says why pruning regardless would lose data. A sound fix keeps only the heights that hold work of that application, and lets it step over the rest.
-But history and the batch log free only what lies below one floor, the cuts whose work waits would have to be copied, and the driver and the backfill would have to cross such holes. That was judged too large a change to make safely, and was not tried.
+**Cause.** History and the batch log freed only what lay below one floor. [growth.md](growth.md) says why pruning regardless would lose data.
 
-**Test.** `TestHistoryStaysBoundedWhileAnApplicationIsDown`, which is expected to fail.
+**Fix.** An application that is down everywhere needs the last heights that it ran, and the cuts whose work waits. All later heights are empty for it, as their certified manifests show. Pruning now cuts those out (`history/holes.go`).
+
+- A hole has the shape of a snapshot's gap, which readers knew already: below the base a lookup says *pruned*, never *unknown*. No backfill fills it unasked.
+- The layout notes the run of heights that were empty. The application replays what lies below, and then commits its unchanged state at the top of the run, if it has the root that is certified there.
+- The layout is durable before anything is deleted. The batches that stay are copied to a log of their own, and synced, before the files around them go. The same sweep frees the heights between those whose work waits for an application that hangs.
+
+**Tests.** `TestHistoryStaysBoundedWhileAnApplicationIsDown`, `TestADiskStaysWithinBoundsThroughAnOutage`, `TestHolesCostNoApplicationItsWayBackAndMakeNoAnswerWrong` and `TestAPowerLossAmidTheCuttingOfAHoleCostsNoWayBack`.
+With real processes, `TestHistoryIsPrunedThroughAnOutageAndTheApplicationsStillComeBack`. The simulation reaches holes by itself. Its lemma on pruning now lets an application step over heights that leave it as it is.
+
+**Two faults of the first version.** After a backfill had closed a hole, the next cut took the heights below it too; the random test found that. And since peers no longer keep the outage's heights, a node that is away for longer than the retention
+comes back with a gap that nobody can fill. Once every node had been away in turn, the state would have been whole on every disk, and of no use. So an application also steps over a gap whose two ends show that it has not changed: by its root, and for
+one that is `singles_only`, whose root may cover little, by the same segment waiting at both. A node cuts a hole only if it would have that evidence. `TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage` and `TestAnApplicationPassesAGapThatHasLeftItAsItWas` show it.
+
+**Cost.** A third log, two more fields in the layout, and a compaction at each step of pruning during an outage. A copy that cannot import, on a node that missed the application's last work and stayed away for longer than the retention,
+used to find that work on its peers, and now needs an archive or a copy of the state. After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
+
+**Still open.** Both tests are expected to fail. Nothing is lost in either.
+
+- A node whose own copy has missed work that the others ran keeps every height since: `TestHistoryStaysBoundedWhileOnlyItsOwnCopyIsDown`. Its own history does not show that anybody has saved that work. An application that runs on for long without
+  saving, and then dies everywhere, looks the same to each node, so to prune on that evidence would delete the only way back. A cure needs the other validators' word on where their copies are durable, and would still not help one that cannot import. It was not built.
+- No hole is cut for a `singles_only` application for which nothing waits, for lack of the evidence above: `TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown`. Any transaction for it ends that. To go by its root alone could skip blocks that its app hash does not cover.

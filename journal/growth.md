@@ -13,6 +13,8 @@ hangs stopped all pruning, and nothing said so. At 30,000 transactions a second 
 3. **Keep everything, and say so.** This is the choice: a full disk stops a node, and loses nothing. The node logs a warning, and
    `megablock_history_overdue_heights` raises a critical alert.
 
+The heights that are empty for it [are now cut out](bug-history-grows-in-an-outage.md), and of those whose work waits only the cuts are kept. What follows is from before that.
+
 ## Pruning while work waits
 
 That choice lost nearly all receipts. Pruning kept the share `bound/size` of the volume above the base, but the size was of all above the floor. Waiting work holds the floor, so a pruning freed nothing,

@@ -111,7 +111,7 @@ type History interface {
 	// not wait for the disk.
 	Append(block *order.Megablock, record *order.Record, results format.Results) error
 
-	// Retain says that every application is durable at height. Pruning must keep
-	// all from that height's [order.Record.Oldest] on.
-	Retain(height format.Height)
+	// Retain says at which height each application is durable. Pruning must keep
+	// all that it needs to go on from there.
+	Retain(durable ...format.Height)
 }

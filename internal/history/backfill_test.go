@@ -111,6 +111,13 @@ func (m *model) grow(r *rapid.T, slow []format.Part) *historytest.Height {
 	}
 	h := m.chain.Next(txs, slow...)
 	m.heights = append(m.heights, h)
+	m.noteSettled()
+	return h
+}
+
+// noteSettled notes what the newest height has ordered and settled.
+func (m *model) noteSettled() {
+	h := m.heights[len(m.heights)-1]
 	for _, id := range slices.Concat(append(slices.Clone(h.Record.Placement.Segments), h.Record.Placement.Node)...) {
 		m.ordered[id] = m.chain.Height()
 	}
@@ -119,7 +126,6 @@ func (m *model) grow(r *rapid.T, slow []format.Part) *historytest.Height {
 			m.settled[result.ID] = m.chain.Height()
 		}
 	}
-	return h
 }
 
 // compare checks every answer of a store. Only what ended below its oldest height may be pruned.

@@ -15,6 +15,8 @@ import (
 // batches of the heights whose work still waited.
 type stretch struct{ base, last format.Height }
 
+func (s stretch) has(height format.Height) bool { return s.base < height && height <= s.last }
+
 // growing is the last height of the newest stretch.
 const growing = format.Height(math.MaxUint64)
 
@@ -32,6 +34,9 @@ type layout struct {
 	sound, abandoned format.Height
 	// Those above unsought a backfill has sought in vain. That is not stored, so it tries again after a restart.
 	unsought format.Height
+	// idle has, by application, the heights that it may step over, and holeTop is the highest that [Store.cutHole] has taken.
+	idle    []stretch
+	holeTop format.Height
 }
 
 // An extent is all the heights that a store holds: floor <= base <= last.
@@ -57,7 +62,7 @@ func (l layout) oldest() format.Height { return max(l.base(), l.abandoned) + 1 }
 
 // whole reports whether a height lies in a stretch, or will.
 func (l layout) whole(height format.Height) bool {
-	return slices.ContainsFunc(l.stretches, func(s stretch) bool { return s.base < height && height <= s.last })
+	return slices.ContainsFunc(l.stretches, func(s stretch) bool { return s.has(height) })
 }
 
 // lacking counts the heights in gaps.
@@ -100,7 +105,7 @@ func (l layout) extended(base format.Height) layout {
 func (l layout) trimmed(through format.Height) layout {
 	l.stretches = slices.DeleteFunc(slices.Clone(l.stretches), func(s stretch) bool { return s.last <= through })
 	first := &l.stretches[0]
-	l.short = first.base > through
+	l.short = first.base > through && !l.hollow(first.base)
 	first.base = max(first.base, through)
 	if l.abandoned <= first.base {
 		return l.reclaimed(0)
@@ -145,21 +150,26 @@ func (l layout) encode() []byte {
 		short = 1
 	}
 	b := []byte{short}
-	for _, height := range []format.Height{l.floor, l.sound, l.abandoned} {
+	for _, height := range []format.Height{l.floor, l.sound, l.abandoned, l.holeTop} {
 		b = codec.AppendUint(b, height)
 	}
-	return codec.AppendList(b, l.stretches, func(s stretch, b []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(b, s.base), s.last)
-	})
+	return codec.AppendList(codec.AppendList(b, l.stretches, stretch.append), l.idle, stretch.append)
+}
+
+func (s stretch) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(b, s.base), s.last)
+}
+
+func readStretch(r *codec.Reader) stretch {
+	return stretch{format.Height(r.Uint()), format.Height(r.Uint())}
 }
 
 func parseLayout(b []byte) (layout, error) {
 	return codec.Parse(b, func(r *codec.Reader) layout {
 		l := layout{short: r.Byte() == 1, floor: format.Height(r.Uint()), sound: format.Height(r.Uint()), abandoned: format.Height(r.Uint())}
-		l.unsought = l.abandoned
-		l.stretches = codec.List(r, math.MaxInt32, 2, "stretches", func(r *codec.Reader) stretch {
-			return stretch{format.Height(r.Uint()), format.Height(r.Uint())}
-		})
+		l.unsought, l.holeTop = l.abandoned, format.Height(r.Uint())
+		l.stretches = codec.List(r, math.MaxInt32, 2, "stretches", readStretch)
+		l.idle = codec.List(r, format.MaxApps, 2, "applications", readStretch)
 		if len(l.stretches) == 0 {
 			r.Fail("no stretch")
 		}

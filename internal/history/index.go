@@ -73,17 +73,23 @@ func (e entries) write(b *pebble.Batch, height format.Height) {
 	}
 }
 
-// writeIndex indexes what a height ordered and what it settled. A single keeps
-// its index within its segment, so one key settles a whole segment.
-func writeIndex(b *pebble.Batch, record *order.Record, results format.Results) {
-	height, e := record.Manifest.Height, entries{}
+// newEntries returns those of a height, given the node's own results.
+func newEntries(record *order.Record, results format.Results) entries {
+	e := entries{}
 	e.addPlacement(record.Placement)
 	for _, segment := range results {
 		for i := range segment.List {
 			e.add(&segment.List[i].ID, placeResults, i)
 		}
 	}
-	e.write(b, height)
+	return e
+}
+
+// writeIndex indexes what a height ordered and what it settled. A single keeps
+// its index within its segment, so one key settles a whole segment.
+func writeIndex(b *pebble.Batch, record *order.Record, results format.Results) {
+	height := record.Manifest.Height
+	newEntries(record, results).write(b, height)
 	for part, segments := range record.Settled {
 		for _, ordered := range segments {
 			set(b, key(ordered, kindSettledAt, byte(part)), codec.AppendUint(nil, height))

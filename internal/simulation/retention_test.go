@@ -117,7 +117,8 @@ func (l *life) checkBackfill(base, top format.Height) {
 	for _, p := range l.oracle.chain[base+1 : top+1] {
 		data = append(data, p.data...)
 	}
-	if len(lostIn(l.historyDisk, lateLogDir, lostIn(l.logDisk, logDir, data))) > 0 && l.store.Base() == base {
+	data = lostIn(l.historyDisk, lateLogDir, lostIn(l.logDisk, logDir, data))
+	if len(lostIn(l.historyDisk, sparedLogDir, data)) > 0 && l.store.Base() == base {
 		l.complain("promise 1: %v has regained the heights %d to %d, and a power loss would take some of their data", l.node, base+1, top)
 	}
 }

@@ -45,7 +45,7 @@ func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
 	if _, err := late.batches(ctx, c.Manifest); err != nil {
 		return err
 	}
-	if height > s.history.Base() {
+	if s.history.Keeps(height) {
 		if _, err := late.transcript(ctx, c.Manifest); err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
 // readData fails if history cannot read the batches or the transcript that it keeps of a height.
 func (s *Source) readData(height format.Height) error {
 	_, err := s.history.Batches(height)
-	if err == nil && height > s.history.Base() {
+	if err == nil && s.history.Keeps(height) {
 		_, err = s.history.Transcript(height)
 	}
 	return err
