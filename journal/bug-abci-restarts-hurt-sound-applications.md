@@ -13,3 +13,5 @@ These came with [the restarts that show what is saved](bug-abci-saves-were-guess
 
 **Cost.** A replay from a copy runs every block since the last restart, which is up to about a million for a slow application. The journal of a replaced program grows until its node is restarted, with a warning.
 A slow application's first restart still comes at 4,096 blocks, since no pause has been measured. The journal has one more number.
+
+**Power losses.** In a run by hand, kvstore was restarted every 16 blocks on ext4, and replayed at random. 585 cuts of the power lost no settled key. Without the adapter's syncs, a copy was unusable after 15.
