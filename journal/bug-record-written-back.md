@@ -21,6 +21,7 @@ without one must change builds one at a time, or run `recover-signer`. To trust 
 **Without times of birth** no file had an identity, so a restore that also deleted the later name passed, and so did any copy of the whole directory. There the odometer is now a directory, whose identity is the time of last change of an
 empty file inside it. Renaming the directory leaves that time alone, and no restore can bring it back. The file's time of modification is set far back, so on a file system that reports the one for the other
 (which no test stages) a used record is lost at every start. The cost, on such file systems alone, is the one rejected above: `chmod -R`, `chown -R` and hard links lose the record.
+An odometer of the earlier kind counts as a copy there, so those validators too must change builds one at a time.
 An inode's generation would spare some of them that, but would be a third kind of identity.
 
 `TestARestoreThatAlsoDeletesIsNoticedWithoutTimesOfBirth` was replaced by one of the same name. It ran on the file system in memory, which has no times of last change either, so that the restored disk was the earlier one in every bit.

@@ -8,6 +8,8 @@ Once signatures waited for the witness, the three still vouched for their old ti
 **Fix.** After a start a validator neither signs nor vouches until every other validator has answered, or the chain is over two heights past what a quorum of others has vouched for, or 15 s have passed since a quorum answered. The pacer waits with it.
 That is what a first answer takes at the promised 1.5 s each way: a round trip each for TCP, TLS, the proof of life and the ask, and the pauses between them. A record that is known to be lost waits for no witness.
 The wait counts answers, which a validator gives at once, and not vouchers. So validators that start together do not wait for each other's wait.
+That alone was a weaker guard: a wiped validator answers too, so the wait could run out behind a partition, and the key then signed twice as soon as a laggard was back, a moment before its witness.
+So a key signs only 15 s after a quorum that has since vouched first answered, and counts itself toward the newest height no sooner (`TestARestoredDiskWaitsForItsWitnessAgainWhenAPartitionHeals`).
 Only time in which the process runs counts, or a pause would end the wait with the witness's answer unread (`TestAPauseDoesNotUseUpTheWaitForWitnesses`).
 
 **Tests.** `TestARestoredDiskWaitsForAWitnessThatIsAMomentLate`, `TestARestoredDiskDoesNotVouchForItsOldTipWhileItWaitsForAWitness` and `TestValidatorsThatStartTogetherWaitForWitnessesSideBySide`.
@@ -21,6 +23,8 @@ When all start together, a second greeting fetches the vouchers, which is one mo
 nothing committed for some 20 s, and one run missed the limit of 15 s between receipts. A start opened the batch log, history, the applications and the engine one after the other. The last two now open beside the first two,
 and such starts took 3.6 to 8 s (`TestTheEngineOpensWhileHistoryWaitsForTheDisk`). That is not enough. On a crowded machine the gap was 8.3 s in a run of that phase alone, and 21.5 s in a whole run, where one start took 8 s.
 The engine is open after 2 to 4 s, and the rest is history's. So what is left to try is to answer greetings from then on. That takes a mesh which runs before its other topics are registered, and was not built.
+At first the applications also started before the check of an archive's mark, so one changed line of configuration let them prune before the node refused to start.
+That check now comes before them (`TestAnArchiveThatIsRefusedItsStartRunsNoApplication`).
 
 **Tried in vain.** A wait of 3 s is less than a link within the promise takes to come up. A key that waited while the pacer did not lost its first turn.
 
