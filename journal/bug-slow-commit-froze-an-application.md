@@ -6,10 +6,15 @@
 Its receipts were as late as the copy, and it ran no bundles, which need it at the node's height.
 
 **Fix.** A copy that lacks only empty heights has the right state, and runs its backlog. A replay of empty heights also keeps the head that it had: a new one dropped the backlog's steps at every commit, so a transaction slower than a commit never finished.
-Once its commits alone have put a copy two seconds behind, the driver no longer waits for them. It runs, checks and answers each decided height meanwhile, and the next commit takes the newest. It returns to committing every height when the commits have made that time up.
+Once its commits have long been late, and the copy trails by more than 64 heights, the driver no longer waits for them. It runs, checks and answers each decided height meanwhile, and the next commit takes the newest. It returns to committing every height when the commits have made that time up.
 
-**Tests.** `TestAnApplicationWhoseCommitOutlastsAHeightStillSettles`, `TestAnApplicationWhoseCommitOutlastsAHeightStillTakesBundles`, `TestOnlyCommitsThatStaySlowSkipHeights`, `TestACopyThatSkipsHeightsStillChecksEachOne`.
+**Tests.** `TestAnApplicationWhoseCommitOutlastsAHeightStillSettles`, `TestAnApplicationWhoseCommitOutlastsAHeightStillTakesBundles`, `TestOnlyCommitsThatStaySlowSkipHeights`, `TestACopyThatSkipsHeightsStillChecksEachOne`, `TestACopyComesBackFromACrashWhileItSkipsHeights`.
 `TestAReplayOfEmptyHeightsLetsASlowTransactionFinish` now has commits of 5 s and a transaction of 15, since a copy with commits of 1 s keeps up and replays nothing.
 
-**Cost.** The skipped heights cannot be read there, and are called pruned. Before, no height of the last 30 s could be. It takes 16 slow commits or more to tell, and again after each restart.
-An archive must keep every height, so its copy still falls behind, and does not count towards the quorum that bundles need. So does a copy whose commits take over 8 s.
+**The first fix lost reads.** It began to skip two seconds behind, and took the commit of a replay's checkpoint for that of one height. So a busy spell cost 34 of the last 60 heights, and a replay 59, of an application that was well.
+Now the skipping waits until the copy can answer for none of those heights anyway, and a checkpoint is allowed half a block interval for each height that it saves. Tests: `TestABusySpellCostsNoReads`, `TestTheLongCommitsOfAReplayCostNoReads`.
+
+**Cost.** The skipped heights cannot be read there, and are called pruned. Before, no height of the last 30 s could be. It takes 20 s or so to tell, or more with longer commits, and again after each restart.
+
+**Still open.** An archive must keep every height, so its copy still falls behind, and does not count towards the quorum that bundles need. So does a copy whose commits take over 8 s, since a replay commits every 64 heights at the latest.
+Two cases of `TestEveryApplicationWithSlowCommitsTakesBundles` are expected to fail.

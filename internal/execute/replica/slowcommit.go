@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 )
 
@@ -20,11 +21,18 @@ type commitPace struct {
 	slow    bool
 }
 
-// note takes the time of a commit, and by how many heights the copy then trailed its node.
-func (p *commitPace) note(took, interval time.Duration, lag, maxLag format.Height) {
-	most := time.Duration(maxLag) * interval
+// note takes the time of a commit, how many heights it saved, and by how many the copy then trailed its node.
+//
+// The skipping begins only once the copy can answer for none of the heights that reads are promised to reach.
+// A checkpoint's commit may outlast a height, and counts only if it leaves the replay little to gain.
+func (p *commitPace) note(g *genesis.Genesis, took time.Duration, saved, lag format.Height) {
+	if !p.slow {
+		took /= time.Duration(max(saved/2, 1))
+	}
+	interval := g.BlockInterval.Duration
+	most := time.Duration(g.MaxLag()) * interval
 	p.overdue = min(max(p.overdue+min(took-interval, interval), 0), most)
-	p.slow = p.slow && p.overdue > 0 || p.overdue == most && lag > maxLag
+	p.slow = p.slow && p.overdue > 0 || p.overdue == most && lag > g.PromisedHeights()
 }
 
 // callCommit makes the call that commits the head. If that is slow, the head may have gone on when it returns.
@@ -53,7 +61,7 @@ func (r *Replica) callCommit(s *session) (durable format.Height, err error) {
 	} else {
 		call()
 	}
-	s.commits.note(took, r.genesis.BlockInterval.Duration, r.node.Height()-height, r.genesis.MaxLag())
+	s.commits.note(r.genesis, took, height-r.committed, r.node.Height()-height)
 	return durable, err
 }
 
