@@ -8,8 +8,12 @@
 A proposer names it at height 1 unless a round has failed for it, and later as soon as a quorum says that its copies are on time. A node waits 20 s for its applications before the first height, so an ordinary start has every root at once.
 No snapshot can be checked against a zero root. None is needed, since the state is that of the genesis: a copy whose node lacks the early history commits the newest height directly.
 
+Zero now has a meaning, so no application may give it as a root. The protocol forbade that, but only `Execute` was checked. After a `Seal` of zero, the next empty height would have said that the application had never run,
+and a first root of zero failed the rounds that had work for it. Both are now refused: `TestASealOfZeroIsRefused`, `TestAnApplicationWhoseFirstRootIsZeroFailsNoRound`.
+
 **Tests.** `TestAnApplicationThatDiesBeforeTheFirstHeightHoldsUpOnlyItself`, `TestAnApplicationThatHasNeverAnsweredHoldsUpOnlyItself`, `TestALateApplicationGetsItsTrueRootAndKeepsIt`,
-`TestAnApplicationWithoutARootNeedsNeitherHistoryNorASnapshot`, `TestAnApplicationIsNotReadAtAHeightThatHasNoRootOfIt`. The simulation no longer brings applications back for the first height.
+`TestAnApplicationWithoutARootNeedsNeitherHistoryNorASnapshot`, `TestAnApplicationIsNotReadAtAHeightThatHasNoRootOfIt`, and with real processes `TestApplicationsThatFirstAnswerLateServeOnEveryNode`. The simulation no longer brings applications back for the first height.
 
 **Cost.** A zero root is a new value in the manifest, whose encoding is unchanged. An application cannot be read at such a height, and a faulty proposer of the first height can make that one such.
+A process is believed about its state at such a height. So whoever starts a chain over from the same genesis must delete the applications' data too: if a quorum keeps it, it passes for the genesis's state.
 Roots in the genesis would have done too, but whoever writes a genesis would have had to run every application.

@@ -148,6 +148,13 @@ func TestErrorsKeepTheirIdentity(t *testing.T) {
 	}
 }
 
+// A manifest's zero root says that the application has run nothing since the genesis.
+func TestASealOfZeroIsRefused(t *testing.T) {
+	if _, err := connect(t, echo{}).Seal(t.Context(), 256); !errors.Is(err, ErrBadReply) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestMalformedRepliesAreRefused(t *testing.T) {
 	request := ExecuteRequest{Parent: 1, Seal: true, Items: []Item{{Legs: make([]Leg, 1), Single: true}, {Legs: make([]Leg, 2)}}}
 	var reply ExecuteResponse
