@@ -631,6 +631,8 @@ func (v *vandal) invent(id uint8) []byte {
 		return codec.AppendList(nil, some(v.hash), func(h format.Hash, b []byte) []byte {
 			return append(codec.AppendUint(b, dice.IntN(v.validators)), h[:]...)
 		})
+	case 0x29:
+		return oneOf(nil, []byte{0}, []byte{1}, []byte{byte(v.number())})
 	case 0x30:
 		if m := v.manifests.any(); m != nil {
 			n := v.falseManifest(*m)
@@ -677,7 +679,7 @@ func (v *vandal) run(ctx context.Context, ids ...uint8) {
 			continue
 		}
 		v.acts.Add(1)
-		if slices.Contains([]uint8{0x10, 0x11, 0x12, 0x20, 0x21, 0x22, 0x23, 0x30, 0x31}, id) {
+		if slices.Contains([]uint8{0x10, 0x11, 0x12, 0x20, 0x21, 0x22, 0x23, 0x29, 0x30, 0x31}, id) {
 			v.Network.Broadcast(topic, message)
 			continue
 		}
@@ -752,7 +754,7 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	attacks.Go(func() { follower.run(ctx, 0x13, 0x24, 0x40, 0x41, 0x50) })
 	attacks.Go(func() {
 		// An equivocator loses its turns, so those topics join only for the second half.
-		quiet := []uint8{0x14, 0x13, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x28, 0x30, 0x30, 0x31, 0x32, 0x40, 0x41, 0x50}
+		quiet := []uint8{0x14, 0x13, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x28, 0x29, 0x30, 0x30, 0x31, 0x32, 0x40, 0x41, 0x50}
 		first, cancel := context.WithTimeout(ctx, *extremeTime/2)
 		defer cancel()
 		validator.run(first, quiet...)
