@@ -15,9 +15,14 @@ It has the same four cases and three more. One answer differs: a peer that has w
 A cut now has a stripe for every three peers, from 8 to 32, so four cuts use them all. `TestFullCutsAreFetchedInTimeOverVerySlowConnections` takes about 9.5 s of its 12.6 at 17 Mbit/s, where it took 19.
 The verified bytes in memory are the same, but liars' pages on their way can be four times as many. A server charges each request for all the digests of its cut, so a cut of over 16,384 batches gets fewer stripes, down to 16.
 
+**That test had a tail,** up to 11.7 s in 225 runs, for two reasons. Until the first large cut shows, first pages go to the eight neighbours, and by chance four or five to one. Once overdue, such a request
+sought an idle peer among only eight, whom stripes kept busy. It may now go once to any idle peer, at the cost of one more copy of a page (`TestARequestFromBeforeTheSpreadGoesOnceToAnyIdlePeer`).
+And among equally busy peers a stripe went to the one that was asked longest ago, which was the one that was sending a first page. Such a page now counts twice (`TestAStripeDoesNotQueueBehindAFirstPage`).
+Either change alone left runs of 11.2 s, in a copy of the test with a thirty-second of the bytes. With both, 99 of 100 take under 9.4 s there, and the worst of 320 took 10.3.
+
 **What remains is mostly arithmetic.** A faulty third can commit 76 MB a second of new batches, which a node must take in to run them. No fetching helps a link that carries less, or 66 honest connections of under 9.2 Mbit/s.
 `TestFullCutsAreFetchedInTimeOverConnectionsThatCarryLessThanTheChain` is expected to fail.
-Between that and 17 the loss is ours: a cut waits for its slowest stripe, and a liar's or a staller's is fetched again. We ran a stricter model once, whose connections send one reply at a time.
+Between that and 17 the loss is ours: a cut waits for its slowest stripe, and a liar's or a staller's is fetched again. `TestFullCutsAreFetchedInTimeOverSlowConnectionsBesideLiars`, at 12 Mbit/s, is expected to fail too: it takes over 20 s. We ran a stricter model once, whose connections send one reply at a time.
 At 17 Mbit/s, once under way, 90 heights took 7 to 10 s among peers that all serve, 9 to 12 beside stallers, and 12 to 13 beside liars, which is only the chain's pace. The honest connections then carry 1.8 times the chain's bytes.
 
-**Tried in vain.** Five or six cuts at once need more memory, and were no steadier. With 16 or 24 stripes the test took over 11 s. With 32 the worst of 225 runs took 11.7 s, since some stripes wait for a debt at their server. Neither six cuts at once nor turns for the lowest heights first shortened that tail.
+**Tried in vain.** Five or six cuts at once need more memory, and were no steadier. With 16 or 24 stripes the test took over 11 s. Neither six cuts at once nor turns for the lowest heights first shortened its tail.

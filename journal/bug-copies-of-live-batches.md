@@ -39,8 +39,10 @@ To keep the batches on disk instead would need a second log, since one that is i
 `TestANodeThatIsFarBehindNeedsNoBatchTwice` demanded that the batch be kept. It now has three real lanes, and demands at six distances that a batch be kept if it is sent. See also `TestAPauseEndsWithTheBatchesThatAreStillUnordered`.
 
 **On a tighter link the waiting ended too soon.** The requests take half of the link, so the lanes fall seconds behind, and need longer to make that up than the 4 s for which the node waited after its last slow request. It then asked for all that was on its way.
-Now the waiting goes on while late batches keep arriving, for up to twice as long as the requests were slow, and a minute at most. In simulated time a node that is 15 s behind gains with 1.3 times the chain's bytes, where it needed 1.6. It does not with 1.2.
+Now the waiting goes on while late batches keep arriving, for up to twice as long as the requests were slow, and a minute at most. In simulated time a node that is 15 s behind gains with 1.3 times the chain's bytes, where it needed 1.6. It does not with 1.2, where arithmetic would allow it: `TestAValidatorGainsOnALinkWithAFifthToSpare` is expected to fail.
 The cost is that a faulty lane which sends late can keep a node up to 10 s behind for that minute.
+At first that waiting counted as part of the spell of slow requests. So one slow reply began a new minute, and a single faulty validator with a late lane could keep a node that had come back over a full link out of the vote,
+until 32 waits had been in vain, which it could spread over half an hour. Now only slow requests make a spell longer (`TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting`), so that takes a slow reply and a vain wait every few seconds.
 `TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes` had a flaw: its genesis named blocks of 1 s and its chain made ten a second, so the node took new heights for old. With that mended its 1.6 passed without the fix, so it has 1.4 as well, which did not.
 `TestAValidatorThatIsFarBehindGainsOnSuchALinkToo` adds a model of the pause.
 

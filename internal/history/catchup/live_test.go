@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -64,21 +65,27 @@ func (l *liveLink) held(digest format.Hash) *format.Batch {
 // The link carries 2.2 times the chain's bytes, so the node can be back in 11 s, unless it also fetches
 // what it is being sent. The certificates are small, and overtake the batches.
 func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing.T) {
-	returnOnAFullLink(t, liveMissed, 22*liveHeightBytes, 20*time.Second)
+	returnOnAFullLink(t, liveMissed, 22*liveHeightBytes, 20*time.Second, t.Errorf)
 }
 
 // With 1.6 times the chain's bytes it could be back in 25 s, and with 1.4 times in 38 s. The lanes are then still late long after the last request.
 func TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes(t *testing.T) {
-	returnOnAFullLink(t, liveMissed, 16*liveHeightBytes, 50*time.Second)
-	returnOnAFullLink(t, liveMissed, 14*liveHeightBytes, 50*time.Second)
+	returnOnAFullLink(t, liveMissed, 16*liveHeightBytes, 50*time.Second, t.Errorf)
+	returnOnAFullLink(t, liveMissed, 14*liveHeightBytes, 50*time.Second, t.Errorf)
 }
 
 // It has the lanes pause until it is 16 s behind, and so could be back in 67 s. While it hovers there, it is sent some heights and not others.
 func TestAValidatorThatIsFarBehindGainsOnSuchALinkToo(t *testing.T) {
-	returnOnAFullLink(t, 400, 16*liveHeightBytes, 200*time.Second)
+	returnOnAFullLink(t, 400, 16*liveHeightBytes, 200*time.Second, t.Errorf)
 }
 
-func returnOnAFullLink(t *testing.T, missed format.Height, rate int, limit time.Duration) {
+// With 1.2 times the chain's bytes it could be back in 75 s.
+func TestAValidatorGainsOnALinkWithAFifthToSpare(t *testing.T) {
+	bug := knownbug.Expect(t, "a validator whose link has only a fifth to spare fetches the batches that it is being sent, and stays behind")
+	returnOnAFullLink(t, liveMissed, 12*liveHeightBytes, 150*time.Second, bug.Errorf)
+}
+
+func returnOnAFullLink(t *testing.T, missed format.Height, rate int, limit time.Duration, tooSlow func(format string, args ...any)) {
 	synctest.Test(t, func(t *testing.T) {
 		const near, interval = 16, 100 * time.Millisecond
 		var passed atomic.Uint64
@@ -126,7 +133,7 @@ func returnOnAFullLink(t *testing.T, missed format.Height, rate int, limit time.
 		defer s.replay.close()
 		for height := format.Height(1); height+near < tip.Newest(); height++ {
 			if _, err := s.Replay(ctx, height); ctx.Err() != nil {
-				t.Errorf("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
+				tooSlow("after %v the node is %d heights behind, and has made %d requests for new batches", limit, tip.Newest()-height, link.copies.Load())
 				return
 			} else if err != nil {
 				t.Fatal(err)
@@ -166,6 +173,29 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The link was full for half a minute. From then on a faulty validator sends every batch of its lane late,
+// and twice a minute it withholds one, and is slow to answer the request for it.
+func TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, rarely = 100 * time.Millisecond, 300
+		var s strain
+		end := s.begin(0)
+		time.Sleep(maxDrain / 2)
+		end()
+		began := time.Now()
+		for height := 1; s.lasts(); height++ {
+			if time.Since(began) > 2*maxDrain {
+				t.Fatalf("after %v it still waits for the lane", time.Since(began))
+			}
+			if s.noteLateArrival(); height%rarely == 0 {
+				s.noteVainWait()
+				time.AfterFunc(minPatience+interval, s.begin(0))
+			}
+			time.Sleep(interval)
+		}
+	})
 }
 
 // A farLink is empty, and every call takes a round trip.
