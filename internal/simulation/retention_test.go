@@ -9,8 +9,9 @@ import (
 )
 
 // snapshotTrips is for how many trips over a slow link a retention lasts longer. A snapshot and the first replay
-// after it take a dozen, one after another, and a liar can add some to each. No node can catch up with peers
-// that forget a height sooner. The product keeps a minute with the default window, and here keeps 8 heights.
+// after it take a dozen, one after another, and a liar can add some to each. That a node never catches up
+// with peers that forget a height sooner is a known issue. The product keeps a minute with the default window,
+// and here keeps 8 heights.
 const snapshotTrips = 30
 
 // snapshotTime is what slow links add to a retention, and so to the absence that outlasts it.
@@ -30,10 +31,20 @@ func (w *world) drawRetention() history.Retention {
 	}
 }
 
+// flushHistory empties a store's memtable. Only the seeded build has it.
+var flushHistory func(*history.Store) error
+
 // hurryPruning prunes as often as the product would in a retention of thousands of heights.
+//
+// Memtables are not scaled, and Pebble recycles its logs. So those grow until the first pruning, and then
+// fill a retention in bytes by themselves. Where that must last for the [world.snapshotTime], flushes keep them small.
 func (l *life) hurryPruning() {
 	for sleep(l.ctx, l.upTo(time.Second)) {
-		if err := l.store.Prune(); err != nil {
+		err := l.store.Prune()
+		if err == nil && l.theme == filling && l.comingLag > 0 {
+			err = flushHistory(l.store)
+		}
+		if err != nil {
 			l.stopped("pruning", err)
 		}
 	}
@@ -78,8 +89,12 @@ func (l *life) holding() (h holding) {
 		return h
 	}
 	weight := 1
+	held := func(height format.Height) bool {
+		_, err := l.store.Digests(height)
+		return err == nil
+	}
 	for height := h.last; height > 0; height-- {
-		if _, err := l.store.Digests(height); err == nil {
+		if height > h.base || held(height) {
 			weight += l.oracle.chain[height].weight()
 		}
 	}

@@ -138,7 +138,7 @@ func constant(file, name, value string) edit {
 	return edit{file, `(?m)^((?:const |\t)` + name + ` +=).*$`, "${1} " + value}
 }
 
-// seededBuild ties this package to the seeded runtime, and engines to [genuine].
+// seededBuild ties this package to the seeded runtime and to [flushHistory], and engines to [genuine].
 var seededBuild = []edit{
 	{file: "internal/simulation/overlay_test.go", new: `package simulation
 
@@ -146,14 +146,19 @@ import (
 	"runtime"
 
 	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/history"
 )
 
 func init() {
-	seedRuntime = runtime.SeedScheduler
+	seedRuntime, flushHistory = runtime.SeedScheduler, history.Flush
 	engine.IsGenuine = func(public, message, signature []byte) bool {
 		return genuine[signedMessage{string(public), string(message), string(signature)}]
 	}
 }
+`},
+	{file: "internal/history/seeded.go", new: `package history
+
+func Flush(s *Store) error { return s.db.flush() }
 `},
 	{file: "internal/consensus/engine/genuine.go", new: `package engine
 
