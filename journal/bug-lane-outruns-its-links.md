@@ -15,7 +15,10 @@ The honest validators are a quorum, so a faulty third cannot lower that. Cuts pl
 **Cost.** One small call a second to each validator, and no new message. A stall of over 5 s looks like a thin link: after one, the door was wide open again within 10 s with near peers, and within 40 s at a round trip of 3 s.
 On a full link a transaction can queue for some 15 s, so one with a shorter life may still expire.
 
-**What is left.** The first 5 s of an overload are admitted before anything is known. At twenty times the link's rate they took two minutes to drain, in which the lane refused everything; after that it carried 114 in each span.
-To prevent that, every lane would have to start slowly after each quiet spell, and refuse bursts that its links could carry.
+**On real sockets.** Four processes, with every connection of one validator throttled to 200 KiB a second, and its clients offering three times that for two minutes: 392 of the 400 transactions
+that the link could carry got their receipts. None that was admitted expired, the chain kept its pace, and nothing was refused once the load fell.
+
+**Still open.** `TestABurstOnAThinLinkShutsALaneForNoLongerThanItsTransactionsLive` is expected to fail. The first 5 s of an overload are admitted before anything is known. At twenty times the link's rate they took two minutes to drain, in which the lane refused everything; after that it carried 114 in each span.
+To prevent that, every lane would have to start slowly after each quiet spell, and refuse bursts that its links could carry. Or the mesh would have to take expired batches out of its queues, which it cannot.
 
 **Not built.** A door that only opens and shuts would admit such a burst each time that it opened. Measuring each link's least round trip would allow a shorter queue, but a route that grew longer would then pass for a full one.

@@ -15,4 +15,15 @@
 **Cost.** At the ceiling everybody's reads of that kind wait or are refused, as they did while a flood held all eight turns. But the same reads now take longer to pass, so by arithmetic a few dozen addresses
 can hold that kind up for over half of the time, where it was an eighth. Nothing tells an honest newcomer from a hostile one before its read has run.
 
+**Still open.** The ceiling makes it cheaper to have honest reads refused: `TestCostlyReadsFromEverNewAddressesHaveNoHonestReadRefused` is expected to fail. These figures are from two minutes of fake time,
+with a budget of one core and eight that are free. We keep the ceiling, because the cores that a flood took without it are those that consensus needs, and a refused reader can ask another node.
+
+| Flood | Cost of a read | Honest reads served, without the ceiling and with it | Cores taken |
+|---|---|---|---|
+| 50 addresses | 100 ms | 99% and 84% | 1.1 and 1.2 |
+| 50 addresses | 500 ms | 91% and 41% | 2.0 and 1.7 |
+| 20 new ones a second | 100 ms | 100% and 74% | 2.0 and 1.5 |
+| 40 new ones a second | 100 ms | 100% and 36% | 4.0 and 1.5 |
+| 40 new ones a second | 500 ms | 54% and 3% | 8.1 and 1.6 |
+
 **Not built.** Trusting hosts whose earlier reads were cheap: a flood would begin each address with a cheap one. Paying an advance: that delays every honest poll, even beside a single host's flood.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/cputime"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -194,6 +195,40 @@ func TestCostlyReadsFromEverNewAddressesStayWithinTheBudget(t *testing.T) {
 		flood.Wait()
 		if used := time.Duration(served.Load()) * cost; used > 2*period {
 			t.Errorf("with a budget of one core, %d addresses had %v in %v", addresses.Load(), used, period)
+		}
+	})
+}
+
+// Nothing tells an honest reader from the others before its read has run, so the ceiling stops them all alike.
+func TestCostlyReadsFromEverNewAddressesHaveNoHonestReadRefused(t *testing.T) {
+	bug := knownbug.Expect(t, "strangers with ever new addresses have others' reads refused")
+	synctest.Test(t, func(t *testing.T) {
+		const cost, perSecond, seconds = 100 * time.Millisecond, 40, 10
+		s := spentServer()
+		var (
+			calls   sync.WaitGroup
+			refused atomic.Int64
+		)
+		for i := range perSecond * seconds {
+			c, honest := s.callFrom(t, fmt.Sprintf("10.0.%d.%d", i/256, i%256)), i%7 == 0
+			calls.Go(func() {
+				done, err := s.work(c.ctx, polling)
+				if err != nil {
+					if honest {
+						refused.Add(1)
+					}
+					return
+				}
+				defer done()
+				if !honest {
+					time.Sleep(cost)
+					s.budget.Charge(c.debtor(polling), int(cost))
+				}
+			})
+			time.Sleep(time.Second / perSecond)
+		}
+		if calls.Wait(); refused.Load() > 0 {
+			bug.Errorf("%d reads that cost nothing were refused", refused.Load())
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/lane/batchlog"
@@ -145,6 +146,17 @@ func TestALaneThatHasOverrunItsLinksDoesNotDoSoAgain(t *testing.T) {
 			t.Errorf("in each 30 s, so many were ordered before they expired: %v", inTime)
 		}
 		t.Logf("in time: %v; refused: %v", inTime, refused)
+	})
+}
+
+// The link is busy all the while, but with batches that have expired.
+func TestABurstOnAThinLinkShutsALaneForNoLongerThanItsTransactionsLive(t *testing.T) {
+	bug := knownbug.Expect(t, "a burst far beyond what its links carry makes a validator refuse everything for minutes")
+	synctest.Test(t, func(t *testing.T) {
+		inTime, _ := load{spans: 3, perHeight: 10, bytesPerSecond: 16 << 10}.run(t)
+		if inTime[2] < txLife/4 {
+			bug.Errorf("in each 30 s, so many were ordered before they expired: %v", inTime)
+		}
 	})
 }
 

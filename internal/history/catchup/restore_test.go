@@ -2,8 +2,10 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
@@ -171,6 +174,29 @@ func TestASnapshotIsNotFollowedByOneThatGainsNothing(t *testing.T) {
 	}
 	if learn(4 * lost); !o.surveyDue(lost + 1) {
 		t.Error("it considers no snapshot though it is now three times as far behind")
+	}
+}
+
+// A snapshot is fetched height by height, and its peers do not know that it is under way.
+func TestASnapshotThatOutlastsThePeersRetentionArrives(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a node whose snapshot takes longer than its peers keep a height never catches up")
+	n := start(t, Config{Snapshots: true})
+	n.outrun()
+	var meanwhile sync.Once
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
+			reply := honest(q)
+			if q.kind == kindRecord {
+				meanwhile.Do(n.outrun)
+			}
+			return reply
+		})
+	}
+	if err := n.nodes[0].restore(n.ctx); errors.Is(err, errGone) {
+		bug.Errorf("the peers pruned what they had begun to serve: %v", err)
+	} else {
+		n.check(err)
 	}
 }
 
