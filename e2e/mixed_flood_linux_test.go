@@ -20,7 +20,6 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -63,7 +62,6 @@ func TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	bug := knownbug.Expect(t, "a flood of large replies takes a node's memory without bound")
 	const mostMiB, addresses, connectionsOfEach = 2355, 1000, 600
 	n := newNetworkOf(t, builtIn("ledger", "exchange"), 1, 1, 1)
 	d, victim := startDiary(n), n.nodes[0]
@@ -116,7 +114,6 @@ func TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory(t *testing.T) {
 	var longest time.Duration
 	for last, seen := time.Now(), before; wait.Sleep(flooding, 20*time.Millisecond); longest = max(longest, time.Since(last)) {
 		if victim.peakMemory() > mostMiB {
-			//DEBUG
 			relent() // before it takes the machine's memory
 		}
 		if count := d.count(); count > seen {
@@ -128,7 +125,7 @@ func TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory(t *testing.T) {
 	peak := victim.peakMemory()
 	t.Logf("%d connections took the node from %d to %d MiB; %d payments settled meanwhile, with gaps of up to %v", connections.Load(), calm, peak, during, longest)
 	if peak > mostMiB {
-		bug.Errorf("the node has had %d MiB resident, want at most %d", peak, mostMiB)
+		t.Errorf("the node has had %d MiB resident, want at most %d", peak, mostMiB)
 	} else if during == 0 {
 		t.Error("no payment has settled")
 	}

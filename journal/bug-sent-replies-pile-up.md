@@ -1,17 +1,22 @@
-# A flood of large replies takes a node's memory without bound
-
-This bug is open, and no fix has been tried.
+# A flood of large replies took a node's memory without bound
 
 **How it showed.** Six floods from a thousand addresses took a validator from 83 MiB to 21 GiB resident in a minute. Two of them asked for a megablock of a few megabytes, by `GetMegablock` and by `StreamMegablocks`, and read nothing.
-Each of those two alone passed 2.3 GiB within seconds. The other four together reached 1.3 GiB in 14 s. Every receipt and read of the run was right.
+Every receipt and read of the run was right.
 
-**Cause.** The node's codec encodes each reply into a new buffer, so that a small reply never holds a large one's. Connect then puts that buffer, if it has at most 8 MiB, into a `sync.Pool`, from which
-nothing takes it again. A pool's contents outlive one collection, so all that was sent since the last counts as alive, and the next is put off until three times as much. The live heap went 62, 188, 564, 1,565 MB.
-The budget for reads does not slow this, since each new address has its first reads free.
+**Cause.** The node's codec encoded each reply into a new buffer, so that a small reply never holds a large one's. Connect then put that buffer, if it had at most 8 MiB, into a `sync.Pool`, from which
+nothing took it again. A pool's contents outlive one collection, so all that was sent since the last counted as alive, and the next was put off until three times as much. The live heap went 62, 188, 564, 1,565 MB.
 
-By reading there is a second hole. `call.Write` releases the turn and the claims of a reply at its first write, and then claims only the bytes of that write. On a stream, and in gRPC, that is a prefix of five bytes.
-An evicted or waiting reply is likewise counted nowhere until its claim is granted.
+There was a second hole. A reply's bytes were claimed when they were written, and on a stream or in gRPC a prefix of five bytes is written first. A client that did not take even that held a reply which was counted nowhere.
 
-**What will not do.** `MarshalAppend` balances the pool, but lets a small unread reply hold a large buffer. The encoded reply must stay out of Connect's pool altogether.
+**Fix.** Connect now gets one byte in each reply's stead, and `apicodec.Handler` writes the reply in place of that, in one piece with its prefix.
 
-**Tests.** `TestRepliesThatHaveBeenSentHoldNoMemory` shows the cause, and `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, with `-long`, the flood. That one relents at the bound, and still takes about 5 GiB.
+The live memory then stayed near 1 GiB, the sum of the API's bounds, which the collector let grow to 3,739 MiB resident. So the node also has a soft limit, of 2 GiB or one and a half times what is alive, whichever is more. Twice was too much: 2,370 MiB.
+The same flood now peaks at PEAK MiB.
+
+Requests and the client are not affected, by reading: each of their buffers is taken from the pool that it is put into. The application protocol does not use Connect.
+
+**Tests.** `TestRepliesThatHaveBeenSentHoldNoMemory`, `TestAReplyIsWrittenTogetherWithItsPrefix`, and with `-long` the flood itself, `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, which alone shows the limit.
+
+**Cost.** A node with over 0.7 GiB alive collects more often, and from 1.3 GiB on four times as often. `GOGC` or `GOMEMLIMIT` overrides it. What it costs in throughput was not measured.
+
+**What will not do.** `MarshalAppend` balances the pool, but lets a small unread reply hold a large buffer.

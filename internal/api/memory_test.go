@@ -140,7 +140,7 @@ func peakMiB(f func()) (grown int) {
 // encodingJSON returns how many goroutines are encoding a reply in JSON at one instant.
 func encodingJSON() int {
 	stacks := make([]byte, 8<<20)
-	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("jsonCodec.Marshal("))
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("jsonCodec.MarshalAppend("))
 }
 
 // commitMegabytes commits a megablock of about that size, and returns its height.

@@ -18,11 +18,7 @@ func (binaryCodec) Name() string { return "proto" }
 
 func (binaryCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
 
-// A recyclingCodec lets Connect reuse its buffers. It is not for a node, where a
-// small reply that nobody reads would hold the buffer of a large one.
-type recyclingCodec struct{ binaryCodec }
-
-func (recyclingCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+func (binaryCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
 }
 
@@ -42,7 +38,9 @@ type jsonCodec struct {
 
 func (c jsonCodec) Name() string { return c.name }
 
-func (jsonCodec) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+func (jsonCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+	return protojson.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
+}
 
 func (c jsonCodec) Unmarshal(b []byte, m any) error {
 	if err := (protoweight.Limit{Slack: c.slack}).CheckJSON(b); err != nil {

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// ForHandler sets the codecs of a handler. They refuse a field that they do not
+// ForHandler sets the codecs of a handler, which [Handler] must wrap. They refuse a field that they do not
 // know, since ignoring a misspelt or newer one could drop a condition, such as
 // min_height, on which the caller relies.
 //
@@ -17,23 +17,32 @@ import (
 // refuse makes of the reason, which the interceptors of earlier options see.
 func ForHandler(slack int, refuse func(reason string) error) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithCodec(markingCodec{binaryCodec{slack: slack, strict: true}}),
-		connect.WithCodec(markingCodec{jsonCodec{name: "json", slack: slack}}),
-		connect.WithCodec(markingCodec{jsonCodec{name: "json; charset=utf-8", slack: slack}}),
-		connect.WithInterceptors(refuser(refuse)),
+		connect.WithCodec(handlerCodec{binaryCodec{slack: slack, strict: true}}),
+		connect.WithCodec(handlerCodec{jsonCodec{name: "json", slack: slack}}),
+		connect.WithCodec(handlerCodec{jsonCodec{name: "json; charset=utf-8", slack: slack}}),
+		connect.WithInterceptors(replier{}, refuser(refuse)),
 		// Hashes and signatures do not compress, and Connect would inflate a hostile
 		// message to its end, whatever the bound.
 		connect.WithCompression("gzip", nil, nil),
 	)
 }
 
-// A markingCodec never fails, because Connect would send that error as it is, past
+// A handlerCodec never fails to decode, because Connect would send that error as it is, past
 // every interceptor. It leaves the reason in the message instead, as an unknown
 // field. The codecs within never leave one, so a client cannot forge it.
-type markingCodec struct{ connect.Codec }
+type handlerCodec struct {
+	// It is not embedded, or Connect would find MarshalAppend and go round Marshal.
+	encoding interface {
+		Name() string
+		MarshalAppend(b []byte, m any) ([]byte, error)
+		Unmarshal(b []byte, m any) error
+	}
+}
 
-func (c markingCodec) Unmarshal(b []byte, m any) error {
-	if err := c.Codec.Unmarshal(b, m); err != nil {
+func (c handlerCodec) Name() string { return c.encoding.Name() }
+
+func (c handlerCodec) Unmarshal(b []byte, m any) error {
+	if err := c.encoding.Unmarshal(b, m); err != nil {
 		tag := protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType)
 		reason := fmt.Sprintf("%.200s", err) // which may quote the request
 		m.(proto.Message).ProtoReflect().SetUnknown(protowire.AppendString(tag, reason))
@@ -41,7 +50,7 @@ func (c markingCodec) Unmarshal(b []byte, m any) error {
 	return nil
 }
 
-// A refuser is the interceptor that stops the messages which a markingCodec marked.
+// A refuser is the interceptor that stops the messages which a handlerCodec marked.
 type refuser func(reason string) error
 
 func (refuse refuser) check(m any) error {
