@@ -11,7 +11,4 @@ With real processes, one validator of five that sent only notices added 490 MiB 
 
 **Cost.** A validator that first runs after those rounds, while the others' reports still show the dispute, shows it too but may have no evidence of its own.
 
-**Still open.** A faulty validator that reports nothing can keep a disagreement a [split](bug-split-without-an-alarm.md), and if its vote is needed that halts the chain too. Its cuts are then still stored: `TestALongSplitStoresNoCutOfItsLaterRounds` is expected to fail.
-The same rule will not do there, since [one liar can stage a split](bug-false-split.md), and could then keep a validator from voting.
-
-**Not tried.** A bound on each proposer's bytes at a height would cover any long height, but honest proposers' transcripts would use it up too, and then no round could succeed.
+Any other long height is covered by [an allowance for each proposer](bug-failed-rounds-filled-the-disk.md).

@@ -71,6 +71,10 @@ type Lanes interface {
 	// synced to disk. It fetches one that does not arrive.
 	Transcript(ctx context.Context, digest format.Hash, proposer mesh.Peer) ([]byte, error)
 
+	// WrittenFor returns how many bytes Batches and Transcript have brought to the disk for a
+	// proposer since the last call of Ordered, whether they have succeeded or not.
+	WrittenFor(proposer mesh.Peer) int
+
 	// Ordered says that height ordered these batches. Heights never fall. The
 	// one that the node starts from or restores comes without batches.
 	Ordered(height format.Height, batches []*format.Batch)

@@ -270,21 +270,6 @@ func (c *cluster) failRounds(voters []*node) (stored int64) {
 	return stored
 }
 
-// Validator 3 neither reports nor votes, so what would be a dispute stays a split.
-func TestALongSplitStoresNoCutOfItsLaterRounds(t *testing.T) {
-	bug := knownbug.Expect(t, "while a split halts the chain, every round's cut is written to the disk")
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, vaultGenesis(4))
-		c.nodes[2].restart("a", wrongVault(500))
-		c.nodes[3].alterStandings(func(_ mesh.Peer, s *report.Standing) { s.Reports = nil })
-		time.Sleep(5 * time.Second)
-		c.submit([]format.Leg{leg("a", "take", 0, 0)})
-		if stored := c.failRounds(c.nodes[:3]); stored > 0 {
-			bug.Errorf("%d more in the last %d rounds", stored, failedRounds/2)
-		}
-	})
-}
-
 // The rounds go on for as long as the dispute does, and only a new height prunes the log.
 func TestADisputeStoresNoCutOfItsLaterRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -443,6 +443,28 @@ func TestACutThatIsOrderedAgainAndAgainIsSeldomLoggedAgain(t *testing.T) {
 	})
 }
 
+func TestWhatIsWrittenForAProposerIsCountedOnceEvenIfItsCutFails(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		chain, cut := s.withheld(3, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := s.Batches(ctx, append(cut, format.Run{Lane: 3, Tip: format.Hash{1}, Count: 1}), proposer); err == nil {
+			t.Fatal("a batch that nobody has was found")
+		}
+		want := len(chain[0].Bytes) + len(chain[1].Bytes)
+		if got := s.WrittenFor(proposer); got != want {
+			t.Errorf("%d bytes of a failed cut are counted, want %d", got, want)
+		}
+		batches := must.Get(s.Batches(t.Context(), cut, proposer))
+		if got := s.WrittenFor(proposer); got != want {
+			t.Errorf("%d bytes are counted once the batches are named again, want %d", got, want)
+		}
+		if s.Ordered(1, batches); s.WrittenFor(proposer) != 0 {
+			t.Error("the count outlasts the height")
+		}
+	})
+}
+
 func TestNoPeerWaitsForWhatOthersHaveCostTheServer(t *testing.T) {
 	onStage(t, 100, func(t *testing.T, s *stage) {
 		serve := s.source.newServer(newServingRate())

@@ -115,6 +115,7 @@ func (s *stage) Transcript(context.Context, format.Hash, mesh.Peer) ([]byte, err
 
 func (s *stage) Publish(transcript []byte)              { s.transcript = transcript }
 func (s *stage) Ordered(format.Height, []*format.Batch) {}
+func (s *stage) WrittenFor(mesh.Peer) int               { return 0 }
 func (s *stage) Secured() bool                          { return true }
 func (s *stage) Newest() format.Height                  { return format.Height(s.newest.Load()) }
 
