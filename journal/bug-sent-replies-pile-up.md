@@ -11,7 +11,7 @@ There was a second hole. A reply's bytes were claimed when they were written, an
 **Fix.** Connect now gets one byte in each reply's stead, and `apicodec.Handler` writes the reply in place of that, in one piece with its prefix.
 
 The live memory then stayed near 1 GiB, the sum of the API's bounds, which the collector let grow to 3,739 MiB resident. So the node also has a soft limit, of 2 GiB or one and a half times what is alive, whichever is more. Twice was too much: 2,370 MiB.
-The same flood now peaks at PEAK MiB.
+The same flood now peaks at 2,080 MiB. With three validators and the flood on four cores, payments still stopped for up to 28 s, and 16 s without the limit.
 
 Requests and the client are not affected, by reading: each of their buffers is taken from the pool that it is put into. The application protocol does not use Connect.
 
