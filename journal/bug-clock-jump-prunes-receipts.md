@@ -14,7 +14,7 @@ So this also holds on a node whose own clock jumps, across restarts, and for hei
 **Beside faulty proposers that was not enough.** If they came early all the while, and the node's own clock jumped with the chain's, up to a third of the age was lost. So each height now notes how long the node had run for when it got it,
 by the monotonic clock, and is pruned by age only once the node has run for the whole age since. A run goes on from the note of its newest height, and a backfilled height takes that of the one above. Both can only make a height younger.
 `TestAJumpOfEveryClockPrunesNoYoungReceiptOfAHurriedChain` and `TestOnlyTheTimeThatANodeHasRunForLetsAReceiptGo` show it. Tests that make their heights in no time have a stopwatch that leaps, and so check the other three bounds as before.
-It costs a field in each height's summary, so an earlier build's history does not open. Time spent down does not count, and a history that was just replayed or fetched stays for one more age, which can double its size.
+It costs a field in each height's summary. At first an earlier build's history did not open for that reason, so the field now comes last and may be absent: `TestTheHistoryOfAnEarlierReleaseOpens`. An earlier build cannot open this one's. Time spent down does not count, and a history that was just replayed or fetched stays for one more age, which can double its size.
 How far back a backfill fetches is still judged by the first three, since it has no note of a height that it lacks. That deletes nothing.
 
 To count each height as two thirds of an interval was tried. Every sound node then keeps half as much again. To count no step between two headers as more than an interval would mend one jump, but not proposers that dole it out over many heights.

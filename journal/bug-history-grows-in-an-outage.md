@@ -17,8 +17,15 @@ With real processes, `TestHistoryIsPrunedThroughAnOutageAndTheApplicationsStillC
 comes back with a gap that nobody can fill. Once every node had been away in turn, the state would have been whole on every disk, and of no use. So an application also steps over a gap whose two ends show that it has not changed: by its root, and for
 one that is `singles_only`, whose root may cover little, by the same segment waiting at both. A node cuts a hole only if it would have that evidence. `TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage` and `TestAnApplicationPassesAGapThatHasLeftItAsItWas` show it.
 
+**More, found by a second reader.** A step over a gap replaced the note of an earlier hole. So an application that came back, ran a height and died again before it had saved could no longer pass that hole on a node that had then been away:
+`TestABridgeLeavesTheStepOverAnEarlierHole`. The note now stays while it may be needed, and the gap is left to the backfill. `TestHolesAndSnapshotsTogetherCostNoApplicationItsWayBack` tries such orders at random.
+And a sweep took a batch that it had failed to read, as when the process is out of descriptors, for lost, and deleted its file. It now stops at that height, and the next tries again: `TestASweepDeletesNoBatchThatItHasFailedToRead`.
+A sector that stays unreadable thus lets the log grow as it used to, with a warning. The alarm could also be raised for a moment before the first hole, which made a test fail by chance: `TestNoAlarmIsRaisedJustBeforeTheFirstHoleIsCut`.
+
 **Cost.** A third log, two more fields in the layout, and a compaction at each step of pruning during an outage. A copy that cannot import, on a node that missed the application's last work and stayed away for longer than the retention,
-used to find that work on its peers, and now needs an archive or a copy of the state. After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
+used to find that work on its peers, and now needs an archive or a copy of the state. The retention now holds in an outage as at any other time, so a node that is away for longer needs a snapshot or an archive, where it used to replay. One that takes no snapshots,
+or has an application that cannot import, needs the archive. An archive, or a node whose `singles_only` application has not answered since it started, takes its snapshot only once the application is back, and is out until then.
+After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
 
 **Still open.** Both tests are expected to fail. Nothing is lost in either.
 

@@ -150,10 +150,11 @@ func (l layout) encode() []byte {
 		short = 1
 	}
 	b := []byte{short}
-	for _, height := range []format.Height{l.floor, l.sound, l.abandoned, l.holeTop} {
+	for _, height := range []format.Height{l.floor, l.sound, l.abandoned} {
 		b = codec.AppendUint(b, height)
 	}
-	return codec.AppendList(codec.AppendList(b, l.stretches, stretch.append), l.idle, stretch.append)
+	b = codec.AppendList(b, l.stretches, stretch.append)
+	return codec.AppendList(codec.AppendUint(b, l.holeTop), l.idle, stretch.append)
 }
 
 func (s stretch) append(b []byte) []byte {
@@ -167,9 +168,12 @@ func readStretch(r *codec.Reader) stretch {
 func parseLayout(b []byte) (layout, error) {
 	return codec.Parse(b, func(r *codec.Reader) layout {
 		l := layout{short: r.Byte() == 1, floor: format.Height(r.Uint()), sound: format.Height(r.Uint()), abandoned: format.Height(r.Uint())}
-		l.unsought, l.holeTop = l.abandoned, format.Height(r.Uint())
+		l.unsought = l.abandoned
 		l.stretches = codec.List(r, math.MaxInt32, 2, "stretches", readStretch)
-		l.idle = codec.List(r, format.MaxApps, 2, "applications", readStretch)
+		if r.Len() > 0 { // An earlier release cut no holes.
+			l.holeTop = format.Height(r.Uint())
+			l.idle = codec.List(r, format.MaxApps, 2, "applications", readStretch)
+		}
 		if len(l.stretches) == 0 {
 			r.Fail("no stretch")
 		}

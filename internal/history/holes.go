@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -109,14 +110,14 @@ func (s *Store) leastHole(held extent, doomed format.Height) format.Height {
 }
 
 // Bridge extends an application's idle run over the newest gaps, as far down as they leave it as it is.
-// It reports whether it has. Unlike a backfill it brings no results, so it is a last resort.
-func (s *Store) Bridge(part format.Part) (bool, error) {
+// It is given the application's durable height, and reports whether it has. Unlike a backfill it brings no results, so it is a last resort.
+func (s *Store) Bridge(part format.Part, durable format.Height) (bool, error) {
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	return s.bridge(part)
+	return s.bridge(part, durable)
 }
 
-func (s *Store) bridge(part format.Part) (bool, error) {
+func (s *Store) bridge(part format.Part, durable format.Height) (bool, error) {
 	held := s.held()
 	old, run := held.idleRun(part), stretch{held.base(), held.base()}
 	if old.has(run.last) {
@@ -138,7 +139,8 @@ func (s *Store) bridge(part format.Part) (bool, error) {
 			break
 		}
 	}
-	if run.base == run.last {
+	// There is only one run. One that does not reach the old must not replace it while that may be needed.
+	if run.base == run.last || old.last < run.base && durable < old.last && held.stretches[0].base <= old.last {
 		return false, nil
 	}
 	if old.has(run.base) {
@@ -180,7 +182,7 @@ func (s *Store) cutHole(durable []format.Height, through format.Height) error {
 	}
 	for i, at := range durable {
 		if at < hole.base {
-			if _, err := s.bridge(format.Part(i)); err != nil {
+			if _, err := s.bridge(format.Part(i), at); err != nil {
 				return err
 			}
 		}
@@ -355,6 +357,10 @@ func (s *Store) sweepLogs(kept []stretch, below format.Height) error {
 				return err
 			}
 			bytes, err := s.logs.spare(height, append(slices.Clip(at.batches), c.Manifest.Transcript))
+			if errors.Is(err, batchlog.ErrUnreadable) {
+				s.logger.Warn("cannot copy data that an application needs, so the batch log keeps all from its height on", "height", height, "error", err)
+				return s.logs.sweep(height)
+			}
 			if moved += bytes; err == nil && moved >= portionBytes {
 				moved, err = 0, s.logs.sweep(height)
 			}

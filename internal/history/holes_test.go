@@ -3,10 +3,14 @@ package history
 import (
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/format"
@@ -341,7 +345,7 @@ func TestAnApplicationStepsOverTheGapOfANodeThatWasAwayDuringItsOutage(t *testin
 			}
 			f.check(f.Install(f.stage(heights)))
 			prune(600)
-			if must.Get(f.Bridge(down)) || f.hollow(500) != c.bridges || (f.ReplayBase(down, saved) <= saved) != c.bridges {
+			if must.Get(f.Bridge(down, saved)) || f.hollow(500) != c.bridges || (f.ReplayBase(down, saved) <= saved) != c.bridges {
 				t.Fatalf("after the snapshot its layout is %+v", f.layout)
 			}
 			if c.bridges {
@@ -372,5 +376,182 @@ func TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown(t *testing.T) {
 	}
 	if unused > 2*covered {
 		bug.Errorf("the retention covers %d heights, and %d are on the disk", covered, unused)
+	}
+}
+
+// The application comes back after a hole was cut, runs a height, and dies again before it has saved anything. Then the
+// node is away, and comes back by a snapshot. Every node may fare so in turn, so the hole must stay passable.
+func TestABridgeLeavesTheStepOverAnEarlierHole(t *testing.T) {
+	const saved, down = 20, format.Part(1)
+	g := historytest.Genesis(4, 2, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: time.Second})
+	chain.Moving = true
+	var heights []*historytest.Height
+	next := func(part format.Part) *historytest.Height {
+		heights = append(heights, chain.Next([]*format.Tx{chain.Tx(chain.Height()+window, part)}))
+		return heights[len(heights)-1]
+	}
+	prune := func(until format.Height) {
+		for chain.Height() < until {
+			f.add(next(0))
+		}
+		f.Retain(until, saved)
+		f.check(f.Prune())
+	}
+	for chain.Height() < saved+5 {
+		f.add(next(down))
+	}
+	if prune(200); !f.hollow(100) {
+		t.Fatalf("there is no hole in %+v", f.layout)
+	}
+	f.add(next(down))
+	for prune(210); chain.Height() < 400; {
+		next(0)
+	}
+	f.check(f.Install(f.stage(heights)))
+	prune(600)
+	must.Get(f.Bridge(down, saved))
+	for f.backfill(heights, 40) {
+		if f.Base() < 100 {
+			t.Fatal("it asks for the hole, which no peer has")
+		}
+	}
+	f.expectWayBack(heights, down, saved)
+}
+
+// A process that is out of descriptors for a moment cannot read a batch that is sound.
+func TestASweepDeletesNoBatchThatItHasFailedToRead(t *testing.T) {
+	const saved, down = 20, format.Part(1)
+	var failing atomic.Bool
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpOpen && strings.HasPrefix(op.Path, "/batches/") {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	g := historytest.Genesis(4, 2, window)
+	chain, f := historytest.NewChain(g), openWithFiles(t, g, disk, Retention{Age: time.Second}, 4<<10)
+	var heights []*historytest.Height
+	for chain.Height() < saved+5 {
+		heights = append(heights, f.add(chain.Next(chain.Traffic(6))))
+	}
+	prune := func(until format.Height, fail bool) {
+		for chain.Height() < until {
+			heights = append(heights, f.add(chain.Next([]*format.Tx{chain.Tx(chain.Height()+window, 0)}, down)))
+		}
+		f.Retain(until, saved)
+		failing.Store(fail)
+		err := f.Prune()
+		failing.Store(false)
+		f.check(err)
+		f.expectData()
+		f.expectWayBack(heights, down, saved)
+	}
+	prune(200, true)
+	prune(400, false)
+	if _, err := f.logs.spared.Get(heights[saved].Batches[0].Digest); err != nil {
+		t.Errorf("the next sweep has not made up for it: %v", err)
+	}
+}
+
+// The node is also away at times, and comes back by a snapshot. Its peers may fill such a gap, but
+// they have pruned what it has pruned itself. Applications save late, and may be away meanwhile.
+func TestHolesAndSnapshotsTogetherCostNoApplicationItsWayBack(t *testing.T) {
+	const apps = 3
+	phases, lengths := rapid.IntRange(3, 7), []int{140, 75, 6}
+	if raceDetector {
+		phases, lengths = rapid.Just(2), []int{6} // The rest is left to a plain run, which is ten times as fast.
+	}
+	rapid.Check(t, func(r *rapid.T) {
+		g, disk, retention := historytest.Genesis(2, apps, 4), vfs.NewMem(), Retention{Age: time.Second}
+		f := openWithFiles(t, g, disk, retention, 4<<10)
+		defer func() { f.close() }()
+		m := &model{chain: historytest.NewChain(g), ordered: map[format.ID]format.Height{}, settled: map[format.ID]format.Height{}}
+		m.chain.Moving = true
+		durable, known := make([]format.Height, apps), make([]format.Height, apps)
+		some := rapid.SampledFrom([][]format.Part{{1}, {0, 1}, {0, 1, 2}, {0}, {1, 2}, {}})
+		pruned := map[format.Height]bool{}
+		prune := func() {
+			before := f.held()
+			f.Retain(known...)
+			f.check(f.Prune())
+			for height := range before.last {
+				pruned[height+1] = before.whole(height+1) && !f.Keeps(height+1) || pruned[height+1]
+			}
+		}
+		for phase := range phases.Draw(r, "phases") {
+			slow, away := some.Draw(r, "slow"), some.Draw(r, "away")
+			missed := phase > 0 && rapid.IntRange(0, 2).Draw(r, "missed") == 0
+			for i := range rapid.SampledFrom(lengths).Draw(r, "heights") {
+				if i < 2 {
+					m.grow(r, slow)
+				} else {
+					m.heights = append(m.heights, m.chain.Next(nil, slow...))
+					m.noteSettled()
+				}
+				if missed {
+					continue
+				}
+				f.add(m.heights[len(m.heights)-1])
+				for part := range format.Part(apps) {
+					if !slices.Contains(away, part) {
+						durable[part], known[part] = m.chain.Height(), m.chain.Height()
+					}
+				}
+			}
+			if missed {
+				f.check(f.Install(f.stage(m.heights)))
+			}
+			prune()
+			switch rapid.IntRange(0, 3).Draw(r, "then") {
+			case 1:
+				f.close()
+				f = openWithFiles(t, g, disk, retention, 4<<10)
+				clear(known)
+				prune()
+			case 2:
+				f.backfill(m.heights, format.Height(rapid.IntRange(1, 200).Draw(r, "step")))
+			case 3:
+				part := format.Part(rapid.IntRange(0, apps-1).Draw(r, "part"))
+				must.Get(f.Bridge(part, durable[part]))
+			}
+			f.expectData()
+			m.compare(f)
+		}
+		f.Retain(durable...)
+		for part := range format.Part(apps) {
+			f.check(f.Reopen(durable[part]))
+			for f.ReplayBase(part, durable[part]) > durable[part] && f.StepOver(part, durable[part], m.root(part, durable[part])) == 0 {
+				if top := f.Base(); pruned[top] && !must.Get(f.Gap()).ResultsOnly || !f.backfill(m.heights, 1) {
+					r.Fatalf("application %d is at height %d, and needs height %d: %+v", part, durable[part], top, f.held().layout)
+				}
+			}
+			f.expectWayBack(m.heights, part, durable[part])
+		}
+	})
+}
+
+// root returns an application's root at a height.
+func (m *model) root(part format.Part, height format.Height) format.Hash {
+	if height == 0 {
+		return historytest.NewChain(m.chain.Genesis).Roots[part]
+	}
+	return m.heights[height-1].Manifest.Apps[part].Root
+}
+
+// A hole begins above the heights that the application has run and not saved, so the first is cut that much later.
+func TestNoAlarmIsRaisedJustBeforeTheFirstHoleIsCut(t *testing.T) {
+	const saved, down = 20, format.Part(1)
+	g := historytest.Genesis(4, 2, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{Age: time.Second})
+	for chain.Height() < saved+5 {
+		f.add(chain.Next(chain.Traffic(2)))
+	}
+	for f.holeTop == 0 {
+		f.add(chain.Next(nil, down))
+		f.Retain(chain.Height(), saved)
+		if f.check(f.Prune()); f.overdue > 0 {
+			t.Fatalf("at height %d, %d are overdue", chain.Height(), f.overdue)
+		}
 	}
 }

@@ -27,10 +27,15 @@ func (l Logs) Get(digest format.Hash) (batchlog.Entry, error) {
 }
 
 func (l Logs) getUnspared(digest format.Hash) (batchlog.Entry, error) {
-	if entry, err := l.live.Get(digest); err == nil {
+	entry, liveErr := l.live.Get(digest)
+	if liveErr == nil {
 		return entry, nil
 	}
-	return l.late.Get(digest)
+	entry, err := l.late.Get(digest)
+	if err != nil && errors.Is(liveErr, batchlog.ErrUnreadable) {
+		err = liveErr
+	}
+	return entry, err
 }
 
 // Put adds entries of heights that are decided.
@@ -50,11 +55,14 @@ func (l Logs) prune(below format.Height) error {
 func (l Logs) spare(height format.Height, digests []format.Hash) (bytes int, err error) {
 	for _, digest := range digests {
 		entry, err := l.getUnspared(digest)
-		if err != nil {
+		if err != nil && !errors.Is(err, batchlog.ErrUnreadable) {
 			continue // It is spared already, or lost.
 		}
 		if copied, err := l.spared.GetLatest(digest); err == nil && copied.Until >= max(entry.Until, height) {
 			continue
+		}
+		if err != nil {
+			return 0, err
 		}
 		entry.Until = max(entry.Until, height)
 		if err := l.spared.Put(entry); err != nil {

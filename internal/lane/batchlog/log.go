@@ -38,6 +38,9 @@ const writeBytes = 512 << 10
 // ErrNotFound means that an entry was never put, or is pruned or damaged.
 var ErrNotFound = errors.New("not in the batch log")
 
+// ErrUnreadable is an [ErrNotFound] that may pass: the system has failed to read a file that may have the entry.
+var ErrUnreadable = fmt.Errorf("%w, or not readable now", ErrNotFound)
+
 // An Entry is one batch or transcript.
 type Entry struct {
 	Digest format.Hash
@@ -269,7 +272,7 @@ func (l *Log) rotate() error {
 // the copies may come back.
 func (l *Log) Get(digest format.Hash) (Entry, error) {
 	if hint := l.lastHit.Load(); hint != nil {
-		if entry, ok := l.read(hint, digest); ok {
+		if entry, err := l.read(hint, digest); err == nil {
 			return entry, nil
 		}
 	}
@@ -281,13 +284,17 @@ func (l *Log) GetLatest(digest format.Hash) (Entry, error) {
 	l.mu.RLock()
 	files := l.files
 	l.mu.RUnlock()
+	failure := ErrNotFound
 	for _, f := range slices.Backward(files) {
-		if entry, ok := l.read(f, digest); ok {
+		switch entry, err := l.read(f, digest); {
+		case err == nil:
 			l.lastHit.Store(f)
 			return entry, nil
+		case errors.Is(err, ErrUnreadable):
+			failure = err
 		}
 	}
-	return Entry{}, ErrNotFound
+	return Entry{}, failure
 }
 
 // Prune deletes the files in which every entry's Until is less than below. If the
