@@ -15,5 +15,9 @@ and a first root of zero failed the rounds that had work for it. Both are now re
 `TestAnApplicationWithoutARootNeedsNeitherHistoryNorASnapshot`, `TestAnApplicationIsNotReadAtAHeightThatHasNoRootOfIt`, and with real processes `TestApplicationsThatFirstAnswerLateServeOnEveryNode`. The simulation no longer brings applications back for the first height.
 
 **Cost.** A zero root is a new value in the manifest, whose encoding is unchanged. An application cannot be read at such a height, and a faulty proposer of the first height can make that one such.
-A process is believed about its state at such a height. So whoever starts a chain over from the same genesis must delete the applications' data too: if a quorum keeps it, it passes for the genesis's state.
 Roots in the genesis would have done too, but whoever writes a genesis would have had to run every application.
+
+**Old data passed for the genesis's state.** A process is believed about its state at a height without its root. So a chain that was started over from the same genesis, while a quorum kept an application's data,
+went on without that application, reached the data's height, and named its root. Before, the first height had waited for good. It does so again: a node without a height does not vote while an application has one
+(`TestAChainThatStartsOverDoesNotTakeOldDataForItsGenesis`). That costs a sound chain nothing, since the first height is then decided.
+**Still open,** in that test's second case: old data that first answers after the first height. To tell it from a copy that has committed heights without a root, a node must record which copies it has given those, or give them none. We tried neither.
