@@ -713,6 +713,16 @@ func startVandal(ctx context.Context, tasks *sync.WaitGroup, x *extremes, home *
 	return v
 }
 
+// awaitForger is [awaitReady] for a vandal that forges votes in its answers. A peer may show one of them to its
+// node, which then rightly takes its record for an old one, and abstains through any height that the vote names.
+func awaitForger(v *node) {
+	v.t.Helper()
+	await(v.t, v.name+" to be ready, and to vote unless it has seen its own forgery", func() bool {
+		status := v.status()
+		return status.GetReady() && (status.GetVoting() || strings.Contains(status.GetDetail(), "the key abstains"))
+	})
+}
+
 // followAndPay keeps the height up to date, and submits transactions with extreme arguments.
 func (x *extremes) followAndPay(ctx context.Context, nodes ...*node) {
 	for i := 0; ctx.Err() == nil; i++ {
@@ -742,7 +752,8 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	x := newExtremes(t, n)
 	half := func(uint8) bool { return oneIn(2) }
 	validator, follower := startVandal(life, &tasks, x, n.nodes[4], half), startVandal(life, &tasks, x, n.nodes[6], half)
-	awaitReady(n.nodes...)
+	awaitReady(slices.Concat(steady, returning, n.nodes[6:])...)
+	awaitForger(n.nodes[4])
 	validator.topics.Store(execute.ReportTopic.ID, execute.ReportTopic)
 	follower.topics.Store(lane.TopicSubmit.ID, lane.TopicSubmit)
 

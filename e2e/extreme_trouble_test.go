@@ -54,7 +54,8 @@ func startOrdeal(t *testing.T, quarantine bool, faulty int) *ordeal {
 	half := func(uint8) bool { return oneIn(2) }
 	o.validator = startVandal(t.Context(), &tasks, o.extremes, n.nodes[4], half)
 	o.follower = startVandal(t.Context(), &tasks, o.extremes, n.nodes[5], half)
-	awaitReady(n.nodes...)
+	awaitReady(slices.Concat(o.honest, n.nodes[5:])...)
+	awaitForger(n.nodes[4])
 	o.validator.topics.Store(execute.ReportTopic.ID, execute.ReportTopic)
 	o.follower.topics.Store(lane.TopicSubmit.ID, lane.TopicSubmit)
 	return o

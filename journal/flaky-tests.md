@@ -46,6 +46,11 @@ We take starvation for the cause, but the traitors' nodes keep no log that could
 The hoarder had a second weakness: it chose one height for its trap, and never another. Under the race detector on crowded cores its block was 0.2 to 0.3 s late. When we held it up for 4 s, the others decided the height without it,
 and the test gave up waiting for the trap, as it had that time. It now tries again at a later turn, and passes with that delay. A block that is only a little late still springs the trap without a polka, so it is the engine's test, in fake time, that is sure to stage the attack.
 
+## A forger that saw its own forgery
+
+The tests of extreme messages waited for their faulty validator to vote before they began, and about one start in ten waited in vain. That validator signs votes for extreme heights in its answers to greetings.
+A peer showed one back to its node, which rightly took its record for an old one, and abstained through height 2^63 - 2. The tests now accept that of the faulty validator alone. Its forgeries go on, and all that is demanded of the others is unchanged.
+
 ## What is left
 
 Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
