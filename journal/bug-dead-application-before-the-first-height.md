@@ -20,4 +20,6 @@ Roots in the genesis would have done too, but whoever writes a genesis would hav
 **Old data passed for the genesis's state.** A process is believed about its state at a height without its root. So a chain that was started over from the same genesis, while a quorum kept an application's data,
 went on without that application, reached the data's height, and named its root. Before, the first height had waited for good. It does so again: a node without a height does not vote while an application has one
 (`TestAChainThatStartsOverDoesNotTakeOldDataForItsGenesis`). That costs a sound chain nothing, since the first height is then decided.
-**Still open,** in that test's second case: old data that first answers after the first height. To tell it from a copy that has committed heights without a root, a node must record which copies it has given those, or give them none. We tried neither.
+Old data that first answers after the first height is that test's second case. A node now notes in its history the root that each copy has at height 0, and until a manifest names one, it takes a copy at a later height only with that root.
+`TestAnApplicationThatHasNeverAnsweredHoldsUpOnlyItself` and `TestAFirstRootSurvivesAPowerLossOnceSynced` guard the sound case. The cost: if a node loses its history in that time, and an application that it does not run keeps its data,
+that copy stays down until a quorum of others has named the root, or its data is deleted. It holds nothing but the genesis's state.
