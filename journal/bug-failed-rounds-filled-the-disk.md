@@ -11,10 +11,14 @@ Nothing is deleted sooner than before, so whatever a vote, a lock or a decision 
 Honest proposers could use up their allowances too, with transcripts. So each counts what it has named, and from half on proposes megablocks with neither a cut nor a transcript, which nobody refuses.
 One that has restarted may have counted less than its voters, but the one that has run longest has not.
 
+At first a proposer counted each batch once. But a voter that fetches a run's new tip is sent older batches too, and writes those again if its cache has lost them. With a faulty lane that grew by one batch at each turn, and a faulty
+proposer that emptied the cache in between, a voter counted 28 MB where the proposer counted 7. In a long enough height it would have refused proposers that never became frugal, even after the cause had gone.
+So a cut counts each time that it is named: `TestAProposerCountsACutEachTimeThatItNamesIt`.
+
 **Tests.** `TestALongSplitStoresNoCutOfItsLaterRounds` replaces the marked test of that name, whose cuts had a few hundred bytes and came from an honest executor. It has full cuts, in proposals and in both kinds of notice.
 `TestASpentAllowanceKeepsNoHeightFromBeingDecided`, `TestAFrugalProposerRunsNoBundle` and `TestWhatIsWrittenForAProposerIsCountedOnceEvenIfItsCutFails` have the rest. The attack has not been run with real processes.
 
-**Cost.** A proposer that has named 64 MiB at one height orders nothing and runs no bundle until that is decided. So during a long split an empty height may commit, which renews the allowances and also lets the log be pruned.
+**Cost.** A proposer that has named 64 MiB at one height, repeats included, orders nothing and runs no bundle until that is decided. So during a long split an empty height may commit, which renews the allowances and also lets the log be pruned.
 A node's restart renews them too.
 
 **Tried in vain.** Counting in the executor, from the batches that the lanes return. A batch is written as soon as it is verified, so a cut whose last batch is withheld would have cost nothing.

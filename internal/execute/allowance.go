@@ -2,7 +2,7 @@ package execute
 
 import (
 	"errors"
-	"sync"
+	"sync/atomic"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/mesh"
@@ -26,39 +26,19 @@ func (x *Executor) isOverAllowance(proposer mesh.Peer, m *format.Manifest) bool 
 }
 
 // spending is what this node has named as a proposer since the last decided height.
-type spending struct {
-	mu      sync.Mutex
-	bytes   int
-	batches map[format.Hash]bool
-}
+type spending struct{ bytes atomic.Int64 }
 
-func (s *spending) reset() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bytes, s.batches = 0, map[format.Hash]bool{}
-}
+func (s *spending) reset() { s.bytes.Store(0) }
 
-// addBatches counts those that are new. A voter's log has the others, or else was never charged for them.
+// addBatches counts also those that it has named before, since a voter that fetches a new
+// batch may be sent the older ones of its run too, and write them again.
 func (s *spending) addBatches(batches []*format.Batch) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, batch := range batches {
-		if !s.batches[batch.Digest] {
-			s.batches[batch.Digest] = true
-			s.bytes += len(batch.Bytes)
-		}
+		s.bytes.Add(int64(len(batch.Bytes)))
 	}
 }
 
 // addTranscript counts one twice, since a voter may write it for the notice and for the proposal.
-func (s *spending) addTranscript(transcript []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bytes += 2 * len(transcript)
-}
+func (s *spending) addTranscript(transcript []byte) { s.bytes.Add(2 * int64(len(transcript))) }
 
-func (s *spending) isHigh() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.bytes >= allowanceBytes/2
-}
+func (s *spending) isHigh() bool { return s.bytes.Load() >= allowanceBytes/2 }

@@ -131,3 +131,24 @@ func TestAFrugalProposerRunsNoBundle(t *testing.T) {
 		}
 	})
 }
+
+// A voter writes batches again if its cache has lost them, and they come with a new one that it has fetched.
+// Faulty validators can arrange both at every turn. A proposer that counted each batch once would then be
+// refused by that voter, and go on naming them for good.
+func TestAProposerCountsACutEachTimeThatItNamesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.submitHeavy(touching("b"))
+		for range 2 {
+			if len(c.propose(0).Cut) == 0 {
+				t.Fatal("it is frugal before it has named half of its allowance")
+			}
+		}
+		if m := c.decide(0); len(m.Cut) > 0 {
+			t.Errorf("it names the cut %v a third time", m.Cut)
+		}
+		if len(c.decide(0).Cut) == 0 {
+			t.Error("the next height has no cut")
+		}
+	})
+}
