@@ -13,9 +13,12 @@ There was a second hole. A reply's bytes were claimed when they were written, an
 The live memory then stayed near 1 GiB, the sum of the API's bounds, which the collector let grow to 3,739 MiB resident. So the node also has a soft limit, of 2 GiB or one and a half times what is alive, whichever is more. Twice was too much: 2,370 MiB.
 The same flood now peaks at 2,080 MiB. With three validators and the flood on four cores, payments still stopped for up to 28 s, and 16 s without the limit.
 
+The limit also counts the gaps between live objects. At first it left no room for them, so a heap with 895 MiB alive in 2,775 MiB of spans was collected without a pause: 27 times for 441 MiB allocated.
+It now stays above them, and the same heap is collected 7 times for 2,000 MiB.
+
 Requests and the client are not affected, by reading: each of their buffers is taken from the pool that it is put into. The application protocol does not use Connect.
 
-**Tests.** `TestRepliesThatHaveBeenSentHoldNoMemory`, `TestAReplyIsWrittenTogetherWithItsPrefix`, and with `-long` the flood itself, `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, which alone shows the limit.
+**Tests.** `TestRepliesThatHaveBeenSentHoldNoMemory`, `TestAReplyIsWrittenTogetherWithItsPrefix`, `TestRepliesAndErrorsArriveWholeInEveryProtocol`, `TestTheMemoryLimitLeavesRoomInAFragmentedHeap`, and with `-long` the flood itself, `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, which alone shows the limit.
 
 **Cost.** A node with over 0.7 GiB alive collects more often, and from 1.3 GiB on four times as often. `GOGC` or `GOMEMLIMIT` overrides it. What it costs in throughput was not measured.
 
