@@ -23,3 +23,6 @@ For the same reason, the case "it has no snapshot" of `TestAReplayThatCannotGoBa
 **Cost.** A replay takes as long as a restore, and drops the versions of the state from before the snapshot. An application without snapshots waits for a copy of its state at each restart, and takes two to three times the room.
 A copy that would take over half of the free room is left out, with a warning. A replay then needs the application's own rollback, a backup, or another node's directory (`TestABackupOrAnotherNodesDirectoryEndsADispute`).
 To link the files that look unchanged would make copies cheap, but is a guess from sizes and times.
+
+**Still open.** A replay is refused if there was no room for the copy, and neither a replay nor an import can move a `state/` aside that is a mount point. No fix was tried.
+`TestAReplayRunsTheBlockOfAnApplicationThatHadNoRoomForACopy` and `TestAStateAtAMountPointCanBeBuiltAnew` are expected to fail.

@@ -43,6 +43,7 @@ Now the waiting goes on while late batches keep arriving, for up to twice as lon
 The cost is that a faulty lane which sends late can keep a node up to 10 s behind for that minute.
 At first that waiting counted as part of the spell of slow requests. So one slow reply began a new minute, and a single faulty validator with a late lane could keep a node that had come back over a full link out of the vote,
 until 32 waits had been in vain, which it could spread over half an hour. Now only slow requests make a spell longer (`TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting`), so that takes a slow reply and a vain wait every few seconds.
+With those it still lasts for minutes: `TestALateLaneAndFrequentSlowRepliesDoNotKeepAValidatorWaiting`, which stages it on that rule alone, is expected to fail.
 `TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes` had a flaw: its genesis named blocks of 1 s and its chain made ten a second, so the node took new heights for old. With that mended its 1.6 passed without the fix, so it has 1.4 as well, which did not.
 `TestAValidatorThatIsFarBehindGainsOnSuchALinkToo` adds a model of the pause.
 

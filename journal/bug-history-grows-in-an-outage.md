@@ -27,8 +27,9 @@ used to find that work on its peers, and now needs an archive or a copy of the s
 or has an application that cannot import, needs the archive. An archive, or a node whose `singles_only` application has not answered since it started, takes its snapshot only once the application is back, and is out until then.
 After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
 
-**Still open.** Both tests are expected to fail. Nothing is lost in either.
+**Still open.** These tests are expected to fail. Nothing is lost in any.
 
 - A node whose own copy has missed work that the others ran keeps every height since: `TestHistoryStaysBoundedWhileOnlyItsOwnCopyIsDown`. Its own history does not show that anybody has saved that work. An application that runs on for long without
   saving, and then dies everywhere, looks the same to each node, so to prune on that evidence would delete the only way back. A cure needs the other validators' word on where their copies are durable, and would still not help one that cannot import. It was not built.
 - No hole is cut for a `singles_only` application for which nothing waits, for lack of the evidence above: `TestHistoryStaysBoundedWhileAnUnusedABCIApplicationIsDown`. Any transaction for it ends that. To go by its root alone could skip blocks that its app hash does not cover.
+- An archive that needs a snapshot takes none while an application is down, since that one may owe it results which no peer has: `TestAnArchiveComesBackWhileAnApplicationIsDown`. No fix was tried.

@@ -18,3 +18,4 @@ Now the skipping waits until the copy can answer for none of those heights anywa
 
 **Still open.** An archive must keep every height, so its copy still falls behind, and does not count towards the quorum that bundles need. So does a copy whose commits take over 8 s, since a replay commits every 64 heights at the latest.
 Two cases of `TestEveryApplicationWithSlowCommitsTakesBundles` are expected to fail.
+So is `TestReadsReachSixtyHeightsBackWhileCommitsStaySlow`, since the skipped heights are among those that reads are promised to reach.

@@ -17,3 +17,5 @@ At first it grew for every asker, and a node of the earlier release refused it, 
 
 `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled` shows it. It moved from the API's package, where a fake gave it the very delay that was wrong, to four real monitors.
 `TestAStallCountsFromTheFirstValidatorThatHadTheLastHeight` guards the first fix.
+
+**Still open.** Beside a silent validator the false alarm remains: `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalledBesideASilentValidator` is expected to fail.

@@ -62,6 +62,23 @@ func TestOnlyCommitsThatStaySlowSkipHeights(t *testing.T) {
 	})
 }
 
+func TestReadsReachSixtyHeightsBackWhileCommitsStaySlow(t *testing.T) {
+	bug := knownbug.Expect(t, "an application whose commits stay slow cannot be read at many of the last 60 heights")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		n := c.nodes[3]
+		c.skipHeights(n)
+		n.process("a").commitTime.Store(0) // so that no height is missing merely because it is late
+		c.decideWork(10)
+		if skipped := c.nodes[0].unreadable(t, n.Height()-60); skipped > 0 {
+			t.Fatalf("a copy with quick commits lacks %d heights", skipped)
+		}
+		if skipped := n.unreadable(t, n.Height()-60); skipped > 0 {
+			bug.Errorf("%d of the last 60 heights cannot be read", skipped)
+		}
+	})
+}
+
 func TestACopyThatSkipsHeightsStillChecksEachOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

@@ -157,6 +157,19 @@ func TestOneLiarRaisesNoSplitAlarm(t *testing.T) {
 	}
 }
 
+// No honest validator differs from another. But validator 0 hears the same as if validator 3's copy were wrong.
+func TestOneLiarRaisesNoSplitAlarmBesideAnOutage(t *testing.T) {
+	bug := knownbug.Expect(t, "one liar can raise a split's alarm while another validator is out")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].unreachable.Store(true)
+		c.showToFew(0)
+		if c.nodes[0].Status().Applications[partOf("a")].Split {
+			bug.Errorf("validator 0 raises it")
+		}
+	})
+}
+
 // Validator 3 is connected and says that it is well, but reports nothing. Of the other three one differs.
 func TestASplitIsShownBesideAValidatorThatKeepsSilent(t *testing.T) {
 	stage := func(t *testing.T) *cluster {

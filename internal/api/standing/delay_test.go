@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // slowest is the longest delay that is promised.
@@ -24,22 +25,33 @@ func startOverTheSlowestLinks(t *testing.T) []*node {
 // A height takes three trips: the proposal, the prevotes and the precommits. All decide it at once, so no
 // node has heard of it late. A height is overdue once its age here and the delay add up to the patience.
 func TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { advanceSlowly(startOverTheSlowestLinks(t), t.Fatalf) })
+}
+
+// The one that is silent may have been the first to decide each height, so the others count their whole delay.
+func TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalledBesideASilentValidator(t *testing.T) {
+	bug := knownbug.Expect(t, "over very slow links, a chain that advances is called stalled while a validator is silent")
 	synctest.Test(t, func(t *testing.T) {
 		nodes := startOverTheSlowestLinks(t)
-		for range 20 {
-			for waited := time.Duration(0); waited < 3*slowest+interval; waited += 25 * time.Millisecond {
-				for _, n := range nodes {
-					if waited+n.Delay() >= patience {
-						t.Fatalf("%v after a height, node %d adds %v", waited, n.self, n.Delay())
-					}
-				}
-				time.Sleep(25 * time.Millisecond)
-			}
-			for _, n := range nodes {
-				n.reach(n.newest.Load() + 1)
-			}
-		}
+		nodes[3].down.Store(true)
+		advanceSlowly(nodes[:3], bug.Errorf)
 	})
+}
+
+func advanceSlowly(nodes []*node, overdue func(format string, args ...any)) {
+	for range 20 {
+		for waited := time.Duration(0); waited < 3*slowest+interval; waited += 25 * time.Millisecond {
+			for _, n := range nodes {
+				if waited+n.Delay() >= patience {
+					overdue("%v after a height, node %d adds %v", waited, n.self, n.Delay())
+				}
+			}
+			time.Sleep(25 * time.Millisecond)
+		}
+		for _, n := range nodes {
+			n.reach(n.newest.Load() + 1)
+		}
+	}
 }
 
 // One validator has decided the last height a whole delay before the others, and may have told a client.

@@ -1,10 +1,15 @@
 package catchup
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -41,6 +46,39 @@ func TestAnArchiveKeepsWhatItHadBelowAGap(t *testing.T) {
 		t.Fatalf("history starts at %d", o.history.Oldest())
 	}
 	must.Get(o.history.Megablock(n.ctx, 10, true))
+}
+
+// An ailing application has run height 1, and answers until it is down.
+type ailing struct {
+	protocol.Application
+	down bool
+}
+
+func (a *ailing) Info(context.Context) (protocol.Info, error) {
+	if a.down {
+		return protocol.Info{}, errCrashed
+	}
+	return protocol.Info{Height: 1, Snapshots: true}, nil
+}
+
+// The peers have pruned the archive's next height, so only a snapshot can bring it back. The application owes it no results.
+func TestAnArchiveComesBackWhileAnApplicationIsDown(t *testing.T) {
+	bug := knownbug.Expect(t, "an archive that was away beyond the retention stays out while an application is down")
+	synctest.Test(t, func(t *testing.T) {
+		app, config := new(ailing), sourceOf(t, 1).config
+		config.Archive, config.Applications = true, []protocol.Application{app}
+		s := New(config)
+		s.prunedAt = time.Now()
+		time.Sleep(archivePatience + time.Second)
+		if !s.wantSnapshot(t.Context(), 2, true) {
+			t.Fatal("it takes no snapshot although the application runs")
+		}
+		app.down = true
+		time.Sleep(time.Hour)
+		if !s.wantSnapshot(t.Context(), 2, true) {
+			bug.Errorf("after an hour it still takes no snapshot")
+		}
+	})
 }
 
 // Nobody has pruned it. The validators have all lost it, and say "not yet".

@@ -178,8 +178,18 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 // The link was full for half a minute. From then on a faulty validator sends every batch of its lane late,
 // and twice a minute it withholds one, and is slow to answer the request for it.
 func TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting(t *testing.T) {
+	waitForALateLane(t, 300, minPatience, t.Errorf)
+}
+
+// It does so every five seconds, and is slower. Only the count of vain waits ends that.
+func TestALateLaneAndFrequentSlowRepliesDoNotKeepAValidatorWaiting(t *testing.T) {
+	bug := knownbug.Expect(t, "one faulty validator with a late lane and slow replies keeps a returning one behind for minutes")
+	waitForALateLane(t, 50, 3*time.Second, bug.Errorf)
+}
+
+func waitForALateLane(t *testing.T, withholdEvery int, reply time.Duration, tooLong func(format string, args ...any)) {
 	synctest.Test(t, func(t *testing.T) {
-		const interval, rarely = 100 * time.Millisecond, 300
+		const interval = 100 * time.Millisecond
 		var s strain
 		end := s.begin(0)
 		time.Sleep(maxDrain / 2)
@@ -187,11 +197,12 @@ func TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting(t *testing.T) {
 		began := time.Now()
 		for height := 1; s.lasts(); height++ {
 			if time.Since(began) > 2*maxDrain {
-				t.Fatalf("after %v it still waits for the lane", time.Since(began))
+				tooLong("after %v it still waits for the lane", time.Since(began))
+				return
 			}
-			if s.noteLateArrival(); height%rarely == 0 {
+			if s.noteLateArrival(); height%withholdEvery == 0 {
 				s.noteVainWait()
-				time.AfterFunc(minPatience+interval, s.begin(0))
+				time.AfterFunc(reply+interval, s.begin(0))
 			}
 			time.Sleep(interval)
 		}
