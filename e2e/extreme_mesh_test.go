@@ -654,7 +654,7 @@ func (v *vandal) invent(id uint8) []byte {
 		input := v.reports.any().Input
 		return append([]byte{byte(dice.IntN(13))}, input[:]...)
 	case 0x40, 0x41:
-		b := codec.AppendUint(codec.AppendUint([]byte{byte(dice.IntN(9)), byte(v.number())}, v.someHeight()), oneOf(0, 0, v.upTo(math.MaxInt32)))
+		b := codec.AppendUint(codec.AppendUint([]byte{byte(dice.IntN(10)), byte(v.number())}, v.someHeight()), oneOf(0, 0, v.upTo(math.MaxInt32)))
 		if oneIn(3) {
 			b = codec.AppendBytes(b, strings.Repeat(oneOf("\x00", "\xff", "\x01"), v.upTo(4096)))
 		}

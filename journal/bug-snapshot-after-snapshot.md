@@ -14,6 +14,6 @@ where it takes a snapshot that lasts longer than a window, and either a gigabyte
 
 ## The draw
 
-With nothing else changed, 6 of 188 such worlds failed, all on slow links. The peers kept a height for a second, and a round trip took one or two. That is [a bug of its own](bug-snapshot-outlasts-the-retention.md), and open.
+With nothing else changed, 6 of 188 such worlds failed, all on slow links. The peers kept a height for a second, and a round trip took one or two. That is [a bug of its own](bug-snapshot-outlasts-the-retention.md).
 The product keeps a window of heights whatever the retention, which by default is a minute. So a world that prunes now draws its slow links at the start, and its retention is longer by 30 of their trips.
 At the end of the storm one node stays away for longer than that, and the slow links are then those of a node that is away. Worlds without slow links keep the short retention, thin links or not.

@@ -3,14 +3,21 @@
 **How it showed.** The simulation's worlds that prune were given slow links, and their retention of a second or so was left as it was. Of seven that failed we read four, all at a trip of up to 1 s.
 In each the distant node began a snapshot every 3 to 8 s for minutes, and finished none.
 
-**Cause.** A snapshot is a window of heights, each of which is asked for by itself, and then a replay from its top. Peers do not know that one is under way, and prune as ever. It fails as soon as one of its heights is gone.
+It showed again in seed 9308840, although the retention was by then 30 trips longer. An application had been down for 530 heights, whose work waited, so a snapshot took about 30 s. Each one failed at its last heights.
 
-Peers keep a window and the window below it whatever their retention, so with the defaults a snapshot has a minute at least. With the default retention of 50 GiB it has hours.
+**Cause.** A snapshot is a window of heights and all those whose work waits, each of which is asked for by itself, and then a replay from its top. Peers did not know that one was under way, and pruned as ever. It failed as soon as one of its heights was gone.
 
-**Still open.** `TestASnapshotThatOutlastsThePeersRetentionArrives` is expected to fail. A fix is possible, and none was built: peers could hold their heights for a node that is restoring, for a bounded time.
-That is a new promise in the protocol, and lets a faulty peer keep history above its retention.
+**Fix.** A node whose snapshot has taken a second asks every validator in reach to hold its height, and then the height that its replay has come to, until it is within a window of the tip. A hold lasts a minute unless it is renewed.
+One that comes too late holds what is left, for the next attempt. The bounds do not depend on the askers: pruning lags by at most 1 GiB and ten minutes of heights, and not at all on a disk that is nearly full.
+Each hold is judged by itself, so a faulty peer cannot spoil another's.
 
-**The simulation** stays clear of this case: a world with slow links keeps its history for 30 more of their trips.
+**Tests.** `TestASnapshotThatOutlastsThePeersRetentionArrives` and `TestPeersHoldHeightsOnlyWithinBounds` fail if pruning ignores holds. The first used to have the peers prune at the first request. They now prune once they have been asked to hold, and again before the replay.
+With the history of seed 9308840 kept the same up to its first slow snapshot, that snapshot arrives, and the seed passes.
 
-At first that held only for a retention by age. One by bytes shrank to the least, 8 heights, at the first pruning, and a seed failed now and then. Memtables are not scaled there, so Pebble's log had grown to the whole retention by then,
+**Cost.** A new kind of request, which an earlier release refuses, and so prunes as before. A catching-up node makes one small call a second to each validator. A faulty peer can keep history at those bounds for good.
+A snapshot during which the chain outruns the retention and the bounds together still starts again. At full load 1 GiB is two and a half minutes.
+
+**The simulation** still gives a world with slow links a retention that is longer by 30 of their trips. As a trial that was taken away, and every world that prunes given slow links: 117 aging and 23 filling ones all passed. Without the fix, one of the first 24 aging ones failed.
+
+At first the 30 trips held only for a retention by age. One by bytes shrank to the least, 8 heights, at the first pruning, and a seed failed now and then. Memtables are not scaled there, so Pebble's log had grown to the whole retention by then,
 and since it is recycled it never shrank. Those worlds now flush their history about twice a second, and 47 of 47 pass. Over half of their prunings leave 25 trips or more, and 3% leave under 10. In the product those logs are some tens of megabytes.

@@ -9,9 +9,8 @@ import (
 )
 
 // snapshotTrips is for how many trips over a slow link a retention lasts longer. A snapshot and the first replay
-// after it take a dozen, one after another, and a liar can add some to each. That a node never catches up
-// with peers that forget a height sooner is a known issue. The product keeps a minute with the default window,
-// and here keeps 8 heights.
+// after it take a dozen, one after another, and a liar can add some to each. One that takes longer
+// depends on its peers' holds. The product keeps a minute with the default window, and here keeps 8 heights.
 const snapshotTrips = 30
 
 // snapshotTime is what slow links add to a retention, and so to the absence that outlasts it.

@@ -2,10 +2,8 @@ package catchup
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
@@ -177,26 +174,47 @@ func TestASnapshotIsNotFollowedByOneThatGainsNothing(t *testing.T) {
 	}
 }
 
-// A snapshot is fetched height by height, and its peers do not know that it is under way.
+// The peers would prune the snapshot while it comes, and the heights after it before they are replayed.
 func TestASnapshotThatOutlastsThePeersRetentionArrives(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a node whose snapshot takes longer than its peers keep a height never catches up")
 	n := start(t, Config{Snapshots: true})
 	n.outrun()
-	var meanwhile sync.Once
-	for _, peer := range n.nodes[1:validators] {
-		peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
-			reply := honest(q)
-			if q.kind == kindRecord {
-				meanwhile.Do(n.outrun)
+	o, top := n.nodes[0], n.chain.Height()
+	o.face.holding.Store(true)
+	var holds [validators]atomic.Uint64
+	pruned := make(chan struct{})
+	for i := 1; i < validators; i++ {
+		n.nodes[i].face.behave(func(ctx context.Context, q request, honest func(request) page) page {
+			if q.kind == kindHold {
+				defer holds[i].Store(uint64(q.height))
+			} else {
+				select {
+				case <-pruned:
+				case <-ctx.Done():
+				}
 			}
-			return reply
+			return honest(q)
 		})
 	}
-	if err := n.nodes[0].restore(n.ctx); errors.Is(err, errGone) {
-		bug.Errorf("the peers pruned what they had begun to serve: %v", err)
-	} else {
-		n.check(err)
+	awaitHolds := func(height format.Height) {
+		for i := 1; i < validators; i++ {
+			meshtest.Await(t, "a request for a hold", func() bool { return holds[i].Load() == uint64(height) })
+		}
+	}
+	restored := make(chan error, 1)
+	go func() { restored <- o.restore(n.ctx) }()
+	awaitHolds(top)
+	n.outrun()
+	close(pruned)
+	n.check(<-restored)
+
+	n.outrun()
+	if snapshots := n.follow(o); snapshots != 0 {
+		t.Errorf("it took %d more snapshots", snapshots)
+	}
+	awaitHolds(0)
+	if n.prune(1); n.nodes[1].history.Base() <= top {
+		t.Error("a peer holds the heights of a node that has caught up")
 	}
 }
 
