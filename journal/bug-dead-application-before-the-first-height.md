@@ -23,3 +23,6 @@ went on without that application, reached the data's height, and named its root.
 Old data that first answers after the first height is that test's second case. A node now notes in its history the root that each copy has at height 0, and until a manifest names one, it takes a copy at a later height only with that root.
 `TestAnApplicationThatHasNeverAnsweredHoldsUpOnlyItself` and `TestAFirstRootSurvivesAPowerLossOnceSynced` guard the sound case. The cost: if a node loses its history in that time, and an application that it does not run keeps its data,
 that copy stays down until a quorum of others has named the root, or its data is deleted. It holds nothing but the genesis's state.
+
+**Deleting the old data did not help until the node was restarted too.** The replica waited for the chain to reach the data's height, and did not look at the process meanwhile. It now watches for a restart there, as it does between heights:
+`TestANodeNoticesThatAnApplicationsOldDataIsDeleted`.
