@@ -23,3 +23,8 @@ After an upgrade, an application that lacks results which nobody supplies waits 
 **The peers' word was still too much.** A peer says only where its newest run of history starts, so a gap looks like a pruning. If over two thirds of the others had a gap above the height or lied, the only validator
 that could make the results imported after an upgrade: `TestAnUpgradedApplicationSkipsNoResultsThatItsPeersHaveOnlyJumpedOver`. Now the height must also lie beyond the node's own retention, which would delete the results
 as soon as a replay had made them. So the import takes nothing that the node would have kept, whatever its peers say. The price is that a node which keeps more than its peers needs the earlier program for results that they have pruned.
+
+**Two kinds of height went unchecked.** The scan ended at the node's last height, while an import aims near the network's newest. So a node that was still catching up let its application jump over heights that it was about to apply:
+`TestAnImportSkipsNoResultsOfHeightsThatTheNodeHasYetToApply`. And the scan ended at [a hole](bug-history-grows-in-an-outage.md), which a replay steps over. So it missed the heights that an application had run since an outage, if it died before it had saved any:
+`TestAnImportSkipsNoResultsBeyondAHole`. Now the scan steps over a hole as the replay would, and an application that could replay to the tip imports only a height that its node has applied. The import waits 2 s for that.
+Otherwise the application replays for 30 s, as after any failed import, or tries again if its program lacks the rules. So an upgraded application comes back no sooner than its node has caught up.

@@ -91,10 +91,18 @@ func (s *Store) missing(part format.Part, passed format.Height, limit int) (miss
 }
 
 // Unmade returns the heights, oldest first, whose results history lacks and an application would
-// make if it replayed from one height up to another. The replay would end at the first gap.
+// make if it replayed from one height up to another. The replay would end at the first gap that it cannot step over.
 func (s *Store) Unmade(part format.Part, from, to format.Height) (unmade []format.Height, err error) {
 	held := s.held()
-	for height := from + 1; height <= min(to, held.last) && held.whole(height); height++ {
+	run, steps := held.idleRun(part), held.whole(from+1) && from >= held.reach(part)
+	for height := from + 1; height <= min(to, held.last); height++ {
+		if !held.whole(height) {
+			if !steps || !run.has(height) {
+				break
+			}
+			height = run.last
+			continue
+		}
 		switch lacks, err := s.Lacks(height, part); {
 		case err != nil:
 			return nil, err
