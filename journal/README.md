@@ -99,6 +99,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [ran-alone](bug-ran-alone.md) | A validator that had once run alone could not join its network by the advice that it gave |
 | [record-written-back](bug-record-written-back.md) | A backup that was written back in place passed for the signer's record |
 | [recovery-past-a-follower](bug-recovery-past-a-follower.md) | A recovery of the signers went on from an older block, although a follower had the newest |
+| [remote-signer-ahead-of-a-recovery](bug-remote-signer-ahead-of-a-recovery.md) | A remote signer that was a height ahead halted a recovery without a word |
 | [remote-signer-kept-out](bug-remote-signer-kept-out.md) | Idle connections kept a remote signer out |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A validator whose disk was rolled back signed twice before its witness had answered |
 | [waits-that-never-grew](bug-waits-that-never-grew.md) | Round trips of 3 s halted consensus, because some waits never grew |
@@ -110,12 +111,17 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [abci-kvstore-crash](bug-abci-kvstore-crash.md) | Twelve bytes ended the documented kvstore on every validator |
 | [abci-large-segment](bug-abci-large-segment.md) | A burst of 4 MiB ended an ABCI application on gRPC for good |
 | [abci-late-saver](bug-abci-late-saver.md) | An ABCI application that saved late lost settled transactions |
+| [abci-never-saves](bug-abci-never-saves.md) | An ABCI application that never saved filled the disk, or stayed down after a kill |
 | [abci-no-snapshot-yet](bug-abci-no-snapshot-yet.md) | An ABCI application could not be restored before its first snapshot |
+| [abci-restarts-hurt-sound-applications](bug-abci-restarts-hurt-sound-applications.md) | The adapter's restarts hurt ABCI applications that did nothing wrong |
+| [abci-saves-were-guessed](bug-abci-saves-were-guessed.md) | The ABCI journal forgot blocks that the application had never saved |
 | [abci-state-deleted](bug-abci-state-deleted.md) | The ABCI adapter deleted a state that it did not expect |
+| [abci-state-without-a-bound](bug-abci-state-without-a-bound.md) | An ABCI application's state has no bound |
 | [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | **In disks and clocks** | |
 | [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |
+| [cut-configuration-pruned-history](bug-cut-configuration-pruned-history.md) | A configuration that was cut between two lines lowered the retention |
 | [cut-configuration-served-anyone](bug-cut-configuration-served-anyone.md) | A configuration that was cut between two lines opened a node to anyone |
 | [dissent-not-saved](bug-dissent-not-saved.md) | A dissent that could not be saved was forgotten at a restart |
 | [genesis-never-synced](bug-genesis-never-synced.md) | A power loss soon after init emptied the genesis |
@@ -128,11 +134,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [backfill-during-pruning](bug-backfill-during-pruning.md) | A backfill could count on batches that a pruning was about to delete |
 | [backfill-ended-at-missing-results](bug-backfill-ended-at-missing-results.md) | One sub-block's missing results ended every backfill |
 | [backfill-filled-the-disk](bug-backfill-filled-the-disk.md) | A backfill for an application that was down filled the disk, and stopped the node |
-| [catch-up-last-heights](bug-catch-up-last-heights.md) | Peers that answer just in time keep a returning node a few heights behind |
+| [catch-up-last-heights](bug-catch-up-last-heights.md) | Peers that answer just in time kept a returning node a few heights behind |
 | [catch-up-patience](bug-catch-up-patience.md) | Late but true answers kept a returning node behind for good |
 | [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
 | [copies-of-live-batches](bug-copies-of-live-batches.md) | A validator on a thin link fetched again what it was being sent, and never caught up |
-| [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grows without bound while an application is down (open) |
+| [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grew without bound while an application was down |
 | [liar-spoiled-every-landmark](bug-liar-spoiled-every-landmark.md) | A liar could spoil every landmark, and keep an application from being restored |
 | [no-snapshots-cost-a-validator](bug-no-snapshots-cost-a-validator.md) | One application without snapshots kept a validator that had been away from ever voting again |
 | [one-peer-on-a-slow-link](bug-one-peer-on-a-slow-link.md) | A node with one honest peer on a slow link stayed behind for good |
@@ -145,7 +151,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [far-links-never-open](bug-far-links-never-open.md) | No link was made over delays of more than 1.25 s |
 | [far-links-reset-each-other](bug-far-links-reset-each-other.md) | The two ends of a far link reset each other for ever |
 | [hand-off-keeps-its-message](bug-hand-off-keeps-its-message.md) | An admitted transaction kept its whole message in memory |
-| [lane-outruns-its-links](bug-lane-outruns-its-links.md) | A lane admits more than its links carry (open) |
+| [lane-outruns-its-links](bug-lane-outruns-its-links.md) | A lane admitted more than its links carry |
 | [lane-sent-again-without-limit](bug-lane-sent-again-without-limit.md) | A peer could have a whole lane sent again ten times a second |
 | [large-batches-fill-cuts](bug-large-batches-fill-cuts.md) | A few lanes with the largest batches kept the others out of every cut |
 | [large-batches-starve-verification](bug-large-batches-starve-verification.md) | The largest batches of a third kept honest lanes from being verified |
@@ -153,8 +159,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | **In execution** | |
 | [dead-application-before-the-first-height](bug-dead-application-before-the-first-height.md) | An application that was down before the first height stopped all the others |
 | [dissenter-wrongly-made-to-vote](bug-dissenter-wrongly-made-to-vote.md) | The simulation demanded a vote of a dissenter that could not be shown right |
-| [false-split](bug-false-split.md) | One faulty proposer could stage a split, to keep bundles out or to fill a disk |
-| [floods-from-fresh-keys](bug-floods-from-fresh-keys.md) | Floods of bundles from fresh keys make honest ones expire, or be refused |
+| [false-split](bug-false-split.md) | One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk |
+| [floods-from-fresh-keys](bug-floods-from-fresh-keys.md) | Floods of bundles from fresh keys made honest ones expire, or be refused |
 | [full-state-kept-expired-records](bug-full-state-kept-expired-records.md) | A full state stayed full after its records had expired |
 | [hung-application-kept-batches](bug-hung-application-kept-batches.md) | A hung application kept everybody's batches in memory |
 | [quarantine-halted-the-chain](bug-quarantine-halted-the-chain.md) | Quarantine did not let the other applications go on |
@@ -178,13 +184,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |
 | [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |
 | [connections-take-every-descriptor](bug-connections-take-every-descriptor.md) | Idle connections could take a node's last file descriptor |
+| [dispute-filled-the-disk](bug-dispute-filled-the-disk.md) | During a dispute, one faulty proposer could fill every validator's disk |
 | [dry-run-leaves-a-version](bug-dry-run-leaves-a-version.md) | A dry run whose reply was late or too large left a version in the application |
+| [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
 | [late-work-cannot-be-dated](bug-late-work-cannot-be-dated.md) | A kept megablock could not be read once the height that ordered its work was pruned |
 | [megablock-too-large-to-read](bug-megablock-too-large-to-read.md) | A valid megablock could be too large for any client, and cost its node gigabytes |
+| [new-addresses-get-past-the-budget](bug-new-addresses-get-past-the-budget.md) | Ever new addresses got past the budget for reads |
 | [newest-megablock-called-pruned](bug-newest-megablock-called-pruned.md) | Just after a snapshot, the newest megablock was called pruned |
 | [old-submissions-escape-their-bounds](bug-old-submissions-escape-their-bounds.md) | Old submissions took memory without bound, and were looked up outside the budget |
+| [sent-replies-pile-up](bug-sent-replies-pile-up.md) | A flood of large replies took a node's memory without bound |
+| [snapshot-after-snapshot](bug-snapshot-after-snapshot.md) | On a slow link a node took one snapshot after another, and never arrived |
+| [snapshot-outlasts-the-retention](bug-snapshot-outlasts-the-retention.md) | A node whose snapshot takes longer than its peers keep a height never catches up |
 | [stale-node-passes-for-current](bug-stale-node-passes-for-current.md) | A node passed off an ever older height as the newest |
 | [stall-seen-late-from-afar](bug-stall-seen-late-from-afar.md) | Behind a slow link, a stalled chain looked healthy for longer than promised |
 | [stopping-node-is-not-live](bug-stopping-node-is-not-live.md) | A node that was stopping answered its liveness probe with 503 |
 | [strangers-crowd-out-members](bug-strangers-crowd-out-members.md) | Strangers with many addresses could close a member's connections |
+| [vote-before-the-replay-is-synced](bug-vote-before-the-replay-is-synced.md) | A returning validator voted before it had synced what it replayed |
