@@ -1,0 +1,49 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/history/historytest"
+)
+
+// Every peer holds the snapshot's height from the start, but the chain goes on for longer than a hold may last.
+func TestASnapshotThatOutlastsThePeersHoldsArrives(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a node whose snapshot takes longer than its peers keep and hold a height never catches up")
+	g := historytest.Genesis(validators, 3, window)
+	g.BlockInterval.Duration = time.Minute // So ten heights may be held.
+	n := newNetwork(t, g)
+	for i := range n.nodes {
+		n.open(i, vfs.NewMem(), Config{Snapshots: true})
+	}
+	n.cluster.Start()
+	n.outrun()
+	top := n.chain.Height()
+	meanwhile := sync.OnceFunc(func() {
+		n.grow(90, 0)
+		for i := 1; i < validators; i++ {
+			n.nodes[i].history.Hold(0, top)
+			n.prune(i)
+		}
+	})
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(_ context.Context, q request, honest func(request) page) page {
+			if q.kind == kindRecord {
+				meanwhile()
+			}
+			return honest(q)
+		})
+	}
+	if err := n.nodes[0].restore(n.ctx); errors.Is(err, errGone) {
+		bug.Errorf("the peers pruned what they had begun to hold: %v", err)
+	} else {
+		n.check(err)
+	}
+}
