@@ -134,6 +134,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [backfill-during-pruning](bug-backfill-during-pruning.md) | A backfill could count on batches that a pruning was about to delete |
 | [backfill-ended-at-missing-results](bug-backfill-ended-at-missing-results.md) | One sub-block's missing results ended every backfill |
 | [backfill-filled-the-disk](bug-backfill-filled-the-disk.md) | A backfill for an application that was down filled the disk, and stopped the node |
+| [catch-up-by-snapshot-never-ends](bug-catch-up-by-snapshot-never-ends.md) | A distant node beside silent validators gives up each replay for another snapshot |
 | [catch-up-last-heights](bug-catch-up-last-heights.md) | Peers that answer just in time kept a returning node a few heights behind |
 | [catch-up-patience](bug-catch-up-patience.md) | Late but true answers kept a returning node behind for good |
 | [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
