@@ -51,6 +51,11 @@ and the test gave up waiting for the trap, as it had that time. It now tries aga
 The tests of extreme messages waited for their faulty validator to vote before they began, and about one start in ten waited in vain. That validator signs votes for extreme heights in its answers to greetings.
 A peer showed one back to its node, which rightly took its record for an old one, and abstained through height 2^63 - 2. The tests now accept that of the faulty validator alone. Its forgeries go on, and all that is demanded of the others is unchanged.
 
+## A genesis that was edited under a running chain
+
+`TestAValidatorThatReadsNothingCannotKeepAClientFromClosing` failed once under the race detector. It wrote its liar's address into the genesis that the test's chain was reading to sign heights.
+The client now gets a copy with that address. The test's timing and limits are unchanged, and no other test of the client edits the genesis after its chain has begun.
+
 ## What is left
 
 Some tests with real processes allow a recovery 20 to 90 s by the clock. Of those that log their time, the least margin that we saw was a factor of three, under the race detector.
