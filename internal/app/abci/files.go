@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -120,6 +122,31 @@ func syncFile(path string) error {
 func hasLinkOut(dir string) bool {
 	files, _ := listFiles(dir)
 	return slices.ContainsFunc(files, func(f file) bool { return f.linked })
+}
+
+// checkMovable fails with EBUSY if a directory is a mount point or has one below it. The kernel would move the
+// second kind, and after a reboot the mounted files would be back at the old path, there to pass for debris.
+func checkMovable(dir string) error {
+	parent, err := filepath.Abs(filepath.Dir(dir))
+	if err == nil {
+		parent, err = filepath.EvalSymlinks(parent)
+	}
+	if err != nil {
+		return err
+	}
+	// Device numbers would not show a bind mount. Only Linux has this table.
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+	top := file{path: filepath.Join(parent, filepath.Base(dir))}
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Split(line, " "); len(fields) > 4 {
+			point := unescape.Replace(fields[4])
+			if _, below := top.nameOf(point); below {
+				return fmt.Errorf("%s is a mount point, so the state cannot be moved aside (%w): mount %s instead", point, syscall.EBUSY, parent)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRoom fails unless a copy of a directory would leave half of the room that is free at a path. The

@@ -6,8 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/internal/base/knownbug"
 )
@@ -35,6 +38,44 @@ func TestAStateAtAMountPointOutlivesARestart(t *testing.T) {
 	}
 }
 
+// The bulk of the state is on a disk of its own. A reboot, or a new container, mounts that where
+// it was at first, even if the directory above it has been moved.
+func TestAKillCostsNoStateThatIsOnAMountBelowItsDirectory(t *testing.T) {
+	t.Parallel()
+	p := savingEvery(1)
+	saving := p.open
+	p.open = func(dir string) (types.Application, error) {
+		if err := os.MkdirAll(filepath.Join(dir, "the data"), 0o700); err != nil {
+			return nil, err
+		}
+		return saving(filepath.Join(dir, "the data"))
+	}
+	r, k := p.startKillable(t)
+	height := r.runTo(keptBlocks+10, 0)
+	if r.journalBlocks() != keptBlocks {
+		t.Fatalf("the journal has %d blocks", r.journalBlocks())
+	}
+	t.Run("the kills", func(t *testing.T) {
+		mountDisk(t, filepath.Join(r.stateDir(), "the data"))
+		r.usesStateDir = false // as after any start
+		k.armed.Store(true)
+		check(t, r.restart(nil))
+	})
+	check(t, r.close())
+
+	for _, files := range k.images {
+		here, moved := filepath.Join(files, "state/the data"), filepath.Join(files, "state.previous/the data")
+		if exists(moved) {
+			check(t, errors.Join(os.RemoveAll(here), os.MkdirAll(filepath.Dir(here), 0o700), os.CopyFS(here, os.DirFS(moved)), os.Remove(filepath.Join(moved, "saved"))))
+		}
+	}
+	k.each(func(r rig) {
+		if got := r.info().Height; got != height {
+			t.Errorf("it comes back at height %d, not %d", got, height)
+		}
+	})
+}
+
 // Both build the new state in the old one's place, and a mount point cannot be moved aside.
 func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 	t.Parallel()
@@ -60,6 +101,52 @@ func TestAStateAtAMountPointCanBeBuiltAnew(t *testing.T) {
 				check(t, err)
 			}
 		})
+	}
+}
+
+// The mount would go with the old state, which could then never be deleted, and the adapter never start.
+func TestABuildBesideAMountIsRefusedAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	p, dir := snapshotting(1), shortDir(t)
+	r := p.start(t, dir)
+	disk := filepath.Join(r.stateDir(), "disk")
+	check(t, os.Mkdir(disk, 0o700))
+	mountDisk(t, disk)
+	check(t, os.WriteFile(filepath.Join(disk, "file"), nil, 0o600))
+	r.advance(1)
+	r.execute(r.info().Version, 2, "a=b")
+	if _, err := r.replay(2, "a=b"); err != nil && !strings.Contains(err.Error(), "is a mount point") {
+		t.Errorf("the replay ends with: %v", err)
+	}
+	if r.wantBack(p); !exists(filepath.Join(disk, "file")) {
+		t.Error("the mount is gone or empty")
+	}
+}
+
+// A rebuild fails, and so does the deletion of what it has left. The next start will put the old state back.
+func TestAnAdapterThatCannotPutTheOldStateBackDoesNotGoOn(t *testing.T) {
+	t.Parallel()
+	var spoilt atomic.Bool
+	spoilt.Store(true)
+	p := onlySnapshots(&spoilt)
+	open := p.open
+	p.open = func(dir string) (types.Application, error) {
+		if stuck := filepath.Join(dir, "stuck"); exists(dir+".previous") && !spoilt.Load() && os.Mkdir(stuck, 0o700) == nil {
+			if err := syscall.Mount("tmpfs", stuck, "tmpfs", 0, ""); err != nil {
+				return nil, err
+			}
+			t.Cleanup(func() { check(t, syscall.Unmount(stuck, syscall.MNT_DETACH)) })
+		}
+		return open(dir)
+	}
+	dir := shortDir(t)
+	mountDisk(t, dir) // only to learn that this machine can mount
+	r := p.start(t, dir)
+	r.runTo(1000, 0)
+	spoilt.Store(false)
+	r.savesRarely, r.usesStateDir = true, true
+	if r.restartOrRebuild(&types.Snapshot{Height: 1000, Chunks: 1}, false) == nil {
+		t.Errorf("it goes on, with the old state aside: %v", exists(r.previousDir()))
 	}
 }
 

@@ -119,6 +119,9 @@ func (a *Adapter) restartOrRebuild(s *types.Snapshot, kept bool) error {
 		if err == nil {
 			return a.replaceState(int64(s.Height), a.committed)
 		}
+		if exists(a.previousDir()) { // The next start puts that back, in place of all that would be saved from here on.
+			return err
+		}
 		a.config.Logger.Warn("the application cannot be rebuilt from its snapshot", "error", err)
 	}
 	return a.restart(s)

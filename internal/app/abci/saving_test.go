@@ -229,12 +229,16 @@ func TestAKillAmidARestartCostsNothing(t *testing.T) {
 	}{
 		"it saves":                {savingEvery(1), keptBlocks + 1},
 		"it only takes snapshots": {onlySnapshots(new(atomic.Bool)), 6000},
+		// By the second time, the journal cannot make up for a state or a snapshot that is lost.
+		"it saves, and the journal has forgotten":                {savingEvery(1), 2 * keptBlocks},
+		"it only takes snapshots, and the journal has forgotten": {onlySnapshots(new(atomic.Bool)), 11_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, k := c.p.startKillable(t)
 			height := r.runTo(c.block, 0)
 			want, saved := r.info().Root, r.saved
+			r.usesStateDir = false // as after any start
 			k.armed.Store(true)
 			next := r.execute(r.info().Version, height+1, "a=b").Root
 			if check(t, r.close()); r.saved <= saved {

@@ -206,6 +206,9 @@ func (a *Adapter) setAside() error {
 	if err := os.MkdirAll(a.stateDir(), 0o700); err != nil {
 		return err
 	}
+	if err := checkMovable(a.stateDir()); err != nil {
+		return err
+	}
 	return a.rename(a.stateDir(), a.previousDir())
 }
 
