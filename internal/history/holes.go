@@ -343,11 +343,15 @@ func (s *Store) entriesOf(height format.Height) (entries, error) {
 
 // sweepLogs frees the logs below a height. They free only whole files, so the data of the heights
 // that are kept moves to a log of its own first. That goes in portions, since there may be much.
+// A node that is stopping leaves the rest to its next run, as a crash would.
 func (s *Store) sweepLogs(kept []stretch, below format.Height) error {
 	const portionBytes = 256 << 20
 	var moved int
 	for _, run := range kept {
 		for height := run.base + 1; height <= run.last; height++ {
+			if s.stopping.Load() {
+				return nil
+			}
 			at, err := s.summary(height)
 			if err != nil {
 				return err

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -554,4 +555,38 @@ func TestNoAlarmIsRaisedJustBeforeTheFirstHoleIsCut(t *testing.T) {
 			t.Fatalf("at height %d, %d are overdue", chain.Height(), f.overdue)
 		}
 	}
+}
+
+// After a restart in an outage a whole retention may be copied, and a node gives up a clean stop after half a minute.
+func TestAStopDoesNotWaitForASweep(t *testing.T) {
+	const saved, down = 100, format.Part(1)
+	g, disk, retention := historytest.Genesis(4, 2, window), vfs.NewMem(), Retention{Age: time.Second}
+	chain, f := historytest.NewChain(g), openWithFiles(t, g, disk, retention, 4<<10)
+	var heights []*historytest.Height
+	for chain.Height() < saved {
+		heights = append(heights, f.add(chain.Next(chain.Traffic(6))))
+	}
+	for chain.Height() < 300 {
+		heights = append(heights, f.add(chain.Next([]*format.Tx{chain.Tx(chain.Height()+window, 0)}, down)))
+	}
+	copied := func() bool {
+		_, err := f.logs.spared.Get(heights[saved-1].Batches[0].Digest)
+		return err == nil
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	f.check(f.Run(stopped))
+	f.Retain(chain.Height(), 0)
+	if f.check(f.Prune()); !f.hollow(saved+1) || copied() {
+		t.Errorf("a store that is stopping has copied all that lies below the hole of %+v", f.layout)
+	}
+	f.close()
+
+	f = openWithFiles(t, g, disk, retention, 4<<10)
+	f.Retain(chain.Height(), 0)
+	if f.check(f.Prune()); !copied() {
+		t.Error("the next run has not finished the sweep")
+	}
+	f.expectData()
+	f.expectWayBack(heights, down, 0)
 }
