@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +45,9 @@ type intake struct {
 	handOffs     []*handOff // oldest first
 	handed       map[format.ID]struct{}
 	handedWeight int
+
+	// dropped is the weight that has left our lane unordered, at each height for which peers may still hold it.
+	dropped map[format.Height]int
 }
 
 type handOff struct {
@@ -53,7 +57,10 @@ type handOff struct {
 }
 
 func newIntake(limits limits) *intake {
-	return &intake{limits: limits, inFlight: make(map[format.ID]struct{}), handed: make(map[format.ID]struct{})}
+	return &intake{
+		limits: limits, inFlight: make(map[format.ID]struct{}), handed: make(map[format.ID]struct{}),
+		dropped: make(map[format.Height]int),
+	}
 }
 
 // reserve returns the front of txs for which there is credit, given the unordered
@@ -75,6 +82,16 @@ func (in *intake) credit(others int) int {
 
 // share returns the credit that our lane has whatever the others hold.
 func (in *intake) share() int { return in.credit(in.limits.total) }
+
+// handOffRoom returns the weight that hand-offs may add, given the unordered weight of our lane. What the lane
+// has dropped counts too, or transactions that expire at once could fill its room at every peer.
+func (in *intake) handOffRoom(own int) int {
+	room := in.share()*3/4 - own - in.waiting - in.checking
+	for _, weight := range in.dropped {
+		room -= weight
+	}
+	return room
+}
 
 // weighed notes the weight of a cut. A flood leaves none light.
 func (in *intake) weighed(cut int) {
@@ -167,6 +184,10 @@ func (in *intake) order(height format.Height, batches []*format.Batch, ordered, 
 		delete(in.inFlight, tx.ID)
 	}
 	in.retry(height, stale)
+	maps.DeleteFunc(in.dropped, func(at format.Height, _ int) bool { return height >= at+2*in.limits.patience })
+	if len(stale) > 0 {
+		in.dropped[height] += weighAll(stale)
+	}
 	if len(in.handOffs) == 0 {
 		return nil
 	}

@@ -148,3 +148,43 @@ func TestAPeerThatKeepsHangingUpIsSentTheLaneOnceASecond(t *testing.T) {
 		}
 	})
 }
+
+// An owner lets go of expired batches at once, while its peers keep them until they are stale.
+func TestExpiredHandOffsLeaveALaneItsRoomAtItsPeers(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		l := New(Config{Genesis: testGenesis(4, 125*time.Millisecond), Network: s, Log: s.log, Capacity: 1000})
+		peer, last := newPool(l.limits, 4, 0), new(format.Batch)
+		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		handOff := func(expiry format.Height) (taken bool) {
+			var txs []*format.Tx
+			for weighAll(txs) < l.limits.share {
+				draft := format.Draft{Genesis: l.genesisHash, Salt: salt.Add(1), Expiry: expiry, Legs: []format.Leg{{App: "a", Call: make([]byte, 16<<10)}}}
+				txs = append(txs, must.Get(draft.Sign(key)))
+			}
+			l.receiveHandOff(3, encodeTxs(txs))
+			for ; l.intake.waiting > 0; taken = true {
+				if !peer.hasRoom(l.self) {
+					t.Fatalf("at height %d the peer has no room for the lane, whose owner holds %d bytes", peer.height, l.pool.lanes[l.self].weight)
+				}
+				last = l.seal(last).Batch
+				peer.extend(last, time.Now())
+			}
+			return taken
+		}
+		order := func() {
+			l.Ordered(peer.height+1, nil)
+			peer.order(peer.height+1, nil)
+		}
+		l.pool.expiry = 1 << 40 // Another lane has a live batch.
+		for range 4 * l.limits.patience {
+			handOff(peer.height + 1)
+			order()
+		}
+		for range 2 * l.limits.patience {
+			order()
+		}
+		if !handOff(1 << 40) {
+			t.Error("the lane takes no hand-off any more")
+		}
+	})
+}
