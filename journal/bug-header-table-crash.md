@@ -11,3 +11,5 @@ But it gives them a limit of their own, and a flood with both limits full took 2
 **Tests.** `TestAStrangerCannotCrashANodeByResizingItsHeaderTable`, and over TLS `TestAnnouncedTrailersCountAsHeaders`.
 
 **Cost.** None that we know of; speed was not measured. Built with Go 1.27, that package hands over to the standard server again, so these tests matter at that upgrade.
+
+`TestTheWindowOfABodyIsGivenBackOnceThoughItsStreamIsReset` guards the window. With the bundled server it fails within a few requests.

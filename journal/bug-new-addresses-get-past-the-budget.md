@@ -27,3 +27,7 @@ with a budget of one core and eight that are free. We keep the ceiling, because 
 | 40 new ones a second | 500 ms | 54% and 3% | 8.1 and 1.6 |
 
 **Not built.** Trusting hosts whose earlier reads were cheap: a flood would begin each address with a cheap one. Paying an advance: that delays every honest poll, even beside a single host's flood.
+
+**The table of debts had no bound.** The ceiling admits half as much again as is paid off, so addresses that never came back left ever more debts, and each look at the ceiling read them all. Now a charge
+is not added to any debt while there are 16,384, and counts against the ceiling alone. Whoever can fill the table has as many addresses, and so gains nothing by that. Calls that wait still have their entries, which the pools bound.
+`TestEverNewAddressesLeaveABoundedTableOfDebts` shows it. The other rates that strangers reach are paid beforehand, and keep nothing for a party that has left.

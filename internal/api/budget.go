@@ -20,6 +20,8 @@ const (
 	ceilingPercent = 150
 	// The ceiling spares so many times the largest debt, which is more than one host can have.
 	sparedDebts = 8
+	// maxDebts bounds the table of debts. Only that many debtors can fill it, and they could as well take new addresses.
+	maxDebts = 16 << 10
 	// ceilingPoll is the least wait between two looks at the ceiling.
 	ceilingPoll = 5 * time.Millisecond
 
@@ -73,13 +75,16 @@ func newBudget(cores int) *budget {
 }
 
 // Charge adds the cost of work that is already done to a debt, and counts it against the ceiling.
+// The ceiling lets debts grow faster than they are paid, so while the table is full only the ceiling counts.
 func (b *budget) Charge(d debtor, cost int) {
-	b.Rate.Charge(d, cost)
+	if b.Debtors() < maxDebts {
+		b.Rate.Charge(d, cost)
+	}
 	b.ceiling.Charge(d.kind, cost)
 }
 
 // overrun returns for how long at least a kind of work is above the ceiling. That takes more
-// than [sparedDebts] debtors, since the ceiling is never owed more than they owe together.
+// than [sparedDebts] debtors, since the ceiling is never owed more than they owe together, unless they have filled the table.
 func (b *budget) overrun(k kind) time.Duration {
 	owed := b.ceiling.Owed(k)
 	if owed > 0 {

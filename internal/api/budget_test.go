@@ -286,3 +286,29 @@ func TestTheCeilingHoldsUpOnlyTheFloodedKindAndOnlyForAWhile(t *testing.T) {
 		}
 	})
 }
+
+// The ceiling admits half as much again as is paid off, and an address that never comes back leaves its debt behind.
+func TestEverNewAddressesLeaveABoundedTableOfDebts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, perStep = time.Millisecond, 100 * ceilingPercent / 100
+		b, most := newBudget(budgetShare), 0
+		for address := range 6 * maxDebts {
+			if address%perStep == 0 {
+				time.Sleep(100 * cost)
+				if b.overrun(polling) > 0 {
+					t.Fatal("the flood is faster than the ceiling allows")
+				}
+			}
+			b.Charge(debtor{fmt.Sprint(address), polling}, int(cost))
+			most = max(most, b.Debtors())
+		}
+		if most > maxDebts {
+			t.Errorf("the table has had %d debts", most)
+		}
+		b.Charge(debtor{"another", polling}, int(time.Minute))
+		b.Charge(debtor{"a third", polling}, int(time.Minute))
+		if owed := time.Duration(b.ceiling.Owed(polling)); owed < time.Minute {
+			t.Errorf("beside a full table the ceiling is owed only %v", owed)
+		}
+	})
+}

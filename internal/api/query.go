@@ -132,7 +132,7 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxApplicationWait)
 	defer cancel()
 	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) {
-		return answer, prunedBelow(max(oldest, s.executor.OldestQueryHeight(ctx, part)))
+		return answer, prunedBelow(s.answering(ctx, part, question, max(oldest, s.executor.OldestQueryHeight(ctx, part))))
 	}
 	c, err := s.history.Certificate(question.Height)
 	if _, pruned := errors.AsType[*history.PrunedError](err); pruned && !exact {
@@ -148,12 +148,33 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	question.Time = c.Manifest.Time
 	answer, err = s.executor.Query(ctx, part, question)
 	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok && exact {
-		return answer, prunedBelow(max(gone.Oldest, s.history.Oldest()))
+		return answer, prunedBelow(s.answering(ctx, part, question, max(gone.Oldest, s.history.Oldest())))
 	}
 	if err == nil && question.Prove && len(question.Key) > 0 {
 		err = checkProof(sub.Root, question.Key, answer)
 	}
 	return answer, s.applicationError(err)
+}
+
+// answering returns a height from least on at which an application answers a question: least itself, or else the
+// first after a gap. Only the application knows which heights it has skipped, or cannot read for this question, so
+// this asks it, and halves the range each time. Refusals are quick, so a height at which it takes too long will do.
+func (s *Server) answering(ctx context.Context, part format.Part, question protocol.QueryRequest, least format.Height) format.Height {
+	known, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
+	question.Prove = false
+	for question.Height = least; least < known; question.Height = least + (known-least)/2 {
+		s.budget.Charge(callOf(ctx).debtor(querying), int(queryCost))
+		_, err := s.executor.Query(ctx, part, question)
+		switch gone, ok := errors.AsType[*execute.NotKeptError](err); {
+		case ok:
+			least = max(gone.Oldest, question.Height+1)
+		case err == nil || errors.Is(err, protocol.ErrBadQuery):
+			known = question.Height
+		default:
+			return question.Height
+		}
+	}
+	return least
 }
 
 // checkProof fails unless an answer proves a key's value. A client takes a false proof

@@ -59,6 +59,8 @@ type Health struct {
 	// they have not caught up since they started, and Down that they do not run.
 	Trail           format.Height
 	Replaying, Down bool
+	// Skipped, unless nil, tells which heights from Kept on the applications cannot read either.
+	Skipped func(format.Height) bool
 	// Answer, unless nil, is what the applications answer to every query.
 	Answer []byte
 	// Hang, unless nil, holds up the lane, queries and dry runs until it is closed.
@@ -199,6 +201,9 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	}
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
+	}
+	if skipped := x.health.Load().Skipped; skipped != nil && skipped(request.Height) {
+		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: request.Height + 1}
 	}
 	if answer := x.health.Load().Answer; answer != nil {
 		return protocol.QueryResponse{Value: answer}, nil

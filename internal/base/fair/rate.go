@@ -116,6 +116,12 @@ func (r *Rate[K]) Owed(key K) (owed int) {
 	return owed
 }
 
+// Debtors returns how many parties owe anything, or wait.
+func (r *Rate[K]) Debtors() (parties int) {
+	r.update(func() { parties = len(r.debts) })
+	return parties
+}
+
 // MostOwed returns the largest debt of any party. It looks at them all.
 func (r *Rate[K]) MostOwed() (most int) {
 	r.update(func() {

@@ -1,0 +1,12 @@
+# A pruned query named a height that did not answer either
+
+**How it showed.** `PRUNED` sent a reader on to a height that was refused in the same way, one height at a time.
+
+**Cause.** The node named the application's oldest height, history's, or the one after that which was asked for. But a replay and slow commits skip heights, and an ABCI application answers most questions only at its newest.
+
+**Fix.** The node tries the question at that height first. If the application refuses, the node halves the range up to its newest height until it has one that answers, just after one that does not.
+Among several gaps that need not be the first, as history too names the start of its newest run.
+
+**Test.** `TestAPrunedQueryNamesNoHeightThatTheApplicationHasSkipped`.
+
+**Cost.** A pruned query costs one more query, and in a gap one for each halving. They are charged to its host, and share its turn and its second. If that runs out, the node names the height that it was trying.
