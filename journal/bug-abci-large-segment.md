@@ -13,3 +13,5 @@ Each block is in the journal before it is committed, so a copy that is killed am
 
 **A bug of the fix.** At first every block had that number. An upgraded adapter then refused its own journal, on every validator at once, and gave each block another hash than its peers and its history had.
 Now a segment's first block is encoded as before, and a half-collected plan in the earlier format gives way to a new one: `TestTheFirstBlockOfASegmentKeepsItsEncoding`, `TestAPlanOfAnEarlierReleaseGivesWay`.
+
+`TestAFullCutOfDenseEventsIsRun` stages the five million events and attributes. With the whole cut in one block, the adapter refuses the reply.

@@ -11,3 +11,8 @@ forget such a version after 30 s, and the kit does, at its next Execute or Commi
 **Cost.** An application that is not on the kit must do the same, and `megablock conform` does not check it. A trial that is paused for 30 s fails, as one that times out does.
 
 **Tried in vain.** Listening for as long as the connection lasts. Sixteen replies that never came then ended an application's dry runs for good, which is worse.
+
+**Still open: a step whose reply is lost.** A segment or the legs of a proposal run without a budget. If the proposal fails after the application has answered and before the node has read that, the version stays,
+since it descends from the committed one. The application's next committed work ends it. `TestAStepThatIsDroppedWhileItsReplyTravelsLeavesNoVersionBehind` shows both, and is expected to fail.
+No fix was built. Such versions cannot expire, because a backlog or a halted height needs its own for any length of time. Never cancelling a step would let hung legs pile up. What remains is to have the node
+choose the versions' names, which changes the protocol for every application.

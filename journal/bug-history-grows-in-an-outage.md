@@ -24,7 +24,7 @@ A sector that stays unreadable thus lets the log grow as it used to, with a warn
 
 **Cost.** A third log, two more fields in the layout, and a compaction at each step of pruning during an outage. A copy that cannot import, on a node that missed the application's last work and stayed away for longer than the retention,
 used to find that work on its peers, and now needs an archive or a copy of the state. The retention now holds in an outage as at any other time, so a node that is away for longer needs a snapshot or an archive, where it used to replay. One that takes no snapshots,
-or has an application that cannot import, needs the archive. An archive, or a node whose `singles_only` application has not answered since it started, takes its snapshot only once the application is back, and is out until then.
+or has an application that cannot import, needs the archive. An archive takes its snapshot only once the application is back, and is out until then. Another node whose `singles_only` application has not answered since it started waits 10 s.
 After a restart a node does not know what the application had saved, so it keeps what it has from before the outage, and copies those batches once.
 
 **Still open.** These tests are expected to fail. Nothing is lost in any.
