@@ -15,6 +15,8 @@ Under quarantine a split counts only once a round of the height has failed, whic
 **Cost.** During a true split on a bundle, every height of a quarantined chain loses its first round, until that bundle expires. Beside a validator that is connected and merely silent, a node shows a true split on unordered work only after its own turn to propose.
 
 **Still open.** Beside an outage the alarm can still be false: `TestOneLiarRaisesNoSplitAlarmBesideAnOutage` is expected to fail.
+No fix is possible. Let one of four be down, and a second propose a step to the other two and report another result. Those two get the same messages whether it lies or its copy is wrong, and in the second case the alarm is promised after five seconds.
+It was tried to wait until every validator that is up and well has reported. That silenced the alarm when the liar showed its step to one, which was all that the test asked, but not when it showed it to both. The test now tries both.
 
 **It also hid the evidence of a dispute.** An application has one alarm at a time. So if a dispute began while a split was shown, the log said nothing of it, and `status` named the split's evidence, which may be of another step.
 An ABCI application needs the right file to leave a dispute. A dispute now takes the place of a split's alarm: `TestAFalseSplitDoesNotHideTheEvidenceOfADispute`.

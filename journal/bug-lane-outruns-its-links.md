@@ -19,6 +19,13 @@ On a full link a transaction can queue for some 15 s, so one with a shorter life
 that the link could carry got their receipts. None that was admitted expired, the chain kept its pace, and nothing was refused once the load fell.
 
 **Still open.** `TestABurstOnAThinLinkShutsALaneForNoLongerThanItsTransactionsLive` is expected to fail. The first 5 s of an overload are admitted before anything is known. At twenty times the link's rate they took two minutes to drain, in which the lane refused everything; after that it carried 114 in each span.
-To prevent that, every lane would have to start slowly after each quiet spell, and refuse bursts that its links could carry. Or the mesh would have to take expired batches out of its queues, which it cannot.
+A shorter wait for the probe would only scale that, since a burst can come in an instant. Two cures were tried, and left out.
+
+- **A slow start.** A link without a bound had room for 512 KiB, and the bound grew from there as it does after a late probe. The burst's three spans then had 111, 108 and 114 in time, against 111, 10 and none.
+  But on a link of 1 GiB a second, a load of 3.3 MB a second was refused at 13 heights, where it had been at none. And distance alone closed the lane, which `TestNeitherAFaultyThirdNorDistanceClosesALane` forbids.
+  So all healthy networks would pay for a few thin ones, after each quiet spell.
+- **Taking batches back.** The test's link skipped the batches that the owner had let go, and the spans had 111, 79 and 114. That was tried only in this model, because real bytes do not wait where the mesh can reach them.
+  On loopback, before a reader of 16 KiB a second, the kernel took 4.3 MB at once, which is twice the burst. So it also takes a small send buffer on the path of every batch. And a client could use short lives to have
+  a batch reach a proposer and be withheld from the voters. Neither is plainly safe.
 
 **Not built.** A door that only opens and shuts would admit such a burst each time that it opened. Measuring each link's least round trip would allow a shorter queue, but a route that grew longer would then pass for a full one.

@@ -19,3 +19,8 @@ At first it grew for every asker, and a node of the earlier release refused it, 
 `TestAStallCountsFromTheFirstValidatorThatHadTheLastHeight` guards the first fix.
 
 **Still open.** Beside a silent validator the false alarm remains: `TestAChainThatAdvancesOverTheSlowestLinksIsNotCalledStalledBesideASilentValidator` is expected to fail.
+
+**Tried for that.** A validator that had been silent for 5 s, and had missed a height, was left out of the lead. From then on no alarm was false. But a validator that cannot send may still hear, over quick links, and give a client its receipt first.
+With one such, the true alarm came 6.5 s after the last height, against 5 s without the change, which is the first bug again. The others get the same messages whether the silent one is deaf or not, and must raise the true alarm 3.5 s after
+a height reaches them, while the next takes 4.5 s. So no rule on those messages avoids both. To know that it is deaf they would need each other's word that none has had a link to it during the height, which takes a longer reply, and would not help
+beside one that is connected. That was not built.

@@ -160,14 +160,16 @@ func TestOneLiarRaisesNoSplitAlarm(t *testing.T) {
 // No honest validator differs from another. But validator 0 hears the same as if validator 3's copy were wrong.
 func TestOneLiarRaisesNoSplitAlarmBesideAnOutage(t *testing.T) {
 	bug := knownbug.Expect(t, "one liar can raise a split's alarm while another validator is out")
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, vaultGenesis(4))
-		c.nodes[2].unreachable.Store(true)
-		c.showToFew(0)
-		if c.nodes[0].Status().Applications[partOf("a")].Split {
-			bug.Errorf("validator 0 raises it")
-		}
-	})
+	for _, few := range [][]mesh.Peer{{0}, {0, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			c.nodes[2].unreachable.Store(true)
+			c.showToFew(few...)
+			if c.nodes[0].Status().Applications[partOf("a")].Split {
+				bug.Errorf("when %v are shown the step, validator 0 raises it", few)
+			}
+		})
+	}
 }
 
 // Validator 3 is connected and says that it is well, but reports nothing. Of the other three one differs.

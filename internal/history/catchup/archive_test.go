@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -63,7 +62,6 @@ func (a *ailing) Info(context.Context) (protocol.Info, error) {
 
 // The peers have pruned the archive's next height, so only a snapshot can bring it back. The application owes it no results.
 func TestAnArchiveComesBackWhileAnApplicationIsDown(t *testing.T) {
-	bug := knownbug.Expect(t, "an archive that was away beyond the retention stays out while an application is down")
 	synctest.Test(t, func(t *testing.T) {
 		app, config := new(ailing), sourceOf(t, 1).config
 		config.Archive, config.Applications = true, []protocol.Application{app}
@@ -76,7 +74,10 @@ func TestAnArchiveComesBackWhileAnApplicationIsDown(t *testing.T) {
 		app.down = true
 		time.Sleep(time.Hour)
 		if !s.wantSnapshot(t.Context(), 2, true) {
-			bug.Errorf("after an hour it still takes no snapshot")
+			t.Error("after an hour it still takes no snapshot")
+		}
+		if s.prunedAt = time.Now(); s.canImport(t.Context()) {
+			t.Error("it does not wait for an application that may only be starting")
 		}
 	})
 }

@@ -1,0 +1,15 @@
+# An archive that was long away stayed out while one of its applications was down
+
+**How it showed.** The peers had pruned its next height, and it took no snapshot for as long as the application did not answer. So it served no new height of the others either, and its gap grew all the while.
+Since [history is pruned through an outage](bug-history-grows-in-an-outage.md), that could also befall it when the application was down everywhere.
+
+**Cause.** An archive skips nothing until each application has run all that it holds, since no peer has those results any more. One that does not answer counted as owing them for ever.
+
+**Fix.** After 10 s the archive takes the snapshot without it. That deletes nothing: history keeps what lies below the gap. When the application returns, it runs every height that the archive holds from there on, and imports only once it stands at the gap.
+An import already waited for the results that only a replay could make. In an archive it now waits for the states too.
+
+**Tests.** `TestAnArchiveComesBackWhileAnApplicationIsDown`, and with real processes `TestAnArchiveReturnsWithoutAnApplicationWhichLaterRunsAllThatItHolds`, which reads the heights that the application had missed.
+
+**Cost.** The application imports the newest state, so the archive has none of it from the gap up to its return, and only those receipts that a peer still has. It used to lack those heights for all applications.
+If an archive that has a gap loses an application's data, that one now replays all below the gap before it imports, and needs those heights undamaged, as in an archive without a gap.
+A program that lacks the rules of those heights still imports at once, if history has their results.
