@@ -28,3 +28,8 @@ as soon as a replay had made them. So the import takes nothing that the node wou
 `TestAnImportSkipsNoResultsOfHeightsThatTheNodeHasYetToApply`. And the scan ended at [a hole](bug-history-grows-in-an-outage.md), which a replay steps over. So it missed the heights that an application had run since an outage, if it died before it had saved any:
 `TestAnImportSkipsNoResultsBeyondAHole`. Now the scan steps over a hole as the replay would, and an application that could replay to the tip imports only a height that its node has applied. The import waits 2 s for that.
 Otherwise the application replays for 30 s, as after any failed import, or tries again if its program lacks the rules. So an upgraded application comes back no sooner than its node has caught up.
+
+**Two more ways back were not taken.** The argument about gaps needs the validator that has run a height to get there again from what its application has saved. It did not step over a hole if a snapshot had since left a gap further on,
+so it imported past the heights between the two: `TestAnImportSkipsNoResultsBetweenAHoleAndAGap`. And an application that had been taken past a gap because it had never run was not taken there again once a manifest had named its root:
+`TestAnImportSkipsNoResultsOfAnApplicationThatFirstAnsweredAfterAGap`. Each takes a crash before the application has saved, and a liar's snapshot. Both steps now come before any import, and the scan follows them.
+They cost a commit, and a copy with a wrong first state now dissents there, as it would without the gap, where a snapshot used to replace it.

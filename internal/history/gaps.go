@@ -94,7 +94,7 @@ func (s *Store) missing(part format.Part, passed format.Height, limit int) (miss
 // make if it replayed from one height up to another. The replay would end at the first gap that it cannot step over.
 func (s *Store) Unmade(part format.Part, from, to format.Height) (unmade []format.Height, err error) {
 	held := s.held()
-	run, steps := held.idleRun(part), held.whole(from+1) && from >= held.reach(part)
+	run, steps := held.idleRun(part), held.whole(from+1)
 	for height := from + 1; height <= min(to, held.last); height++ {
 		if !held.whole(height) {
 			if !steps || !run.has(height) {

@@ -88,10 +88,14 @@ func (s *Store) ReplayBase(part format.Part, height format.Height) format.Height
 
 // StepOver returns the height beyond a hole at which an application can commit its state as it
 // is, given its height and root. That is zero if it does not stand before a hole, or in one.
+// It steps even if a gap lies further on, since the heights before that may have results which only this state can make.
 func (s *Store) StepOver(part format.Part, height format.Height, root format.Hash) format.Height {
 	held := s.held()
+	if base := s.unnamedBase(held, part, height); base > 0 {
+		return base
+	}
 	run := held.idleRun(part)
-	if !run.has(height+1) || height >= held.base() || height < held.reach(part) {
+	if !run.has(height+1) || height >= held.base() || !held.whole(run.last+1) {
 		return 0
 	}
 	c, err := s.Certificate(run.last)
@@ -102,6 +106,20 @@ func (s *Store) StepOver(part format.Part, height format.Height, root format.Has
 		return 0
 	}
 	return run.last
+}
+
+// unnamedBase returns the top of the newest gap above a height if no manifest had given an application's root
+// by then, or zero. It had never run, so to it such a gap is as good as a hole.
+func (s *Store) unnamedBase(held extent, part format.Part, height format.Height) format.Height {
+	for _, next := range slices.Backward(held.stretches) {
+		if next.base <= height || held.whole(next.base) {
+			continue
+		}
+		if c, err := s.Certificate(next.base); err == nil && c.Manifest.Apps[part].IsUnnamed() {
+			return next.base
+		}
+	}
+	return 0
 }
 
 // leastHole returns how many heights are worth cutting out, if the retention ends at a height.

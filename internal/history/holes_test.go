@@ -522,7 +522,7 @@ func TestHolesAndSnapshotsTogetherCostNoApplicationItsWayBack(t *testing.T) {
 		f.Retain(durable...)
 		for part := range format.Part(apps) {
 			f.check(f.Reopen(durable[part]))
-			for f.ReplayBase(part, durable[part]) > durable[part] && f.StepOver(part, durable[part], m.root(part, durable[part])) == 0 {
+			for at := durable[part]; f.ReplayBase(part, at) > at && (f.held().reach(part) > at || f.StepOver(part, at, m.root(part, at)) == 0); {
 				if top := f.Base(); pruned[top] && !must.Get(f.Gap()).ResultsOnly || !f.backfill(m.heights, 1) {
 					r.Fatalf("application %d is at height %d, and needs height %d: %+v", part, durable[part], top, f.held().layout)
 				}
