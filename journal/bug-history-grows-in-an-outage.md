@@ -21,6 +21,7 @@ one that is `singles_only`, whose root may cover little, by the same segment wai
 `TestABridgeLeavesTheStepOverAnEarlierHole`. The note now stays while it may be needed, and the gap is left to the backfill. `TestHolesAndSnapshotsTogetherCostNoApplicationItsWayBack` tries such orders at random.
 And a sweep took a batch that it had failed to read, as when the process is out of descriptors, for lost, and deleted its file. It now stops at that height, and the next tries again: `TestASweepDeletesNoBatchThatItHasFailedToRead`.
 A sector that stays unreadable thus lets the log grow as it used to, with a warning. The alarm could also be raised for a moment before the first hole, which made a test fail by chance: `TestNoAlarmIsRaisedJustBeforeTheFirstHoleIsCut`.
+Two readers told a pruning from a fault by the floor, which a hole does not move. If one was held up for as long as the cut took, the backfill or a replay ended the node: `TestAHoleThatIsCutAmidAReadIsNoFault`. They now look at the stretches, and at the height itself.
 
 **Cost.** A third log, two more fields in the layout, and a compaction at each step of pruning during an outage. A copy that cannot import, on a node that missed the application's last work and stayed away for longer than the retention,
 used to find that work on its peers, and now needs an archive or a copy of the state. The retention now holds in an outage as at any other time, so a node that is away for longer needs a snapshot or an archive, where it used to replay. One that takes no snapshots,

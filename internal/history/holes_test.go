@@ -590,3 +590,57 @@ func TestAStopDoesNotWaitForASweep(t *testing.T) {
 	f.expectData()
 	f.expectWayBack(heights, down, 0)
 }
+
+// A hole moves no floor. A reader that took it for damage, or for a fault of the store, would end the node.
+func TestAHoleThatIsCutAmidAReadIsNoFault(t *testing.T) {
+	const down = format.Part(1)
+	// outage returns a store that has a gap, and is due to cut a hole above it.
+	outage := func(t *testing.T, disk vfs.FS) *fixture {
+		g := historytest.Genesis(4, 2, window)
+		chain, f := historytest.NewChain(g), openWithFiles(t, g, disk, Retention{Bytes: 1}, 4<<10)
+		var heights []*historytest.Height
+		for chain.Height() < 300 {
+			heights = append(heights, chain.Next([]*format.Tx{chain.Tx(chain.Height()+window, 0)}, down))
+			switch height := chain.Height(); {
+			case height == 100:
+				f.check(f.Install(f.stage(heights)))
+			case height <= 25 || height > 100:
+				f.add(heights[height-1])
+			}
+		}
+		f.Retain(chain.Height(), 0)
+		f.forget(chain.Height())
+		return f
+	}
+	cut := func(f *fixture) {
+		if f.check(f.Prune()); !f.hollow(150) {
+			f.t.Fatalf("there is no hole in %+v", f.layout)
+		}
+	}
+
+	t.Run("of the gap", func(t *testing.T) {
+		f := outage(t, vfs.NewMem())
+		f.summaries.loading[101] = func() (*summary, error) {
+			delete(f.summaries.loading, 101)
+			cut(f)
+			return f.summary(101)
+		}
+		if _, err := f.Gap(); err != nil || !f.hollow(150) {
+			t.Errorf("with the layout %+v: %v", f.layout, err)
+		}
+	})
+	t.Run("of batches", func(t *testing.T) {
+		var reading atomic.Pointer[fixture]
+		f := outage(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasPrefix(op.Path, "/batches/") {
+				if f := reading.Swap(nil); f != nil {
+					cut(f)
+				}
+			}
+			return nil
+		})))
+		reading.Store(f)
+		_, err := f.Batches(150)
+		wantPruned(t, err, f.Oldest())
+	})
+}
