@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,6 +49,27 @@ func TestAHungApplicationKeepsNoBatchesOfOthersInMemory(t *testing.T) {
 		}
 		if s := c.nodes[0].Status().Applications[partOf("a")]; kept > 10 {
 			t.Errorf("%d tiny singles wait, and they keep %d of %d batches of 900 kB in memory", s.Singles, kept, heights)
+		}
+	})
+}
+
+// Each batch has one single, which keeps all of it in memory, and a megabyte of expired bundles that take 5 MB parsed.
+func TestDenseBatchesAreHeldForAHungApplicationByTheirWeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heights, statedBytes, parsedBytes = 70, 320e6, 5e6
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.nodes[3].process("b").stall(1000 * time.Second)
+		defer time.Sleep(1000 * time.Second)
+
+		dense := must.Get(format.Draft{Genesis: c.genesis.Hash(), Legs: slices.Repeat([]format.Leg{{App: "a"}}, format.MaxLegs)}.Sign(clientKey))
+		for range heights {
+			single := must.Get(format.Draft{Genesis: c.genesis.Hash(), Expiry: c.Newest() + 20, Legs: touching("b")}.Sign(clientKey))
+			c.enqueue(append(slices.Repeat([]*format.Tx{dense}, 5000), single))
+			c.decide(0)
+		}
+		if held := c.nodes[3].HeldMegablocks(); held < heights/2 || held*parsedBytes > statedBytes {
+			t.Errorf("%d megablocks of 5 MB are held", held)
 		}
 	})
 }

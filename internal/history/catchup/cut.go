@@ -22,7 +22,8 @@ const (
 	stripes = format.MaxCutBytes / pageBytes
 	// maxStripes is how many there may be among many validators.
 	maxStripes = 4 * stripes
-	// largeCuts bounds the cuts that are being fetched beyond their first page.
+	// largeCuts bounds the cuts that are being fetched beyond their first page, and again those
+	// of which more than a page has been read from the log.
 	largeCuts = 4
 )
 
@@ -37,6 +38,32 @@ type gathering struct {
 	next     map[int]link    // by its index, the newest batch of each run that is not verified
 	unlogged []batchlog.Entry
 	liars    []mesh.Peer
+	// keep reports whether it may take so many bytes from the log, and may wait until then.
+	keep func(bytes int) bool
+}
+
+// A logTurn lets one height hold more than a page of the log. A proposer can name a full cut of old
+// batches at each of its turns, and every height that is on its way would otherwise hold a copy.
+type logTurn struct {
+	bytes int
+	done  func() // nil until it has begun
+}
+
+// keep counts bytes, and waits for the turn once they exceed a page. It fails only when ctx ends.
+func (t *logTurn) keep(ctx context.Context, p *peers, bytes int) bool {
+	var err error
+	if t.bytes += bytes; t.bytes > pageBytes && t.done == nil {
+		t.done, err = p.logged.Take(ctx, kindBatches, largeCuts)
+	}
+	return err == nil
+}
+
+func keepAll(int) bool { return true }
+
+func (t *logTurn) end() {
+	if t.done != nil {
+		t.done()
+	}
 }
 
 type offer struct {
@@ -52,7 +79,7 @@ type link struct {
 
 func newGathering(m *format.Manifest) *gathering {
 	count, start := countBatches(m.Cut), 0
-	g := &gathering{manifest: m, batches: make([]*format.Batch, count), unproven: make([]offer, count), next: map[int]link{}}
+	g := &gathering{manifest: m, batches: make([]*format.Batch, count), unproven: make([]offer, count), next: map[int]link{}, keep: keepAll}
 	for _, run := range m.Cut {
 		g.next[start+run.Count-1] = link{run.Tip, start}
 		start += run.Count
@@ -70,14 +97,27 @@ func countBatches(cut format.Cut) (count int) {
 // batches returns the batches of a cut, once the batch log keeps them for its height.
 // What the log lacks is asked of one peer, and what does not fit in its page, of many at once.
 func (f *fetcher) batches(ctx context.Context, m *format.Manifest) ([]*format.Batch, error) {
+	var turn logTurn
+	defer turn.end()
+	return f.gather(ctx, m, &turn)
+}
+
+// gather is [fetcher.batches] for a caller that ends the turn itself.
+func (f *fetcher) gather(ctx context.Context, m *format.Manifest, turn *logTurn) ([]*format.Batch, error) {
 	g, width := newGathering(m), 1
+	g.keep = func(bytes int) bool { return turn.keep(ctx, f.peers, bytes) }
 	for round := 0; !f.verify(g); round++ {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
 		if round == 1 {
 			done, err := f.peers.large.Take(ctx, kindBatches, largeCuts)
 			if err != nil {
 				return nil, err
 			}
 			defer done()
+			// This turn covers the whole cut, and those who have the log's turns may be waiting for it.
+			g.keep = keepAll
 			if f.peers.pace == nil { // A pace may be charged only for what is verified at once.
 				width = countStripes(len(f.peers.order), len(g.batches))
 				f.peers.spread()
@@ -146,7 +186,7 @@ func (f *fetcher) find(g *gathering, i int, digest format.Hash) *format.Batch {
 		batch = f.held(digest)
 	}
 	entry, err := f.log.Get(digest)
-	if batch == nil && err == nil {
+	if batch == nil && err == nil && g.keep(len(entry.Bytes)) {
 		batch, _ = format.ParseBatch(entry.Bytes)
 	}
 	if batch == nil || batch.Digest != digest {
