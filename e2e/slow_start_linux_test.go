@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,4 +46,56 @@ func TestTheEngineOpensWhileHistoryWaitsForTheDisk(t *testing.T) {
 	}
 	_, _ = unix.FcntlInt(lock.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // It fails if the kernel has broken it.
 	awaitReady(v)
+}
+
+// The first validator is a quorum by itself. Its witness goes down before its history is open.
+func TestAValidatorHearsItsWitnessWhileHistoryWaitsForTheDisk(t *testing.T) {
+	n := newNetworkOf(t, builtIn("ledger"), 3, 1)
+	v, witness := n.nodes[0], n.nodes[1]
+	start(v, witness)
+	awaitReady(v, witness)
+	v.process.stop()
+
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer relay.Close()
+	var hungUp atomic.Bool
+	go func() {
+		near, err := relay.Accept()
+		if err != nil {
+			return
+		}
+		defer near.Close()
+		far, err := net.Dial("tcp", witness.Mesh)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go func() { _, _ = io.Copy(near, far) }()
+		_, _ = io.Copy(far, near)
+		hungUp.Store(true)
+	}()
+	v.configure(func(c *config.Config) { c.Mesh.Dial = map[string]string{witness.name: relay.Addr().String()} })
+
+	lock, err := os.Open(filepath.Join(v.home.Data(config.Default()).History(), "LOCK"))
+	check(t, err)
+	defer lock.Close()
+	_, err = unix.FcntlInt(lock.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	check(t, err)
+	start(v)
+	await(t, "the end of the greeting", hungUp.Load)
+	kill(witness)
+	_, _ = unix.FcntlInt(lock.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // It fails if the kernel has broken it.
+
+	waits := 0 // One status may be read just as the answer is taken.
+	await(t, "the validator to vote", func() bool {
+		status := v.status()
+		if strings.Contains(status.GetDetail(), "in case this disk was rolled back") {
+			waits++
+		}
+		return status.GetVoting()
+	})
+	if waits > 1 {
+		t.Error("it has waited for a witness that had answered")
+	}
 }

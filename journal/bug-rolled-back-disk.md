@@ -34,7 +34,8 @@ That check now comes before them (`TestAnArchiveThatIsRefusedItsStartRunsNoAppli
 Only a counter outside the image closes that, such as a remote signer on another machine. `TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` is expected to fail.
 
 **A quorum that keeps restarting while another validator is down** never votes: `TestAQuorumThatKeepsRestartingCommitsWhileAnotherValidatorIsDown` is expected to fail. No credit can be carried over a restart.
-Nor does anything commit while validators restart in turn, each as soon as the last runs again, though a quorum runs throughout: `TestTheChainGoesOnWhileValidatorsRestartInTurn` is expected to fail too.
+Nor does anything commit while validators restart in turn, each the moment that the last is started, though a quorum runs throughout: `TestTheChainGoesOnWhileValidatorsRestartInTurn` is expected to fail too.
+[Half a second between the two is enough](bug-witness-missed-during-a-start.md).
 
 - A note that the wait was over is in the image too. Dating it does not help: between a power loss and the next start there is time to have signed and been rolled back.
 - Adding up the waits of several runs is no wait. Each restart breaks the links, so a witness that needs 13 s is never heard in runs of 5 s. `TestARestoredDiskThatKeepsRestartingStillWaitsForItsWitness` is that case, and looks the same from within.

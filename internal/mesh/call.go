@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 )
 
 const (
@@ -31,6 +32,8 @@ func (c Class) Answers() int { return 2 * c.Calls() }
 // ErrDown means that a call found its link down or its queue full, or that the
 // link failed before the reply came. The peer may have acted on the request.
 var ErrDown = errors.New("the link to the peer is down")
+
+var errNoReply = errors.New("the peer has refused the call, or sent something other than a reply")
 
 // A RemoteError is the text of the error with which a peer answered a call.
 // It is as trustworthy as that peer.
@@ -79,6 +82,33 @@ func (m *Mesh) Call(ctx context.Context, to Peer, topic Topic, request []byte) (
 		l.push(frame{kind: kindCancel, call: number}, true)
 		return nil, ctx.Err()
 	}
+}
+
+// CallEarly calls a validator before the mesh runs, over a connection that carries nothing else.
+// The peer goes on taking this node for down, and cannot reach its handlers.
+func (m *Mesh) CallEarly(ctx context.Context, to Peer, topic Topic, request []byte) ([]byte, error) {
+	p := m.peer(to)
+	if p == nil || !m.isValidator(to) {
+		return nil, ErrDown
+	}
+	c, err := p.links[topic.Class].dial(ctx, farDialTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	if !c.write(frame{kind: kindRequest, topic: topic.ID, body: request}) {
+		return nil, ErrDown
+	}
+	var raw [headerBytes]byte
+	if _, err := io.ReadFull(c.stream, raw[:]); err != nil {
+		return nil, err
+	}
+	h := parseHeader(&raw)
+	if h.kind != kindReply {
+		return nil, errNoReply
+	}
+	return h.readBody(c.stream, topic.MaxBytes)
 }
 
 func (l *link) addCall(c *call) uint32 {

@@ -291,3 +291,39 @@ func TestOversizedMessageIsNotDelivered(t *testing.T) {
 		return delivered.Load()
 	})
 }
+
+func TestANodeCallsBeforeItRuns(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.New(t, 2, 0)
+	hanging, hang := context.WithCancel(t.Context())
+	cluster.Mesh(1).Serve(votes, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+		if cluster.Mesh(1).Up(from) {
+			t.Error("a node that does not run passes for up")
+		}
+		switch string(request) {
+		case "fail":
+			return nil, errors.New("refused")
+		case "hang":
+			hang()
+			<-ctx.Done()
+		}
+		return request, nil
+	})
+	cluster.StartNode(1)
+	caller := cluster.Mesh(0)
+
+	if reply, err := caller.CallEarly(t.Context(), 1, votes, []byte("echo")); err != nil || string(reply) != "echo" {
+		t.Errorf("the reply is %q, %v", reply, err)
+	}
+	if reply, err := caller.CallEarly(t.Context(), 1, votes, []byte("fail")); err == nil {
+		t.Errorf("a refusal passes for the reply %q", reply)
+	}
+	small := votes
+	small.MaxBytes = 3
+	if _, err := caller.CallEarly(t.Context(), 1, small, []byte("echo")); err == nil {
+		t.Error("a reply that is too large was read")
+	}
+	if _, err := caller.CallEarly(hanging, 1, votes, []byte("hang")); err == nil {
+		t.Error("a call that was given up has a reply")
+	}
+}
