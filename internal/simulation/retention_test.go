@@ -33,6 +33,10 @@ func (w *world) drawRetention() history.Retention {
 // flushHistory empties a store's memtable. Only the seeded build has it.
 var flushHistory func(*history.Store) error
 
+// historyShape returns a store's count of prunings, and its layout. One of them
+// changes whenever the heights below its base do. Only the seeded build has it.
+var historyShape func(*history.Store) (prunings uint64, layout string)
+
 // hurryPruning prunes as often as the product would in a retention of thousands of heights.
 //
 // Memtables are not scaled, and Pebble recycles its logs. So those grow until the first pruning, and then
@@ -54,11 +58,15 @@ type holding struct {
 	base, last format.Height
 	// bytesPerWeight is the disk's size for each byte of the megablocks on it.
 	bytesPerWeight float64
+	// below is the weight of what it has up to the base. That takes a read of each height, so it is kept while the shape is the same.
+	below    int
+	prunings uint64
+	layout   string
 }
 
 // auditHistory checks each move of a node's oldest height.
 func (l *life) auditHistory() {
-	for before := l.holding(); ; {
+	for before := l.holding(holding{}); ; {
 		select {
 		case <-l.store.Grown():
 		case <-l.ctx.Done():
@@ -69,7 +77,7 @@ func (l *life) auditHistory() {
 		if last, _ := l.store.Last(); last == before.last && l.store.Base() == before.base {
 			continue
 		}
-		now := l.holding()
+		now := l.holding(before)
 		switch {
 		case l.ctx.Err() != nil:
 		case now.base < before.base:
@@ -81,21 +89,24 @@ func (l *life) auditHistory() {
 	}
 }
 
-func (l *life) holding() (h holding) {
+func (l *life) holding(before holding) (h holding) {
 	h.base = l.store.Base()
 	h.last, _ = l.store.Last()
 	if l.theme != filling {
 		return h
 	}
-	weight := 1
-	held := func(height format.Height) bool {
-		_, err := l.store.Digests(height)
-		return err == nil
-	}
-	for height := h.last; height > 0; height-- {
-		if height > h.base || held(height) {
-			weight += l.oracle.chain[height].weight()
+	if h.prunings, h.layout = historyShape(l.store); h.base == before.base && h.prunings == before.prunings && h.layout == before.layout {
+		h.below = before.below
+	} else {
+		for height := h.base; height > 0; height-- {
+			if _, err := l.store.Digests(height); err == nil {
+				h.below += l.oracle.chain[height].weight()
+			}
 		}
+	}
+	weight := 1 + h.below
+	for height := h.last; height > h.base; height-- {
+		weight += l.oracle.chain[height].weight()
 	}
 	h.bytesPerWeight = float64(l.store.Size()) / float64(weight)
 	return h

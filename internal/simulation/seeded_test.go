@@ -138,7 +138,7 @@ func constant(file, name, value string) edit {
 	return edit{file, `(?m)^((?:const |\t)` + name + ` +=).*$`, "${1} " + value}
 }
 
-// seededBuild ties this package to the seeded runtime and to [flushHistory], and engines to [genuine].
+// seededBuild ties this package to the seeded runtime, [flushHistory] and [historyShape], and engines to [genuine].
 var seededBuild = []edit{
 	{file: "internal/simulation/overlay_test.go", new: `package simulation
 
@@ -150,7 +150,7 @@ import (
 )
 
 func init() {
-	seedRuntime, flushHistory = runtime.SeedScheduler, history.Flush
+	seedRuntime, flushHistory, historyShape = runtime.SeedScheduler, history.Flush, history.Shape
 	engine.IsGenuine = func(public, message, signature []byte) bool {
 		return genuine[signedMessage{string(public), string(message), string(signature)}]
 	}
@@ -159,6 +159,8 @@ func init() {
 	{file: "internal/history/seeded.go", new: `package history
 
 func Flush(s *Store) error { return s.db.flush() }
+
+func Shape(s *Store) (uint64, string) { return s.prunings.Load(), string(s.held().layout.encode()) }
 `},
 	{file: "internal/consensus/engine/genuine.go", new: `package engine
 
