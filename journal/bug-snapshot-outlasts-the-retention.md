@@ -17,7 +17,10 @@ With the history of seed 9308840 kept the same up to its first slow snapshot, th
 **Cost.** A new kind of request, which an earlier release refuses, and so prunes as before. A catching-up node makes one small call a second to each validator. A faulty peer can keep history at those bounds for good.
 
 **Still open.** A snapshot during which the chain outruns the retention and the bounds together starts again, and so does the next. At full load 1 GiB is two and a half minutes.
-Without bounds a faulty peer could fill every disk. `TestASnapshotThatOutlastsThePeersHoldsArrives` is expected to fail. A hold is renewed only once its last request is answered, so it also lapses if that takes a minute, which was not staged.
+Without bounds a faulty peer could fill every disk. `TestASnapshotThatOutlastsThePeersHoldsArrives` is expected to fail.
+
+**Late replies.** A hold was at first renewed only once its last request was answered, so it lapsed where that reply was behind pages for a minute. The next request now goes after 20 s without a reply,
+and the old call stays open, since it may be waiting for its turn. That takes up to 24 of the 64 calls to a peer whose replies take eight minutes. `TestAHoldIsRenewedWhileItsRepliesAreLate` shows it.
 
 **The simulation** still gives a world with slow links a retention that is longer by 30 of their trips. As a trial that was taken away, and every world that prunes given slow links: 117 aging and 23 filling ones all passed. Without the fix, one of the first 24 aging ones failed.
 

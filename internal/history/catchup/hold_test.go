@@ -5,12 +5,14 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 // Every peer holds the snapshot's height from the start, but the chain goes on for longer than a hold may last.
@@ -46,4 +48,33 @@ func TestASnapshotThatOutlastsThePeersHoldsArrives(t *testing.T) {
 	} else {
 		n.check(err)
 	}
+}
+
+// A peer gets each request at once, and its reply then waits for minutes behind the pages on a thin link.
+func TestAHoldIsRenewedWhileItsRepliesAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lease, reply, height = time.Minute, 3 * time.Minute, 100
+		var mu sync.Mutex
+		renewed, renewals := time.Now(), 0
+		config := Config{Genesis: historytest.Genesis(2, 1, window), Engine: newEngine()}
+		config.Network = scriptedNetwork{script: func(request) (time.Duration, []byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			renewed, renewals = time.Now(), renewals+1
+			return reply, nil
+		}}
+		config.History, config.Log = openInMemory(t, config.Genesis)
+		s := New(config)
+		defer s.replay.close()
+		s.hold(height)
+		for range replyTimeout / time.Second {
+			time.Sleep(time.Second)
+			mu.Lock()
+			age, calls := time.Since(renewed), renewals
+			mu.Unlock()
+			if age >= lease || calls > mesh.MaxSyncCalls/2 {
+				t.Fatalf("after %d requests the hold is %v old", calls, age)
+			}
+		}
+	})
 }
