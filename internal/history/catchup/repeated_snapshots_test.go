@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -60,7 +59,6 @@ func (d *distantChain) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, mes
 func TestAReplayThatStartsSlowlyIsNotGivenUpForOneSnapshotAfterAnother(t *testing.T) {
 	t.Parallel()
 	const near, limit = 20, time.Minute
-	bug := knownbug.Expect(t, "a distant node beside silent validators gives up each replay for another snapshot")
 	g := historytest.Genesis(validators, 1, window)
 	synctest.Test(t, func(t *testing.T) {
 		chain, d := historytest.NewChain(g), &distantChain{crowdMember: crowdMember{self: follower}}
@@ -104,7 +102,7 @@ func TestAReplayThatStartsSlowlyIsNotGivenUpForOneSnapshotAfterAnother(t *testin
 		if arrived, snapshots := follow(true); !arrived && snapshots < 3 {
 			t.Errorf("it has not arrived, though it took only %d snapshots", snapshots)
 		} else if !arrived {
-			bug.Errorf("after %v and %d snapshots it has never been within %d heights of the tip", limit, snapshots, near)
+			t.Errorf("after %v and %d snapshots it has never been within %d heights of the tip", limit, snapshots, near)
 		}
 	})
 }
