@@ -163,8 +163,13 @@ func (s *Server) answering(ctx context.Context, part format.Part, question proto
 	known, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
 	question.Prove = false
 	for question.Height = least; least < known; question.Height = least + (known-least)/2 {
+		c, err := s.history.Certificate(question.Height)
+		if err != nil {
+			return question.Height
+		}
+		question.Time = c.Manifest.Time // An application may rely on that, or remember its answer.
 		s.budget.Charge(callOf(ctx).debtor(querying), int(queryCost))
-		_, err := s.executor.Query(ctx, part, question)
+		_, err = s.executor.Query(ctx, part, question)
 		switch gone, ok := errors.AsType[*execute.NotKeptError](err); {
 		case ok:
 			least = max(gone.Oldest, question.Height+1)

@@ -190,7 +190,7 @@ func (c *Chain) Commit(plan Plan) format.Height {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	height := c.state.Height() + 1
-	manifest := &format.Manifest{Height: height, Time: 1000 * int64(height)}
+	manifest := &format.Manifest{Height: height, Time: timeOf(height)}
 	batches := c.cut(manifest, plan.Lose)
 	ordering := c.state.Order(manifest.Time, batches)
 
@@ -317,3 +317,6 @@ func check(err error) {
 		panic(err)
 	}
 }
+
+// timeOf returns the time of a height's megablock.
+func timeOf(height format.Height) int64 { return 1000 * int64(height) }

@@ -39,6 +39,8 @@ type Node struct {
 	Hanging atomic.Int64
 	// Cancelled counts the queries that were cancelled while they hung.
 	Cancelled atomic.Int64
+	// Mistimed counts the queries that came with another time than that of their height.
+	Mistimed atomic.Int64
 
 	chain  *Chain
 	health atomic.Pointer[Health]
@@ -198,6 +200,9 @@ func (x executor) Query(ctx context.Context, _ format.Part, request protocol.Que
 	x.hang()
 	if errors.Is(ctx.Err(), context.Canceled) {
 		x.Cancelled.Add(1)
+	}
+	if request.Time != timeOf(request.Height) {
+		x.Mistimed.Add(1)
 	}
 	if oldest := x.health.Load().Kept; request.Height < oldest {
 		return protocol.QueryResponse{}, &execute.NotKeptError{Oldest: oldest}
