@@ -10,3 +10,6 @@ Among several gaps that need not be the first, as history too names the start of
 **Test.** `TestAPrunedQueryNamesNoHeightThatTheApplicationHasSkipped`.
 
 **Cost.** A pruned query costs one more query, and in a gap one for each halving. They are charged to its host, and share its turn and its second. If that runs out, the node names the height that it was trying.
+
+**A bug of the fix.** At first those tries carried the time of the height that was asked for, or none. So anyone could have an application run a named query at a height with a time that it never had,
+and one that remembers its answers would have served that one later. Each try now has its height's time: `TestAPrunedQueryIsTriedAtOtherHeightsWithTheirOwnTimes`.

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -46,8 +45,14 @@ type intake struct {
 	handed       map[format.ID]struct{}
 	handedWeight int
 
-	// dropped is the weight that has left our lane unordered, at each height for which peers may still hold it.
-	dropped map[format.Height]int
+	// dropped is the batches that have left our lane unordered, for as long as peers may still hold them.
+	dropped       map[format.Hash]drop
+	droppedWeight int
+}
+
+type drop struct {
+	weight int
+	height format.Height
 }
 
 type handOff struct {
@@ -59,7 +64,7 @@ type handOff struct {
 func newIntake(limits limits) *intake {
 	return &intake{
 		limits: limits, inFlight: make(map[format.ID]struct{}), handed: make(map[format.ID]struct{}),
-		dropped: make(map[format.Height]int),
+		dropped: make(map[format.Hash]drop),
 	}
 }
 
@@ -86,11 +91,30 @@ func (in *intake) share() int { return in.credit(in.limits.total) }
 // handOffRoom returns the weight that hand-offs may add, given the unordered weight of our lane. What the lane
 // has dropped counts too, or transactions that expire at once could fill its room at every peer.
 func (in *intake) handOffRoom(own int) int {
-	room := in.share()*3/4 - own - in.waiting - in.checking
-	for _, weight := range in.dropped {
-		room -= weight
+	return in.share()*3/4 - own - in.waiting - in.checking - in.droppedWeight
+}
+
+// noteDropped moves on to a height that ordered some batches, and at which our lane has dropped others. A later cut
+// mostly takes those too, and they must then stop counting: peers see room in the lane, and would hand off to it in vain.
+func (in *intake) noteDropped(height format.Height, ordered []*format.Batch, dropped []*held) {
+	forget := func(digest format.Hash) {
+		in.droppedWeight -= in.dropped[digest].weight
+		delete(in.dropped, digest)
 	}
-	return room
+	for _, b := range ordered {
+		forget(b.Digest)
+	}
+	for digest, d := range in.dropped {
+		if height >= d.height+2*in.limits.patience {
+			forget(digest)
+		}
+	}
+	for _, h := range dropped {
+		if h.own {
+			in.dropped[h.Digest] = drop{h.weight, height}
+			in.droppedWeight += h.weight
+		}
+	}
 }
 
 // weighed notes the weight of a cut. A flood leaves none light.
@@ -184,10 +208,6 @@ func (in *intake) order(height format.Height, batches []*format.Batch, ordered, 
 		delete(in.inFlight, tx.ID)
 	}
 	in.retry(height, stale)
-	maps.DeleteFunc(in.dropped, func(at format.Height, _ int) bool { return height >= at+2*in.limits.patience })
-	if len(stale) > 0 {
-		in.dropped[height] += weighAll(stale)
-	}
 	if len(in.handOffs) == 0 {
 		return nil
 	}
