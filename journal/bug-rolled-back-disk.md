@@ -22,7 +22,7 @@ When all start together, a second greeting fetches the vouchers, which is one mo
 **The slowest start holds up all, which is still open.** In `workloads/audit/flicker.json` two validators on disks that stall for 300 ms took 8.5 s to start, and lost power every 10 s. The other five restart every 5 s, and waited for them:
 nothing committed for some 20 s, and one run missed the limit of 15 s between receipts. A start opened the batch log, history, the applications and the engine one after the other. The last two now open beside the first two,
 and such starts took 3.6 to 8 s (`TestTheEngineOpensWhileHistoryWaitsForTheDisk`). That is not enough. On a crowded machine the gap was 8.3 s in a run of that phase alone, and 21.5 s in a whole run, where one start took 8 s.
-The engine is open after 2 to 4 s, and the rest is history's. So what is left to try is to answer greetings from then on. That takes a mesh which runs before its other topics are registered, and was not built.
+The engine is open after 2 to 4 s, and the rest is history's. [Two further attempts](bug-witness-missed-during-a-start.md#what-is-still-open) did not end it.
 At first the applications also started before the check of an archive's mark, so one changed line of configuration let them prune before the node refused to start.
 That check now comes before them (`TestAnArchiveThatIsRefusedItsStartRunsNoApplication`).
 
@@ -35,7 +35,7 @@ Only a counter outside the image closes that, such as a remote signer on another
 
 **A quorum that keeps restarting while another validator is down** never votes: `TestAQuorumThatKeepsRestartingCommitsWhileAnotherValidatorIsDown` is expected to fail. No credit can be carried over a restart.
 Nor does anything commit while validators restart in turn, each the moment that the last is started, though a quorum runs throughout: `TestTheChainGoesOnWhileValidatorsRestartInTurn` is expected to fail too.
-[Half a second between the two is enough](bug-witness-missed-during-a-start.md).
+[On a sound disk, a second between the two is as a rule enough](bug-witness-missed-during-a-start.md).
 
 - A note that the wait was over is in the image too. Dating it does not help: between a power loss and the next start there is time to have signed and been rolled back.
 - Adding up the waits of several runs is no wait. Each restart breaks the links, so a witness that needs 13 s is never heard in runs of 5 s. `TestARestoredDiskThatKeepsRestartingStillWaitsForItsWitness` is that case, and looks the same from within.
