@@ -11,5 +11,11 @@ An import already waited for the results that only a replay could make. In an ar
 **Tests.** `TestAnArchiveComesBackWhileAnApplicationIsDown`, and with real processes `TestAnArchiveReturnsWithoutAnApplicationWhichLaterRunsAllThatItHolds`, which reads the heights that the application had missed.
 
 **Cost.** The application imports the newest state, so the archive has none of it from the gap up to its return, and only those receipts that a peer still has. It used to lack those heights for all applications.
-If an archive that has a gap loses an application's data, that one now replays all below the gap before it imports, and needs those heights undamaged, as in an archive without a gap.
-A program that lacks the rules of those heights still imports at once, if history has their results.
+If an archive that has a gap loses an application's data, that one now replays all below the gap before it imports. So it regains those states, and lacks the ones that pass during the replay.
+
+**The fix at first had two bugs of its own.** Both are told apart by whether the application has been beyond the gap before, which history's mark of what it has skipped shows.
+
+- An application that was down at the snapshot, and came back upgraded, imported at once, since its program lacked the rules of the heights below the gap. Their states were gone for good, although the earlier program could have made them.
+  The archive now asks for that program, as it does without a gap. One that has passed the gap and only lost its data still imports. Test: `TestAnUpgradeSkipsNoHeightThatAnArchiveHasYetToRun`.
+- An archive that lost an application's data met a damaged batch below its gap in the new replay, and stopped at every start, where it used to import. It imports again, once the replay has met the damage and no peer has the height.
+  If some application has never passed the gap the node still stops, since a backup may yet supply the height. Test: `TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData`.

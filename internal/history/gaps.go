@@ -57,6 +57,17 @@ func (s *Store) Skipped(part format.Part) format.Height {
 	return s.marks[part].skipped
 }
 
+// PassedGap reports whether an application has ever been taken over a gap that lies above a height.
+func (s *Store) PassedGap(part format.Part, height format.Height) bool {
+	held, skipped := s.held(), s.Skipped(part)
+	for i, above := range held.stretches[1:] {
+		if last := held.stretches[i].last; height <= last && last < min(above.base, skipped) {
+			return true
+		}
+	}
+	return false
+}
+
 // Missing returns the oldest heights, limit at most, whose results an application
 // has passed over. The caller should add them or abandon the height.
 func (s *Store) Missing(part format.Part, limit int) ([]format.Height, error) {

@@ -2,12 +2,14 @@ package catchup
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -80,6 +82,68 @@ func TestAnArchiveComesBackWhileAnApplicationIsDown(t *testing.T) {
 			t.Error("it does not wait for an application that may only be starting")
 		}
 	})
+}
+
+// startArchiveWithGap returns a network in which validator 0 is an archive that holds heights 1 to 10 and their
+// results below a gap. Unless they are sound, its log has lost their batches.
+func startArchiveWithGap(t *testing.T, sound bool) (*network, *node) {
+	n := newNetwork(t, historytest.Genesis(validators, 3, window))
+	o := n.open(0, vfs.NewMem(), Config{Snapshots: true, Archive: true})
+	for i := 1; i < validators; i++ {
+		host := n.host("", true)
+		n.chain.Roots[0] = must.Get(host.Info(n.ctx)).Root
+		n.open(i, vfs.NewMem(), Config{Applications: []protocol.Application{host}})
+	}
+	n.cluster.Start()
+	n.grow(10, 8)
+	for _, h := range n.heights {
+		if sound {
+			h.Log(t, o.log)
+		}
+		h.Write(t, o.history)
+	}
+	n.grow(100, 8)
+	n.prune(1, 2, 3)
+	n.jump(o)
+	return n, o
+}
+
+// passGap notes that some applications have been at the newest height.
+func (n *network) passGap(o *node, parts ...format.Part) {
+	for _, part := range parts {
+		n.check(o.history.Skip(part, n.chain.Height()))
+	}
+}
+
+// The application was down when the archive took its snapshot, and has been upgraded since.
+func TestAnUpgradeSkipsNoHeightThatAnArchiveHasYetToRun(t *testing.T) {
+	t.Parallel()
+	n, o := startArchiveWithGap(t, true)
+	app := upgraded{n.host("", false), 50}
+	if restored, err := o.RestoreApplication(n.ctx, 0, app, 0); restored || err == nil {
+		t.Fatalf("restored: %v, %v", restored, err)
+	}
+	if detail := o.Status().Detail; !strings.Contains(detail, "earlier program with halt_height = 49") {
+		t.Errorf("the status says %q", detail)
+	}
+	n.passGap(o, 0) // So it has only lost its data.
+	n.expectRestored(app)
+}
+
+func TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData(t *testing.T) {
+	t.Parallel()
+	n, o := startArchiveWithGap(t, false)
+	app := n.host("", false)
+	n.passGap(o, 0, 1)
+	if must.Get(o.RestoreApplication(n.ctx, 0, app, 0)) {
+		t.Fatal("it took a snapshot before it knew of the damage")
+	}
+	if o.Mend(n.ctx, 1) == nil {
+		t.Fatal("it gives up a height that an application has never run")
+	}
+	n.passGap(o, 2)
+	n.check(o.Mend(n.ctx, 1))
+	n.expectRestored(app)
 }
 
 // Nobody has pruned it. The validators have all lost it, and say "not yet".

@@ -27,12 +27,26 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
 	err := s.fetchAgain(ctx, height)
-	if errors.Is(err, errGone) && s.config.Snapshots && !s.config.Archive && s.canImport(ctx) {
+	if errors.Is(err, errGone) && s.config.Snapshots && s.mayPass(ctx, height) {
 		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
 		s.lost.Store(uint64(height))
 		return nil
 	}
 	return err
+}
+
+// mayPass reports whether the applications may pass a damaged height by a snapshot. In an archive
+// they may only if it lies below a gap that all have passed before, where they need a snapshot anyway.
+func (s *Source) mayPass(ctx context.Context, height format.Height) bool {
+	if !s.config.Archive {
+		return s.canImport(ctx)
+	}
+	for part := range s.genesis.Applications {
+		if !s.history.PassedGap(format.Part(part), height) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
