@@ -10,6 +10,10 @@ Without any kill, a replay or an import left the mount in the old state, which c
 
 **A sibling.** If a rebuild from a snapshot failed, and the old state could not be put back either, the adapter went on with what was left. The next start would then have put the old state in place of the newer. It now stops there.
 
+**A mount that comes later.** The check guarded only the move. If a disk was mounted at or below `state/` after the kill, because it had been absent, or an earlier release had done the moving,
+the start still emptied it, and then failed. Every deletion now consults the table first, and asks for an unmount (`TestAStartDeletesNothingOnAMount`).
+No deletion follows a link (`TestANewStateDeletesNothingBehindALink`).
+
 **Tests.** `TestAKillCostsNoStateThatIsOnAMountBelowItsDirectory`, `TestABuildBesideAMountIsRefusedAndChangesNothing`, `TestAnAdapterThatCannotPutTheOldStateBackDoesNotGoOn`.
 `TestAKillAmidARestartCostsNothing` had passed even if a start never put the old state back, since at the first restart the journal still has every block. It now also kills amid the second.
 

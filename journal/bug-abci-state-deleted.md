@@ -14,7 +14,8 @@ A first fix let an application at block 0 run on from the journal. With a comman
 
 Two moments of an import were still open to a kill. While the old state was being deleted, which may take minutes, it kept the name by which a start deletes the new one, so both were lost. It is now renamed first.
 And the new state counted before the journal had noted its snapshot, so that the copy could neither serve that nor be rebuilt from it, and one that had saved nothing never started again. The note now comes first.
-Tests: `TestAnImportStandsWhileTheOldStateIsDeleted`, `TestAKillAmidAnImportLeavesAWayToRebuildTheState`. A kill while the journal is rewritten still costs both states. The chunks stay, and the node imports again.
+Tests: `TestAnImportStandsWhileTheOldStateIsDeleted`, `TestAKillAmidAnImportLeavesAWayToRebuildTheState`. A kill while the journal is rewritten still costs both states, but only time: the node had given up the old one, and its peers have served the new.
+The application comes back at height 0, and the node imports again, which after the last writes means to fetch the chunks again too. Real nodes that were killed there, on a pruned chain, came back with the right state and voted.
 
 **Tests.** `TestAnABCIApplicationThatMissesItsStateDoesNotLoseIt`, `TestACommandThatMissesTheStateCostsNothing`, `TestAStateThatTheJournalCannotExplainIsLeftAlone`, `TestAnImportThatDoesNotEndLeavesTheOldState`, `TestAKillAmidAChangeOfStateNeedsNoOperator`,
 `TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave`, `TestADamagedJournalDoesNotCostTheApplicationItsState`, `TestAnyDamageEndsInARecoveryOrAClearStop`.

@@ -124,15 +124,14 @@ func hasLinkOut(dir string) bool {
 	return slices.ContainsFunc(files, func(f file) bool { return f.linked })
 }
 
-// checkMovable fails with EBUSY if a directory is a mount point or has one below it. The kernel would move the
-// second kind, and after a reboot the mounted files would be back at the old path, there to pass for debris.
-func checkMovable(dir string) error {
+// mountIn returns a mount point that is a directory or lies below it, or "".
+func mountIn(dir string) (string, error) {
 	parent, err := filepath.Abs(filepath.Dir(dir))
 	if err == nil {
 		parent, err = filepath.EvalSymlinks(parent)
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	// Device numbers would not show a bind mount. Only Linux has this table.
 	table, _ := os.ReadFile("/proc/self/mountinfo")
@@ -142,11 +141,31 @@ func checkMovable(dir string) error {
 		if fields := strings.Split(line, " "); len(fields) > 4 {
 			point := unescape.Replace(fields[4])
 			if _, below := top.nameOf(point); below {
-				return fmt.Errorf("%s is a mount point, so the state cannot be moved aside (%w): mount %s instead", point, syscall.EBUSY, parent)
+				return point, nil
 			}
 		}
 	}
-	return nil
+	return "", nil
+}
+
+// checkMovable fails with EBUSY if a directory is a mount point or has one below it. The kernel would move the
+// second kind, and after a reboot the mounted files would be back at the old path, there to pass for debris.
+func checkMovable(dir string) error {
+	point, err := mountIn(dir)
+	if point != "" {
+		return fmt.Errorf("%s is a mount point, so the state cannot be moved aside (%w): mount %s instead", point, syscall.EBUSY, filepath.Dir(dir))
+	}
+	return err
+}
+
+// checkRemovable fails if a directory is a mount point or has one below it. The adapter
+// has built nothing on a mount, and [os.RemoveAll] would empty one before it failed.
+func checkRemovable(dir string) error {
+	point, err := mountIn(dir)
+	if point != "" {
+		return fmt.Errorf("%s is to be deleted, but %s is a mount point: unmount it, and start again", dir, point)
+	}
+	return err
 }
 
 // checkRoom fails unless a copy of a directory would leave half of the room that is free at a path. The

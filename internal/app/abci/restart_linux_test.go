@@ -26,6 +26,23 @@ func mountDisk(t *testing.T, dir string) {
 	check(t, os.CopyFS(dir, os.DirFS(saved)))
 }
 
+// mountImage makes a directory's files the lower layer of an overlay, as a container's image is.
+// The kernel moves no directory that comes from there.
+func mountImage(t *testing.T, dir string) {
+	layers := shortDir(t)
+	mountDisk(t, layers)
+	upper, work := filepath.Join(layers, "upper"), filepath.Join(layers, "work")
+	probe := filepath.Join(dir, "probe")
+	check(t, errors.Join(os.Mkdir(upper, 0o700), os.Mkdir(work, 0o700), os.MkdirAll(probe, 0o700)))
+	if err := syscall.Mount("overlay", dir, "overlay", 0, "redirect_dir=off,lowerdir="+dir+",upperdir="+upper+",workdir="+work); err != nil {
+		t.Skipf("this machine cannot mount an overlay: %v", err)
+	}
+	t.Cleanup(func() { check(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	if err := os.Rename(probe, probe+".moved"); !errors.Is(err, syscall.EXDEV) {
+		t.Skipf("this machine has another kind of overlay than Linux: %v", err)
+	}
+}
+
 // An operator has moved the state to a larger disk.
 func TestAStateAtAMountPointOutlivesARestart(t *testing.T) {
 	t.Parallel()
@@ -74,6 +91,81 @@ func TestAKillCostsNoStateThatIsOnAMountBelowItsDirectory(t *testing.T) {
 			t.Errorf("it comes back at height %d, not %d", got, height)
 		}
 	})
+}
+
+// The adapter was killed while the state was aside, and what is now mounted in its place is not the adapter's work.
+// The mount is of the same file system, so its device does not give it away.
+func TestAStartDeletesNothingOnAMount(t *testing.T) {
+	t.Parallel()
+	for _, point := range []string{"state", "state/data"} {
+		t.Run(point, func(t *testing.T) {
+			p, dir, disk := savingEvery(1), shortDir(t), shortDir(t)
+			r, point := p.start(t, dir), filepath.Join(dir, point)
+			r.advance(2)
+			check(t, errors.Join(r.close(), os.Rename(r.stateDir(), r.previousDir()), os.MkdirAll(point, 0o700), os.WriteFile(filepath.Join(disk, "file"), nil, 0o600)))
+			t.Run("mounted", func(t *testing.T) {
+				if err := syscall.Mount(disk, point, "", syscall.MS_BIND, ""); err != nil {
+					t.Skipf("this machine cannot mount a directory: %v", err)
+				}
+				defer func() { check(t, syscall.Unmount(point, syscall.MNT_DETACH)) }()
+				a, err := Open(t.Context(), p.config(dir))
+				if err == nil {
+					check(t, a.Close())
+				}
+				if !exists(filepath.Join(disk, "file")) || err == nil || !strings.Contains(err.Error(), "unmount") {
+					t.Errorf("the mount has the files %v, and the start ends with: %v", filesIn(t, disk), err)
+				}
+			})
+			if got := p.start(t, dir).info().Height; got != 2 {
+				t.Errorf("without the mount it comes back at height %d", got)
+			}
+		})
+	}
+}
+
+// A node's home has been built into a container's image.
+func TestAStateAndACopyFromAnImageOutliveARestart(t *testing.T) {
+	t.Parallel()
+	p, dir := savingEvery(1), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(2)
+	check(t, errors.Join(r.restart(nil), r.close()))
+	mountImage(t, dir)
+
+	r = p.start(t, dir)
+	r.advance(4)
+	check(t, r.restart(nil))
+	r.advance(5)
+	if copies, _ := filepath.Glob(filepath.Join(dir, "copy.*")); len(copies) != 1 || r.saved != 4 {
+		t.Errorf("it has been seen to save block %d, and has the copies %v", r.saved, copies)
+	}
+	r.wantBack(p)
+}
+
+// The first start builds a state too. It leaves nothing that would hinder the next.
+func TestTheFirstStartTakesADirectoryThatCannotBeMoved(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		mount   func(t *testing.T, dir string)
+		refusal error
+	}{
+		"is a mount point":    {func(t *testing.T, dir string) { mountDisk(t, filepath.Join(dir, "state")) }, syscall.EBUSY},
+		"comes from an image": {mountImage, syscall.EXDEV},
+	} {
+		p, dir := savingEvery(1), shortDir(t)
+		check(t, os.Mkdir(filepath.Join(dir, "state"), 0o700))
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Expect(t, "the first start fails if an ABCI application's directory "+name)
+			c.mount(t, dir)
+			if a, err := Open(t.Context(), p.config(dir)); errors.Is(err, c.refusal) {
+				bug.Errorf("%v", c.refusal)
+			} else {
+				check(t, err)
+				check(t, a.Close())
+			}
+		})
+		p.start(t, dir).advance(1)
+	}
 }
 
 // Both build the new state in the old one's place, and a mount point cannot be moved aside.

@@ -169,7 +169,8 @@ func (a *Adapter) restart(s *types.Snapshot) error {
 // where the adapter can neither sync nor copy it, unless the application has made a link to there.
 func (a *Adapter) checkStateDir() error {
 	empty := a.stateDir()
-	if err := a.setAside(); errors.Is(err, syscall.EBUSY) { // A mount point cannot be moved.
+	// A mount point cannot be moved, nor can a directory in the lower layer of an overlay.
+	if err := a.setAside(); errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV) {
 		empty = a.supersededDir()
 	} else if err != nil {
 		return err
@@ -237,7 +238,11 @@ func (a *Adapter) dropCopies(useless func(i int, block int64) bool) error {
 		if !useless(i, block) {
 			kept = append(kept, block)
 		} else if exists(a.copyDir(block)) {
-			if err := a.discard(a.copyDir(block)); err != nil {
+			err := a.discard(a.copyDir(block))
+			if errors.Is(err, syscall.EXDEV) { // It is in the lower layer of an overlay.
+				err = a.remove(a.copyDir(block))
+			}
+			if err != nil {
 				return err
 			}
 		}

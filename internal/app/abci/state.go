@@ -54,6 +54,9 @@ func (a *Adapter) remove(dir string) error {
 	if !exists(dir) {
 		return nil
 	}
+	if err := checkRemovable(dir); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}

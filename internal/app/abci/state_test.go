@@ -264,6 +264,24 @@ func TestTheJournalForgetsWhatIsSavedBehindASymbolicLink(t *testing.T) {
 	}
 }
 
+func TestANewStateDeletesNothingBehindALink(t *testing.T) {
+	for _, link := range []string{"state", "state/disk"} {
+		p, dir, elsewhere := savingEvery(1), shortDir(t), shortDir(t)
+		link = filepath.Join(dir, link)
+		check(t, errors.Join(p.start(t, dir).close(), os.RemoveAll(link), os.Symlink(elsewhere, link), os.WriteFile(filepath.Join(elsewhere, "file"), nil, 0o600)))
+		r := p.start(t, dir)
+		r.advance(2)
+		check(t, r.restart(nil))
+		r.execute(r.info().Version, 3, "a=b")
+		before := filesIn(t, elsewhere)
+		_, err := r.replay(3, "a=b")
+		check(t, err)
+		if r.wantBack(p); len(before) == 0 || !maps.Equal(filesIn(t, elsewhere), before) {
+			t.Errorf("the files behind %s have changed", link)
+		}
+	}
+}
+
 func TestAnApplicationThatWritesWithoutSavingLosesNothing(t *testing.T) {
 	p, dir := counting(), shortDir(t)
 	r, _ := startOld(t, p, dir)
