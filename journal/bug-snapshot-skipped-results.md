@@ -33,3 +33,10 @@ Otherwise the application replays for 30 s, as after any failed import, or tries
 so it imported past the heights between the two: `TestAnImportSkipsNoResultsBetweenAHoleAndAGap`. And an application that had been taken past a gap because it had never run was not taken there again once a manifest had named its root:
 `TestAnImportSkipsNoResultsOfAnApplicationThatFirstAnsweredAfterAGap`. Each takes a crash before the application has saved, and a liar's snapshot. Both steps now come before any import, and the scan follows them.
 They cost a commit, and a copy with a wrong first state now dissents there, as it would without the gap, where a snapshot used to replace it.
+
+**A search for more.** All of these were found by hand, so `TestNoLayoutOfHistoryLetsAnImportSkipResults` now draws the lives of a node by seed: holes, snapshots, partial backfills, bridges, restarts, a late first root, and a copy that crashes before it saves.
+After each phase it tries copies at every height that stands out, with and without the rules, on an archive and not, and snapshots of every such height. Its 100 seeds find the last four faults again when their fixes are undone. `-layouts` draws more, and found nothing new.
+It has no real peers or driver, no damaged heights and no power loss. Two things that it met were left, since the validators that ran those heights still have their way back:
+
+- A gap is bridged only if the height at its foot is held. After two snapshots with no height between them, a copy that stands at the first needs a peer's snapshot or a backfill, even if it has missed no work.
+- If work in a gap has left the root as it was, a bridge passes it. It still does once a backfill has brought those heights, so their results must come from peers, as for any gap.

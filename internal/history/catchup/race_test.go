@@ -1,0 +1,5 @@
+//go:build race
+
+package catchup
+
+func init() { raceDetector = true }
