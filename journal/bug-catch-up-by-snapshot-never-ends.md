@@ -1,5 +1,7 @@
 # A distant node beside silent validators gave up each replay for another snapshot
 
+The snapshots are mended. **The second cause is open,** and costs availability alone.
+
 **How it showed.** Simulation seed 9415720 failed at 6feae25, as one of 30,000. A follower on links of 1 s had one honest validator, and three faulty ones that left half of its requests unanswered.
 It took 28 snapshots of the node's state in seven minutes, and never became ready. Its applications were imported at heights that the next snapshot passed.
 
@@ -15,25 +17,26 @@ In the product the node must also be over a window behind, and two of the three 
 
 **The cost.** After two snapshots in a row a node prefers the replay for longer. A snapshot that it must take is not affected.
 
-## Requests kept going to the silent
+## Requests keep going to the silent
 
-**The cause.** Nothing remembered a withheld reply. The peer lost its seat, but among eight or fewer every peer has one. It was blamed only after four round trips and two more for each of its
-other open calls, while the honest peer took the request over after four. That ended the call, so the silent peer was the least busy again, and got the next height.
+**The cause.** Nothing remembers a withheld reply. The peer loses its seat, but among eight or fewer every peer has one. It is blamed only after four round trips and two more for each of its
+other open calls, while the honest peer takes the request over after four. That ends the call, so the silent peer is the least busy again, and gets the next height.
 
-**The fix.** A peer that is overtaken after it has held a request for 4 s, and for twice as long as the other took, is *shunned* for a minute: it is asked only when the others have 64 calls open, or for what is overdue.
-If it does so again within a minute of its return, the term doubles, up to eight minutes. On a full link the time counts from its last reply to an earlier request, so a queue that moves is not mistaken for silence.
-A shunned peer that overtakes such a queue is back at once. This is no blame, and changes neither the patience nor who may take a request over.
+**The test.** `TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode` is expected to fail. It has round trips of 0.6 to 2 s, and peers that withhold from an eighth to all of their replies. From 60 to 100% of the heights run late.
 
-**The tests.** `TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode` has round trips of 0.6 to 2 s, and peers that withhold from an eighth to all of their replies. From 60 to 100% of the heights ran late. Now about a tenth do in the first minutes, and a third at worst.
-`TestOnlyAPeerThatWithholdsAReplyIsShunned` has the rule's cases.
+**Tried and undone.** A peer that was overtaken after it had held a request for 4 s, and for twice as long as the other took, was passed over for a minute, and for up to eight if it did so again.
+On a full link the time counted from its last reply to an earlier request. That left a tenth of the heights late, and the seed passed. But the same silence comes from honest peers, in cases that are more common:
 
-**The cost.** A silent peer gets another try after each term, which holds the replay up for about five round trips, and 4 s at least. One that behaves for a minute in between can do that every two minutes.
-An honest peer that was paused for 4 s is little used for a minute. If that befalls all of them, a faulty one that answers just in time can keep a returning validator from voting for as long.
+- **An interruption.** After 5 s without replies, the faulty were heard a second sooner than the honest, took their requests over, and so had them all passed over. They then answered in 400 ms, which is never overdue.
+  Among seven or ten validators, the returning one had its heights too late to vote for 65 s, and for 16 s without the rule. `TestAnInterruptionDoesNotLeaveAValidatorToTheFaulty` keeps that case.
+- **A thin link, with no faulty peer.** One height in 50 had 4 MB, on a link of 2 MB a second that nine peers shared. Such a reply takes over 4 s, and a small one behind it is overtaken, so up to all nine were passed over.
+  With round trips of 0.7 s the node reached the tip within five minutes in three runs of six, and in six of six without the rule. Its mean lag was 249 to 590 heights, against 193 to 247.
 
-**Tried in vain.** With a fixed term, and a peer back after any overtaking, two faulty peers brought each other back, and over half of the heights were late.
+To apply the rule only at a distance would spare the first case, but not the second. A peer that sends a large reply cannot be told from a silent one until the mesh reports how much of a reply has come.
+The rule's own test, `TestOnlyAPeerThatWithholdsAReplyIsShunned`, went with it. With a fixed term, and a peer back after any overtaking, two faulty peers had brought each other back.
 
 ## What is left of the seed
 
-It passes, but late, because its honest validator also has a thin link. That carries 16.4 kB of history a second, and the chain makes 15 to 16, since certificates are not scaled.
-The link is then full, and the follower gains a height a second or none. With twelve other orders of events, three runs still ended behind. In the one that we read, the link carried 10.2 heights a second, and the chain made 10.
-No way of fetching from that validator helps there. With twice the rate for history, as a trial, all twelve passed, in at most 148 s. Without these fixes six of six did too, in up to 296 s.
+It fails still: `go test ./internal/simulation -run Seeds -seeds 9415720 -story`. Its honest validator also has a thin link. That carries 16.4 kB of history a second, and the chain makes 15 to 16, since certificates are not scaled.
+So even with the rule above, three of twelve other orders of events ended behind. In the one that we read, the link carried 10.2 heights a second, and the chain made 10.
+No way of fetching from that validator helps there. With twice the rate for history, as a trial, twelve of twelve passed with the rule, and six of six without either change.

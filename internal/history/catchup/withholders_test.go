@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -33,6 +34,7 @@ func (n withholdingNetwork) Call(ctx context.Context, to mesh.Peer, topic mesh.T
 func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 	t.Parallel()
 	const settled, heights = 500, 2000
+	bug := knownbug.Expect(t, "peers that withhold replies keep a distant node behind")
 	chain := clockedChain{genesis: historytest.Genesis(validators, 2, 480)}
 	for _, self := range []mesh.Peer{0, follower} {
 		for _, trip := range []time.Duration{600 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second} {
@@ -63,7 +65,7 @@ func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 						}
 					}
 					if t.Log(self, trip, oneIn, late); late > (heights-settled)*2/3 {
-						t.Errorf("node %d, %v from peers that withhold one reply in %d, runs %d heights of %d late", self, trip, oneIn, late, heights-settled)
+						bug.Errorf("node %d, %v from peers that withhold one reply in %d, runs %d heights of %d late", self, trip, oneIn, late, heights-settled)
 					}
 				})
 			}
@@ -71,60 +73,48 @@ func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 	}
 }
 
-// Peer 1 has been asked, and another peer then serves that request in a second.
-func TestOnlyAPeerThatWithholdsAReplyIsShunned(t *testing.T) {
-	const held, other = 10 * time.Second, 2
-	for name, c := range map[string]struct {
-		held, took      time.Duration
-		askedAt, served time.Duration // of its last reply, from when it was asked
-		shunned         bool
-	}{
-		"it is silent":                  {held, time.Second, -time.Minute, -time.Minute, true},
-		"it serves later requests":      {held, time.Second, time.Second, held, true},
-		"it is serving earlier ones":    {held, time.Second, -time.Second, held - time.Second, false},
-		"it has served earlier ones":    {held, time.Second, -time.Second, time.Second, true},
-		"it has held it for a moment":   {time.Second, time.Millisecond, -time.Minute, -time.Minute, false},
-		"the other took nearly as long": {held, held - time.Second, -time.Minute, -time.Minute, false},
-	} {
+// An interruptedPipe delivers no reply for a while. The faulty are the first to be heard again.
+type interruptedPipe struct {
+	*pipe
+	from, until time.Time
+}
+
+func (p interruptedPipe) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	reply, err := p.pipe.Call(ctx, to, topic, message)
+	until := p.until
+	if !p.faulty(to) {
+		until = until.Add(time.Second)
+	}
+	if now := time.Now(); now.After(p.from) && now.Before(until) && !wait.Sleep(ctx, until.Sub(now)) {
+		return nil, ctx.Err()
+	}
+	return reply, err
+}
+
+// The faulty take over what the honest peers were asked before the interruption. Then they answer
+// too late for a vote, and too soon to be overdue. The honest must be asked again once their blame has ended.
+func TestAnInterruptionDoesNotLeaveAValidatorToTheFaulty(t *testing.T) {
+	t.Parallel()
+	const settled, heights = 200, 500
+	for _, all := range []int{7, 10} {
+		p := &pipe{chain: newClockedChain(all), size: func(format.Height) int { return 0 }}
 		synctest.Test(t, func(t *testing.T) {
-			p, asked := peersOn(t, scriptedNetwork{}), time.Now()
-			passedOver := func() bool {
-				taken := map[mesh.Peer]bool{}
-				for range 2 * validators {
-					peer, _ := p.take(1, nil)
-					taken[peer] = true
-					p.release(peer, nil)
+			from := time.Now().Add(200 * time.Millisecond)
+			p.trick = func(ctx context.Context, _ *pipe, _ mesh.Peer, _ format.Height) bool {
+				return time.Since(from) < 7*time.Second || wait.Sleep(ctx, 400*time.Millisecond)
+			}
+			s, late := p.source(t), 0
+			s.peers.network = interruptedPipe{p, from, from.Add(5 * time.Second)}
+			for height := format.Height(1); height <= clockedMissed+heights; height++ {
+				time.Sleep(time.Until(p.chain.began.Add(time.Duration(int(height)-clockedMissed) * clockedInterval)))
+				must.Get(s.Replay(t.Context(), height))
+				s.Passed(height)
+				if height > clockedMissed+settled && p.chain.Newest() > height {
+					late++
 				}
-				return !taken[1]
 			}
-			overtake := func() {
-				p.standings[1].askedAt, p.standings[1].served = asked.Add(c.askedAt), asked.Add(c.served)
-				p.noteOvertaken(1, asked, other, c.took)
-			}
-			time.Sleep(c.held)
-			if overtake(); passedOver() != c.shunned {
-				t.Errorf("%s: shunned is %t", name, !c.shunned)
-			}
-			if p.noteOvertaken(other, time.Now().Add(-time.Second), 1, time.Millisecond); passedOver() != c.shunned {
-				t.Errorf("%s: it is back though it has overtaken only a peer that sent nothing", name)
-			}
-			p.standings[other].askedAt, p.standings[other].served = asked.Add(-time.Second), time.Now()
-			if p.noteOvertaken(other, asked, 1, time.Millisecond); passedOver() {
-				t.Errorf("%s: it is shunned after it has overtaken a queue", name)
-			}
-			overtake()
-			if time.Sleep(slowRest); passedOver() {
-				t.Errorf("%s: it is shunned for good", name)
-			}
-			for term := 2 * slowRest; c.shunned && term <= 2*maxShun; term *= 2 {
-				time.Sleep(time.Second)
-				overtake()
-				overtake() // It held several.
-				time.Sleep(min(term, maxShun) - time.Second)
-				before := passedOver()
-				if time.Sleep(time.Second); !before || passedOver() {
-					t.Errorf("%s: its next term is not %v", name, min(term, maxShun))
-				}
+			if t.Log(all, late); late > (heights-settled)/3 {
+				t.Errorf("among %d validators, %d heights of %d come too late for a vote", all, late, heights-settled)
 			}
 		})
 	}
