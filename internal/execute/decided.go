@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
@@ -34,17 +35,33 @@ const (
 type decidedBlock struct {
 	manifest *format.Manifest
 	tasks    [][]*replica.Task // by application
-	bytes    int               // of the transactions that the tasks keep in memory
+	bytes    int               // the weight of what the tasks keep in memory
 }
 
-// segmentBytes returns the size of the singles that a megablock settles.
-func segmentBytes(work []order.Work) (bytes int) {
+// A task takes about so much for each leg that it runs, and for each coin or obligation that a leg leaves in the purse.
+const (
+	taskLegBytes    = 128
+	purseEntryBytes = 32
+)
+
+// workWeight returns about the memory that a megablock's tasks keep, beside the batches of its cut.
+// Their calls keep the whole of each bundle that ran, and their purses the encoded transcript.
+func workWeight(work []order.Work, run []*bundle.Bundle, transcript []byte) int {
+	weight := len(transcript)
+	for _, b := range run {
+		weight += len(b.Tx.Bytes) + len(b.Tx.Legs)*taskLegBytes
+	}
 	for _, w := range work {
 		for _, segment := range w.Segments {
-			bytes += segment.Bytes
+			weight += segment.Bytes
+		}
+		for _, result := range w.Legs.Claimed {
+			for _, purse := range result.Purses {
+				weight += (len(purse.Coins) + len(purse.Obligations)) * purseEntryBytes
+			}
 		}
 	}
-	return bytes
+	return weight
 }
 
 func (b *decidedBlock) items() (n int) {
@@ -220,15 +237,25 @@ func (x *Executor) readDecided(height format.Height) (*decidedBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	work, bundles, err := order.Recall(x.genesis, x.history, height, transcript)
+	archive := &weighingArchive{Archive: x.history}
+	work, bundles, err := order.Recall(x.genesis, archive, height, transcript)
 	if err != nil {
 		return nil, err
 	}
-	bytes := segmentBytes(work)
-	for _, b := range bundles {
-		bytes += len(b.Tx.Bytes)
-	}
+	bytes := workWeight(work, bundles, encoded) + archive.weight
 	return &decidedBlock{record.Manifest, replica.SubBlockTasks(record.Manifest, work), bytes}, nil
+}
+
+// A weighingArchive adds up the weight of the batches that are read from it, since one transaction keeps its whole batch.
+type weighingArchive struct {
+	order.Archive
+	weight int
+}
+
+func (a *weighingArchive) Batches(height format.Height) ([]*format.Batch, error) {
+	batches, err := a.Archive.Batches(height)
+	a.weight += order.BatchesWeight(batches)
+	return batches, err
 }
 
 // parseTranscript decodes a transcript, which is nil if it is empty.

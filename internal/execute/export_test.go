@@ -1,6 +1,9 @@
 package execute
 
-import "tidewater.example/megablock/format"
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+)
 
 // SendNotice lets a test play a faulty proposer.
 func (x *Executor) SendNotice(round int, m format.Manifest) { x.sendNotice(round, m) }
@@ -10,4 +13,17 @@ func (x *Executor) HeldMegablocks() int {
 	x.decided.mu.Lock()
 	defer x.decided.mu.Unlock()
 	return len(x.decided.held)
+}
+
+// HeldWeight returns what a megablock that is in memory counts for against the bound, in bytes.
+func (x *Executor) HeldWeight(height format.Height) int {
+	x.decided.mu.Lock()
+	defer x.decided.mu.Unlock()
+	return x.decided.find(height).items() * itemBytes
+}
+
+// ReadDecided reads a megablock as for an application that lags, and returns it with what it counts for.
+func (x *Executor) ReadDecided(height format.Height) (block any, weight int) {
+	read := must.Get(x.readDecided(height))
+	return read, read.items() * itemBytes
 }

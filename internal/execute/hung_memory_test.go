@@ -73,3 +73,72 @@ func TestDenseBatchesAreHeldForAHungApplicationByTheirWeight(t *testing.T) {
 		}
 	})
 }
+
+// The single keeps its whole batch, which takes 5 MB parsed.
+func TestAMegablockThatIsReadFromHistoryCountsItsBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parsedBytes = 5e6
+		c := newCluster(t, vaultGenesis(1))
+		dense := must.Get(format.Draft{Genesis: c.genesis.Hash(), Legs: slices.Repeat([]format.Leg{{App: "a"}}, format.MaxLegs)}.Sign(clientKey))
+		single := must.Get(format.Draft{Genesis: c.genesis.Hash(), Expiry: 20, Legs: touching("b")}.Sign(clientKey))
+		c.enqueue(append(slices.Repeat([]*format.Tx{dense}, 5000), single))
+		if _, weight := c.nodes[0].ReadDecided(c.decide(0).Height); weight < parsedBytes/2.5 {
+			t.Errorf("a megablock of 5 MB counts for %d bytes", weight)
+		}
+	})
+}
+
+func liveBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Pools are emptied in two steps.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// The bundles wait for an application, so the height that runs them has no batch.
+func TestLateBundlesAreHeldByTheirWeight(t *testing.T) {
+	for name, draft := range map[string]format.Draft{
+		"many legs":   {Legs: slices.Repeat(touching("a"), format.MaxLegs)},
+		"full purses": {Legs: slices.Concat(slices.Repeat([]format.Leg{leg("a", "lend", 0, 0)}, format.MaxObligations), slices.Repeat(touching("a"), format.MaxLegs-format.MaxObligations))},
+		"a long memo": {Legs: touching("a", "a"), Memo: make([]byte, 4000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const bundles, reads = 200, 20
+				c := newCluster(t, vaultGenesis(4))
+				n := c.nodes[3]
+				c.decide(0)
+				n.process("b").stall(1000 * time.Second) // so that the node holds every later height
+				defer time.Sleep(1000 * time.Second)
+				c.submit(touching("b"), []format.Leg{leg("a", "sleep", 0, 3)})
+				c.decide(0)
+
+				var txs []*format.Tx
+				for draft.Genesis, draft.Expiry = c.genesis.Hash(), c.Newest()+20; len(txs) < bundles; draft.Salt++ {
+					txs = append(txs, must.Get(draft.Sign(clientKey)))
+				}
+				c.enqueue(txs)
+				c.decide(0)
+				time.Sleep(3 * time.Second)
+				m := c.decide(0)
+				if legs := m.Apps[partOf("a")].Legs; len(m.Cut) > 0 || legs != bundles*len(draft.Legs) {
+					t.Fatalf("height %d runs %d legs", m.Height, legs)
+				}
+
+				_, weight := n.ReadDecided(m.Height)
+				before, blocks := liveBytes(), make([]any, reads)
+				for i := range blocks {
+					blocks[i], _ = n.ReadDecided(m.Height)
+				}
+				taken := (liveBytes()-before)/reads + bundles*len(txs[0].Bytes) // This history lends those bytes, where a disk would copy them.
+				runtime.KeepAlive(blocks)
+				applied := n.HeldWeight(m.Height)
+				t.Logf("it takes %d bytes, and counts for %d when it is read and %d when it is applied", taken, weight, applied)
+				if 2*taken > 5*min(weight, applied) {
+					t.Error("that is over two and a half times its weight")
+				}
+			})
+		})
+	}
+}
