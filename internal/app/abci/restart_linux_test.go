@@ -41,6 +41,10 @@ func mountImage(t *testing.T, dir string) {
 	if err := os.Rename(probe, probe+".moved"); !errors.Is(err, syscall.EXDEV) {
 		t.Skipf("this machine has another kind of overlay than Linux: %v", err)
 	}
+	// One that may not write its extended attributes, as in a user namespace, moves no new directory either.
+	if err := errors.Join(os.Mkdir(probe+".new", 0o700), os.Rename(probe+".new", probe+".moved")); err != nil {
+		t.Skipf("this machine lacks the rights for a working overlay: %v", err)
+	}
 }
 
 // An operator has moved the state to a larger disk.
