@@ -21,7 +21,14 @@ The guard is as it was:
 
 **Tests.** `TestAWitnessThatGoesDownDuringAStartIsNotWaitedFor` and `TestAValidatorHearsItsWitnessWhileHistoryWaitsForTheDisk` fail without it.
 The guard has `TestAnEarlyAnswerShowsThatADiskWasRolledBack`, `TestEarlyAnswersDoNotShortenTheWaitForTheLastWitness`, `TestEarlyAnswersDoNotMakeAValidatorCurrent` and `TestAnEarlyReplyThatIsNoAnswerIsNoWitness`.
-The simulation does not greet early.
+One seed in eleven of the simulation greets early, and lets the answers age for up to a second.
+
+**It first weakened the guard in one case.** The early greeting names the engine's height, which may be below history's. A witness then answers with a certificate in place of its valid block.
+If it held the key's forgotten prevote only within that block's polka, it showed nothing, and still counted as heard. A polka's votes are now noted like any other, so they are shown from whatever height
+a validator greets (`TestAWitnessShowsAVoteThatCameOnlyWithinAPolka`). That also mends the greeting over the mesh, which had the same gap for a validator that was behind its witness.
+
+**An answer is only as new as its ask,** and the ask now comes earlier by the length of a start. So a signature that reaches a witness in between is shown only by the greeting that follows, for which the key waits only until a quorum has vouched.
+That takes a second process with the key, or a message of the earlier run that was on its way for longer than the rollback and a new connection took. A quick start had the same limit.
 
 **Cost.** One more handshake with each validator at a start. No format or message has changed.
 

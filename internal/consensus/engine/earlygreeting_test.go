@@ -117,3 +117,32 @@ func TestAnEarlyReplyThatIsNoAnswerIsNoWitness(t *testing.T) {
 		})
 	}
 }
+
+// Alice holds the victim's forgotten prevote only within a polka. The victim's history is at her tip, but its
+// engine greets from below that, so her answer has a certificate in place of the valid block.
+func TestAWitnessShowsAVoteThatCameOnlyWithinAPolka(t *testing.T) {
+	const victim, alice, bob, fourth = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.start(alice, bob, fourth)
+		must.Get(a.seats[alice].Await(t.Context(), 1))
+		a.stop(bob, fourth)
+		time.Sleep(time.Second)
+		witness := a.seats[alice].Engine
+		turn := wire.Turn{Height: witness.Newest() + 1}
+		traitor := a.traitor(fourth)
+		proposal := traitor.proposal(witness, turn)
+		valid := &wire.Valid{Content: proposal.Content}
+		for _, i := range []int{victim, bob, fourth} {
+			valid.Polka = append(valid.Polka, (&plug{arena: a, self: i}).vote(turn, signer.Prevote, proposal.Block))
+		}
+		check(t, witness.repair.accept(wire.Answer{Valid: valid}))
+
+		run := a.openAndGreet(victim, alice)
+		a.seats[victim].Learn(witness.store.tip())
+		a.setCut(func(from, _ int) bool { return from == alice })
+		run()
+		if !a.within(time.Second, func() bool { return a.seats[victim].voter.signer.Record().Lost }) {
+			t.Error("the victim has not noticed")
+		}
+	})
+}
