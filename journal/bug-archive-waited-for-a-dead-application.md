@@ -19,5 +19,5 @@ If an archive that has a gap loses an application's data, that one now replays a
   The archive now asks for that program, as it does without a gap. One that has passed the gap and only lost its data still imports. Test: `TestAnUpgradeSkipsNoHeightThatAnArchiveHasYetToRun`.
 - An archive that lost an application's data met a damaged batch below its gap in the new replay, and stopped at every start, where it used to import. It imports again, once the replay has met the damage and no peer has the height.
   If some application has never passed the gap the node still stops, since a backup may yet supply the height. Test: `TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData`.
-  Until the node restarts, such damage ends the replay of every application that has passed the gap, even one that stands above the damaged height. That is needed:
-  its next height may settle work that the damaged one ordered, and it would then try that height for ever.
+  That at first ended every application's replay below the gap, even one from a backup that was beyond the damage, which so skipped states that it could make.
+  It needs nothing of the damaged height, since work that waits is kept apart from its cut. Test: `TestDamageBelowAnArchivesGapSkipsNoHeightOfAnApplicationThatIsBeyondIt`.

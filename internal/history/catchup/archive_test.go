@@ -146,6 +146,19 @@ func TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData(t *test
 	n.expectRestored(app)
 }
 
+// Another application has met the damage. This one has come back from a backup that lies above it.
+func TestDamageBelowAnArchivesGapSkipsNoHeightOfAnApplicationThatIsBeyondIt(t *testing.T) {
+	t.Parallel()
+	n, o := startArchiveWithGap(t, false)
+	n.passGap(o, 0, 1, 2)
+	n.check(o.Mend(n.ctx, 5))
+	for height, want := range map[format.Height]bool{4: false, 5: true, 9: true} {
+		if runs := o.runsBelowGap(0, protocol.Info{Height: height}); runs != want {
+			t.Errorf("an application at height %d runs on below the gap: %v", height, runs)
+		}
+	}
+}
+
 // Nobody has pruned it. The validators have all lost it, and say "not yet".
 func TestAValidatorGetsAHeightThatOnlyAFollowerHas(t *testing.T) {
 	t.Parallel()
