@@ -54,3 +54,17 @@ Its old receipts cost up to 0.6 ms each. At 6 ms its 512 could not be answered w
 - An application's costly query is charged as a cheap one. The collector's work is not charged.
 - Submissions share the door's rate with all else that is read. Strangers at many addresses dilute it, even where only members are served.
 - The quarter is of the cores that the node has, and not of those that are free.
+
+## Measured again
+
+After the ceiling and the pages of megablocks had been added, one validator with its twelve applications ran on three cores, which have the same budget as four. It had 30 heights of about 7,000 transfers, and made two heights a second throughout.
+One host kept 32 calls of each kind under way, and each figure is from 8 s.
+
+| The flood | Answers a second | Cores, with the applications' |
+|---|---|---|
+| Queries, after 5 s and after 25 s | 7,746 and 6,667 | 1.7 |
+| Dry runs of 16 legs, and of one (on crowded cores) | 125 and 2,002 | 0.3 and 0.8 |
+| JSON, proofs and dry runs together | 31, 16 and 56 | 0.8 |
+| Those and proven queries | 20, 28, 37 and 1,636 | 1.5 |
+
+Queries stay above their rate for as long as the savings last, which is 13,333 of them.
