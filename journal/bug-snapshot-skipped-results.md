@@ -35,7 +35,7 @@ so it imported past the heights between the two: `TestAnImportSkipsNoResultsBetw
 They cost a commit, and a copy with a wrong first state now dissents there, as it would without the gap, where a snapshot used to replace it.
 
 **A search for more.** All of these were found by hand, so `TestNoLayoutOfHistoryLetsAnImportSkipResults` now draws the lives of a node by seed: holes, snapshots, partial backfills, bridges, restarts, a late first root, and a copy that crashes before it saves.
-After each phase it tries copies at every height that stands out, with and without the rules, on an archive and not, and snapshots of every such height. Its 100 seeds find the last four faults again when their fixes are undone. `-layouts` draws more, and found nothing new.
+After each phase it tries copies at every height that stands out, with and without the rules, on an archive and not, and snapshots of every such height. Its 100 seeds find the last four faults again when their fixes are undone. `-layouts` draws more, and 3,000 found nothing new.
 It has no real peers or driver, no damaged heights and no power loss. Two things that it met were left, since the validators that ran those heights still have their way back:
 
 - A gap is bridged only if the height at its foot is held. After two snapshots with no height between them, a copy that stands at the first needs a peer's snapshot or a backfill, even if it has missed no work.

@@ -381,12 +381,11 @@ func (l *life) comeBack() {
 	for c.drive(l.source); c.durable < c.height; c.drive(l.source) {
 		c.durable = c.height // It saves within a minute.
 	}
-	next := c.height + 1
-	for !l.store.Keeps(next) && l.passable[next] {
-		next++
-	}
-	if next <= l.last() && l.store.Keeps(next) {
-		l.fail("the copy is left at height %d, though it could go on at height %d", c.height, next)
+	// Only work, or the tip, is worth getting to.
+	for next := c.height + 1; next <= l.last() && (l.store.Keeps(next) || l.passable[next]); next++ {
+		if l.works(next) || next == l.last() {
+			l.fail("the copy is left at height %d, though it could get to height %d", c.height, next)
+		}
 	}
 	for height := c.height + 1; height <= l.last(); height++ {
 		if l.works(height) {
