@@ -27,11 +27,12 @@ type Alarm struct {
 const keptFingerprints = 128
 
 // A validator that differs from others asks them for the fingerprints of a step, to find
-// the transaction on which they part. These bound that search. Its answer is a lead for the
-// operator, and nothing more.
+// the transaction on which they part. These bound that search, over all the steps of a height, since
+// the alarm and a dissenter's driver wait for it. Its answer is a lead for the operator, and nothing more.
 const (
 	maxWitnesses = 3
-	witnessWait  = time.Second
+	witnessWait  = time.Second     // for their reports
+	searchTime   = 2 * time.Second // for those and their answers
 )
 
 // WatchReports is called at short intervals. It raises the alarm, once, if this node ran a step
@@ -87,10 +88,8 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 
 	for _, st := range copies {
 		e.addStep(st.task, st.results, st.Root)
-		if e.Transaction == (format.ID{}) {
-			e.Transaction = r.firstDifference(s.ctx, &st)
-		}
 	}
+	e.Transaction = r.firstDifference(s.ctx, copies)
 	label := strconv.FormatUint(uint64(height), 10)
 	if message == splitMessage {
 		label = "split" // One faulty proposer can stage any number, so each replaces the last.
@@ -109,20 +108,33 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path, ofSplit: message == splitMessage}
 }
 
-// firstDifference returns the first transaction of a step for which a validator
+// firstDifference returns the first transaction of some steps for which a validator
 // that reported another result has another fingerprint, or zero.
-func (r *Replica) firstDifference(ctx context.Context, st *step) format.ID {
+func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 	if r.peers == nil {
 		return format.ID{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	var witnesses []int
-	r.changed.Await(ctx, &r.mu, func() bool {
-		witnesses = r.tally.Opponents(st.input, st.Result)
-		_, agreed := r.tally.Agreed(st.input)
-		return agreed || len(witnesses) > 0
-	})
+	// Once this has ended, the reports that are already here still count.
+	reporting, stop := context.WithTimeout(ctx, witnessWait)
+	defer stop()
+	for _, st := range steps {
+		var witnesses []int
+		r.changed.Await(reporting, &r.mu, func() bool {
+			witnesses = r.tally.Opponents(st.input, st.Result)
+			_, agreed := r.tally.Agreed(st.input)
+			return agreed || len(witnesses) > 0
+		})
+		if id := r.differenceIn(ctx, &st, witnesses); id != (format.ID{}) || ctx.Err() != nil {
+			return id
+		}
+	}
+	return format.ID{}
+}
+
+// differenceIn returns the first transaction of a step for which a witness has another fingerprint, or zero.
+func (r *Replica) differenceIn(ctx context.Context, st *step, witnesses []int) format.ID {
 	own := fingerprintsOf(st.results)
 	for _, witness := range witnesses[:min(len(witnesses), maxWitnesses)] {
 		theirs, err := r.peers.Fingerprints(ctx, mesh.Peer(witness), r.Part, st.input)
