@@ -484,6 +484,50 @@ func TestNoSnapshotEndsADissent(t *testing.T) {
 	})
 }
 
+// A replay that goes wrong sooner must not let the copy off the later height.
+func TestADissentEndsOnlyAtTheHighestHeightThatWentWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit(touching("a"))
+		c.decide(0)
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.decide(0)
+
+		worse := vault
+		worse.Run = func(leg *appkit.Leg) error {
+			books.Set(leg, book{Mood: 600})
+			return vault.Run(leg)
+		}
+		odd.restart("a", worse)
+		time.Sleep(5 * time.Second)
+		if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != 1 {
+			t.Fatalf("the script has failed: the alarm is %+v", alarm)
+		}
+
+		// This program gets the first height right, and has yet to show what it makes of the third.
+		slow, proceed := vault, make(chan struct{})
+		slow.Run = func(leg *appkit.Leg) error {
+			if leg.Method == "take" {
+				<-proceed
+			}
+			return vault.Run(leg)
+		}
+		odd.restart("a", slow)
+		time.Sleep(time.Second)
+		if s := odd.Status(); s.Ready || !s.Applications[partOf("a")].Dissenting {
+			t.Errorf("the dissent has ended before the height that began it: %+v", s)
+		}
+		close(proceed)
+		if time.Sleep(5 * time.Second); !odd.Ready() {
+			t.Error("it does not vote after the repair")
+		}
+	})
+}
+
 // Otherwise the node would say that it has all its history while it lacks those results.
 func TestHistoryIsToldOfTheHeightsThatAnApplicationWillNotRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
