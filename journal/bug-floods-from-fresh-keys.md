@@ -19,3 +19,8 @@ And a bundle's weight is plain, so each application's door turns away the heavie
 **What cannot be mended.** Let a flood copy the applications, lengths and calls of honest bundles, with a key for each. Swapping an honest bundle with one of the flood then changes nothing that a node sees, so any rule admits both in the same share.
 Let their calls differ only in what they cost to run. The node cannot read calls, so it admits a burst before it knows. 3,000 bundles of 40 ms are two minutes' work, so in the half minute that a bundle lives any order reaches a quarter of them,
 and of the honest ones among them. `TestABurstOfCostlyBundlesFromFreshKeysMakesNoOtherExpire` is expected to fail, with 14 of 50. The cure is a cost that keys cannot multiply.
+
+**What is still open.** A gate serves all the light payers of one set of applications, and admits the same share of each whatever its bundles weigh. So a chain from 80 keys, each of which sends one link of 16 legs a height,
+has the door refuse 38 of another key's 50 bundles of two legs for that set. Those that it admits all apply, and the same load refuses none if it is no chain. A real validator [did likewise](../docs/security.md#what-is-not-defended).
+`TestAChainFromManyKeysHasNoLighterBundleRefused` is expected to fail. The argument above does not cover this, since the weights differ. No fix was tried: a gate for each weight might spare the light,
+but only until the flood copies their weight, and a refused bundle can be sent again.

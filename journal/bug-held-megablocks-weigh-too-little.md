@@ -17,3 +17,5 @@ So only the limit of 128 megablocks held. While one application is down and anot
 **Tests.** `TestAMegablockThatIsReadFromHistoryCountsItsBatches` and `TestLateBundlesAreHeldByTheirWeight`.
 
 **Cost.** Fewer large megablocks are held or read ahead, so an application that lags behind such heights reads more of them from the disk. No format changes.
+A driver gets what it has read whether or not that is then held, so none waits for room. But heights that weigh over 27 MB are not read ahead, and each application that lags behind a run of them may read every one for itself.
+That was already so for full cuts of singles.
