@@ -25,3 +25,4 @@ A follower of less than a quorum refuses in every stall. Each node makes one sma
 In another they run, out of its reach, and go on committing with the one that it hears, which lies. The validator receives the same messages in both, and a refused connection proves nothing, since whoever cuts a link can refuse it too.
 To answer from h as the newest is right in the first and wrong in the second, for as long as the cut lasts. So a node cannot both refuse beside a liar and answer, or call itself `stalled` and current, with half of the validators dead.
 A check that demands both fails on one of them, whatever the node does. We refuse, since a fault may cost time and never a right answer.
+`TestHalfOfTheValidatorsStayCurrentWhileTheRestAreDead` is the first history, and is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -201,6 +202,26 @@ func TestAStallLeavesCurrentOnlyThoseWhoHearAQuorum(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nothing can commit without these two, so their height is the newest. But they hear no more
+// than the victim of [TestALiarKeepsNobodyCurrent] does, and no rule can pass both tests.
+func TestHalfOfTheValidatorsStayCurrentWhileTheRestAreDead(t *testing.T) {
+	bug := knownbug.Expect(t, "without a quorum no node answers for the newest state")
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1)
+		expect(t, moment, nil, nodes...)
+		nodes[2].side.Store(1)
+		nodes[3].side.Store(2)
+		time.Sleep(patience)
+		for i, n := range nodes[:2] {
+			if err := n.Check(); errors.Is(err, ErrCutOff) {
+				bug.Errorf("node %d: %v", i, err)
+			} else if err != nil {
+				t.Errorf("node %d: %v", i, err)
+			}
+		}
+	})
 }
 
 func TestALiarKeepsNobodyCurrent(t *testing.T) {
