@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 // Until its search for the first transaction that differs has ended, a dissenter
@@ -64,6 +66,55 @@ func TestALongBacklogDelaysNeitherADissentsAlarmNorItsEnd(t *testing.T) {
 				if time.Sleep(2 * time.Second); !odd.Ready() {
 					t.Errorf("it does not vote after the repair: %+v", odd.Status())
 				}
+			})
+		})
+	}
+}
+
+func TestOneFaultyWitnessCannotHideTheTransactionThatDiffers(t *testing.T) {
+	for name, lies := range map[string]bool{
+		"it reports truly":         false,
+		"it lies about every step": true,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, vaultGenesis(7))
+				faulty, odd := c.nodes[0], c.nodes[6]
+				odd.restart("a", wrongVault(500))
+				time.Sleep(5 * time.Second)
+				for _, n := range c.nodes {
+					for topic, answer := range n.services.Range {
+						n.services.Store(topic, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+							if n == faulty {
+								<-ctx.Done()
+							}
+							if !wait.Sleep(ctx, linkDelay) {
+								return nil, ctx.Err()
+							}
+							return answer.(func(context.Context, mesh.Peer, []byte) ([]byte, error))(ctx, from, request)
+						})
+					}
+				}
+				if lies {
+					faulty.alterStandings(func(_ mesh.Peer, s *report.Standing) {
+						for i := range s.Reports {
+							s.Reports[i].Root[0]++
+						}
+					})
+				}
+				for _, n := range c.nodes {
+					n.process("a").stall(time.Minute)
+				}
+				for range 4 {
+					c.submit(touching("a"))
+					c.decide(1)
+				}
+				ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+				c.decide(1)
+				time.Sleep(time.Minute)
+				m := c.decide(1)
+				time.Sleep(3 * time.Second)
+				c.expectAlarm(odd, m.Height, ids[0])
 			})
 		})
 	}

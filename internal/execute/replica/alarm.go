@@ -31,8 +31,8 @@ const keptFingerprints = 128
 // the alarm and a dissenter's driver wait for it. Its answer is a lead for the operator, and nothing more.
 const (
 	maxWitnesses = 3
-	witnessWait  = time.Second     // for their reports
-	searchTime   = 2 * time.Second // for those and their answers
+	witnessWait  = time.Second     // for their reports, and for each one's answer
+	searchTime   = 2 * time.Second // for all of that
 )
 
 // WatchReports is called at short intervals. It raises the alarm, once, if this node ran a step
@@ -122,8 +122,11 @@ func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 	for _, st := range steps {
 		var witnesses []int
 		r.changed.Await(reporting, &r.mu, func() bool {
+			result, agreed := r.tally.Agreed(st.input)
+			if agreed && result == st.Result {
+				return true // Whoever contradicts a quorum has nothing to say of this copy.
+			}
 			witnesses = r.tally.Opponents(st.input, st.Result)
-			_, agreed := r.tally.Agreed(st.input)
 			return agreed || len(witnesses) > 0
 		})
 		if id := r.differenceIn(ctx, &st, witnesses); id != (format.ID{}) || ctx.Err() != nil {
@@ -137,7 +140,9 @@ func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 func (r *Replica) differenceIn(ctx context.Context, st *step, witnesses []int) format.ID {
 	own := fingerprintsOf(st.results)
 	for _, witness := range witnesses[:min(len(witnesses), maxWitnesses)] {
-		theirs, err := r.peers.Fingerprints(ctx, mesh.Peer(witness), r.Part, st.input)
+		asking, cancel := context.WithTimeout(ctx, witnessWait)
+		theirs, err := r.peers.Fingerprints(asking, mesh.Peer(witness), r.Part, st.input)
+		cancel()
 		if err != nil || len(theirs) != len(own) {
 			continue
 		}
