@@ -9,4 +9,7 @@ So the validator voted again, and served that copy, without having shown that it
 
 **Test.** `TestADissentEndsOnlyAtTheHighestHeightThatWentWrong`.
 
+**A sibling.** A dissenter may take a snapshot if history no longer has its next height, and a read of the database that merely failed counted as that. History now marks such a failure, and the driver tries again (`TestAFailedReadLetsNoSnapshotEndADissent`).
+At or below history's base, where there may be gaps, any failed read still counts as pruned.
+
 **Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. No format changes.

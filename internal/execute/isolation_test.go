@@ -484,6 +484,34 @@ func TestNoSnapshotEndsADissent(t *testing.T) {
 	})
 }
 
+// A read that fails for a moment, as for want of a file descriptor, does not show that the height is gone.
+func TestAFailedReadLetsNoSnapshotEndADissent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		for range 20 {
+			c.decide(0)
+		}
+
+		odd.stop()
+		odd.process("a").offered.Store(false)
+		odd.failsReads.Store(true)
+		odd.start()
+		if time.Sleep(5 * time.Second); odd.process("a").offered.Load() {
+			t.Error("the dissenter may skip what it got wrong")
+		}
+		odd.failsReads.Store(false)
+		odd.restart("a", vault)
+		if time.Sleep(5 * time.Second); !odd.Ready() {
+			t.Error("it does not vote after the repair")
+		}
+	})
+}
+
 // A replay that goes wrong sooner must not let the copy off the later height.
 func TestADissentEndsOnlyAtTheHighestHeightThatWentWrong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
