@@ -12,5 +12,6 @@ The loss is in proportion to the compaction, so it is the greater the smaller th
 The gauge `megablock_history_disk_bytes` and the guards against a full disk still count every byte.
 
 **Test.** `TestACompactionPrunesNothing` holds a compaction at each of those three stages, in a history that just fits. Each fails without the fix.
+`TestACompactionTakesNoRoomFromABackfill` does the like for a backfill.
 
 **Cost.** While a compaction lasts, the disk holds its copies beyond the retention. It did before too, since pruning does not free them.

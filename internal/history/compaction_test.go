@@ -97,3 +97,32 @@ func TestACompactionPrunesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestACompactionTakesNoRoomFromABackfill(t *testing.T) {
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), open(t, g, vfs.NewMem(), Retention{})
+	var heights []*historytest.Height
+	for chain.Height() < 100 {
+		heights = append(heights, chain.Next(nil))
+	}
+	f.check(f.Install(f.stage(heights)))
+	for chain.Height() < 400 {
+		f.add(chain.Next(nil))
+	}
+	f.Retain(chain.Height())
+	f.check(f.db.flush())
+	tables := int64(f.db.pebble.Metrics().Table.Local.LiveSize)
+	f.retention.Bytes = f.Size() + tables*3/4
+
+	// The reader keeps the old tables on the disk.
+	reader := must.Get(f.db.pebble.NewIter(nil))
+	defer func() { f.check(reader.Close()) }()
+	f.add(chain.Next(nil))
+	f.check(f.db.compact(0, chain.Height()+1))
+	if f.Size() <= f.retention.Bytes {
+		t.Fatalf("the compaction takes only %d bytes of %d", f.Size(), f.retention.Bytes)
+	}
+	if must.Get(f.Gap()).Left == 0 {
+		t.Error("no more heights are wanted, though they would fit")
+	}
+}

@@ -88,6 +88,31 @@ func TestDiskStaysWithinItsRetention(t *testing.T) {
 	}
 }
 
+// A pruning that frees no file of the batch log is followed by another, so the files must be small beside the retention.
+func TestASmallRetentionStaysMostlyFull(t *testing.T) {
+	retention := Retention{Bytes: 32 << 20}
+	g := historytest.Genesis(4, 3, window)
+	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.NewMem(), retention, retention.LogFileBytes())
+	var fitted format.Height
+	for f.Base() == 0 || chain.Height() < fitted*3/2 {
+		if f.Base() == 0 {
+			fitted = chain.Height()
+		}
+		for range 10 {
+			f.add(chain.Next(chain.Traffic(200)))
+		}
+		// Without this the size would depend on how busy the machine is.
+		f.check(f.db.flush())
+		f.Retain(chain.Height())
+		for range 4 { // A node prunes far more often than its history turns over.
+			f.check(f.Prune())
+		}
+		if kept := chain.Height() - f.Base(); kept < fitted/2 || f.Size() > 2*retention.Bytes {
+			t.Fatalf("%d heights are kept in %d MiB, where %d have fitted", kept, f.Size()>>20, fitted)
+		}
+	}
+}
+
 // The window below the base stays on the disk, so the base must go a window past a burst.
 func TestABurstIsPrunedWithoutTheLightHeightsAfterIt(t *testing.T) {
 	const retention, burst, window = 64 << 20, 30, 40
