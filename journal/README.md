@@ -104,6 +104,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [rolled-back-disk](bug-rolled-back-disk.md) | A validator whose disk was rolled back signed twice before its witness had answered |
 | [waits-that-never-grew](bug-waits-that-never-grew.md) | Round trips of 3 s halted consensus, because some waits never grew |
 | [wiped-without-vouchers](bug-wiped-without-vouchers.md) | One validator that never vouched kept a wiped one out for good |
+| [witness-missed-during-a-start](bug-witness-missed-during-a-start.md) | A validator waited 15 s for witnesses that had been up while it opened its data |
 | **In ABCI applications and halts** | |
 | [abci-abandoned-queries](bug-abci-abandoned-queries.md) | Abandoned queries filled an ABCI application's memory |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
@@ -111,11 +112,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [abci-kvstore-crash](bug-abci-kvstore-crash.md) | Twelve bytes ended the documented kvstore on every validator |
 | [abci-large-segment](bug-abci-large-segment.md) | A burst of 4 MiB ended an ABCI application on gRPC for good |
 | [abci-late-saver](bug-abci-late-saver.md) | An ABCI application that saved late lost settled transactions |
+| [abci-mount-below-the-state](bug-abci-mount-below-the-state.md) | A kill could cost an ABCI application the part of its state that was on a mount of its own |
 | [abci-never-saves](bug-abci-never-saves.md) | An ABCI application that never saved filled the disk, or stayed down after a kill |
 | [abci-no-snapshot-yet](bug-abci-no-snapshot-yet.md) | An ABCI application could not be restored before its first snapshot |
 | [abci-restarts-hurt-sound-applications](bug-abci-restarts-hurt-sound-applications.md) | The adapter's restarts hurt ABCI applications that did nothing wrong |
 | [abci-saves-were-guessed](bug-abci-saves-were-guessed.md) | The ABCI journal forgot blocks that the application had never saved |
 | [abci-state-deleted](bug-abci-state-deleted.md) | The ABCI adapter deleted a state that it did not expect |
+| [abci-state-from-an-image](bug-abci-state-from-an-image.md) | An ABCI application whose files came from a container's image stopped for good at its next restart |
 | [abci-state-without-a-bound](bug-abci-state-without-a-bound.md) | An ABCI application's state has no bound |
 | [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
@@ -134,7 +137,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [backfill-during-pruning](bug-backfill-during-pruning.md) | A backfill could count on batches that a pruning was about to delete |
 | [backfill-ended-at-missing-results](bug-backfill-ended-at-missing-results.md) | One sub-block's missing results ended every backfill |
 | [backfill-filled-the-disk](bug-backfill-filled-the-disk.md) | A backfill for an application that was down filled the disk, and stopped the node |
-| [catch-up-by-snapshot-never-ends](bug-catch-up-by-snapshot-never-ends.md) | A distant node beside silent validators gives up each replay for another snapshot |
+| [catch-up-by-snapshot-never-ends](bug-catch-up-by-snapshot-never-ends.md) | A distant node beside silent validators gave up each replay for another snapshot |
 | [catch-up-last-heights](bug-catch-up-last-heights.md) | Peers that answer just in time kept a returning node a few heights behind |
 | [catch-up-patience](bug-catch-up-patience.md) | Late but true answers kept a returning node behind for good |
 | [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
@@ -149,6 +152,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [two-peers-hid-a-pruning](bug-two-peers-hid-a-pruning.md) | Two faulty peers kept a node from ever believing that a height was pruned |
 | **In lanes and the mesh** | |
 | [bad-hand-offs-cost-nothing](bug-bad-hand-offs-cost-nothing.md) | Hand-offs with wrong signatures cost their sender nothing |
+| [expired-hand-offs-filled-a-lane](bug-expired-hand-offs-filled-a-lane.md) | Expired hand-offs used up an honest lane's room at its peers |
 | [far-links-never-open](bug-far-links-never-open.md) | No link was made over delays of more than 1.25 s |
 | [far-links-reset-each-other](bug-far-links-reset-each-other.md) | The two ends of a far link reset each other for ever |
 | [hand-off-keeps-its-message](bug-hand-off-keeps-its-message.md) | An admitted transaction kept its whole message in memory |
@@ -158,6 +162,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [large-batches-starve-verification](bug-large-batches-starve-verification.md) | The largest batches of a third kept honest lanes from being verified |
 | [weight-of-many-legs](bug-weight-of-many-legs.md) | Limits by weight counted a quarter of what small bundles take in memory |
 | **In execution** | |
+| [archive-waited-for-a-dead-application](bug-archive-waited-for-a-dead-application.md) | An archive that was long away stayed out while one of its applications was down |
 | [dead-application-before-the-first-height](bug-dead-application-before-the-first-height.md) | An application that was down before the first height stopped all the others |
 | [dissenter-wrongly-made-to-vote](bug-dissenter-wrongly-made-to-vote.md) | The simulation demanded a vote of a dissenter that could not be shown right |
 | [false-split](bug-false-split.md) | One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk |
@@ -183,22 +188,32 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [tx-misreported](bug-tx-misreported.md) | megablock tx misreported what a transaction did |
 | **In the API** | |
 | [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |
+| [alarm-waits-for-every-segment](bug-alarm-waits-for-every-segment.md) | A dissenter's alarm, and its return to voting, waited a second for every segment of the height |
 | [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |
+| [compaction-prunes-receipts](bug-compaction-prunes-receipts.md) | A compaction made history prune receipts that were within its retention |
 | [connections-take-every-descriptor](bug-connections-take-every-descriptor.md) | Idle connections could take a node's last file descriptor |
 | [dispute-filled-the-disk](bug-dispute-filled-the-disk.md) | During a dispute, one faulty proposer could fill every validator's disk |
+| [dissent-was-lowered](bug-dissent-was-lowered.md) | A dissent could end below the height that had begun it |
 | [dry-run-leaves-a-version](bug-dry-run-leaves-a-version.md) | A dry run whose reply was late or too large left a version in the application |
+| [earlier-build-advised-emptying](bug-earlier-build-advised-emptying.md) | An earlier build called this one's history damaged, and advised emptying it |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
+| [held-megablocks-weigh-too-little](bug-held-megablocks-weigh-too-little.md) | Megablocks that were held for a lagging application counted for a small part of what they kept |
 | [late-work-cannot-be-dated](bug-late-work-cannot-be-dated.md) | A kept megablock could not be read once the height that ordered its work was pruned |
 | [megablock-too-large-to-read](bug-megablock-too-large-to-read.md) | A valid megablock could be too large for any client, and cost its node gigabytes |
 | [new-addresses-get-past-the-budget](bug-new-addresses-get-past-the-budget.md) | Ever new addresses got past the budget for reads |
 | [newest-megablock-called-pruned](bug-newest-megablock-called-pruned.md) | Just after a snapshot, the newest megablock was called pruned |
 | [old-submissions-escape-their-bounds](bug-old-submissions-escape-their-bounds.md) | Old submissions took memory without bound, and were looked up outside the budget |
+| [pooled-channel-of-a-bubble](bug-pooled-channel-of-a-bubble.md) | A test in fake time could crash a later test of its package |
+| [pruned-named-a-skipped-height](bug-pruned-named-a-skipped-height.md) | A pruned query named a height that did not answer either |
+| [replay-holds-many-cuts](bug-replay-holds-many-cuts.md) | A node that caught up could hold a full cut for every height that was on its way |
 | [sent-replies-pile-up](bug-sent-replies-pile-up.md) | A flood of large replies took a node's memory without bound |
+| [small-retention-prunes-too-much](bug-small-retention-prunes-too-much.md) | A small retention in bytes lost most of its receipts to one file of the batch log |
 | [snapshot-after-snapshot](bug-snapshot-after-snapshot.md) | On a slow link a node took one snapshot after another, and never arrived |
 | [snapshot-outlasts-the-retention](bug-snapshot-outlasts-the-retention.md) | A node whose snapshot takes longer than its peers keep a height never catches up |
 | [stale-node-passes-for-current](bug-stale-node-passes-for-current.md) | A node passed off an ever older height as the newest |
 | [stall-seen-late-from-afar](bug-stall-seen-late-from-afar.md) | Behind a slow link, a stalled chain looked healthy for longer than promised |
+| [stop-waited-for-a-sweep](bug-stop-waited-for-a-sweep.md) | A node that restarted during an application's outage might not stop cleanly |
 | [stopping-node-is-not-live](bug-stopping-node-is-not-live.md) | A node that was stopping answered its liveness probe with 503 |
 | [strangers-crowd-out-members](bug-strangers-crowd-out-members.md) | Strangers with many addresses could close a member's connections |
 | [vote-before-the-replay-is-synced](bug-vote-before-the-replay-is-synced.md) | A returning validator voted before it had synced what it replayed |
