@@ -13,6 +13,6 @@ Unless the first such step yielded a transaction, each later one took its whole 
 It was the same until the search began. The alarm came a second later, the validator voted again as soon as its copy was mended, and the seed passed.
 
 **Mended since.** One faulty validator could use up both seconds, by contradicting an earlier step that the dissenter had got right and then not answering. As the first witness of the right step it had always been able to.
-The search now passes over a step on which a quorum shares this node's result, and gives each witness one second (`TestOneFaultyWitnessCannotHideTheTransactionThatDiffers`). A witness that answers with lies can still have the wrong transaction named, which is why that is only a lead.
+The search now passes over a step on which a quorum shares this node's result, and gives each witness one second (`TestOneFaultyWitnessCannotHideTheTransactionThatDiffers`). A witness that answers with lies can still have the wrong transaction named, which is why that is only a lead. That is by design: the documents promise the alarm and the evidence, neither of which rests on a witness.
 
 **Cost.** If peers take over a second each, or two in all, to answer, the alarm names no transaction, where a later step might have given one. The evidence has every step as before. No format changes.

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
@@ -50,6 +51,40 @@ func TestNoLayoutOfHistoryLetsAnImportSkipResults(t *testing.T) {
 			}
 			l.comeBack()
 		})
+	}
+}
+
+// The peers have cut the heights of the outage out, so no backfill brings them.
+func TestAnIdleCopyComesBackAfterTwoSnapshotsInARow(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "a gap that begins at a snapshot's height is not bridged")
+	for _, between := range []int{1, 0} { // heights that the node applies
+		l := newLife(t, 0)
+		l.chain.Roots[studied] = format.Hash{1}
+		decide := func(count int, txs ...*format.Tx) {
+			for range count {
+				l.heights, txs = append(l.heights, l.chain.Next(txs)), nil
+			}
+		}
+		decide(20, l.chain.Tx(2, studied))
+		l.jump()
+		c := l.own
+		c.height, c.durable, c.unserved = l.last(), l.last(), true
+		decide(between)
+		for _, h := range l.heights[l.last():] {
+			h.Write(t, l.store)
+		}
+		decide(20)
+		l.jump()
+		decide(1)
+		l.heights[l.last()].Write(t, l.store)
+
+		if c.drive(l.source); c.height < l.last() && between == 0 {
+			bug.Errorf("the copy is left at height %d of %d, though it has missed no work", c.height, l.last())
+		} else if c.height < l.last() {
+			t.Errorf("with a height between the snapshots, the copy is left at height %d of %d", c.height, l.last())
+		}
+		l.close()
 	}
 }
 

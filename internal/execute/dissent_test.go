@@ -1,0 +1,66 @@
+package execute_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
+)
+
+// A copy that crashes before its first save is back at height 0, although nobody has deleted anything.
+func TestADissenterThatHasNeverSavedTakesNoSnapshot(t *testing.T) {
+	bug := knownbug.Expect(t, "a dissenter that comes back at height 0 may take a snapshot")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		odd := c.nodes[3]
+		odd.restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		m := c.decide(0)
+		for range 20 {
+			c.decide(0)
+		}
+		c.expectAlarm(odd, m.Height, ids[0])
+
+		odd.process("a").offered.Store(false)
+		odd.restart("a", wrongVault(500))
+		if time.Sleep(5 * time.Second); odd.process("a").offered.Load() {
+			bug.Errorf("it may skip height %d, which it got wrong, though history has every height", m.Height)
+		}
+		if odd.Ready() {
+			t.Error("it votes, although it was given no snapshot")
+		}
+	})
+}
+
+// A replay hashes only its checkpoints, so it must run its heights again to find the one that went wrong.
+func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
+	bug := knownbug.Expect(t, "a snapshot may come between a replay that went wrong and its dissent")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		m := c.decide(0)
+		for range c.genesis.ReadHeights() + 10 {
+			c.decide(0)
+		}
+
+		odd, wrong := c.nodes[3], wrongVault(500)
+		run, goesWrong := wrong.Run, sync.OnceFunc(func() { odd.process("a").offered.Store(false) })
+		wrong.Run = func(leg *appkit.Leg) error {
+			goesWrong()
+			return run(leg)
+		}
+		odd.restart("a", wrong)
+		if time.Sleep(5 * time.Second); odd.process("a").offered.Load() {
+			bug.Errorf("the copy may be replaced after it has got height %d wrong, and before any alarm", m.Height)
+		}
+		if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != m.Height {
+			t.Errorf("it was given no snapshot, and its alarm is %+v", alarm)
+		}
+	})
+}
