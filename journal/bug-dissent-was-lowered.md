@@ -12,14 +12,10 @@ So the validator voted again, and served that copy, without having shown that it
 **A sibling.** A dissenter may take a snapshot if history no longer has its next height, and a read of the database that merely failed counted as that. History now marks such a failure, and the driver tries again (`TestAFailedReadLetsNoSnapshotEndADissent`).
 So a read that keeps failing holds a dissenter until the disk is mended or the application's data is deleted, and the log says why. Damage that the database detects stops the node, as before.
 
-**Still open.** Three more ways lead past a dissent. All were found late, by reading. None lets a wrong result commit, since every later root is compared with the committed one.
+**Another.** A replay that hashes only its checkpoints notes no dissent when it goes wrong, but runs those heights again to find the first. Before that the driver asked about a snapshot once more, and if it got one, no alarm was raised.
+It now asks for none until it has passed that checkpoint (`TestNoSnapshotHidesADifferenceThatAReplayHasMet`). A failed read below a gap was [a third](bug-failed-read-called-pruned.md).
 
-- At or below history's base, where there may be gaps, any failed read still counts as pruned, even of a height that is kept. Every other reader is told the same (`TestAFailedReadCallsNoKeptHeightPruned`).
-- The driver takes a copy at height 0 for one whose operator has deleted its data, and lets it import. One that crashes before its first save looks the same (`TestADissenterThatHasNeverSavedTakesNoSnapshot`).
-- A replay that hashes only its checkpoints notes no dissent when it goes wrong, but runs those heights again to find the first. Before that the driver asks about a snapshot once more. If it gets one, no alarm is raised (`TestNoSnapshotHidesADifferenceThatAReplayHasMet`).
-
-The last two tests show that the driver offers the copy for a snapshot. Catch-up then takes one only if the replay would be long.
-A change of one line satisfies each test: `explain` spares a height that is kept, `restore` drops its exception for height 0, and `follow` asks for no snapshot below `careful`. They were run against nothing else, and are left out.
-The second would also take away the operator's way out, which is to delete the data.
+**Still open.** The driver takes a copy at height 0 for one whose operator has deleted its data, and lets it import. One that crashes before its first save looks the same, and `TestADissenterThatHasNeverSavedTakesNoSnapshot` is expected to fail.
+That lets no wrong result commit, since every later root is compared with the committed one. To drop the exception for height 0 satisfies the test, but takes away the operator's way out, which is to delete the data. So it was left out.
 
 **Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. No format changes.

@@ -39,7 +39,6 @@ func TestADissenterThatHasNeverSavedTakesNoSnapshot(t *testing.T) {
 
 // A replay hashes only its checkpoints, so it must run its heights again to find the one that went wrong.
 func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
-	bug := knownbug.Expect(t, "a snapshot may come between a replay that went wrong and its dissent")
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		c.decide(0)
@@ -57,7 +56,7 @@ func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
 		}
 		odd.restart("a", wrong)
 		if time.Sleep(5 * time.Second); odd.process("a").offered.Load() {
-			bug.Errorf("the copy may be replaced after it has got height %d wrong, and before any alarm", m.Height)
+			t.Errorf("the copy may be replaced after it has got height %d wrong, and before any alarm", m.Height)
 		}
 		if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != m.Height {
 			t.Errorf("it was given no snapshot, and its alarm is %+v", alarm)

@@ -9,14 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/rules/order"
 )
 
 // A client believes that a pruned height is gone, and a dissenter may take a snapshot in its place.
 func TestAFailedReadCallsNoKeptHeightPruned(t *testing.T) {
-	bug := knownbug.Expect(t, "a failed read below a gap passes for a pruning")
 	var failing atomic.Bool
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsRead && strings.HasSuffix(op.Path, ".sst") {
@@ -40,7 +38,7 @@ func TestAFailedReadCallsNoKeptHeightPruned(t *testing.T) {
 		t.Errorf("above the gap, the failed read gives: %v", errAbove)
 	}
 	if _, pruned := errors.AsType[*PrunedError](errBelow); pruned {
-		bug.Errorf("%v", errBelow)
+		t.Errorf("a failed read passes for a pruning: %v", errBelow)
 	} else if !errors.Is(errBelow, order.ErrUnreadable) {
 		t.Errorf("below the gap, the failed read gives: %v", errBelow)
 	}
