@@ -17,5 +17,6 @@ It now asks for none until it has passed that checkpoint (`TestNoSnapshotHidesAD
 
 **Still open.** The driver takes a copy at height 0 for one whose operator has deleted its data, and lets it import. One that crashes before its first save looks the same, and `TestADissenterThatHasNeverSavedTakesNoSnapshot` is expected to fail.
 That lets no wrong result commit, since every later root is compared with the committed one. To drop the exception for height 0 satisfies the test, but takes away the operator's way out, which is to delete the data. So it was left out.
+And that a replay has gone wrong is known only in memory until its height is found, so a restart in between can still lead to a snapshot. `TestARestartForgetsNoDifferenceThatAReplayHasMet` is expected to fail, and no fix was tried.
 
 **Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. No format changes.

@@ -9,4 +9,4 @@ A client would give that height up, and a dissenter could take a snapshot in its
 
 **Test.** `TestAFailedReadCallsNoKeptHeightPruned`.
 
-**Cost.** None.
+**Cost.** If that read fails while an application's results are being added, the node stops, as it does above the base. It used to drop them silently.

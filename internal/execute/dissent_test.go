@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +61,41 @@ func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
 		}
 		if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != m.Height {
 			t.Errorf("it was given no snapshot, and its alarm is %+v", alarm)
+		}
+	})
+}
+
+// Until the wrong height has been found, only the driver's memory holds that the replay went wrong.
+func TestARestartForgetsNoDifferenceThatAReplayHasMet(t *testing.T) {
+	bug := knownbug.Expect(t, "a restart between a replay that went wrong and its dissent allows a snapshot")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.decide(0)
+		for range c.genesis.ReadHeights() + 10 {
+			c.decide(0)
+		}
+
+		var runs atomic.Int64
+		odd, wrong := c.nodes[3], wrongVault(500)
+		run := wrong.Run
+		wrong.Run = func(leg *appkit.Leg) error {
+			if runs.Add(1) == 1 { // The replay ends, and the search for the wrong height waits.
+				odd.process("a").stall(10 * time.Second)
+			}
+			return run(leg)
+		}
+		odd.restart("a", wrong)
+		if time.Sleep(5 * time.Second); runs.Load() != 1 || odd.Status().Applications[partOf("a")].Alarm != nil {
+			t.Fatalf("the script has failed: %d runs, and the status is %+v", runs.Load(), odd.Status())
+		}
+
+		odd.stop()
+		odd.process("a").offered.Store(false)
+		odd.start()
+		if time.Sleep(15 * time.Second); odd.process("a").offered.Load() {
+			bug.Errorf("the copy may be replaced after its replay has gone wrong, and before any alarm")
 		}
 	})
 }
