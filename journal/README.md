@@ -143,6 +143,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and at what c
 | [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
 | [copies-of-live-batches](bug-copies-of-live-batches.md) | A validator on a thin link fetched again what it was being sent, and never caught up |
 | [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grew without bound while an application was down |
+| [import-waits-for-a-passed-height](bug-import-waits-for-a-passed-height.md) | An import waits two minutes for a height that the only running copy has passed |
 | [liar-spoiled-every-landmark](bug-liar-spoiled-every-landmark.md) | A liar could spoil every landmark, and keep an application from being restored |
 | [no-snapshots-cost-a-validator](bug-no-snapshots-cost-a-validator.md) | One application without snapshots kept a validator that had been away from ever voting again |
 | [one-peer-on-a-slow-link](bug-one-peer-on-a-slow-link.md) | A node with one honest peer on a slow link stayed behind for good |

@@ -1,0 +1,109 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A sparseCopy exports the heights from first on, and says that it stands at a height.
+type sparseCopy struct {
+	protocol.Application
+	first, height format.Height
+}
+
+func (c sparseCopy) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{Height: c.height}, nil
+}
+
+func (c sparseCopy) Export(_ context.Context, height format.Height, _, _ int) (protocol.Chunk, error) {
+	if height < c.first || height > c.height {
+		return protocol.Chunk{}, protocol.ErrHeightNotKept
+	}
+	return protocol.Chunk{Data: []byte("state"), Count: 1}, nil
+}
+
+// A strandedCopy cannot replay from where it stands, and takes any chunk for the whole state.
+type strandedCopy struct{ protocol.Application }
+
+func (strandedCopy) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{Snapshots: true, RulesFrom: 10}, nil
+}
+
+func (strandedCopy) Import(_ context.Context, _ format.Height, _ format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if chunk == nil {
+		return protocol.ImportProgress{Missing: []int{0}}, nil
+	}
+	return protocol.ImportProgress{Done: true}, nil
+}
+
+// exporters is the network of validator 0, with a server for each of the others.
+type exporters struct {
+	crowdMember
+	servers map[mesh.Peer]*server
+}
+
+func (exporters) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
+func (e exporters) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
+	if !wait.Sleep(ctx, time.Millisecond) {
+		return nil, ctx.Err()
+	}
+	return e.servers[to].answer(ctx, e.self, message)
+}
+
+// An application was out everywhere. The copies that came back first replayed past the height that an import
+// had chosen, and keep only later ones. The rest need a snapshot themselves, so they answer "not yet".
+func TestAnImportMovesOnFromAHeightThatTheOnlyRunningCopyHasPassed(t *testing.T) {
+	t.Parallel()
+	const chosenBy, limit = 20, 30 * time.Second
+	restore := func(running mesh.Peer) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			g := historytest.Genesis(validators, 1, window)
+			chain, network := historytest.NewChain(g), exporters{servers: map[mesh.Peer]*server{}}
+			store, log := openInMemory(t, g)
+			for range chosenBy {
+				chain.Next(nil).Write(t, store)
+			}
+			for peer := mesh.Peer(1); peer < validators; peer++ {
+				var app sparseCopy
+				if peer <= running {
+					app = sparseCopy{first: chosenBy, height: 1000}
+				}
+				network.servers[peer] = newServer(Config{History: store, Applications: []protocol.Application{app}}, newMetrics(nil, nil))
+			}
+			s := New(Config{Genesis: g, Network: network, History: store, Log: log, Engine: newEngine(), Snapshots: true})
+
+			ctx, cancel := context.WithTimeout(t.Context(), chunkTimeout+limit)
+			defer cancel()
+			go func() {
+				defer cancel()
+				began := time.Now()
+				if restored, err := s.RestoreApplication(ctx, 0, strandedCopy{}, 0); !restored {
+					t.Errorf("beside %d running copies it is never restored: %v", running, err)
+				}
+				took = time.Since(began)
+			}()
+			for wait.Sleep(ctx, time.Second) {
+				chain.Next(nil).Write(t, store)
+			}
+			synctest.Wait()
+		})
+		return took
+	}
+	if took := restore(2); took > limit {
+		t.Fatalf("beside two running copies it is restored after %v", took)
+	}
+	bug := knownbug.Expect(t, "an import waits two minutes for a height that the only running copy has passed")
+	if took := restore(1); took > limit {
+		bug.Errorf("it is restored after %v", took.Round(time.Second))
+	}
+}
