@@ -21,6 +21,9 @@ const (
 	chunksEach = 4
 	// chunkTimeout is how long the first chunk is sought before a newer height is tried. The others share the link.
 	chunkTimeout = 2 * attemptTimeout
+	// One peer's word can end that search after firstGrace, maxMoves times: see [Source.grace].
+	firstGrace = 4 * time.Second
+	maxMoves   = 4
 )
 
 // An importer brings one application to its certified state at a height. The application
@@ -32,7 +35,8 @@ type importer struct {
 	part      format.Part
 	height    format.Height
 	unchecked bool
-	deadline  time.Time // after which no chunk is sought; zero if there is none
+	deadline  time.Time     // after which no chunk is sought; zero if there is none
+	grace     time.Duration // of the request for the first chunk
 
 	root format.Hash // from the height's certificate
 }
@@ -65,6 +69,7 @@ func (i importer) run(ctx, offer context.Context) error {
 		s.progress.setObstacle(i.part, "")
 		err = s.config.History.Skip(i.part, i.height)
 	}
+	i.grace = 0
 	for err == nil && !progress.Done {
 		progress, err = i.round(ctx, progress.Missing)
 	}
@@ -118,7 +123,7 @@ func (i importer) patience() time.Duration {
 
 // chunk imports one chunk, which it asks peers for until seeking ends.
 func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.ImportProgress, error) {
-	peers, q := i.source.peers, request{kind: kindChunk, height: i.height, part: i.part, cursor: index}
+	peers, q := i.source.peers, request{kind: kindChunk, height: i.height, part: i.part, cursor: index, grace: i.grace}
 	var (
 		none      protocol.ImportProgress
 		confirmed format.Hash

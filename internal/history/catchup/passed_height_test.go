@@ -8,7 +8,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
@@ -102,8 +101,7 @@ func TestAnImportMovesOnFromAHeightThatTheOnlyRunningCopyHasPassed(t *testing.T)
 	if took := restore(2); took > limit {
 		t.Fatalf("beside two running copies it is restored after %v", took)
 	}
-	bug := knownbug.Expect(t, "an import waits two minutes for a height that the only running copy has passed")
 	if took := restore(1); took > limit {
-		bug.Errorf("it is restored after %v", took.Round(time.Second))
+		t.Errorf("beside one running copy it is restored after %v", took.Round(time.Second))
 	}
 }
