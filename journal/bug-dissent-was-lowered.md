@@ -12,11 +12,12 @@ So the validator voted again, and served that copy, without having shown that it
 **A sibling.** A dissenter may take a snapshot if history no longer has its next height, and a read of the database that merely failed counted as that. History now marks such a failure, and the driver tries again (`TestAFailedReadLetsNoSnapshotEndADissent`).
 So a read that keeps failing holds a dissenter until the disk is mended or the application's data is deleted, and the log says why. Damage that the database detects stops the node, as before.
 
-**Another.** A replay that hashes only its checkpoints notes no dissent when it goes wrong, but runs those heights again to find the first. Before that the driver asked about a snapshot once more, and if it got one, no alarm was raised.
-It now asks for none until it has passed that checkpoint (`TestNoSnapshotHidesADifferenceThatAReplayHasMet`). A failed read below a gap was [a third](bug-failed-read-called-pruned.md).
+**Another.** A replay that hashes only its checkpoints noted no dissent when it went wrong, but ran those heights again to find the first. Before that the driver asked about a snapshot once more, and if it got one, no alarm was raised.
+To ask for none until then (`TestNoSnapshotHidesADifferenceThatAReplayHasMet`) was not enough, since a restart in between forgot the difference (`TestARestartForgetsNoDifferenceThatAReplayHasMet`).
+Such a replay now begins a dissent at once, at the height that it has reached. The alarm still names the first wrong height, once that is found, and the dissent ends by itself if all agree this time (`TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain`).
+It costs the validator's vote while up to 64 heights run again, during which the status shows a dissent without a height. A failed read below a gap was [a third](bug-failed-read-called-pruned.md).
 
 **Still open.** The driver takes a copy at height 0 for one whose operator has deleted its data, and lets it import. One that crashes before its first save looks the same, and `TestADissenterThatHasNeverSavedTakesNoSnapshot` is expected to fail.
 That lets no wrong result commit, since every later root is compared with the committed one. To drop the exception for height 0 satisfies the test, but takes away the operator's way out, which is to delete the data. So it was left out.
-And that a replay has gone wrong is known only in memory until its height is found, so a restart in between can still lead to a snapshot. `TestARestartForgetsNoDifferenceThatAReplayHasMet` is expected to fail, and no fix was tried.
 
 **Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. No format changes.

@@ -65,14 +65,13 @@ func TestNoSnapshotHidesADifferenceThatAReplayHasMet(t *testing.T) {
 	})
 }
 
-// Until the wrong height has been found, only the driver's memory holds that the replay went wrong.
+// The node may stop after a replay has gone wrong, and before the first wrong height has been found.
 func TestARestartForgetsNoDifferenceThatAReplayHasMet(t *testing.T) {
-	bug := knownbug.Expect(t, "a restart between a replay that went wrong and its dissent allows a snapshot")
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		c.decide(0)
 		c.submit([]format.Leg{leg("a", "take", 0, 0)})
-		c.decide(0)
+		m := c.decide(0)
 		for range c.genesis.ReadHeights() + 10 {
 			c.decide(0)
 		}
@@ -95,7 +94,46 @@ func TestARestartForgetsNoDifferenceThatAReplayHasMet(t *testing.T) {
 		odd.process("a").offered.Store(false)
 		odd.start()
 		if time.Sleep(15 * time.Second); odd.process("a").offered.Load() {
-			bug.Errorf("the copy may be replaced after its replay has gone wrong, and before any alarm")
+			t.Error("the copy may be replaced after its replay has gone wrong, and before any alarm")
+		}
+		if alarm := odd.Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Height != m.Height || odd.Ready() {
+			t.Errorf("it has got height %d wrong, and its alarm is %+v; it votes: %v", m.Height, alarm, odd.Ready())
+		}
+		odd.restart("a", vault)
+		if time.Sleep(5 * time.Second); !odd.Ready() {
+			t.Error("it does not vote after the repair")
+		}
+	})
+}
+
+func TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.decide(0)
+		c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		for range c.genesis.ReadHeights() + 10 {
+			c.decide(0)
+		}
+
+		var runs atomic.Int64
+		odd, flaky := c.nodes[3], vault
+		flaky.Run = func(leg *appkit.Leg) error {
+			if runs.Add(1) > 1 {
+				return vault.Run(leg)
+			}
+			odd.process("a").stall(10 * time.Second)
+			return wrongVault(500).Run(leg)
+		}
+		odd.restart("a", flaky)
+		if time.Sleep(5 * time.Second); odd.Ready() {
+			t.Error("it votes, although its replay has gone wrong")
+		}
+		time.Sleep(10 * time.Second)
+		if s := odd.Status(); !s.Ready || s.Applications[partOf("a")].Alarm != nil {
+			t.Errorf("the heights have agreed, and its status is %+v", s)
+		}
+		if noted, _ := odd.Dissent(partOf("a")); noted != 0 {
+			t.Errorf("a dissent at height %d is still noted", noted)
 		}
 	})
 }
