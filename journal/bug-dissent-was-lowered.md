@@ -17,7 +17,9 @@ To ask for none until then (`TestNoSnapshotHidesADifferenceThatAReplayHasMet`) w
 Such a replay now begins a dissent at once, at the height that it has reached. The alarm still names the first wrong height, once that is found, and the dissent ends by itself if all agree this time (`TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain`).
 It costs the validator's vote while up to 64 heights run again, during which the status shows a dissent without a height. A failed read below a gap was [a third](bug-failed-read-called-pruned.md).
 
-**Still open.** The driver takes a copy at height 0 for one whose operator has deleted its data, and lets it import. One that crashes before its first save looks the same, and `TestADissenterThatHasNeverSavedTakesNoSnapshot` is expected to fail.
-That lets no wrong result commit, since every later root is compared with the committed one. To drop the exception for height 0 satisfies the test, but takes away the operator's way out, which is to delete the data. So it was left out.
+**A copy that had never saved.** The driver took any copy at height 0 for one whose operator had deleted its data, and let it import. One that crashes before its first save looks the same (`TestADissenterThatHasNeverSavedTakesNoSnapshot`).
+The note of a dissent now says whether the copy had saved any height. If it had not, height 0 shows no deletion, and it replays like any other dissenter: it imports only where history or its rules do not reach.
+That replay is of heights that it had run without saving. If it had saved, deleting its data leads to a snapshot as before (`TestOnlyADissenterThatHasLostWhatItSavedMayTakeASnapshot`), whether or not the program is mended.
+Not built: to have every dissenter at height 0 replay. One whose stored state is damaged on a long chain would hash all its history, height by height, before it voted again.
 
-**Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. No format changes.
+**Cost.** Such a validator votes again only once its copy has passed that height, as any other dissenter does. History has one more key for each application that dissents. A note of an earlier build lacks it, and counts as that of a copy that had saved.

@@ -9,12 +9,10 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // A copy that crashes before its first save is back at height 0, although nobody has deleted anything.
 func TestADissenterThatHasNeverSavedTakesNoSnapshot(t *testing.T) {
-	bug := knownbug.Expect(t, "a dissenter that comes back at height 0 may take a snapshot")
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		odd := c.nodes[3]
@@ -30,12 +28,47 @@ func TestADissenterThatHasNeverSavedTakesNoSnapshot(t *testing.T) {
 		odd.process("a").offered.Store(false)
 		odd.restart("a", wrongVault(500))
 		if time.Sleep(5 * time.Second); odd.process("a").offered.Load() {
-			bug.Errorf("it may skip height %d, which it got wrong, though history has every height", m.Height)
+			t.Errorf("it may skip height %d, which it got wrong, though history has every height", m.Height)
 		}
 		if odd.Ready() {
 			t.Error("it votes, although it was given no snapshot")
 		}
 	})
+}
+
+// An operator who deletes a copy's data must not have to wait for a replay of the whole chain.
+func TestOnlyADissenterThatHasLostWhatItSavedMayTakeASnapshot(t *testing.T) {
+	for name, saves := range map[string]bool{"it has saved": true, "it has committed, and saved nothing": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, vaultGenesis(4))
+				odd := c.nodes[3]
+				odd.process("a").neverSaves.Store(!saves)
+				odd.restart("a", wrongVault(500))
+				time.Sleep(5 * time.Second)
+				c.decide(0)
+				c.decide(0)
+				ids := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+				m := c.decide(0)
+				for range 20 {
+					c.decide(0)
+				}
+				c.expectAlarm(odd, m.Height, ids[0])
+
+				odd.stop()
+				odd.process("a").offered.Store(false)
+				odd.restart("a", wrongVault(500))
+				odd.start()
+				if time.Sleep(5 * time.Second); odd.process("a").offered.Load() != saves || odd.Ready() {
+					t.Errorf("it is offered a snapshot: %v; it votes: %v", odd.process("a").offered.Load(), odd.Ready())
+				}
+				odd.restart("a", vault)
+				if time.Sleep(5 * time.Second); !odd.Ready() {
+					t.Error("it does not vote after the repair")
+				}
+			})
+		})
+	}
 }
 
 // A replay hashes only its checkpoints, so it must run its heights again to find the one that went wrong.
@@ -132,7 +165,7 @@ func TestTheDissentOfAReplayEndsIfItsHeightsAgreeWhenTheyRunAgain(t *testing.T) 
 		if s := odd.Status(); !s.Ready || s.Applications[partOf("a")].Alarm != nil {
 			t.Errorf("the heights have agreed, and its status is %+v", s)
 		}
-		if noted, _ := odd.Dissent(partOf("a")); noted != 0 {
+		if noted, _, _ := odd.Dissent(partOf("a")); noted != 0 {
 			t.Errorf("a dissent at height %d is still noted", noted)
 		}
 	})

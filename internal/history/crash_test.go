@@ -239,11 +239,15 @@ func TestInstallRefusesASnapshotThatDoesNotMatchItsRoot(t *testing.T) {
 func TestADissentSurvivesAPowerLoss(t *testing.T) {
 	g, disk := historytest.Genesis(4, 3, window), vfs.NewCrashableMem()
 	f := open(t, g, disk, Retention{})
-	for _, height := range []format.Height{7, 0} {
-		f.check(f.SetDissent(1, height))
+	for _, height := range []format.Height{5, 7, 0} {
+		f.check(f.SetDissent(1, height, height == 5))
 		after := open(t, g, disk.CrashClone(vfs.CrashCloneCfg{}), Retention{})
-		if own, other := must.Get(after.Dissent(1)), must.Get(after.Dissent(0)); own != height || other != 0 {
-			t.Errorf("a dissent at height %d comes back as %d, and as %d of another application", height, own, other)
+		own, unsaved, err := after.Dissent(1)
+		f.check(err)
+		other, _, err := after.Dissent(0)
+		f.check(err)
+		if own != height || unsaved != (height == 5) || other != 0 {
+			t.Errorf("a dissent at height %d comes back as %d, unsaved: %v, and as %d of another application", height, own, unsaved, other)
 		}
 	}
 }

@@ -221,13 +221,13 @@ func TestDamageAfterAPruningMakesNoReceiptUnknown(t *testing.T) {
 func TestNoDamageToAFileEndsADissent(t *testing.T) {
 	g, sound := historytest.Genesis(4, 3, window), vfs.NewCrashableMem()
 	f := open(t, g, sound, Retention{})
-	f.check(f.SetDissent(1, 7))
+	f.check(f.SetDissent(1, 7, true))
 	f.close()
 	for damage, disk := range disktest.Damaged(sound, "/history") {
 		log := must.Get(batchlog.Open("/batches", batchlog.Options{FS: disk}))
 		if s, err := Open(Config{Genesis: g, Dir: "/history", FS: disk, Log: log}); err == nil {
-			if height, err := s.Dissent(1); err == nil && height != 7 {
-				t.Errorf("%v, and a dissent at height 7 comes back as %d", damage, height)
+			if height, unsaved, err := s.Dissent(1); err == nil && (height != 7 || !unsaved) {
+				t.Errorf("%v, and an unsaved copy's dissent at height 7 comes back as %d, unsaved: %v", damage, height, unsaved)
 			}
 			_ = s.Close() // It fails if a table is damaged.
 		}
