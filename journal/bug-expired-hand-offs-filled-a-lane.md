@@ -15,6 +15,11 @@ They took each back after 16 heights, and blamed it. One burst every 32 heights 
 
 **Not built.** Having peers drop expired batches early would let a faulty owner write its whole credit to their disks at every height. Refusing expired hand-offs stops none that expire a height later.
 
-**Still open: the lane's own clients, and followers.** They can fill that room in the same way, with more than cuts take. Peers then drop the lane's next batches. The first live one stays in the owner's lane, and so ends the flood's credit.
-It is ordered when the owner proposes, or at the first reminder after the peers have forgotten the flood, which is within about 48 heights. Among 16 validators in simulated time it took 17 to 30, where it takes one otherwise.
-`TestAFloodOfExpiredTransactionsDelaysNoOtherThatIsAdmitted` is expected to fail. No fix was built: to count dropped batches against all credit would have the same flood close the lane to everyone instead.
+**A sibling: the lane's own clients, and followers.** They could fill that room in the same way, with more than cuts take. Peers then dropped the lane's next batches, and a live one waited until the owner proposed, or its peers forgot the flood.
+Among 16 validators in simulated time that took up to 30 heights, where it takes one otherwise. To count dropped batches against all credit would have the same flood close the lane to everyone instead.
+So they count only against short-lived transactions: those that expire within the 32 heights, about 4 s, for which peers keep a batch. These are admitted only while the lane and what it has dropped are within half of its room at a peer.
+A lane that has dropped nothing admits what it did before. Under the same flood a long-lived transaction now took one or two heights (`TestAFloodOfExpiredTransactionsDelaysNoOtherThatIsAdmitted`).
+
+**Its cost.** During such a flood, and for up to 32 heights more, that validator refuses short-lived transactions as `OVERLOADED`, with whatever follows one in the same submission
+(`TestAFloodOfExpiredTransactionsHasOnlyShortLivedOnesRefusedAndOnlyForAWhile`). A client gives a transaction half the window, which is 30 s by default. With a window of under 64 heights all of those are short-lived.
+A link that is so far behind that batches expire unsent has the same effect.

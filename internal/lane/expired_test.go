@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
@@ -124,7 +123,6 @@ func TestExpiredBatchesThatACutHasTakenDoNotCountAgainstHandOffs(t *testing.T) {
 
 // Seven validators make no hand-offs. The owner's own cut would take the transaction, so that must be far off.
 func TestAFloodOfExpiredTransactionsDelaysNoOtherThatIsAdmitted(t *testing.T) {
-	bug := knownbug.Expect(t, "a flood of expired transactions fills a lane's room at its peers, and so delays its other transactions")
 	inRing(t, 7, func(r *ring) {
 		const follower, soon = 7, 3
 		l := r.nodes[0].lanes
@@ -150,7 +148,32 @@ func TestAFloodOfExpiredTransactionsDelaysNoOtherThatIsAdmitted(t *testing.T) {
 			}
 		}
 		if waited := r.height - admitted; waited > soon {
-			bug.Errorf("it has waited for %d heights", waited)
+			t.Errorf("it has waited for %d heights", waited)
+		}
+	})
+}
+
+func TestAFloodOfExpiredTransactionsHasOnlyShortLivedOnesRefusedAndOnlyForAWhile(t *testing.T) {
+	inRing(t, 7, func(r *ring) {
+		l := r.nodes[0].lanes
+		admits := func(life format.Height) bool { return l.Submit(r.t.Context(), r.txs(1, r.height+life))[0] == nil }
+		r.nodes[1].lanes.Submit(r.t.Context(), r.txs(1, 1<<40)) // Expired batches give way only to live ones.
+		for range 4 {
+			r.decide(func() {})
+			l.Submit(r.t.Context(), r.txs(l.limits.most, r.height))
+			time.Sleep(2 * l.limits.period)
+		}
+		r.decide(func() {})
+		l.Submit(r.t.Context(), r.txs(l.limits.most, r.height))
+		forgotten := 2 * l.limits.patience
+		if short, long := admits(forgotten-1), admits(forgotten); short || !long {
+			r.t.Errorf("during the flood it admits a short-lived transaction: %v, and a long-lived one: %v", short, long)
+		}
+		for range forgotten + 1 {
+			r.decide(func() {})
+		}
+		if !admits(1) {
+			r.t.Error("it refuses a short-lived transaction after its peers have forgotten the flood")
 		}
 	})
 }

@@ -48,6 +48,7 @@ type intake struct {
 	// dropped is the batches that have left our lane unordered, for as long as peers may still hold them.
 	dropped       map[format.Hash]drop
 	droppedWeight int
+	height        format.Height // the last one ordered
 }
 
 type drop struct {
@@ -73,7 +74,21 @@ func newIntake(limits limits) *intake {
 func (in *intake) reserve(txs []*format.Tx, own, others int) []*format.Tx {
 	credit := in.credit(others) - own - in.waiting
 	txs, _ = split(txs, min(credit, maxChecking)-in.checking)
+	txs = in.withinPeersRoom(txs, own)
 	in.checking += weighAll(txs)
+	return txs
+}
+
+// withinPeersRoom cuts txs before the first short-lived one that could fill our lane's room at its peers. They hold
+// twice the most that a lane may have. So what it has dropped, or may drop before they forget that, gets only half.
+func (in *intake) withinPeersRoom(txs []*format.Tx, own int) []*format.Tx {
+	room := in.limits.most - in.droppedWeight - own - in.waiting - in.checking
+	for i, tx := range txs {
+		if room <= 0 && tx.ID.Expiry() < in.height+2*in.limits.patience {
+			return txs[:i]
+		}
+		room -= weigh(tx)
+	}
 	return txs
 }
 
@@ -97,6 +112,7 @@ func (in *intake) handOffRoom(own int) int {
 // noteDropped moves on to a height that ordered some batches, and at which our lane has dropped others. A later cut
 // mostly takes those too, and they must then stop counting: peers see room in the lane, and would hand off to it in vain.
 func (in *intake) noteDropped(height format.Height, ordered []*format.Batch, dropped []*held) {
+	in.height = height
 	forget := func(digest format.Hash) {
 		in.droppedWeight -= in.dropped[digest].weight
 		delete(in.dropped, digest)
