@@ -117,6 +117,9 @@ type Query struct {
 	Key, Call   []byte
 	// Unproven takes one node's word for a key too, for applications that give no
 	// proofs.
+	//
+	// It is off by default, since one liar can then give any value. Turn it on only for such an application,
+	// as those on ABCI are. No gain was measured. See journal/client-trust.md for what a client believes.
 	Unproven bool
 }
 

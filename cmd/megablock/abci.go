@@ -60,8 +60,10 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 	}
 	flags := cmd.Flags()
 	flags.SetInterspersed(false)
+	// Off by default: [abci.Config.GRPC] says when to turn it on.
 	flags.BoolVar(&options.GRPC, "grpc", false, "speak gRPC to the application, in place of the socket protocol")
 	flags.StringVar(&options.Address, "address", "", "where the application listens, if it cannot be told: `tcp://HOST:PORT` or unix://PATH")
+	// Off by default: [abci.Config.RulesFrom] says when to set it.
 	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")
 	flags.StringVar(&options.Name, "name", os.Getenv("MEGABLOCK_APPLICATION"), "its `name` in the genesis ($MEGABLOCK_APPLICATION)")
 	flags.StringVar(&genesisFile, "genesis", os.Getenv("MEGABLOCK_GENESIS"), "the genesis `file` ($MEGABLOCK_GENESIS)")

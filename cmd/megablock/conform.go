@@ -25,6 +25,8 @@ import (
 )
 
 // conformVariable tells a copy that it is being checked, so that an adapter hides none of its application's faults.
+//
+// Only conform should set it: see [abci.Config.Strict].
 const conformVariable = "MEGABLOCK_CONFORM"
 
 type conformFlags struct {
@@ -71,6 +73,7 @@ along different paths, kills them, and compares what must be equal. Calls and th
 	flags.StringArrayVar(&f.coins, "purse", nil, "`coins` such as '100 USD': each call is then a bundle's leg, and finds them in the purse")
 	flags.StringVar(&f.key, "key", "", "a key whose value the calls change")
 	flags.StringVar(&f.configFile, "config", "", "a `file` of JSON, for its config in the genesis")
+	// Off by default, as [genesis.Application.SinglesOnly] is, which says when to turn it on.
 	flags.BoolVar(&f.singlesOnly, "singles-only", false, "mark it singles_only in the genesis, as an ABCI application must be")
 	_ = errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("call"))
 	return cmd

@@ -67,7 +67,10 @@ func (c *cli) queryCommand() *cobra.Command {
 		return answerView{answer.Height, call || answer.Value != nil, s.accounts.valueText(answer.Value), s.proof(answer.Certificate)}, nil
 	})
 	registerHeights(cmd, &options)
+	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one
+	// node's word will do. No gain was measured. See journal/client-trust.md.
 	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")
+	// Off by default: [client.Query.Unproven] says why, and when to turn it on.
 	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")
 	return cmd
 }

@@ -46,7 +46,12 @@ It says what it assumes, and changes nothing until you confirm that. It deletes 
 			return c.show(recoveryView{done.Validator, done.Awaited})
 		},
 	}
+	// Empty by default, since a recovery is safe only while the faulty, the forgetful and those named here
+	// hold under two thirds together. Name a validator only if the recovery would otherwise wait for it for
+	// good. No gain was measured. See journal/signer.md.
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "validators, by `name`, that are down for good or known to lie, and are not waited for")
+	// Off by default, so the operator is shown what a recovery assumes before agreeing. Set it in a script,
+	// once that has been checked. No gain was measured; journal/signer.md has the assumptions.
 	cmd.Flags().StringVar(&answer, "confirm", "", "this validator's `name`, in place of typing it")
 	return cmd
 }
