@@ -85,6 +85,7 @@ The *earlier research* and *early measurements* that some entries cite are not i
 ## Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed and at what cost, and which test shows it. The [README](../README.md#known-issues) lists those that are still open.
+The line **Found by** says who found it, by role and method, or that the record does not say. *The review of b06c467* is the search of that commit for bugs, which preceded the fixes.
 
 | Entry | Bug |
 |---|---|

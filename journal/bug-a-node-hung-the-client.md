@@ -2,6 +2,8 @@
 
 **How it showed.** `Megablock`, `Close`, `megablock tx` or `megablock status` never returned if one node granted a request no window, overflowed a stream's window, stopped reading its socket, or answered "101 Switching Protocols".
 
+**Found by.** The review of b06c467, with hostile nodes in its tests of the client and of extreme inputs.
+
 **Cause.** The client relied on net/http to end a call with its context. Once the headers have come that is not always so: nothing watches the context during a wait for a window or after status 101, and to read or close a body may take a write to the connection.
 The overflow deadlocks the HTTP/2 of Go 1.26.8.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two validators of four had a faulty release. Their operators mended it and did as the handbook says. `megablock replay` showed the old root and no difference, and the chain stayed halted.
 
+**Found by.** The review of b06c467, by following the handbook through a staged dispute; the record does not say who found the later faults.
+
 **Cause.** The application had committed the disputed block, so the journal answered for it, and the mended program never ran it.
 
 **Fix.** A replay, which alone asks such an application for a trace, is never answered from the journal. The adapter moves the state aside, builds the settled block anew from the newest snapshot, a copy of its files or the genesis, checks every hash

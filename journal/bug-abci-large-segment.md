@@ -2,6 +2,8 @@
 
 **How it showed.** One client sent 120 valid transactions of 100 kB. The application ended on every validator, and again after each restart.
 
+**Found by.** The review of b06c467, with a test of the ABCI adapter, and the dense events by reading; the record does not say who found the bug of the fix.
+
 **Cause.** A segment of up to 32 MiB became one block, and CometBFT's gRPC server takes 4 MiB. By arithmetic, a full block of dense transactions also had more events than the adapter accepts in a reply.
 
 **Fix.** A segment becomes as many blocks as it needs, each within `max_block_bytes`, on both transports. A transaction counts 100 bytes more, which bounds a block to about 42,000 results.

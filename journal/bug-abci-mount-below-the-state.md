@@ -4,6 +4,8 @@
 After a reboot, or in a new container, the disk was mounted at `state/data` again. The adapter took all of `state/` for an unfinished one, and deleted the only copy.
 Without any kill, a replay or an import left the mount in the old state, which could then never be deleted, so the adapter did not start again.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** The kernel refuses to move a mount point, but moves a directory that has one below it. That move does not outlast the mount.
 
 **Fix.** The adapter reads the table of mounts, and treats a mount below `state/` like one at `state/`: the restart leaves the directory where it is, and an import or a replay is refused, with the path to mount instead.

@@ -2,6 +2,8 @@
 
 **How it showed.** Its journal never forgot a block. If it had been restored from a snapshot, and was killed amid its next import, it never started again.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** Its state was the snapshot in the journal and the blocks since. But the journal had room for one snapshot, so the first chunk of a new plan deleted the old one. A replay did the same when it took the application's newest snapshot.
 
 **Fix.** Chunks are collected under the next generation, and displace the kept snapshot only once a state has been built from them and checked. An application that [a restart](bug-abci-saves-were-guessed.md) finds

@@ -11,6 +11,8 @@ These came with [the restarts that show what is saved](bug-abci-saves-were-guess
 | A restart broke the exports under way. By reading, a rebuild could also give one a chunk of another snapshot. | An export that a restart has overtaken is made again. | `TestAnExportOutlivesARestart` |
 | A replay demanded twice the state's size in free room, and so refused a copy that had been made with less to spare. | Only the copy that is kept must leave half of the room. | `TestACopyThatHadRoomCanBeReplayedFrom` |
 
+**Found by.** An attack on the fix that brought the restarts; the record does not say whose.
+
 **Cost.** A replay from a copy runs every block since the last restart, which is up to about a million for a slow application. The journal of a replaced program grows until its node is restarted, with a warning.
 A slow application's first restart still comes at 4,096 blocks, since no pause has been measured. The journal has one more number.
 

@@ -3,6 +3,8 @@
 **How it showed.** An application that wrote a log to its directory, and saved more rarely than every 4,096 blocks, never started again. So it went if somebody else wrote behind one of its symbolic links,
 or if a wrong command had it save in a directory that was then cleared. One whose files lay two links deep had a journal without bound.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** The adapter took a change in the sizes or times of the files for a save. Before that it had taken any file for one.
 
 **Fix.** The journal forgets only what precedes a block from which the application has been seen to start. When it has 4,096 blocks since the last such one, the adapter stops the application, syncs its files, starts it,

@@ -3,6 +3,8 @@
 **How it showed.** A command that missed the state, for lack of one flag, reported block 0. The adapter emptied its journal and removed `state/`. An upgrade makes that mistake on every validator at once,
 and on a chain older than its retention nothing was left. A journal that looked empty, after one flipped bit or a lost marker file, had the same end. So had an import that failed or was killed.
 
+**Found by.** The review of b06c467, with a wrong command in one test and a damaged journal in another; the record does not say who found the later faults.
+
 **Cause.** The adapter took the lack of a record for proof that the state was debris, and it deleted the old state before it had a new one.
 
 **Fix.** A state is deleted only for a new one that has been checked. The old one is renamed while the new one is built, and a start puts it back. Only a directory of the adapter's own making, `state.unrecorded`,

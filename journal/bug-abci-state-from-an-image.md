@@ -3,6 +3,8 @@
 **How it showed.** A node's home lay in the lower layer of an overlay, as after `docker commit`. The application ran until the adapter first restarted it.
 That failed with "invalid cross-device link", and so would each later try.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** Unless it is mounted with `redirect_dir`, an overlay moves no directory of a lower layer. The restart moves `state/` aside, and an old copy is moved before it is deleted.
 
 **Fix.** The restart leaves such a state where it is, as it does a mount point, and such a copy is deleted in place.

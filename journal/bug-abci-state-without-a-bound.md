@@ -2,6 +2,8 @@
 
 **How it shows.** `max_growth` is applied by the kit. CometBFT's kvstore takes new keys until its disk is full. `TestTheStateOfAnABCIApplicationStaysWithinItsMaxGrowth` is expected to fail.
 
+**Found by.** The record does not say who found it; it is what the fix for [the kit's applications](bug-state-without-a-bound.md) left open.
+
 **Why no fix is possible.** A rejection is a result, so it may depend only on what is the same on every validator: the transactions, and the replies that ABCI requires to be deterministic.
 Those are the verdict of ProcessProposal, each result's code, data and gas, and the app hash. Now take two applications that accept everything and whose app hash is the chained hash of their transactions.
 One keeps only that hash. The other keeps every transaction too. All those replies are equal, for any input. So a rule that ever stops the second stops the first at the same block, for good, although its state has 32 bytes.

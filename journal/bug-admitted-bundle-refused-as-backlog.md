@@ -1,5 +1,7 @@
 # A bundle that had been admitted could be refused as backlog, and then apply
 
+**Found by.** The review of b06c467, by reading the API.
+
 **Cause.** The door for bundles comes before the lane's check for duplicates. So a retry could lose its lot while the first copy was in a lane.
 
 **Fix.** The API withdraws that refusal if any lane on the node holds the transaction, or if it has been ordered since the door judged it.

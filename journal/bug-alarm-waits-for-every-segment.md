@@ -4,6 +4,8 @@
 One validator's copy got that height wrong, so the validator rightly stopped voting. But it logged no alarm and saved no evidence, and 30 s after its copy had been mended and restarted it had not noticed.
 A dump of the goroutines showed its driver still in the search for the first transaction that differs. Catching up had no part in it, and no answer was wrong.
 
+**Found by.** A sweep of the simulation (seed 9615272); the record does not say who found the faulty witness's part.
+
 **Cause.** That search had a second for each step, to hear a report on it and ask the reporter. After a step with a wrong root, no other validator has the same input, so no report can come.
 Unless the first such step yielded a transaction, each later one took its whole second. The alarm comes after the search, and the driver looks for a restart only after the alarm.
 

@@ -8,6 +8,8 @@ The promise is that it does "while some peer still has its state or the history 
 | A copy of its files was put in place under a running node, which went on seeking a snapshot. | The search kept the height that it had begun with. | It looks at the application each second, and ends if that has another height. | `TestAnImportEndsWhenTheApplicationComesBackWithAnotherState` |
 | It could get no snapshot, and its own node had pruned. Three peers had every height. | A backfill never went below what pruning had cut. | Such an application reopens that gap. Its driver lowers what history keeps for it before the search, and not only after. | `TestAnApplicationThatGetsNoSnapshotReplaysWhatItsNodeHasPruned`, `TestAnApplicationThatLostItsDataIsReplayedFromAPeersHistory`, `TestAnApplicationThatLosesItsDataBesideARunningNodeIsReplayedFromAPeersHistory` |
 
+**Found by.** The review of b06c467: the first two ways by its audit with real processes, and the third with a test of history.
+
 **Cost.** A request that every validator declines now reaches the listed followers too. A reopened gap may be the whole chain, as far as [the disk has room](bug-backfill-filled-the-disk.md).
 An ABCI application still takes no snapshot on a follower's word, since its chunks cannot be checked. It replays.
 

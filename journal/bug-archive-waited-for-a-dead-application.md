@@ -3,6 +3,8 @@
 **How it showed.** The peers had pruned its next height, and it took no snapshot for as long as the application did not answer. So it served no new height of the others either, and its gap grew all the while.
 Since [history is pruned through an outage](bug-history-grows-in-an-outage.md), that could also befall it when the application was down everywhere.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** An archive skips nothing until each application has run all that it holds, since no peer has those results any more. One that does not answer counted as owing them for ever.
 
 **Fix.** After 10 s the archive takes the snapshot without it. That deletes nothing: history keeps what lies below the gap. When the application returns, it runs every height that the archive holds from there on, and imports only once it stands at the gap.

@@ -3,6 +3,8 @@
 If no peer had one sub-block's results, a new disk's backfill stopped at that height and said that it was done. Its peers still answered for all older receipts, but were "kept from" the same height.
 So an operator who followed the handbook replaced every disk, and lost them all.
 
+**Found by.** The review of b06c467, with a test that replaces every disk in turn.
+
 **Cause.** A height was added whole or not at all, since the list of segments that it settled was read from its results. The search for abandoned results had the same fault: it began at the top, and never passed one that failed.
 
 **Fix.** That list now follows from the manifest and the record before, which certificates cover. A height whose results the peers credibly lack is added as abandoned, and the backfill goes on below.

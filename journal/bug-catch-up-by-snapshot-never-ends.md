@@ -5,6 +5,8 @@ The snapshots are mended. **The second cause is open,** and costs availability a
 **How it showed.** Simulation seed 9415720 failed at 6feae25, as one of 30,000. A follower on links of 1 s had one honest validator, and three faulty ones that left half of its requests unanswered.
 It took 28 snapshots of the node's state in seven minutes, and never became ready. Its applications were imported at heights that the next snapshot passed.
 
+**Found by.** A sweep of the simulation (seed 9415720).
+
 ## One snapshot after another
 
 **The cause.** `surveyDue` allowed a snapshot by choice when the node was twice as far behind as the last one had left it, which assumes that a replay gains from its start.

@@ -3,6 +3,8 @@
 **How it showed.** In simulated time, eight faulty neighbours that answered after 490 ms kept a node four or five heights behind. The feed turns to live megablocks only when the replay has nothing on its way, so it never did, and the validator did not vote.
 The other tests of [the patience](bug-catch-up-patience.md) end 16 heights from the tip. A validator needs no peer for a height whose batches it holds, so the faulty must also withhold some from it. The tests assume that, and nothing was run with real lanes.
 
+**Found by.** The record does not say who found it; it showed in a test in simulated time.
+
 **The cause.** A peer lost its seat only once a request was overdue, after half a second at the least. That is soon enough to gain on the chain, but not to vote.
 
 **The fix.** A peer that takes between 100 and 500 ms over one of the three newest heights loses its seat, whatever it answers. With blocks under 100 ms, one interval is too long.

@@ -3,6 +3,8 @@
 **How it showed.** All in simulated time. Eight neighbours that answered ever later left a node 2,000 heights behind after three minutes. On a link with twice the chain's rate, so did one peer that served only small heights,
 and with rare large heights no faulty peer was needed. Beside a third that proposed full cuts and then lied or stalled, a node fetched at half the chain's pace, and `TestFullCutsAreFetchedFasterThanTheChainCommitsThem` failed one run in five.
 
+**Found by.** The review of b06c467, with tests in simulated time and by repeating one that failed by chance; the documents had already admitted two of the attacks.
+
 **The cause.** A timer decided when a request went to a second peer, and it learnt from replies whose timing the peers choose. If it was too long, they held every request for that long. If it was too short, the node filled its own link with copies.
 
 **The fix.** The timer now only saves requests, and stays between 0.5 and 4 s. What decides is whether a peer is idle (`rescue.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Beside a third that proposes full cuts, a node with 34 Mbit/s a connection fetched at 40% of the chain's pace, in simulated time.
 
+**Found by.** The review of b06c467, which staged in simulated time an attack that the documents had admitted.
+
 **The cause.** A peer that took over 0.95 s for a page rested for a minute. Every honest peer did, so half of the bytes were fetched twice.
 
 **The fix.** No bound says which speed is honest. A peer rests for as long as it took, and for a minute only if another has overtaken it. `TestFullCutsAreFetchedInTimeOverManySlowConnections` takes 10 s of its 12.6, where it took over 30.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of four validators were two hours ahead for two seconds. With a retention of an hour, all four deleted heights that were a minute old.
 
+**Found by.** The review of b06c467, by running real networks under random faults; the record does not say who found the later faults.
+
 **Cause.** Age was counted from the newest header's time. That is a median of the clocks of a quorum, and never goes back.
 
 **Fix.** A height's age is the least of three: by the newest header, by the node's own clock, and by the heights since, at the block interval each. Honest proposers keep that interval by timers, which a jump does not move.

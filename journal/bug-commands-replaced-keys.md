@@ -3,6 +3,8 @@
 **How it showed.** `init --follow` wrote the accounts to whatever path the genesis named, which no hash covers, and so over a treasurer's key. `init` in the directory of a test network replaced its genesis and, through hard links, every validator's `accounts.bin`.
 `init --follow` did the same. `genesis --out ""`, as from an unset variable, replaced the genesis in the working directory.
 
+**Found by.** The review of b06c467, with tests of `init`; the record does not say who found the empty `--out`.
+
 **Cause.** `init` looked only for `keys/node.key`. The check for an empty directory took any error for emptiness, and looked at another path than the one that was then written.
 
 **Fix.** The accounts always go to `accounts.bin`. `init` refuses a home that has any file which it would write, except that a follower may be made beside the very genesis that it follows, which is then left alone. The directory's path is cleaned before it is checked.

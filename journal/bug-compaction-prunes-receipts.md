@@ -3,6 +3,8 @@
 Seed 9621288 showed it at 081ff3f: "node0 has pruned height 198, though all up to 301 would take only 631513 bytes of 1490944".
 The node had just outgrown its retention, and rightly pruned 26 heights. It looked again 18 ms later, and pruned 172 more.
 
+**Found by.** A sweep of the simulation (seed 9621288).
+
 **Cause.** Pruning went by all that Pebble has on the disk. The first pruning had cancelled a compaction, so beside 1.06 MB of tables there lay
 1.06 MB that awaited deletion, and 1.00 MB that the next compaction was writing. History seemed to take 3.6 MB instead of 1.5, and the excess was put down to the heights.
 Any compaction near the bound could do so, and so could old tables that a reader still had open or a slow disk had yet to delete.

@@ -3,6 +3,8 @@
 **How it showed.** Of ten real validators, one was away for 15 s and came back on a link with twice the 400 kB a second that it is sent when current. It was 122 heights behind at first, and 113 a minute later.
 No change to the patience helped, and no test in simulated time showed it, since none sent the node anything unasked.
 
+**Found by.** The review of b06c467, by its audit with real processes; the record does not say who found the later faults.
+
 **The cause.** We logged every frame that the node received. After the first 15 s it had fetched all that it had missed, and its 830 kB a second went on this:
 
 | kB a second | |

@@ -2,6 +2,8 @@
 
 **How it showed.** One flipped bit in the saved proof against validator 1 made a restarted node list another validator as caught. By reading, an index beyond the last validator would have made every call for its status panic.
 
+**Found by.** The record does not say who found it; it was shown by flipping a bit of the saved proof.
+
 **Cause.** The file is JSON, for people to read, and has no checksum. The offender's index was taken from it unchecked.
 
 **Fix.** The index is taken from the file's name.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one application's process ended before height 1, or never started, on a third of the power, no height committed.
 
+**Found by.** The review of b06c467, by undoing an exception in the simulation (seed 984), and by reading; the record does not say who found the later faults.
+
 **Cause.** The first manifest had to name every application's root, which only the application can compute. A node also forgot a root that it had been told as soon as that process ended.
 
 **Fix.** The replica remembers the root. A manifest may also leave an application's root zero, for as long as it has run nothing and no manifest has named one. A voter accepts a first root only if its own copy has it, or on a polka.

@@ -2,6 +2,8 @@
 
 **How it showed.** The directory of evidence could not be written for a moment. The dissenter logged that once, and after a restart voted again with no alarm.
 
+**Found by.** The review of b06c467, by reading, and then with real processes.
+
 **Cause.** The note was a file of its own, and a failure to write it stopped nothing. It had no checksum either, so a flipped digit could keep a mended node from voting.
 
 **Fix.** The note is now a key in history, which is checksummed and already open. If history cannot sync it, the node stops. That is as if it had crashed just before it ran the height, and it never goes on with a dissent that it has not saved.

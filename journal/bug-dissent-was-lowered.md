@@ -3,6 +3,8 @@
 **How it showed.** In the story of a simulation seed, a validator's copy got height 16 wrong. It was restarted from height 11, and got 12 wrong. After another restart it passed 12, "agreed again", and imported a snapshot of height 170.
 So the validator voted again, and served that copy, without having shown that it now got height 16 right. We saw no wrong answer, since every root is still compared with the committed one.
 
+**Found by.** The record does not say who found these; the first showed in the story of a simulation seed.
+
 **Cause.** Each wrong height took the place of the one that was noted, and a dissent ends at the noted height. A stored state with a wrong root at a lower height did the same.
 
 **Fix.** A dissent keeps the highest height that has gone wrong.

@@ -1,5 +1,7 @@
 # A dry run whose reply was late or too large left a version in the application
 
+**Found by.** The record does not say who first saw it: [api-bounds.md](api-bounds.md) admitted it, and the review of b06c467 listed it.
+
 **Cause.** Only the reply names the version that a call has made. The node stopped listening after 10 s, and refuses a trace of over 4 MiB. The version then stayed until the application's state changed.
 
 **Fix.** The kit fails a call whose trace is too large, and keeps no version. The protocol now asks that of every application. `TestATraceThatIsTooLargeLeavesNoVersionBehind` shows it, and it costs nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** One validator handed off transactions that expired at the next height. After 12 heights the receiver's peers had no room for its batches, although it held none itself.
 
+**Found by.** The review of b06c467, by reading the lanes; the record does not say who found the later faults.
+
 **Cause.** An owner drops expired batches at once, which returns their credit. Its peers keep those that no cut takes for 32 heights.
 
 **Fix.** What a lane has dropped counts against the room for hand-offs until its peers have dropped it too.

@@ -3,6 +3,8 @@
 **How it showed.** A faulty validator that reports nothing can keep a disagreement a [split](bug-split-without-an-alarm.md), and if its vote is needed that halts the chain. So does its voting nil beside an outage.
 At each of its turns it named new cuts, and every validator wrote them to its log.
 
+**Found by.** The record does not say who found it; it is what the fix for [a dispute](bug-dispute-filled-the-disk.md) left open.
+
 **Cause.** Only a new height prunes the log. [The rule for a dispute](bug-dispute-filled-the-disk.md) will not do, since [one liar can stage a split](bug-false-split.md), and could then keep a validator from voting.
 
 **Fix.** The lanes count what they write for each proposer until the next height. From 128 MiB on a voter fetches nothing more for that proposer, unless it offers the valid block. What is under way is finished, which is three cuts and their transcripts at most.

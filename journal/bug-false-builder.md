@@ -2,6 +2,8 @@
 
 **How it showed.** The web page said "proposed by" of a validator that had not built the megablock.
 
+**Found by.** The review of b06c467, with a test of consensus.
+
 **Cause.** CometBFT accepts any validator's address in a header, and the engine did not check it.
 
 **Fix.** A voter refuses a block without a polka unless it names the round's proposer. One with a polka was checked in its first round.

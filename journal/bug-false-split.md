@@ -4,6 +4,8 @@
 that validator shows a [split](bug-split-without-an-alarm.md), with every honest validator up. Under `quarantine` it then left the application's bundles out of its proposals for 30 seconds each time.
 With or without quarantine it saved the step as evidence, in a new file each time, of a size that the liar chose.
 
+**Found by.** The record does not say who found it; it was staged in tests that play consensus by hand.
+
 **Cause.** The split was new, and was thought to need an outage beside the liar.
 
 **Fix.** Silence counts only from a validator that is disconnected, dissents, or says that it is overdue at that height. Or else the step must be known to have been shown to all: it is ordered, or this node has proposed it.

@@ -2,6 +2,8 @@
 
 **How it showed.** Four validators with delays of 1.3 s stayed at height 0, although progress was promised up to 1.5 s.
 
+**Found by.** The review of b06c467, by delaying the links of the mesh and of real nodes.
+
 **Cause.** A dial takes two round trips, TCP's and TLS's, and was given up after 5 s.
 
 **Fix.** The side that accepts waits 8 s for its one round trip. Attempts to dial overlap, and one of them at a time waits 16 s.

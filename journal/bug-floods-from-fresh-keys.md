@@ -3,6 +3,8 @@
 **How it showed.** In the scheduler's model, a chain with 700 new links a height made the heavier bundles of its applications expire. One with 100 costlier links had the door turn away two in three.
 A flood of 8,000 a height over 4,083 sets of applications filled the room for waiting bundles, and the oldest were refused after they had been ordered. None gave a wrong answer.
 
+**Found by.** The review of b06c467, which staged on the real scheduler two attacks that the documents had admitted; the record does not say who found the later faults.
+
 **Cause.** The lines closed after a few windows of links, the same at every height, so what stood behind those was never tried. If the wasted turns used up the pace, a line that had had none made the height full.
 The door had gates only for sets, and the flood was too thin in each.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A state reached [its limit](bug-state-without-a-bound.md), and a quarter of its records then expired. Every new name, deal, lot or invoice was still rejected as `full`. It takes no attacker, only a burst beside some long terms.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** Only a creation moved the queue that finds expired records, by two keys. If both were live the creation added a record, was rejected, and was undone, so the next met the same two, for as long as those lived.
 
 **Fix.** `names`, `escrow`, `auction` and `invoices` have a method `tidy`, which anyone may call. It moves the queue as a creation does, and adds no record.

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger asked for `/livez` and switched `SETTINGS_HEADER_TABLE_SIZE` between requests. The process ended within 0.2 s with a concurrent map write, even where only members were served.
 
+**Found by.** The review of b06c467, by comparing Go's bundled HTTP/2 with that of `golang.org/x/net`.
+
 **Cause.** The HTTP/2 server in Go 1.26.8 resizes its header encoder on one goroutine while another encodes with it.
 
 **Fix.** The API uses the server of `golang.org/x/net`, which puts the change off until the next write. It reads the same `HTTP2Config` and timeouts, and TLS still ends at the door, so both plain and secure connections get it.

@@ -10,6 +10,8 @@
 
 So only the limit of 128 megablocks held. While one application is down and another replays, a faulty proposer's full cuts could by arithmetic have taken 128 times 175 MB. It was not staged with whole nodes.
 
+**Found by.** The record does not say who found it; it showed when a row of the table of costs was staged on the executor.
+
 **Cause.** Applying and reading each had a sum of their own. Reading left out the cut's batches, although one transaction keeps its whole batch. Applying left out late bundles. Neither counted the legs and purses of the tasks, or the transcript.
 
 **Fix.** Both use one weight, which has all of these. A height that is read counts its batches only if it needed them. The late bundles above take 1.1 to 1.5 times that weight.

@@ -2,6 +2,8 @@
 
 **How it showed.** Pruning spared every height that an application had yet to make durable, and all above the oldest whose work waited for it. At full load that is 25 GB an hour. If the application was down everywhere, every validator stopped.
 
+**Found by.** The record does not say who first saw it: [growth.md](growth.md) admitted it, and the review of b06c467 listed it; a random test and a second reader found faults of the fix.
+
 **Cause.** History and the batch log freed only what lay below one floor. [growth.md](growth.md) says why pruning regardless would lose data.
 
 **Fix.** An application that is down everywhere needs the last heights that it ran, and the cuts whose work waits. All later heights are empty for it, as their certified manifests show. Pruning now cuts those out (`history/holes.go`).

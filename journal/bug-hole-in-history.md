@@ -2,6 +2,8 @@
 
 **How it showed.** After one flipped bit in Pebble's `MANIFEST`, a live validator called saved receipts unknown, and signed that they had lapsed. Beside one liar of four, the Go client then paid again.
 
+**Found by.** The review of b06c467, by damaging files in a test; the record does not say who found what the first fix missed.
+
 **Cause.** Pebble takes a bad record for the end of the manifest, and replays whatever logs it finds on top of what is left. So history had its first and its last heights, and a hole between them. A lookup takes the lack of an entry for proof.
 A manifest that is cut between records does the same, and so does an older log that is cut or lost.
 

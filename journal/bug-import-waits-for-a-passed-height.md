@@ -4,6 +4,8 @@
 so their copies could no longer replay, and each began an import near the newest height of the moment: 77, 77 and 81. Once the application was mended the fourth copy replayed past those heights without keeping them.
 The chain went on, but with one copy of four the application ran nothing for the 90 s that the simulation allows. Given longer, the same history has all three import a newer height 117 s after the storm, and ends well.
 
+**Found by.** A sweep of the simulation (seed 10133480).
+
 **Cause.** An import gave up its height only when validators with over a third of the power said that it was gone, or after `chunkTimeout`, which is two minutes. The running copy said "gone", but it has only a quarter.
 The other two said "not yet", which is true of a copy that stands below the height. But they were waiting in the same way, and would never commit it. So nothing moved until the first had sat out its two minutes, while a newer height was to be had at once.
 These rules were as at b06c467, and the test showed the same wait at 588815f.

@@ -2,6 +2,8 @@
 
 **How it showed.** A validator's clients offered twice what its link carried, in transactions that lived for 30 s. In three spans of 30 s, 114, 104 and then none were ordered in time, though the link could carry about 115 in each.
 
+**Found by.** The record does not say who first saw it: [simulation.md](simulation.md#five-in-50000) admitted it after a sweep, and the review of b06c467 listed it.
+
 **Cause.** Credit follows from the network's capacity, and not from the links. The owner lets go of expired batches, which returns their credit, while their bytes still wait in the mesh. So the queue never drained.
 
 **Fix.** While a lane sends, it probes each link once a second with an empty reminder, which queues behind the batches. A link whose probe takes 5 s has no room until it replies. From then on it has room for what it carried in 2.5 s,

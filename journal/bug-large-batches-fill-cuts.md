@@ -2,6 +2,8 @@
 
 **How it showed.** With 15 faulty validators of 100, 24 heights ordered 29,010 of the honest lanes' 302,400 transactions. At a capacity of 10,000, two real validators of seven did the same. Nobody was blamed.
 
+**Found by.** The review of b06c467, with a test of the lanes and with real validators; the record does not say who found the gap in the first fix.
+
 **Cause.** A cut takes batches in the order of the weight that their lane has got before them, so every lane's first batch came before any lane's second.
 A faulty batch can weigh 400 times as much as an honest one, and a dozen fill a cut.
 

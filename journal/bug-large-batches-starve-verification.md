@@ -2,6 +2,8 @@
 
 **How it showed.** With one worker and 33 faulty lanes of 100, 4,950 of the honest lanes' 237,600 transactions were verified in 12 s. Only verified batches are cut.
 
+**Found by.** The review of b06c467, with a test of the lanes.
+
 **Cause.** The lanes took turns by batch, and a faulty batch has 6,850 signatures where an honest one has 15.
 
 **Fix.** The lane goes next that will lately have had the least weight verified, its next batch included. A sixteenth of that count is forgiven at each height.

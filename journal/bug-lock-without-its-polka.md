@@ -2,6 +2,8 @@
 
 **How it showed.** A validator that alone had seen a polka restarted with the newest file of its justification damaged. Its record kept the lock. With one other validator of four down, the height never ended.
 
+**Found by.** The review of b06c467, by damaging files in a test.
+
 **Cause.** The justification fell back to its older file, or was erased if the newer was short. For the record it is enough to notice a loss, but the justification must outlive it.
 
 **Fix.** Each save of the justification goes to one file and then to the other (`durable.OpenMirrored`), and a start mends either from the other.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a budget of one core, costly reads that each came from a new address kept eight cores busy.
 
+**Found by.** The record does not say who first saw it: docs/security.md admitted it, and the review of b06c467 listed it.
+
 **Cause.** A read is paid for afterwards, by its host's next. An address that never comes back never pays.
 
 **Fix.** Every charge also counts against a ceiling for all hosts, of one and a half times the budget, which the kinds of work share. A turn waits while its kind is above that by more than eight times the largest debt.

@@ -2,6 +2,8 @@
 
 **How it showed.** One stream of expired transactions took a node to 8 GiB in 100 s. And 5 MB of transactions from old megablocks kept every stream from hearing of its lapses for over 30 s, after their sender had left.
 
+**Found by.** The review of b06c467, by flooding a real node, and with a test of the API.
+
 **Cause.** Each old submission got a watch, and a place in its stream's set of lookups. The sweep, which has no budget, resolved every expired watch. So it did the sender's costly lookups, and freed the watches that were meant to bound that set.
 
 **Fix.** The sweep looks only at transactions that were on their way to the lane. Their lookups are cheap, since a result would have been announced. The sender looks up all others in its own turns.

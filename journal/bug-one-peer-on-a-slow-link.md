@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulation, a follower with one honest peer a second away fell ever further behind a chain of 100 ms blocks. The simulation had been changed to draw no such link.
 
+**Found by.** The simulation before b06c467, as [simulation.md](simulation.md) tells; the review of that commit reproduced it.
+
 **The cause.** A call brings one height, and the mesh allowed 16 calls to a peer. That is 8 heights a second at a round trip of 2 s.
 
 **The fix.** The class of history has 64 calls, as many as the replay has heights on their way. That is 21 a second at 3 s, and no chain makes over 20. The simulation no longer eases its links, and takes these bounds from the mesh.

@@ -2,6 +2,8 @@
 
 **How it showed.** `PRUNED` sent a reader on to a height that was refused in the same way, one height at a time.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** The node named the application's oldest height, history's, or the one after that which was asked for. But a replay and slow commits skip heights, and an ABCI application answers most questions only at its newest.
 
 **Fix.** The node tries the question at that height first. If the application refuses, the node halves the range up to its newest height until it has one that answers, just after one that does not.

@@ -2,6 +2,8 @@
 
 **How it showed.** With `quarantine` in the genesis and two of four copies wrong, no height committed in five minutes.
 
+**Found by.** The review of b06c467, by its audit with real processes, and with tests of execution.
+
 **Cause.** Only voters read the setting. Every proposer put the disputed work into its megablock, and the other half refused it. The test passed because it stalled the proposer's copy by hand.
 
 **Fix.** Under quarantine a proposer takes only what a quorum has reported of a disputed application, and none of its legs. A repair restarts a copy, which withdraws its reports, and so the work is offered again.

@@ -2,6 +2,8 @@
 
 **How it showed.** The handbook enabled the service before `init`, so a reboot started the chain of one validator that `init` makes. With the real genesis the node then refused `signer/`, and said to leave that directory as it is.
 
+**Found by.** The review of b06c467, with a test of the handbook's procedure.
+
 **Cause.** Every failure of the engine got the same advice.
 
 **Fix.** A signer's directory of another genesis has its own error, and the true cure: check the genesis, and move the directory aside. The handbook enables the service last.

@@ -2,6 +2,8 @@
 
 **How it showed.** A validator got a backup of two seconds before, by `cp -a backup/signer/. signer/`, and signed a second prevote. Only one peer, which was out of reach, had seen the first.
 
+**Found by.** The review of b06c467, by its audit with real processes, which staged what the documents had admitted; the record does not say who found the later faults.
+
 **Cause.** A copy was told by its inode and time of birth, and an overwrite keeps both.
 
 **Fix.** `durable.Odometer` is an empty file beside the record. Its name has the record's serial and its own identity, and it is renamed after each save, before the signature leaves.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every validator lost its disk, and a follower kept the chain. After `recover-signer` the validators began again at the genesis, which voided every receipt.
 
+**Found by.** The record does not say who first saw it: the handbook admitted it, and the review of b06c467 listed it.
+
 **Cause.** A recovery asked only validators. The handbook admitted that.
 
 **Fix.** A validator whose record is lost asks each of its `mesh.followers` for the newest certificate. Until all have answered it neither recovers nor answers a greeting, so a validator that lists no follower waits too.

@@ -5,6 +5,8 @@ and the wiped only said "not yet". So nobody took its snapshot.
 
 **The message.** The minute after which a node names the height began anew with each survey, every 5 s. So a node that was over a window behind, as a wiped one is, never said anything.
 
+**Found by.** The review of b06c467, by trying the handbook's remedy on real processes, and with a test of catching up.
+
 **Fix.** The minute counts for a height. After it, one peer's word is enough for a snapshot, which is verified whoever sends it, and deletes nothing. An archive, and a node whose engine holds the certificate, go on waiting.
 
 **Tests.** `TestANodeTakesASnapshotFromTheOnlyPeerThatHasKeptItsData`, `TestANodeThatIsFarBehindNamesTheHeightThatNoPeerSupplies`, and with real processes `TestTheOthersComeBackFromWhoeverHasKeptItsData`.

@@ -3,6 +3,8 @@
 **How it showed.** A validator alone sees a height decided, votes at the next through its remote signer, and loses its disk together with another. The recovery goes on at the lower height, where the signer refuses.
 If that key is needed, the chain stays halted. A refused opening was not logged, and was asked for again every 20 ms.
 
+**Found by.** The review of b06c467, by reading the code of consensus.
+
 **Cause.** The signer's own guard knows only that heights must rise. That is its purpose, and the node cannot overrule it.
 
 **Fix.** The status names the height that the signer may have, and [the handbook](../docs/operations.md#a-remote-signer) has the way out: reset the signer's state. That is as safe as the recovery,

@@ -2,6 +2,8 @@
 
 **How it showed.** With 100 idle connections to the signer's port, a signer whose key was pinned never finished its handshake, so the validator did not vote after a restart.
 
+**Found by.** The review of b06c467, with idle connections in a test; the record does not say who found that the fix ignored the limit on open files.
+
 **Cause.** All callers queued for 16 places, of 2 s each.
 
 **Fix.** Nobody queues. There are up to 1,024 places for handshakes, shared by host as the mesh's are, and when they are full the host with the most loses its oldest.

@@ -7,6 +7,8 @@ Up to 64 are on their way at once, and a cut of dense bundles takes 175 MB parse
 Two bounds in the same row also counted bytes as they are sent, which is a fifth of what dense bundles take: the replay's 128 MiB of fetched cuts were 700 MB, and the 320 MB that are held for an application that lags could be 1.7 GB.
 That is [the lanes' old mistake](bug-weight-of-many-legs.md).
 
+**Found by.** The record does not say who found it; it showed when the table of costs was held against measurements.
+
 **Cause.** Only a cut that needed a second page from peers took one of the four turns. What came from the log needed none.
 
 **Fix.** A height that has read over a page from the log takes one of four turns of another kind, and keeps it until it has its transcript too. These are apart from the peers' turns, so that a cut which is wholly in the log

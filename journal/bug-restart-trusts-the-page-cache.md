@@ -3,6 +3,8 @@
 **How it showed.** A sync failed, and the node stopped as it should. Started again without a reboot, the signer released a signature whose record was not on the disk, and signed another after a power loss.
 The batch log called entries durable that vanished with the cache.
 
+**Found by.** The review of b06c467, by making a sync fail on a real file system.
+
 **Cause.** Linux marks pages clean when their write has failed. They can still be read, and a later sync succeeds and writes nothing. A start only read and synced.
 
 **Fix.** A start writes again what it is going to rely on, and then syncs: the newest file of a register, the engine's certificates, and a file of the batch log that has no index yet (`durable.ReadFile`).

@@ -3,6 +3,8 @@
 **How it showed.** A validator was restored from an image of its disk, beside a laggard and a second such validator. The one honest witness of its later votes came up half a second late. The three decided an old height anew, and the chain forked.
 Once signatures waited for the witness, the three still vouched for their old tip, and the laggard took that for the newest.
 
+**Found by.** The review of b06c467, with a test of consensus; the record does not say who found the later faults.
+
 **Cause.** The key signed, and the validator vouched, as soon as any quorum had vouched, itself included.
 
 **Fix.** After a start a validator neither signs nor vouches until every other validator has answered, or the chain is over two heights past what a quorum of others has vouched for, or 15 s have passed since a quorum answered. The pacer waits with it.

@@ -3,6 +3,8 @@
 **How it showed.** Six floods from a thousand addresses took a validator from 83 MiB to 21 GiB resident in a minute. Two of them asked for a megablock of a few megabytes, by `GetMegablock` and by `StreamMegablocks`, and read nothing.
 Every receipt and read of the run was right.
 
+**Found by.** The record does not say who found it; it showed in a test that floods real nodes and checks what their clients got.
+
 **Cause.** The node's codec encoded each reply into a new buffer, so that a small reply never holds a large one's. Connect then put that buffer, if it had at most 8 MiB, into a `sync.Pool`, from which
 nothing took it again. A pool's contents outlive one collection, so all that was sent since the last counted as alive, and the next was put off until three times as much. The live heap went 62, 188, 564, 1,565 MB.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With commits of 200 ms and heights of 125, a single was still pending after five minutes. The kit's own commits are far quicker.
 
+**Found by.** The review of b06c467, with a test of execution; the record does not say who found that the first fix lost reads.
+
 **Cause.** The driver commits every height, empty or not, so such a copy falls 240 heights behind and stays there. It ran its backlog only at the node's own height.
 Its receipts were as late as the copy, and it ran no bundles, which need it at the node's height.
 

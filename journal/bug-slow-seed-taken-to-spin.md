@@ -2,6 +2,8 @@
 
 **How it showed.** `.ci/run` failed with "seed 4904: the process died: signal: killed", and had passed on the same product just before.
 
+**Found by.** A run of `.ci/run` (seed 4904).
+
 **Cause.** A seed that takes two minutes of real time is killed. This one has slow links and much pruning, and passes in 55 s on a core of its own. Its profile is flat, and shows no spin.
 But the simulation starts a process for each core, and `.ci/run` ran it beside all the tests and the examples, so the seed got under half a core.
 

@@ -1,5 +1,7 @@
 # A small retention in bytes lost most of its receipts to one file of the batch log
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** The batch log is freed by whole files, which had 64 MiB whatever the retention. A pruning that freed none left history as large
 as before, so the next one, two seconds later, took another step, and so on until a file went. The default's step is fifty files, and did not suffer.
 

@@ -3,6 +3,8 @@
 **How it showed.** The simulation drew no slow or thin link, and no low serving rate, in a world that prunes. With those drawn, and made common, 5 of 93 such worlds failed.
 In the three that we read, a node at a round trip of up to 2 s restored its state every 7 to 10 s, for minutes, and replayed nothing between.
 
+**Found by.** The simulation, once its worlds that prune were given slow links.
+
 **Cause.** A snapshot is chosen whenever the replay would be long. But the chain moves on while it comes, and that much was long enough for the next. The simulation has a lower threshold than the product,
 where it takes a snapshot that lasts longer than a window, and either a gigabyte of traffic meanwhile or peers that exaggerate.
 

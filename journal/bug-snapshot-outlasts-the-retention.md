@@ -5,6 +5,8 @@ In each the distant node began a snapshot every 3 to 8 s for minutes, and finish
 
 It showed again in seed 9308840, although the retention was by then 30 trips longer. An application had been down for 530 heights, whose work waited, so a snapshot took about 30 s. Each one failed at its last heights.
 
+**Found by.** The simulation, once its worlds that prune were given slow links, and again in seed 9308840.
+
 **Cause.** A snapshot is a window of heights and all those whose work waits, each of which is asked for by itself, and then a replay from its top. Peers did not know that one was under way, and pruned as ever. It failed as soon as one of its heights was gone.
 
 **Fix.** A node whose snapshot has taken a second asks every validator in reach to hold its height, and then the height that its replay has come to, until it is within a window of the tip. A hold lasts a minute unless it is renewed.

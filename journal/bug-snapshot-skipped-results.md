@@ -3,6 +3,8 @@
 An application died on the honest validators between their votes on a height and its commit. A faulty validator, whose copy lived, gave the client a true receipt.
 Once mended, the honest copies took that validator's true snapshot, and it refused the results. A minute later all had abandoned the height, and called a saved receipt pruned.
 
+**Found by.** The review of b06c467, with a test of catching up and with real processes; the later faults were found by hand, and the record does not say by whom.
+
 **Cause.** The choice between a replay and an import went by time alone, and the results were sought only after the old state was gone.
 
 **Fix.** Before any import, the node fetches the results that it lacks of the heights which the application could still replay. If one does not come within 10 s, the application replays.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one validator of four down and one copy wrong, the chain halted, or the application froze while 927 heights committed. No node said why, or saved evidence.
 
+**Found by.** The review of b06c467, with a test of execution.
+
 **Cause.** A dispute is shown only when no result could reach a quorum even with everyone who has not reported, and that counts validators which are down.
 
 **Fix.** A weaker alarm, the split: the reports on a step that this node has run differ, none has a quorum, and nothing has settled in the application for five seconds. It saves the evidence, and shows in the status, the page, a gauge and `MegablockSplit`.

@@ -3,6 +3,8 @@
 **How it showed.** A validator whose incoming links carried everything at half speed said `live` with a lag of 0, 88 heights behind. One that reached only a liar said `stalled`, and answered from height 1 with the chain at 81.
 And over round trips of 2 s or more no lease could be renewed, so honest nodes refused every payment.
 
+**Found by.** The review of b06c467, by its audit and by tests with real processes; the documents had already admitted the case of the liar.
+
 **Cause.** Any new certificate extended the lease, however long it had been on its way, and so did the greeting. When none came, a third of the power could renew it, which one liar and the node itself are.
 
 **Fix.** The lease is made only of answers to the node's own questions, from a quorum. Each counts from when it was asked for, and only once the node knows of the height that it names.

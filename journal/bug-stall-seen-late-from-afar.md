@@ -2,6 +2,8 @@
 
 **How it showed.** With real processes and round trips of 3.2 s, a validator said that it was ready 6.6 s after the last height had committed. The promise is 5 s. No answer was wrong.
 
+**Found by.** The record does not say who found it; it showed with real processes behind delayed links.
+
 **Cause.** The 5 s were counted from when the height arrived, so the link's delay came on top.
 
 **Fix.** The questions that renew a node's lease measure its round trips. Half of that to the nearest quorum now counts as time that the open height has already taken.

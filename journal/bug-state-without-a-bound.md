@@ -2,6 +2,8 @@
 
 **How it showed.** `auction list` with a term of 35,000 years costs nothing, and stays in memory through every restart. 10 MiB of bundles left 198 MiB behind. Nothing limited it, and seven more applications are alike.
 
+**Found by.** The review of b06c467, by flooding a real validator.
+
 **Cause.** There are no fees, and the kit accepted any number of records.
 
 **Fix.** Each application on the kit has a limit: `max_growth` in the genesis, 128 MiB by default, plus `App.Room` for a first state that grows with the accounts. A leg that leaves more records than it found, and the state beyond

@@ -2,6 +2,8 @@
 
 **How it showed.** After such a restart a node copies up to a whole retention of batches out of the way of the next hole. A stop had to wait for that, and after 30 s the node gives up a clean stop and fails.
 
+**Found by.** The record does not say who found it, or how.
+
 **Cause.** The copying did not look whether the node was stopping.
 
 **Fix.** It does so at each height. The next run finishes the sweep, as it does after a crash.

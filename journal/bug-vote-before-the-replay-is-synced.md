@@ -3,6 +3,8 @@
 **How it showed.** A validator came back with empty data to a chain under load, and lost power as its remote signer was asked for its first vote. That vote was at height 170, and its disk had 138.
 Its status had said `voting`, which is when an operator may replace the next disk. No receipt was lost, since the others had those heights.
 
+**Found by.** The record does not say who found it; it showed in a test with real processes that cuts a returning validator's power at its first signature.
+
 **Cause.** The feed syncs history before it hands on the newest height. But a validator that has passed the height at which it found the network may vote while it trails by up to two seconds, and one that
 always trails is never handed the newest. It casts votes that the decision has just overtaken. The simulation's lemma looks only when a megablock is accepted, and did not see it.
 

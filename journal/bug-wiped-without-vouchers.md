@@ -2,6 +2,8 @@
 
 **How it showed.** Three of four went on for 1,200 heights, and one of them refused only the asks of the wiped fourth. That one never voted, and the next crash halted the chain.
 
+**Found by.** The review of b06c467, with a test of consensus.
+
 **Cause.** A lost record knew no other bound on what it had signed than a quorum of vouchers.
 
 **Fix.** An honest voucher has not signed more than two heights above its tip. If it builds a decided megablock beyond that, the height was open when the wiped node started.

@@ -3,6 +3,8 @@
 **How it showed.** In the phase `relay` of `workloads/audit/returns.json` a third is started, and another loses power 1.5 s later. The chain stood still for 21 s, against a limit of 15, although a quorum ran for most of it.
 It came with [the wait for witnesses](bug-rolled-back-disk.md).
 
+**Found by.** A run of `workloads/audit/returns.json`; the record does not say whose, nor who found that the fix first weakened the guard.
+
 **Cause.** A validator greeted the others only once all of it was open. These are the seconds from the start of the process, for that third, with all ten validators and the load on six cores:
 
 | The engine is open | The batch log | History | The executor, and the mesh runs | The others have answered |
