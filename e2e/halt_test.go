@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
@@ -110,4 +112,46 @@ func TestANodeHaltsOnlyOnceItsApplicationsHaveSavedTheHeight(t *testing.T) {
 	if _, err := n.client.Submit(ctx, addSeven); err != nil {
 		t.Fatalf("after the upgrade the application is down on every validator. %s says: %s", n.nodes[0].name, n.nodes[0].status().GetDetail())
 	}
+}
+
+// A follower and an archive sleep through an upgrade, and return with the first release after the validator has pruned.
+func TestANodeThatCannotReachItsHaltHeightStopsBelowIt(t *testing.T) {
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 0, 0)
+	outliveRetention(n)
+	validator, away, archive := n.nodes[0], n.nodes[1:], n.nodes[2]
+	archive.configure(func(c *config.Config) { c.History.Archive = true })
+	u := &upgrade{network: n, sums: map[format.Height]uint64{}}
+	for _, v := range n.nodes {
+		v.serveCounter(self(t))
+	}
+	// Nothing is pruned before all have joined.
+	validator.configure(func(c *config.Config) { c.History.Retention = config.Default().History.Retention })
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+	u.add(7)
+	before := n.highest()
+	for _, v := range away {
+		u.expectCount(v, client.ReadOptions{MinHeight: before}, 7)
+		v.process.stop()
+	}
+	u.halt = n.highest() + 5
+	validator.process.stop()
+	validator.configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
+	start(validator) // It may pass the halt height with either release, since nothing is added meanwhile.
+	await(t, "pruning", func() bool { return validator.status().GetOldestHeight() > uint64(u.halt+2*n.genesis.Window) })
+	validator.process.stop()
+	u.startUpgraded(validator)
+	u.add(107)
+
+	u.runToHalt(away...)
+	for _, v := range away {
+		log := readFile(t, v.home.Path("node.log"))
+		wantText(t, log, "halting early", "saved the halt height")
+		if strings.Contains(log, "from a snapshot") {
+			t.Errorf("%s has taken a snapshot with its first release", v.name)
+		}
+		u.startUpgraded(v)
+		u.expectBack(v)
+	}
+	u.expectCount(archive, client.ReadOptions{Height: before}, 7)
 }

@@ -122,6 +122,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-state-from-an-image](bug-abci-state-from-an-image.md) | An ABCI application whose files came from a container's image stopped for good at its next restart |
 | [abci-state-without-a-bound](bug-abci-state-without-a-bound.md) | An ABCI application's state has no bound |
 | [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
+| [snapshot-past-halt-height](bug-snapshot-past-halt-height.md) | A snapshot took a node past its halt height, where the earlier program gave wrong answers |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | **In disks and clocks** | |
 | [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |

@@ -1,0 +1,82 @@
+package execute_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute"
+)
+
+func (n *node) restartWithHalt(height format.Height) {
+	n.stop()
+	n.halt = height
+	n.start()
+	synctest.Wait()
+}
+
+// A snapshot or a copy of its files has taken the application there. Its program has the rules from before the upgrade.
+func TestAnApplicationBeyondTheHaltHeightIsAskedNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(1))
+		n := c.nodes[0]
+		for range 3 {
+			c.decide(0)
+		}
+		n.restartWithHalt(3)
+		must.Get(n.QueryHeight(t.Context(), 0, 3))
+
+		n.restartWithHalt(2)
+		if _, err := n.Query(t.Context(), 0, protocol.QueryRequest{Height: 3}); !errors.Is(err, execute.ErrUnavailable) {
+			t.Errorf("a query of height 3: %v", err)
+		}
+		if err := n.AwaitCommitted(t.Context(), 0, 2); err != nil {
+			t.Errorf("the node cannot halt: %v", err)
+		}
+	})
+}
+
+// Both belong to the next height, which is the next program's.
+func TestNeitherADryRunNorTheBacklogRunsOnTopOfTheHaltHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(1)
+		g.Applications[partOf("c")].SinglesOnly = true
+		c := newCluster(t, g)
+		n, tx := c.nodes[0], must.Get(format.Draft{Legs: touching("a")}.Sign(clientKey))
+		n.restartWithHalt(2)
+		c.decide(0)
+		must.Get(n.DryRun(t.Context(), tx))
+
+		c.submit(touching("c"))
+		c.decide(0)
+		if trace, err := n.DryRun(t.Context(), tx); err == nil {
+			t.Errorf("a dry run on top of height %d", trace.Height)
+		}
+		if ran := n.process("c").singles.Load(); ran > 0 {
+			t.Error("an application that cannot undo work has run a segment that settles after the upgrade")
+		}
+	})
+}
+
+// The node has three heights, and no peer has the fourth, although the chain is far ahead.
+func TestAReplayCommitsTheLastHeightOfAStrandedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(1))
+		n := c.nodes[0]
+		for range 3 {
+			c.decide(0)
+		}
+		n.stop()
+		n.restart("a", vault)
+		c.unfetched.Store(1000)
+		n.start()
+		time.Sleep(time.Minute)
+		if height := n.Status().Applications[partOf("a")].Height; height != 3 {
+			t.Errorf("the application has committed height %d", height)
+		}
+	})
+}

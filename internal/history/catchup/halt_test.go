@@ -1,0 +1,51 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+func TestNoSnapshotTakesANodePastItsHaltHeight(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true, HaltHeight: 5})
+	n.outrun()
+	o := n.nodes[0]
+	if o.surveyDue(1) {
+		t.Error("it considers a snapshot by choice")
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-o.Stranded():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	restored, _ := o.Recover(ctx, 1, errGone)
+	if last, _ := o.history.Last(); restored || last != 0 || n.ctx.Err() != nil {
+		t.Errorf("the node is at height %d, and has not said that it is stranded", last)
+	}
+}
+
+func TestNoImportByChoiceTakesAnApplicationPastTheHaltHeight(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true, HaltHeight: 5})
+	n.growTooLongToReplay(n.nodes[0])
+	must.Get(n.nodes[0].RestoreApplication(n.ctx, 0, unimportable{t: t}, 0))
+}
+
+// An unimportable application fails the test if it is offered a snapshot.
+type unimportable struct {
+	stumbler
+	t *testing.T
+}
+
+func (u unimportable) Import(_ context.Context, height format.Height, _ format.Hash, _ []byte) (protocol.ImportProgress, error) {
+	u.t.Errorf("an import at height %d", height)
+	return protocol.ImportProgress{Done: true}, nil
+}
