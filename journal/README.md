@@ -134,6 +134,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [hole-in-history](bug-hole-in-history.md) | A hole in history passed for proof that a payment had lapsed |
 | [restart-trusts-the-page-cache](bug-restart-trusts-the-page-cache.md) | After a failed sync, a restart trusted the page cache |
 | [start-deletes-sound-tables](bug-start-deletes-sound-tables.md) | A start deleted sound tables after damage to one small file |
+| [trial-disk-came-back-dead](bug-trial-disk-came-back-dead.md) | After a staged power loss, trial could mount the dead file system again |
 | **In history and catching up** | |
 | [application-never-restored](bug-application-never-restored.md) | An application never came back, although a peer had what it needed |
 | [backfill-during-pruning](bug-backfill-during-pruning.md) | A backfill could count on batches that a pruning was about to delete |

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -46,7 +49,7 @@ func NewDisk(image, dir string) (*Disk, error) {
 		return nil, err
 	}
 	// A sparse file reads as zeros, so nothing needs to be written out first.
-	if err := run("mkfs.ext4", "-q", "-m", "0", "-T", "largefile", "-E", "lazy_itable_init=1,lazy_journal_init=1", image); err != nil {
+	if err := Run("mkfs.ext4", "-q", "-m", "0", "-T", "largefile", "-E", "lazy_itable_init=1,lazy_journal_init=1", image); err != nil {
 		return nil, err
 	}
 	d := &Disk{image: image, dir: dir}
@@ -54,7 +57,7 @@ func NewDisk(image, dir string) (*Disk, error) {
 }
 
 func (d *Disk) mount() error {
-	err := run("mount", "-o", "loop,discard,noinit_itable", d.image, d.dir)
+	err := Run("mount", "-o", "loop,discard,noinit_itable", d.image, d.dir)
 	d.mounted = err == nil
 	return err
 }
@@ -119,7 +122,24 @@ func (d *Disk) Restore() error {
 	if err := d.Close(); err != nil {
 		return err
 	}
+	// While a loop device has the image, a mount would join the old file system, which is shut down.
+	for began := time.Now(); d.attached(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > unmountWait {
+			return fmt.Errorf("%s is still mounted elsewhere", d.image)
+		}
+	}
 	return d.mount()
+}
+
+// attached reports whether a loop device has the image.
+func (d *Disk) attached() bool {
+	image, _ := os.Stat(d.image)
+	devices, _ := filepath.Glob("/sys/block/loop*/loop/backing_file")
+	return slices.ContainsFunc(devices, func(device string) bool {
+		path, _ := os.ReadFile(device)
+		backing, err := os.Stat(strings.TrimSuffix(string(path), "\n"))
+		return err == nil && os.SameFile(backing, image)
+	})
 }
 
 // Close unmounts the disk, which frees its loop device.
@@ -131,7 +151,8 @@ func (d *Disk) Close() error {
 		err := syscall.Unmount(d.dir, 0)
 		if err == nil {
 			d.mounted = false
-			break
+			// Each mount namespace that has begun meanwhile has a copy of the mount, which goes only with its directory.
+			return errors.Join(os.Remove(d.dir), os.Mkdir(d.dir, 0o700))
 		}
 		if !errors.Is(err, syscall.EBUSY) || time.Since(began) > unmountWait {
 			return fmt.Errorf("unmount %s: %w", d.dir, err)
@@ -140,7 +161,8 @@ func (d *Disk) Close() error {
 	return nil
 }
 
-func run(program string, args ...string) error {
+// Run runs a program to its end. An error names it, and has what it printed.
+func Run(program string, args ...string) error {
 	if output, err := exec.Command(program, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", program, err, bytes.TrimSpace(output))
 	}

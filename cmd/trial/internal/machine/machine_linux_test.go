@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -36,6 +38,36 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 	}
 	if got, err := os.ReadFile(path); string(got) != "synced" {
 		t.Errorf("the file holds %q, %v", got, err)
+	}
+}
+
+// A new mount namespace, such as a container's, has a copy of every mount. This test copies only its own, so as to disturb no other.
+func TestADiskComesBackAlthoughItsMountWasCopied(t *testing.T) {
+	for name, ends := range map[string]bool{"into a namespace that stays": false, "into one that is ending": true} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			data := filepath.Join(dir, "data")
+			disk, err := NewDisk(filepath.Join(dir, "image"), data)
+			if err != nil {
+				t.Skipf("this machine cannot stage a power loss: %v", err)
+			}
+			defer disk.Close()
+			if ends {
+				dir = data // The copy then hangs on no directory.
+			}
+			fd, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+			if err != nil {
+				t.Skipf("this machine cannot copy a mount: %v", err)
+			}
+			copied := os.NewFile(uintptr(fd), dir)
+			defer copied.Close()
+			check(t, disk.LosePower())
+			if ends {
+				time.AfterFunc(500*time.Millisecond, func() { _ = copied.Close() })
+			}
+			check(t, disk.Restore())
+			check(t, os.WriteFile(filepath.Join(data, "log"), nil, 0o600))
+		})
 	}
 }
 
