@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -126,6 +127,48 @@ func TestAnImportMovesOnAgainWhileTheOnlyRunningCopyReplays(t *testing.T) {
 	}
 	if s.restore(t, replay+30*time.Second); !s.restored {
 		t.Errorf("it has only tried heights %v", s.heights)
+	}
+}
+
+// Peer 3 has the only copy that runs. It has passed the heights that are chosen early, and serves all later ones.
+func TestNoImportWaitsTwoMinutesForAHeightThatWasPassed(t *testing.T) {
+	t.Parallel()
+	const running = 3
+	for name, c := range map[string]struct {
+		resumes, holds bool
+		passes         int // how many of the import's choices
+	}{
+		"after an interruption":          {resumes: true, passes: 1},
+		"while a peer holds its request": {holds: true, passes: 1},
+		"after its last move":            {passes: maxMoves + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Expect(t, "an import waits two minutes for a height that was passed, "+name)
+			var refused, supplied time.Time // the last height that was passed, and the next
+			s := &stranding{resumes: c.resumes}
+			s.export = func(ctx context.Context, from mesh.Peer, _ request) verdict {
+				switch {
+				case from == faultyPeer && c.holds:
+					<-ctx.Done()
+				case from != running:
+				case len(s.heights) > c.passes:
+					supplied = time.Now()
+					return served
+				default:
+					if len(s.heights) == c.passes && refused.IsZero() {
+						refused = time.Now()
+					}
+					return gone
+				}
+				return notYet
+			}
+			if s.restore(t, 3*chunkTimeout); !s.restored {
+				t.Fatalf("it is never restored, after trying heights %v", s.heights)
+			}
+			if waited := supplied.Sub(refused); waited > 3*chunkTimeout/4 {
+				bug.Errorf("it has waited %v for height %d", waited.Round(time.Second), s.heights[c.passes-1])
+			}
+		})
 	}
 }
 
