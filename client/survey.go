@@ -148,14 +148,15 @@ func (c *Client) sendProbes() {
 }
 
 // keepFresh asks the endpoints in turn, near or far, for their newest certificate, once
-// the client has a height. Every read must be at least that new, so no endpoint can keep
-// the client in the past for longer than it takes to come to an honest one.
+// the client has a height or has sent a transaction, whose lapse it can judge only by a height.
+// Every read must be at least that new, so no endpoint can keep the client in the past for
+// longer than it takes to come to an honest one.
 func (c *Client) keepFresh() {
 	period := c.genesis.BlockInterval.Duration * time.Duration(min(freshHeights, max(c.genesis.Window/8, 1)))
 	// The order is random, since faulty validators may be neighbours in the genesis.
 	order := rand.Perm(len(c.links))
 	for i := 0; wait.Sleep(c.life, period); i++ {
-		if l := c.links[order[i%len(order)]]; c.Height() > 0 {
+		if l := c.links[order[i%len(order)]]; c.Height() > 0 || c.submitted.Load() {
 			c.inBackground(func(ctx context.Context) {
 				_, _ = c.newReading(ReadOptions{}).roots(ctx, l) // if it fails, the next may not
 			})

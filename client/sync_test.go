@@ -68,3 +68,18 @@ func TestAClientThatWasCutOffLearnsTheHeightBeforeItSigns(t *testing.T) {
 		t.Errorf("at height %d it signed for the expiry %d: %v", n.Height(), expiry, err)
 	}
 }
+
+// A payer restarts, and sends the bytes that it had saved. They have expired meanwhile.
+func TestANewClientLearnsThatSavedBytesHaveLapsed(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 1, 1)
+	tx := n.Sign(0, 3, sink)
+	for n.Height() <= tx.ID.Expiry() {
+		n.Commit(apitest.Plan{})
+	}
+	c := must.Get(client.New(client.Config{Genesis: n.Genesis}))
+	defer c.Close()
+	if _, err := c.SubmitSigned(t.Context(), tx); !errors.Is(err, client.ErrLapsed) {
+		t.Errorf("it ends with %v", err)
+	}
+}
