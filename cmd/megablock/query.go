@@ -64,7 +64,11 @@ func (c *cli) queryCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return answerView{answer.Height, call || answer.Value != nil, s.accounts.valueText(answer.Value), s.proof(answer.Certificate)}, nil
+		value := rawText(answer.Value)
+		if isCall(s.genesis, question) {
+			value = s.accounts.valueText(answer.Value)
+		}
+		return answerView{answer.Height, call || answer.Value != nil, value, s.proof(answer.Certificate)}, nil
 	})
 	registerHeights(cmd, &options)
 	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one

@@ -2,10 +2,13 @@ package main
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/api/apitest"
 )
 
 func TestWhatHasNoProofSaysSo(t *testing.T) {
@@ -26,5 +29,26 @@ func TestWhatHasNoProofSaysSo(t *testing.T) {
 		if err := writeJSON(&json, v); err != nil || !strings.Contains(json.String(), `"verified":null`) {
 			t.Errorf("%s as JSON: %s, %v", name, &json, err)
 		}
+	}
+}
+
+// Read as the kit's values, these bytes would be shown as 0xaabb, which is another value.
+func TestAValueOutsideTheKitsEncodingIsShownAsItIs(t *testing.T) {
+	home, chain := homeOnAChain(t)
+	node := chain.Serve(0, nil)
+	node.Set(apitest.Health{Answer: []byte{4, 2, 0xaa, 0xbb}})
+	var screen strings.Builder
+	err := (&cli{stdout: &screen, stderr: &screen}).execute(t, home, "query", "--unproven", "--node", node.URL, apitest.Notes, `"a key"`)
+	if err != nil || !strings.Contains(screen.String(), " 0x0402aabb\n") {
+		t.Errorf("it shows %q: %v", &screen, err)
+	}
+}
+
+func TestAnABCIApplicationsBytesAreNeverShownAsACall(t *testing.T) {
+	s := session{genesis: &genesis.Genesis{Applications: []genesis.Application{{Name: "kit"}, {Name: "abci", SinglesOnly: true}}}}
+	call := format.EncodeCall("foo")
+	got := s.legTexts([]format.Leg{{App: "kit", Call: call}, {App: "abci", Call: call}})
+	if want := []string{"kit foo", "abci " + rawText(call)}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -24,20 +24,28 @@ func words(args []string) []string {
 	return wordPattern.FindAllString(strings.Join(args, " "), -1)
 }
 
+func isABCI(g *genesis.Genesis, application string) bool {
+	part, ok := g.Part(application)
+	return ok && g.Applications[part].SinglesOnly
+}
+
+// isCall reports whether a leg or a question is in the kit's encoding, as the answer then is.
+// Other bytes must be shown as they are: read as the kit's values, two could look alike.
+func isCall(g *genesis.Genesis, leg format.Leg) bool {
+	_, err := format.ParseCall(leg.Call)
+	return err == nil && !isABCI(g, leg.App)
+}
+
 // wordsFor is [words] for a network. What follows the name of an ABCI application
 // is not a call but that application's own bytes, which "-" reads from input.
 func wordsFor(g *genesis.Genesis, args []string, input io.Reader) ([]string, error) {
-	isABCI := func(name string) bool {
-		part, ok := g.Part(name)
-		return ok && g.Applications[part].SinglesOnly
-	}
 	list := words(args)
-	if len(args) == 2 && isABCI(args[0]) {
+	if len(args) == 2 && isABCI(g, args[0]) {
 		list = slices.Clone(args)
 	}
 	for i := 1; i < len(list); i++ {
 		switch word := list[i]; {
-		case i > 1 && list[i-2] != ",", !isABCI(list[i-1]), strings.HasPrefix(word, "0x"), strings.HasPrefix(word, `"`):
+		case i > 1 && list[i-2] != ",", !isABCI(g, list[i-1]), strings.HasPrefix(word, "0x"), strings.HasPrefix(word, `"`):
 		case word == "-":
 			data, err := io.ReadAll(io.LimitReader(input, format.MaxTxBytes+1))
 			if err != nil || len(data) == 0 || len(data) > format.MaxTxBytes {
