@@ -108,3 +108,27 @@ func TestDevRemovesItsDirectoryOnlyIfItMadeEveryKeyAndGenesis(t *testing.T) {
 		}
 	}
 }
+
+func TestAGenesisFundsNoAccountTwice(t *testing.T) {
+	source, address := config.Home(t.TempDir()), format.Address{1}.String()
+	succeed(t, quietly(t, source, "init"))
+	err := quietly(t, source, "genesis", source.Path(entryFile), "--network", "n", "--out", source.Path("out"), "--fund", address+","+address)
+	if err == nil || !strings.Contains(err.Error(), "twice") {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestInitCanBeRepeatedAfterAMistake(t *testing.T) {
+	home := config.Home(t.TempDir())
+	if quietly(t, home, "init", "--mesh", "north.example") == nil {
+		t.Fatal("it has taken an address without a port")
+	}
+	stranger := home.Path("signer/stranger")
+	plant(t, stranger)
+	if quietly(t, home, "init") == nil {
+		t.Fatal("it has taken a directory in use for the signer's record")
+	}
+	succeed(t, os.Remove(stranger))
+	succeed(t, os.Mkdir(home.Path("signer/lost+found"), 0o700)) // as on a new disk
+	succeed(t, quietly(t, home, "init"))
+}

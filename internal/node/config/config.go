@@ -248,12 +248,12 @@ func Parse(text []byte) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return c, c.check()
+	return c, c.Check()
 }
 
 // Save checks the configuration and writes it, with a comment on each key.
 func (c Config) Save(path string) error {
-	if err := c.check(); err != nil {
+	if err := c.Check(); err != nil {
 		return err
 	}
 	text, err := toml.Marshal(c)
@@ -263,7 +263,8 @@ func (c Config) Save(path string) error {
 	return wholefile.Write(path, text, 0o644)
 }
 
-func (c Config) check() error {
+// Check reports all that is wrong with the settings.
+func (c Config) Check() error {
 	problems := []error{
 		checkAddress("mesh.listen", c.Mesh.Listen),
 		checkAddress("api.listen", c.API.Listen),
