@@ -19,6 +19,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/node/keyfile"
 )
 
@@ -104,6 +105,11 @@ func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
 // as when its disk fails.
 func Serve(ctx context.Context, app App, options Options) (err error) {
 	start := time.Now()
+	if options.Dir != "" { // It may have been moved or copied there just now.
+		if err := durable.SyncTree(options.Dir); err != nil {
+			return err
+		}
+	}
 	host, err := Open(app, options)
 	if err != nil {
 		return err

@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/must"
@@ -73,7 +75,9 @@ func TestAFlippedBitDoesNotMakeAValidatorSignThatAPaymentHasLapsed(t *testing.T)
 
 // mountFragile mounts real ext4 at root/disk. A power loss takes what nobody has synced, and calls stop to end the disk's users.
 func mountFragile(t *testing.T) (root string, losePower func(stop func())) {
-	takeSlot(t)
+	if _, held := slotHolders.Load(t); !held {
+		takeSlot(t)
+	}
 	root = t.TempDir()
 	shell := func(script string) error {
 		cmd := exec.Command("sh", "-ec", script)
@@ -145,6 +149,53 @@ func TestAReceiptSurvivesAPowerLossSoonAfterInit(t *testing.T) {
 		}
 		log := readFile(t, filepath.Join(root, "node.log"))
 		t.Errorf("after a receipt and a power loss, %v are empty, and the node says: %s", empty, log[strings.LastIndex(log, "megablock: "):])
+	}
+	v.process.stop()
+}
+
+// The operator moves a stopped node's data and keys to another disk, which loses power soon after the start.
+// Whatever the node and its applications have not replaced by then must be as it was. The test needs root.
+func TestFilesThatWereMovedSurviveAPowerLossSoonAfterTheStart(t *testing.T) {
+	kv := genesis.Application{Name: "kv", SinglesOnly: true}
+	v := newNetworkOf(t, append(apps.Genesis(1), kv), 1).nodes[0]
+	root, losePower := mountFragile(t)
+	v.configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"kv": {Command: kvstore(t, "socket")}}
+	})
+	start(v)
+	awaitReady(v)
+	receipt, err := v.client.Submit(patient(t), signedBy(alice, format.Leg{App: "kv", Call: []byte("name=satoshi")}))
+	check(t, err)
+	v.process.stop()
+
+	disk := filepath.Join(root, "disk")
+	check(t, exec.Command("mv", v.home.Path("data"), v.home.Path("keys"), disk).Run())
+	check(t, os.Symlink(filepath.Join(disk, "keys"), v.home.Path("keys")))
+	v.configure(func(c *config.Config) { c.Data = filepath.Join(disk, "data") })
+	var moved []string
+	for _, path := range disktest.Files(vfs.Default, disk) {
+		if readFile(t, path) != "" && !strings.HasPrefix(filepath.Base(path), "abci.") { // its log and its pid
+			moved = append(moved, path)
+		}
+	}
+	start(v)
+	awaitReady(v)
+	v.process.doomed.Store(true)
+	moved = slices.DeleteFunc(moved, func(path string) bool {
+		content, _ := os.ReadFile(path)
+		return len(content) == 0
+	})
+	losePower(v.process.stop)
+
+	for _, path := range moved {
+		if content, err := os.ReadFile(path); err == nil && len(content) == 0 {
+			t.Errorf("%s is empty", path)
+		}
+	}
+	start(v)
+	awaitReady(v)
+	if fate, err := v.client.Lookup(patient(t), receipt.ID, client.ReadOptions{}); err != nil || fate.State != client.Final {
+		t.Errorf("the receipt is %+v: %v", fate, err)
 	}
 	v.process.stop()
 }

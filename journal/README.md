@@ -132,6 +132,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [genesis-never-synced](bug-genesis-never-synced.md) | A power loss soon after init emptied the genesis |
 | [history-unsynced-without-commits](bug-history-unsynced-without-commits.md) | While no application committed, a power loss took heights |
 | [hole-in-history](bug-hole-in-history.md) | A hole in history passed for proof that a payment had lapsed |
+| [moved-data-not-synced](bug-moved-data-not-synced.md) | A power loss soon after a move of the data destroyed the history |
 | [restart-trusts-the-page-cache](bug-restart-trusts-the-page-cache.md) | After a failed sync, a restart trusted the page cache |
 | [start-deletes-sound-tables](bug-start-deletes-sound-tables.md) | A start deleted sound tables after damage to one small file |
 | [trial-disk-came-back-dead](bug-trial-disk-came-back-dead.md) | After a staged power loss, trial could mount the dead file system again |
@@ -174,6 +175,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [full-state-kept-expired-records](bug-full-state-kept-expired-records.md) | A full state stayed full after its records had expired |
 | [hung-application-kept-batches](bug-hung-application-kept-batches.md) | A hung application kept everybody's batches in memory |
 | [quarantine-halted-the-chain](bug-quarantine-halted-the-chain.md) | Quarantine did not let the other applications go on |
+| [query-by-later-rules](bug-query-by-later-rules.md) | After an upgrade, a named query at an earlier height was answered by the new rules |
 | [reasons-depended-on-unicode](bug-reasons-depended-on-unicode.md) | A result depended on the release of Go that built the application |
 | [slow-commit-froze-an-application](bug-slow-commit-froze-an-application.md) | An application whose Commit outlasts a height never ran another transaction |
 | [split-without-an-alarm](bug-split-without-an-alarm.md) | A disagreement beside an absent validator raised no alarm |
@@ -183,12 +185,17 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [a-liar-made-status-succeed](bug-a-liar-made-status-succeed.md) | One liar could make megablock status succeed during an outage |
 | [a-node-drew-on-the-terminal](bug-a-node-drew-on-the-terminal.md) | A node could draw on the user's terminal |
 | [a-node-hung-the-client](bug-a-node-hung-the-client.md) | One node could hang the client and the commands for good |
+| [account-funded-twice](bug-account-funded-twice.md) | An account that was funded twice made a supply that nobody held |
 | [commands-replaced-keys](bug-commands-replaced-keys.md) | init, genesis and testnet could replace a key or a genesis |
 | [dev-deleted-keys](bug-dev-deleted-keys.md) | dev deleted keys that it had not made |
+| [failed-init-could-not-be-repeated](bug-failed-init-could-not-be-repeated.md) | An init that had failed could not be repeated |
 | [hang-up-stopped-a-node](bug-hang-up-stopped-a-node.md) | SIGHUP stopped a node for good, even under nohup |
+| [new-client-missed-a-lapse](bug-new-client-missed-a-lapse.md) | A new client never learnt that saved bytes had lapsed |
 | [null-detail-ended-the-client](bug-null-detail-ended-the-client.md) | One reply of a node ended the client's process |
+| [query-printed-another-value](bug-query-printed-another-value.md) | megablock query printed another value than an ABCI application had stored |
 | [seen-height-not-synced](bug-seen-height-not-synced.md) | A power loss could lower the height that the command had seen |
 | [signing-by-an-old-height](bug-signing-by-an-old-height.md) | A client could sign for heights that were pruned, and never learn the fate |
+| [tx-doubted-a-refusal](bug-tx-doubted-a-refusal.md) | megablock tx said that a bundle might yet settle which never could |
 | [tx-misreported](bug-tx-misreported.md) | megablock tx misreported what a transaction did |
 | **In the API** | |
 | [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/abci"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 )
@@ -37,6 +38,9 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 			socket, isUnix := strings.CutPrefix(listen, "unix:")
 			if !isUnix || options.Name == "" || options.Dir == "" || genesisFile == "" {
 				return errors.New("outside a node, give --name, --genesis, --dir and --listen unix:PATH")
+			}
+			if err := durable.SyncTree(options.Dir); err != nil { // It may have been moved or copied there just now.
+				return err
 			}
 			if options.Genesis, err = genesis.Load(genesisFile); err != nil {
 				return err
