@@ -24,5 +24,10 @@ and of the honest ones among them. `TestABurstOfCostlyBundlesFromFreshKeysMakesN
 
 **What is still open.** A gate serves all the light payers of one set of applications, and admits the same share of each whatever its bundles weigh. So a chain from 80 keys, each of which sends one link of 16 legs a height,
 has the door refuse 38 of another key's 50 bundles of two legs for that set. Those that it admits all apply, and the same load refuses none if it is no chain. A real validator [did likewise](../docs/security.md#what-is-not-defended).
-`TestAChainFromManyKeysHasNoLighterBundleRefused` is expected to fail. The argument above does not cover this, since the weights differ. No fix was tried: a gate for each weight might spare the light,
-but only until the flood copies their weight, and a refused bundle can be sent again.
+`TestAChainFromManyKeysHasNoLighterBundleRefused` is expected to fail. The argument above does not cover this, since the weights differ. A refused bundle can be sent again.
+
+**Two fixes of that were built, and both were worse.** The figures are from the scheduler's model.
+
+- *A gate for each weight* spared every lighter bundle. But a flood of every weight then had fifteen allowances. With 60 bundles a height whose legs took 5 ms, 16,000 waited where 200 had, and 45 of 50 honest bundles were admitted only to expire.
+- *A narrowed gate that spares what is at most half as heavy as its flood* passed the test. But a flood that watches the door can then send bursts at a spared weight. With legs of 40 ms the door admitted 22 of 600 honest bundles where it had admitted 115,
+  and with legs of 2 ms an honest one waited up to 240 heights where it had waited 16.

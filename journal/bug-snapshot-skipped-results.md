@@ -41,6 +41,8 @@ After each phase it tries copies at every height that stands out, with and witho
 It has no real peers or driver, no damaged heights and no power loss. Two things that it met were left, since the validators that ran those heights still have their way back:
 
 - A gap is bridged only if the height at its foot is held. After two snapshots with no height between them, a copy that stands at the first needs a peer's snapshot or a backfill, even if it has missed no work.
-  That is an open bug, since the handbook says that a mended application steps over its outage (`TestAnIdleCopyComesBackAfterTwoSnapshotsInARow`). It costs only time, and no fix has been tried.
+  That is an open bug, since the handbook says that a mended application steps over its outage (`TestAnIdleCopyComesBackAfterTwoSnapshotsInARow`). It costs only time.
+  A fix was built that took the copy's own saved root for the foot of the gap, and it passed that test. It was left out: a copy that cannot import then steps at once over work that has left its root as it was,
+  where it now waits for the backfill and makes those results again. That trades a wait for a way to lose receipts. Nor did it help a `singles_only` copy, whose root need not cover its state.
 - If work in a gap has left the root as it was, a bridge passes it. It still does once a backfill has brought those heights, so their results must come from peers, as for any gap.
   That is by design: this node never ran those heights, and after a snapshot it promises older receipts only as far as its peers supply them.
