@@ -124,6 +124,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
 | [snapshot-past-halt-height](bug-snapshot-past-halt-height.md) | A snapshot took a node past its halt height, where the earlier program gave wrong answers |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
+| [halt-starved-the-backfill](bug-halt-starved-the-backfill.md) | After an upgrade, a lost application that could not import never came back |
 | **In disks and clocks** | |
 | [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |
 | [cut-configuration-pruned-history](bug-cut-configuration-pruned-history.md) | A configuration that was cut between two lines lowered the retention |

@@ -225,6 +225,29 @@ func TestAProgramThatLacksRulesAndCannotImportIsReported(t *testing.T) {
 	}
 }
 
+// Nothing is fetched for a program that lacks the rules, so its operator must not be told to wait.
+// A program that has them all has no earlier one.
+func TestAHaltHeightIsNamedExactlyIfTheProgramLacksRules(t *testing.T) {
+	t.Parallel()
+	n := startKeepingAll(t)
+	n.grow(12, 8)
+	o := n.nodes[0]
+	o.progress.begin(1, "an application", time.Now().Add(time.Hour)) // holds the backfill
+	n.jump(o)
+	expect := func(info protocol.Info, want string) {
+		t.Helper()
+		if _, err := o.RestoreApplication(n.ctx, 0, later{info: info}, info.Height); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("at height %d: %v, want %q", info.Height, err, want)
+		}
+	}
+	expect(protocol.Info{RulesFrom: 4}, "run its earlier program with halt_height = 3")
+
+	n.grow(3, 8)
+	n.follow(o)
+	o.lost.Store(14)
+	expect(protocol.Info{Height: 13, Durable: 13}, "history starts at 15")
+}
+
 func TestAnApplicationThatCannotBeRestoredIsReported(t *testing.T) {
 	t.Parallel()
 	n := startWithApplication(t)

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -242,6 +243,23 @@ func TestABackfillKeepsToItsRateAndWaitsForTheTip(t *testing.T) {
 	fetched := must.Get(o.history.Volume(1))
 	if took := time.Since(began); float64(fetched) > pacedBurst+bytesPerSecond*took.Seconds() {
 		t.Errorf("%d bytes in %v", fetched, took)
+	}
+}
+
+// Such a node falls ever further behind, and stops only once its applications have replayed what the backfill brings.
+func TestABackfillGoesOnAtOrPastTheHaltHeight(t *testing.T) {
+	t.Parallel()
+	for _, halt := range []format.Height{5, 12} {
+		n := startKeepingAll(t)
+		n.grow(12, 8)
+		disk := vfs.NewMem()
+		o := n.restart(0, disk, Config{})
+		o.progress.begin(0, "an application", time.Now().Add(time.Hour)) // holds the backfill
+		n.jump(o)
+		n.grow(2*feed.LiveLag, 8)
+		o = n.restart(0, disk, Config{HaltHeight: halt})
+		meshtest.Await(t, "the backfill to end", func() bool { return o.Status().Backfill == 0 })
+		n.expectKept(o, 1, 12)
 	}
 }
 
