@@ -32,6 +32,9 @@ type Options struct {
 	Accounts []Address
 	// Name is the application's name in the genesis, if not that of the [App].
 	Name string
+	// RulesFrom raises the network's entry in [App.RulesFrom], for a release that was built without
+	// knowing the upgrade's height.
+	RulesFrom format.Height
 
 	// Dir holds its state. Without one, the state ends with the process.
 	Dir string
@@ -62,12 +65,12 @@ type Options struct {
 // those that a node calls, and are described in application.proto. An author
 // needs only [Main], or package appkittest.
 type Host struct {
-	app     App
-	network string
-	log     *slog.Logger
-	store   *store.Store
-	limit   sizeLimit
-	trials  trials
+	app       App
+	rulesFrom format.Height
+	log       *slog.Logger
+	store     *store.Store
+	limit     sizeLimit
+	trials    trials
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -87,7 +90,7 @@ func Open(app App, options Options) (*Host, error) {
 	}
 	h := &Host{
 		app:        app,
-		network:    options.Genesis.Network,
+		rulesFrom:  max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),
 		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		limit:      limitOf(&app, options),
 		executions: make(running, maxRunning),
@@ -143,7 +146,7 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
 	info.Bundles, info.Proofs, info.Snapshots = true, true, true
-	info.RulesFrom, info.Usage.Limit = h.app.RulesFrom[h.network], uint64(h.limit)
+	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
 	return info, err
 }
 

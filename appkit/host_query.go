@@ -14,7 +14,7 @@ const maxProofBytes = 2 << 20
 
 // Query reads a key, or runs a named query, at a committed height.
 func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protocol.QueryResponse, error) {
-	if len(request.Key) == 0 && request.Height < h.app.RulesFrom[h.network] {
+	if len(request.Key) == 0 && request.Height < h.rulesFrom {
 		return protocol.QueryResponse{}, fmt.Errorf("%w: an earlier release had the rules of that height", protocol.ErrHeightNotKept)
 	}
 	reader, release, err := h.store.Read(request.Height)

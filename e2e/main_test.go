@@ -33,6 +33,10 @@ func TestMain(m *testing.M) {
 		appkit.Main(tallyApp(name))
 		return
 	}
+	if os.Getenv("LEDGER_IS_EARLIER") != "" {
+		appkit.Main(earlierLedger())
+		return
+	}
 	if os.Getenv("MEGABLOCK_APPLICATION") != "" { // a node has started this program
 		appkit.Main(upgraded(counter(os.Getenv("COUNTER_IS_FAULTY") != ""), os.Getenv("COUNTER_RULES_FROM")))
 		return

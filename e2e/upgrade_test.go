@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -156,6 +157,47 @@ func TestNodesComeBackAfterAnUpgrade(t *testing.T) {
 		u.add(107)
 		return follower.shows(apiv1.Disagreement_KIND_DISSENT)
 	})
+}
+
+// earlierLedger stands for a version of the built-in ledger with other results. It applies everything, and does nothing.
+func earlierLedger() appkit.App {
+	app := ledger.App
+	app.Run = func(*appkit.Leg) error { return nil }
+	return app
+}
+
+func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
+	n := newNetworkOf(t, builtIn("ledger"), 1, 0, 0)
+	validator, follower, beside := n.nodes[0], n.nodes[1], n.nodes[2]
+	validator.configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"ledger": {Command: []string{"env", "LEDGER_IS_EARLIER=yes", self(t)}}}
+	})
+	start(validator)
+	awaitReady(validator)
+	receipt, err := n.connect(validator).Submit(patient(t), tip())
+	check(t, err)
+	validator.process.stop()
+	validator.configure(func(c *config.Config) { c.HaltHeight = receipt.Height })
+	runFailing(t, "every application has reached", "start", "--home", string(validator.home))
+
+	for _, v := range n.nodes {
+		v.configure(func(c *config.Config) { c.Applications, c.HaltHeight, c.RulesFrom = nil, 0, receipt.Height+1 })
+	}
+	socket, err := config.Home(t.TempDir()).Socket("ledger")
+	check(t, err)
+	beside.configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"ledger": {Address: "unix:" + socket}}
+	})
+	start(n.nodes...)
+	spawn(t, beside.home.Path("ledger.log"), nil, "app", "ledger", "--home", string(beside.home))
+	for _, v := range []*node{follower, beside} {
+		await(t, v.name+"'s ledger to pass the upgrade", func() bool {
+			if v.shows(apiv1.Disagreement_KIND_DISSENT) {
+				t.Fatalf("%s dissents", v.name)
+			}
+			return slices.ContainsFunc(v.status().GetApplications(), func(a *apiv1.ApplicationStatus) bool { return a.Height > uint64(receipt.Height) })
+		})
+	}
 }
 
 func TestANodeHaltsOnlyWithItsApplications(t *testing.T) {

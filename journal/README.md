@@ -169,6 +169,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [weight-of-many-legs](bug-weight-of-many-legs.md) | Limits by weight counted a quarter of what small bundles take in memory |
 | **In execution** | |
 | [archive-waited-for-a-dead-application](bug-archive-waited-for-a-dead-application.md) | An archive that was long away stayed out while one of its applications was down |
+| [built-in-results-changed-silently](bug-built-in-results-changed-silently.md) | The built-in applications changed their results, and a node that replayed dissented |
 | [dead-application-before-the-first-height](bug-dead-application-before-the-first-height.md) | An application that was down before the first height stopped all the others |
 | [dissenter-wrongly-made-to-vote](bug-dissenter-wrongly-made-to-vote.md) | The simulation demanded a vote of a dissenter that could not be shown right |
 | [false-split](bug-false-split.md) | One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk |

@@ -17,6 +17,7 @@ program, and dissented at height 6, for good. So did a new follower. Only a chai
 
 The last was chosen because the fact belongs to the program, and so reaches every node with it. It decides no result: a false height
 makes a node wait, or take a certified state and check everything after it. Upgrades that are ordered on the chain could later put named rules in its place.
+The built-in applications serve any network, so [theirs is in `config.toml`](bug-built-in-results-changed-silently.md) after all.
 
 ## What else was wrong
 

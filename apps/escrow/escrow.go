@@ -12,7 +12,7 @@ import (
 
 // App is the escrow service.
 var App = appkit.App{
-	Name: "escrow", Version: "1", Genesis: till.Genesis(genesis),
+	Name: "escrow", Version: "2", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"open":    appkit.Method(open),
 		"fund":    owned.Method(deals, fund),

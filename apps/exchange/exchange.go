@@ -13,7 +13,7 @@ import (
 
 // App is the exchange.
 var App = appkit.App{
-	Name: "exchange", Version: "1", Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "exchange", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"trade":   appkit.Method(trade),
 		"swap":    appkit.Method(swap),

@@ -11,7 +11,7 @@ import (
 
 // App is the ledger.
 var App = appkit.App{
-	Name: "ledger", Version: "1", Genesis: genesis, Room: rule.RoomForAccounts,
+	Name: "ledger", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
 		"transfer": appkit.Method(transfer),
 		"withdraw": appkit.Method(withdraw),

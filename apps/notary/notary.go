@@ -15,7 +15,7 @@ import (
 
 // App is the notary.
 var App = appkit.App{
-	Name: "notary", Version: "1", Genesis: till.Genesis(genesis),
+	Name: "notary", Version: "2", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"stamp":   registry.Method(books, stamp),
 		"certify": registry.Method(books, certify),

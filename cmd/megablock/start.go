@@ -93,6 +93,7 @@ func flagsFromHome(home config.Home, name string) ([]string, error) {
 		"--dir", home.Data(settings).Application(name),
 		"--listen", "unix:" + home.Path(socket),
 		fmt.Sprint("--archive=", settings.History.Archive),
+		fmt.Sprint("--rules-from=", settings.RulesFrom),
 	}, nil
 }
 

@@ -45,6 +45,9 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 				"the genesis has the application %s, which is not built in: give it a command or an address under [applications.%[1]s] in %s", name, s.home.ConfigFile())
 		}
 		command = append(slices.Clone(options.AppCommand), name)
+		if from := s.config.RulesFrom; from != 0 {
+			command = append(command, "--", fmt.Sprint("--rules-from=", from))
+		}
 	}
 	return Command(s.home, s.config, s.home.GenesisFile(), name, command)
 }

@@ -42,7 +42,11 @@ type Config struct {
 	// there. Set it for an upgrade that changes results, and clear it afterwards. No gain was measured. See
 	// journal/upgrades.md and journal/processes.md.
 	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
-	Capacity   int           `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
+	// RulesFrom is to the built-in applications what App.RulesFrom is to others. It is off by default, since only
+	// a chain that an earlier version of them has run needs it, and an earlier build refuses the key. No gain
+	// was measured. See journal/bug-built-in-results-changed-silently.md.
+	RulesFrom format.Height `toml:"rules_from,omitempty" comment:"After an upgrade that changed their results, the first height that this version of the built-in applications ran."`
+	Capacity  int           `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`

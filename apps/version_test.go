@@ -1,0 +1,75 @@
+package apps_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// A node that replays an old height with other results dissents. So this pins to each application's version
+// what its scripts do not: the reasons, which are hashed, the roots, the set of methods, and the limits.
+func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
+	recorded := strings.Split(script(t, "versions"), "\n")
+	for _, app := range apps.All() {
+		limit := uint64(genesis.DefaultMaxGrowth)
+		if app.Room != nil {
+			limit += app.Room(uint64(len(funded)))
+		}
+		digest := sha256.New()
+		fmt.Fprintln(digest, limit, appkit.RecordOverhead, appkit.MeterLimit)
+		transcribe(t, digest, app.Name)
+		line := fmt.Sprintf("%s %s %.8x %s", app.Name, app.Version, digest.Sum(nil), strings.Join(methods(t, app.Name), " "))
+		if !slices.Contains(recorded, line) {
+			t.Errorf("testdata/versions.txt lacks this line, and says what to do:\n%s", line)
+		}
+	}
+}
+
+// transcribe writes every outcome and root of an application's script. Before each
+// transaction it tries text beyond ASCII in place of each word in turn.
+func transcribe(t *testing.T, w io.Writer, app string) {
+	network := start(t)
+	send := func(sender, legs string) {
+		outcome := network.Send(sender, strings.Split(legs, ";")...)
+		fmt.Fprintf(w, "%d %d %s %x %s\n", outcome.Status, outcome.Leg, outcome.Code, outcome.Reason, network.Root(app))
+	}
+	for line := range strings.Lines(script(t, app)) {
+		command, _, _ := strings.Cut(line, " => ")
+		if sender, legs, ok := strings.Cut(command, ": "); ok && slices.Contains(everyone, sender) {
+			words := strings.Fields(legs)
+			for i := 2; i < len(words) && !strings.Contains(legs, ";"); i++ {
+				send(sender, strings.Join(slices.Concat(words[:i], []string{`"€"`}, words[i+1:]), " "))
+			}
+			send(sender, legs)
+		} else if strings.HasPrefix(line, "wait ") {
+			network.Play(t, line)
+		}
+	}
+}
+
+// methods returns those of the quoted words in the applications' source that one of them takes for a method.
+func methods(t *testing.T, app string) []string {
+	var words []string
+	quoted := regexp.MustCompile(`"([a-z_]+)"`)
+	for _, path := range append(must.Get(filepath.Glob(app+"/*.go")), must.Get(filepath.Glob("internal/*/*.go"))...) {
+		for _, match := range quoted.FindAllSubmatch(must.Get(os.ReadFile(path)), -1) {
+			words = append(words, string(match[1]))
+		}
+	}
+	slices.Sort(words)
+	network := start(t)
+	return slices.DeleteFunc(slices.Compact(words), func(word string) bool {
+		return network.Send("erin", app+" "+word).Code == appkit.CodeUnknownMethod
+	})
+}
