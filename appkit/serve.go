@@ -43,6 +43,7 @@ func Run(ctx context.Context, app App, args []string) error {
 	if err != nil {
 		return err
 	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The log's reader may end first.
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("application", cmp.Or(options.Name, app.Name))
 	ended := make(chan error)
 	options.halt = func(err error) {

@@ -192,6 +192,9 @@ func TestFilesThatWereMovedSurviveAPowerLossSoonAfterTheStart(t *testing.T) {
 			t.Errorf("%s is empty", path)
 		}
 	}
+	if t.Failed() {
+		return
+	}
 	start(v)
 	awaitReady(v)
 	if fate, err := v.client.Lookup(patient(t), receipt.ID, client.ReadOptions{}); err != nil || fate.State != client.Final {

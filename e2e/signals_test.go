@@ -42,6 +42,21 @@ func TestAHangUpNeverStopsANodeAsIfItWereDone(t *testing.T) {
 	}
 }
 
+// As in: megablock start 2>&1 | program that has ended
+func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	v := newNetwork(t, 1).nodes[0]
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer writer.Close()
+	check(t, reader.Close())
+	cmd := exec.CommandContext(patient(t), megablock, "start", "--home", string(v.home))
+	cmd.Stderr = writer
+	check(t, cmd.Start())
+	await(t, "a ready node, or its end", func() bool { return v.status().GetReady() || !alive(cmd.Process.Pid) })
+	check(t, cmd.Process.Signal(syscall.SIGTERM))
+	check(t, cmd.Wait())
+}
+
 // As in: megablock tx ... | program that has ended
 func TestAPaymentThatAppliedSucceedsThoughItsPipeIsBroken(t *testing.T) {
 	v := startNetwork(t, 1).nodes[0]

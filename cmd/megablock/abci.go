@@ -59,6 +59,7 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 				program.note()
 				return runABCI(ctx, options, command, dir)
 			}
+			outliveLog()
 			return serveABCI(cmd.Context(), options, listen)
 		},
 	}

@@ -61,6 +61,10 @@ func untilSignal() context.Context {
 	return ctx
 }
 
+// outliveLog keeps the end of whoever reads the log from ending this process.
+// To ignore SIGPIPE would do so too, but the programs that it starts would inherit that.
+func outliveLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // A cli holds what all commands share.
 type cli struct {
 	stdout, stderr io.Writer

@@ -43,6 +43,7 @@ It exits with status 0 on SIGINT or SIGTERM and at its halt height, and with sta
 			if err != nil {
 				return err
 			}
+			outliveLog()
 			err = node.Run(cmd.Context(), options)
 			if cause := context.Cause(cmd.Context()); err == nil && errors.Is(cause, errHangUp) {
 				return cause // nobody asked it to stay down, so its supervisor should start it again
