@@ -211,6 +211,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [dry-run-leaves-a-version](bug-dry-run-leaves-a-version.md) | A dry run whose reply was late or too large left a version in the application |
 | [earlier-build-advised-emptying](bug-earlier-build-advised-emptying.md) | An earlier build called this one's history damaged, and advised emptying it |
 | [failed-read-called-pruned](bug-failed-read-called-pruned.md) | A failed read below a gap was answered as a pruning |
+| [failed-read-told-as-pruned](bug-failed-read-told-as-pruned.md) | A failed read was told to peers as a pruning, and an archive skipped those heights for good |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
 | [held-megablocks-weigh-too-little](bug-held-megablocks-weigh-too-little.md) | Megablocks that were held for a lagging application counted for a small part of what they kept |

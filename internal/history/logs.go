@@ -20,10 +20,15 @@ func (s *Store) Logs() Logs { return s.logs }
 
 // Get is [batchlog.Log.Get] for all the logs.
 func (l Logs) Get(digest format.Hash) (batchlog.Entry, error) {
-	if entry, err := l.getUnspared(digest); err == nil {
+	entry, unsparedErr := l.getUnspared(digest)
+	if unsparedErr == nil {
 		return entry, nil
 	}
-	return l.spared.Get(digest)
+	entry, err := l.spared.Get(digest)
+	if err != nil && errors.Is(unsparedErr, batchlog.ErrUnreadable) {
+		err = unsparedErr
+	}
+	return entry, err
 }
 
 func (l Logs) getUnspared(digest format.Hash) (batchlog.Entry, error) {

@@ -1,0 +1,64 @@
+package catchup
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history/historytest"
+)
+
+// startWithFailingReads returns a network whose validator 0 is an archive without any of its 100 heights.
+// For as long as failing is set, validator 3 cannot read its batch log.
+func startWithFailingReads(t *testing.T) (n *network, failing *atomic.Bool) {
+	n, failing = newNetwork(t, historytest.Genesis(validators, 3, window)), new(atomic.Bool)
+	n.open(0, vfs.NewMem(), Config{Snapshots: true, Archive: true})
+	n.open(1, vfs.NewMem(), Config{})
+	n.open(2, vfs.NewMem(), Config{})
+	n.open(3, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "/batches") {
+			return syscall.EIO
+		}
+		return nil
+	})), Config{})
+	n.cluster.Start()
+	n.grow(100, 4)
+	failing.Store(true)
+	return n, failing
+}
+
+// A replay, a backfill and a mend all give a height up on that word.
+func TestAFailedReadTellsNoPeerThatAHeightIsGone(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithFailingReads(t)
+	_, err := n.nodes[0].peers.call(n.ctx, 3, request{kind: kindBatches, height: 1})
+	if err == nil || errors.Is(err, errGone) {
+		t.Errorf("the failed read gives: %v", err)
+	}
+}
+
+func TestAnArchiveSkipsNothingThatAValidatorFailsToRead(t *testing.T) {
+	t.Parallel()
+	n, failing := startWithFailingReads(t)
+	n.prune(1, 2)
+	o := n.nodes[0]
+	for range 3 {
+		_, err := o.Replay(n.ctx, 1)
+		if !errors.Is(err, errGone) {
+			t.Fatalf("the replay gives: %v", err)
+		}
+		if must.Get(o.Recover(n.ctx, 1, err)) {
+			t.Fatal("it took a snapshot")
+		}
+	}
+	failing.Store(false)
+	if n.follow(o) != 0 || o.history.Oldest() != 1 {
+		t.Errorf("history starts at %d", o.history.Oldest())
+	}
+}
