@@ -168,6 +168,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [large-batches-starve-verification](bug-large-batches-starve-verification.md) | The largest batches of a third kept honest lanes from being verified |
 | [weight-of-many-legs](bug-weight-of-many-legs.md) | Limits by weight counted a quarter of what small bundles take in memory |
 | **In execution** | |
+| [archive-stayed-out-without-snapshots](bug-archive-stayed-out-without-snapshots.md) | Beside one application without snapshots, an archive that was long away never came back |
 | [archive-waited-for-a-dead-application](bug-archive-waited-for-a-dead-application.md) | An archive that was long away stayed out while one of its applications was down |
 | [built-in-results-changed-silently](bug-built-in-results-changed-silently.md) | The built-in applications changed their results, and a node that replayed dissented |
 | [dead-application-before-the-first-height](bug-dead-application-before-the-first-height.md) | An application that was down before the first height stopped all the others |

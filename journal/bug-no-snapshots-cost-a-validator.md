@@ -6,7 +6,7 @@ The rule had a gap as well: an application that started over 10 s after its node
 **Found by.** The review of b06c467, with a test of a validator that was away; the gap for an application that starts late was already in [simulation.md](simulation.md) (seed 90920).
 
 **Fix.** After 10 s of asking for a pruned height, the node takes the snapshot whatever its applications can do. It votes on the others' reports, as it does beside an application that is down.
-That application loses nothing, whenever it starts. History keeps the heights that it had, and the backfill fetches those between from any peer that ever has them. An archive still waits, and so does a snapshot by choice.
+That application loses nothing, whenever it starts. History keeps the heights that it had, and the backfill fetches those between from any peer that ever has them. A snapshot by choice still waits, and so did [an archive](bug-archive-stayed-out-without-snapshots.md).
 
 **Tests.** `TestAValidatorThatWasAwayVotesAgainBesideAnApplicationWithoutSnapshots` and `TestAnApplicationThatCannotImportReplaysOnceAPeerHasWhatItsNodeSkipped`.
 

@@ -178,3 +178,30 @@ func TestAValidatorGetsAHeightThatOnlyAFollowerHas(t *testing.T) {
 		t.Errorf("it does not get the height: %v", err)
 	}
 }
+
+// A plain application has no snapshots.
+type plain struct {
+	protocol.Application
+	height format.Height
+}
+
+func (p *plain) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{Height: p.height}, nil
+}
+
+// To stay behind would not help that application, and would cost the archive every later receipt of the others.
+func TestAnArchiveComesBackBesideAnApplicationWithoutSnapshots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		app, config := new(plain), sourceOf(t, 1).config
+		config.Archive, config.Applications = true, []protocol.Application{app}
+		s := New(config)
+		s.prunedAt = time.Now()
+		time.Sleep(archivePatience + time.Second)
+		if s.wantSnapshot(t.Context(), 2, true) {
+			t.Error("it takes a snapshot before the application has run all that it holds")
+		}
+		if app.height = 1; !s.wantSnapshot(t.Context(), 2, true) {
+			t.Error("it never takes a snapshot")
+		}
+	})
+}
