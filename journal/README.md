@@ -108,6 +108,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [witness-missed-during-a-start](bug-witness-missed-during-a-start.md) | A validator waited 15 s for witnesses that had been up while it opened its data |
 | **In ABCI applications and halts** | |
 | [abci-abandoned-queries](bug-abci-abandoned-queries.md) | Abandoned queries filled an ABCI application's memory |
+| [abci-archive-forgot](bug-abci-archive-forgot.md) | An archive forgot an ABCI application's past after 4,096 blocks |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
 | [abci-import-of-another-height](bug-abci-import-of-another-height.md) | An interrupted ABCI import was taken for that of a later height |
 | [abci-kvstore-crash](bug-abci-kvstore-crash.md) | Twelve bytes ended the documented kvstore on every validator |

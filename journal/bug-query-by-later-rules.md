@@ -8,7 +8,8 @@
 
 **Fix.** The kit refuses a named query below `RulesFrom` as a height that it does not keep, so the node says `PRUNED` and names a height that answers. The halt height is refused too, since nodes that linger there answer by the old rules.
 The application decides, since the node's knowledge of a program is out of date for a moment after each restart.
+The ABCI adapter does the same below `--rules-from`.
 
-**Test.** `TestANamedQueryIsNotAnsweredByLaterRules`.
+**Tests.** `TestANamedQueryIsNotAnsweredByLaterRules`, and for the adapter `TestANamedQueryIsNotComputedByLaterRules`.
 
 **Cost.** An archive no longer runs named queries at heights before such an upgrade. Keys can still be read there, with proofs. Only the earlier program has the right answer.

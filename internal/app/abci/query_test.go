@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
@@ -61,4 +62,61 @@ func TestOnlyPathsKnownToLookBackAreAnsweredForThePast(t *testing.T) {
 	want(2, "/newest", "")
 	want(2, "/key", "3")
 	want(2, "/past/balance", "3")
+}
+
+// lookingBack runs an [echoing] application whose key path reads the past.
+func lookingBack() program {
+	return program{
+		settings: `{"key_path": "/key", "historical_paths": ["/key", "/past/"]}`, disk: vfs.NewMem(),
+		open: func(string) (types.Application, error) { return new(echoing), nil },
+	}
+}
+
+func TestAnArchiveReadsHeightsWhoseBlocksItHasForgotten(t *testing.T) {
+	notKept := protocol.ErrHeightNotKept.Error()
+	for _, archive := range []bool{true, false} {
+		config := lookingBack().config(shortDir(t))
+		config.Archive = archive
+		r := open(t, config)
+		r.advance(3)                  // block 4,
+		r.commit(r.info().Version, 5) // which lasts for three heights
+		r.commit(r.execute(r.execute(r.info().Version, 5, "a=b").Version, 6, "a=b").Version, 7)
+		r.advance(20)
+		// The application is spared the blocks that it would take to get this far.
+		const far = 2 * keptBlocks
+		check(t, r.journal.addBlock(&block{number: far}))
+		r.committed, r.finalized, r.saved = far, far, far
+		r.commit(r.base+far, 21)
+		if _, err := r.journal.block(20); !errors.Is(err, errNoBlock) {
+			t.Fatalf("the journal has not forgotten block 20: %v", err)
+		}
+		verify := func() {
+			for height, block := range map[format.Height]string{1: "2", 2: "3", 3: "4", 4: "4", 5: "4", 6: notKept, 7: "6", 8: "7", 20: "19"} {
+				r.wantRead(height, map[bool]string{true: block, false: notKept}[archive])
+			}
+			if got := r.info().Oldest; got != map[bool]format.Height{true: 0, false: 21}[archive] {
+				t.Errorf("archive %v: the oldest height is %d", archive, got)
+			}
+		}
+		verify()
+		recent, err := r.journal.spans() // as at a start
+		if check(t, err); len(recent) != 1 {
+			t.Errorf("a start holds %d spans in memory", len(recent))
+		}
+		check(t, r.begin(recent, r.root, far, far))
+		verify()
+	}
+}
+
+func TestANamedQueryIsNotComputedByLaterRules(t *testing.T) {
+	config := lookingBack().config(shortDir(t))
+	config.RulesFrom = 3
+	r := open(t, config)
+	r.advance(4)
+	r.wantRead(2, "3") // A key holds what it held.
+	for height, want := range map[format.Height]error{1: protocol.ErrHeightNotKept, 2: protocol.ErrHeightNotKept, 3: nil, 4: nil} {
+		if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: height, Call: []byte("/past/balance")}); !errors.Is(err, want) {
+			t.Errorf("at height %d: %v; want %v", height, err, want)
+		}
+	}
 }

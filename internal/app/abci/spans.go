@@ -8,7 +8,7 @@ import (
 )
 
 // keptBlocks is how many blocks before the settled one the journal keeps. It
-// bounds how far back queries reach, and how old a snapshot can be. More are
+// bounds how old a snapshot can be, and how far back queries reach except on an archive. More are
 // kept until the application has been seen to start from a later block.
 const keptBlocks = 4096
 
