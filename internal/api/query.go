@@ -23,7 +23,10 @@ import (
 const (
 	// maxApplicationWait bounds an application's work on a query or a dry run.
 	maxApplicationWait = time.Second
-	maxQuestionBytes   = 16 << 10
+	// A query of the newest height follows a busy application for so long, and for so many heights.
+	// A client gives an attempt up after three seconds.
+	maxFollowWait, maxFollowHeights = 2 * time.Second, 8
+	maxQuestionBytes                = 16 << 10
 	// maxTextBytes bounds an answer that is also given in readable form, which can take
 	// a hundred times its size to make.
 	maxTextBytes = 64 << 10
@@ -72,7 +75,12 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 		return nil, err
 	}
 	question.Prove = proofs.wanted
-	answer, err := s.query(ctx, part, question, request.Msg.GetHeight() != 0)
+	var answer protocol.QueryResponse
+	if request.Msg.GetHeight() != 0 {
+		answer, err = s.query(ctx, part, question, true)
+	} else {
+		question.Height, answer, err = s.queryNewest(ctx, part, question)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,9 +126,30 @@ func (s *Server) awaitApplication(ctx context.Context, part format.Part, least f
 	return newest, err
 }
 
+// queryNewest puts a question at its height, and while the application cannot read that, at those that follow.
+// A busy ABCI application is ahead of every settled height. Its adapter then reads the state that it has, and
+// gives that answer at the height that settles it.
+func (s *Server) queryNewest(ctx context.Context, part format.Part, question protocol.QueryRequest) (format.Height, protocol.QueryResponse, error) {
+	waiting, cancel := context.WithTimeout(ctx, maxFollowWait)
+	defer cancel()
+	for followed := 0; ; followed++ {
+		answer, err := s.query(ctx, part, question, false)
+		if !errors.Is(err, protocol.ErrHeightNotKept) {
+			return question.Height, answer, err
+		}
+		if followed == maxFollowHeights {
+			return 0, answer, errUnavailable
+		}
+		callOf(ctx).endPreparing() // Others may have its turn while it waits.
+		if question.Height, err = s.executor.QueryHeight(waiting, part, question.Height+1); err != nil {
+			return 0, answer, errUnavailable
+		}
+	}
+}
+
 // query puts a question to an application, at the question's height and at no other.
 // The height is exact if the client chose it. Otherwise it was the application's newest
-// a moment ago, and if that is gone then the application is restarting: nothing was pruned.
+// a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
 	if err := s.pay(ctx, querying, queryCost); err != nil {
 		return answer, err
@@ -147,7 +176,10 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	}
 	question.Time = c.Manifest.Time
 	answer, err = s.executor.Query(ctx, part, question)
-	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok && exact {
+	if gone, ok := errors.AsType[*execute.NotKeptError](err); ok {
+		if !exact {
+			return answer, err
+		}
 		return answer, prunedBelow(s.answering(ctx, part, question, max(gone.Oldest, s.history.Oldest())))
 	}
 	if err == nil && question.Prove && len(question.Key) > 0 {

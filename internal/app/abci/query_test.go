@@ -120,3 +120,58 @@ func TestANamedQueryIsNotComputedByLaterRules(t *testing.T) {
 		}
 	}
 }
+
+func TestAnApplicationThatStaysAheadIsReadEarly(t *testing.T) {
+	notKept := protocol.ErrHeightNotKept.Error()
+	for lag := format.Height(2); lag <= 3; lag++ {
+		r := program{open: forgetful, settings: `{"committed_reads": true}`}.start(t, shortDir(t))
+		versions := []protocol.Version{r.info().Version}
+		for ordered := format.Height(1); ordered <= 10; ordered++ {
+			var txs []string
+			for key := range 10 {
+				txs = append(txs, fmt.Sprint("key", key, "=", ordered))
+			}
+			versions = append(versions, r.execute(versions[ordered-1], ordered, txs...).Version)
+			if ordered <= lag+1 {
+				continue
+			}
+			// Each height settles one segment, and the application never rests at that one.
+			settled := ordered - lag
+			r.commit(versions[settled], settled)
+			r.wantValue(settled, fmt.Sprint("key", settled), notKept)
+			if asked := settled - (lag - 1); asked >= 2 { // when this block was the committed one
+				r.wantValue(settled, fmt.Sprint("key", asked), fmt.Sprint(settled))
+			}
+			r.wantValue(settled+1, fmt.Sprint("key", settled), notKept) // It has been read, but is not settled.
+		}
+	}
+}
+
+func TestAnEarlyAnswerDoesNotOutliveItsBlock(t *testing.T) {
+	notKept := protocol.ErrHeightNotKept.Error()
+	r := program{open: forgetful}.start(t, shortDir(t))
+	r.advance(1)
+	r.execute(r.info().Version, 2, "height=discarded")
+	r.wantRead(1, notKept)
+	replay := segment(r.info().Version, 2, "height=2")
+	replay.Trace = true
+	second, err := r.Execute(t.Context(), replay)
+	check(t, err)
+	r.execute(second.Version, 3, "height=3")
+	r.commit(second.Version, 2)
+	r.wantRead(2, notKept)
+}
+
+func TestEarlyAnswersAreBounded(t *testing.T) {
+	var early earlyAnswers
+	large, request := earlyAnswer{response: protocol.QueryResponse{Value: make([]byte, maxEarlyBytes/2)}}, new(types.RequestQuery)
+	for _, c := range []struct {
+		block, settled int64
+		kept           bool
+	}{{2, 1, true}, {3, 2, false}, {4, 3, true}} {
+		early.add(c.block, request, large, c.settled)
+		if _, kept := early.get(c.block, request); kept != c.kept || len(early.blocks) != 1 {
+			t.Errorf("block %d: kept is %v, among %d blocks", c.block, kept, len(early.blocks))
+		}
+	}
+}
