@@ -227,6 +227,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [pruned-named-a-skipped-height](bug-pruned-named-a-skipped-height.md) | A pruned query named a height that did not answer either |
 | [replay-holds-many-cuts](bug-replay-holds-many-cuts.md) | A node that caught up could hold a full cut for every height that was on its way |
 | [sent-replies-pile-up](bug-sent-replies-pile-up.md) | A flood of large replies took a node's memory without bound |
+| [slow-peer-taken-to-have-pruned](bug-slow-peer-taken-to-have-pruned.md) | A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good |
 | [slow-seed-taken-to-spin](bug-slow-seed-taken-to-spin.md) | A slow seed of the simulation was taken to spin when it shared the machine with the tests |
 | [small-retention-prunes-too-much](bug-small-retention-prunes-too-much.md) | A small retention in bytes lost most of its receipts to one file of the batch log |
 | [snapshot-after-snapshot](bug-snapshot-after-snapshot.md) | On a slow link a node took one snapshot after another, and never arrived |

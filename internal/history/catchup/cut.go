@@ -218,7 +218,7 @@ func (g *gathering) deal(width int) (dealt [][]int) {
 
 // fetchStripe gets an offer for as many of a stripe's batches as fit in a page.
 func (f *fetcher) fetchStripe(ctx context.Context, g *gathering, stripe []int) error {
-	q := request{kind: kindBatches, height: g.manifest.Height}
+	q := request{kind: kindBatches, height: g.manifest.Height, vital: f.vital}
 	if len(stripe) < len(g.batches) {
 		q.only = newSelection(stripe)
 	}
