@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -154,4 +155,19 @@ func TestANodeThatCannotReachItsHaltHeightStopsBelowIt(t *testing.T) {
 		u.expectBack(v)
 	}
 	u.expectCount(archive, client.ReadOptions{Height: before}, 7)
+}
+
+// A key that is moved during the halt leaves its record behind, and no other node would remember those votes.
+func TestAHaltingNodeSignsNothingAboveItsHaltHeight(t *testing.T) {
+	const halt format.Height = 10
+	v := newNetwork(t, 1).nodes[0]
+	v.configure(func(c *config.Config) { c.HaltHeight = halt })
+	start(v)
+	v.process.doomed.Store(true)
+	wantText(t, v.process.awaitExit(t), "exit status 0")
+	s := must.Get(signer.Open(nil, v.signerDir(), nil, nil))
+	defer s.Close()
+	if last := s.Record().Last(); last.Height != halt {
+		t.Errorf("its last signature is a %v", last)
+	}
 }

@@ -140,6 +140,8 @@ inline voteIn(me, r) {
  * voter.resume. The first answers show at least the rounds that the whole validators had
  * reached at the loss. Later ones, and the traitor's, can only show more. So the loss and the
  * answers are one step here, and the adversary chooses any first round that they may lead to.
+ * That includes one to which a remote signer's refusals raise the bar: the key sends nothing,
+ * and takes no lock, before its opening is signed.
  */
 #define mayResumeAt(r) (losses < LOSSES && (r) >= max(1, roundOf(max(v[0].furthest, v[1].furthest))) + 2)
 

@@ -4,7 +4,9 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,6 +66,94 @@ func TestARecoveryNamesTheRemoteSignerThatIsAHeightAhead(t *testing.T) {
 		remote.last.Store(0) // as the handbook says
 		if !a.decidesWithin(10*time.Minute, open+3, 0, 1, 2, 3) || len(a.twice) > 0 {
 			t.Errorf("it is at height %d, and signed twice: %v", a.seats[2].Newest(), a.twice)
+		}
+	})
+}
+
+// A guardedRemote is a validator's key that signs only at rising positions, as CometBFT's signer does.
+type guardedRemote struct {
+	crypto.Signer
+	roster *roster
+	self   int
+	away   atomic.Bool
+
+	mu   sync.Mutex
+	last signer.Statement
+}
+
+func (a *arena) guard(i int) *guardedRemote {
+	r := &guardedRemote{Signer: certificatetest.Key(i), roster: a.roster, self: i}
+	a.seats[i].remote = r
+	return r
+}
+
+func (r *guardedRemote) Connected() bool { return !r.away.Load() }
+
+func (r *guardedRemote) SignStatement(s signer.Statement) (signer.Statement, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case s.After(r.last.Position):
+		r.last = resign(r.roster, r.self, s)
+	case s.Height < r.last.Height:
+		return s, errors.New("height regression")
+	case s.Position != r.last.Position || s.Block != r.last.Block:
+		return s, signer.ErrRoundUsed
+	}
+	return r.last, nil
+}
+
+// Every validator has lost its disk at a height that had gone through many rounds, which only their
+// signers remember. Those connect late, when the recovery has long heard from everybody.
+func TestARecoveryPassesTheRoundsThatOnlyRemoteSignersRemember(t *testing.T) {
+	for _, rounds := range [][]int{{21}, {22}, {20, 21, 22, 25}, {0, 0, 9, 9}} {
+		t.Run(fmt.Sprint(rounds), func(t *testing.T) {
+			inArena(t, 0, slices.Repeat([]int64{1}, len(rounds)), func(t *testing.T, a *arena) {
+				var remotes []*guardedRemote
+				var all []int
+				for i, round := range rounds {
+					r := a.guard(i)
+					r.last = resign(a.roster, i, signer.Statement{Position: signer.Position{Height: 1, Round: round, Step: signer.Precommit}, Time: 1})
+					r.away.Store(true)
+					remotes, all = append(remotes, r), append(all, i)
+					a.seats[i].fs = vfs.NewMem()
+					check(t, signer.Recover(a.seats[i].fs, "signer", nil))
+				}
+				a.start(all...)
+				time.Sleep(20 * time.Second)
+				for _, r := range remotes {
+					r.away.Store(false)
+				}
+				if !a.decidesWithin(5*time.Minute, 4, all...) || len(a.twice) > 0 {
+					t.Errorf("%s; signed twice: %v", a.seats[0].Status().Reason, a.twice)
+				}
+			})
+		})
+	}
+}
+
+// The key may have precommitted a block in any round that its signer has used. So the
+// answers from before the bar rose are too early to take a lock from.
+func TestARecoveryTakesItsLockBeyondTheRoundsOfItsRemoteSigner(t *testing.T) {
+	alone(t, func(t *testing.T, a *arena, others []*plug) {
+		remote := a.guard(0)
+		remote.last.Position = signer.Position{Height: 1, Round: 12, Step: signer.Precommit}
+		remote.away.Store(true)
+		show := func(round int) *signer.Record {
+			for _, p := range others[1:] {
+				p.show(round, 1)
+			}
+			time.Sleep(time.Minute)
+			return a.seats[0].voter.signer.Record()
+		}
+		a.wipeAndResume()
+		show(4)
+		remote.away.Store(false)
+		if record := show(10); !record.Recovering || record.BarredRounds[0] != 13 {
+			t.Fatalf("it bars %d rounds, and is recovering: %v", record.BarredRounds[0], record.Recovering)
+		}
+		if show(12).Recovering {
+			t.Error(a.seats[0].Status().Reason)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	cmtprivval "github.com/cometbft/cometbft/privval"
@@ -108,6 +109,48 @@ func TestBothRecordsGuardTheKey(t *testing.T) {
 		t.Error("the key equivocated")
 	}
 	sign(s, at(2, signer.Prevote, a, 4), at(2, signer.Prevote, a, 4)) // on the same connection
+}
+
+// A refusal for the height must not move the opening, which would then climb for ever.
+func TestARecoveryOpensJustBeyondTheRoundsThatTheSignerHasUsed(t *testing.T) {
+	k, listener := newKey(), listen(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = k.Run(ctx, listener) })
+	defer running.Wait()
+	defer cancel()
+	dial(t, listener, k.chainID, identity, consensusKey)
+	for deadline := time.Now().Add(patience); !k.Connected(); <-time.After(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the signer did not connect")
+		}
+	}
+
+	for _, c := range []struct {
+		height, resumed format.Height
+		round, want     int
+		block           signer.Block
+	}{
+		{height: 1, resumed: 1, round: 6, want: 7},
+		{height: 2, resumed: 2, round: 7, want: 9},
+		{height: 3, resumed: 3, round: 7, want: 9, block: signer.Block{Parts: 1, Hash: format.Hash{'a'}}},
+		{height: 5, resumed: 4, round: 7, want: 3},
+	} {
+		_, err := k.SignStatement(signer.Statement{Position: signer.Position{Height: c.height, Round: c.round, Step: signer.Precommit}, Block: c.block, Time: 1})
+		check(t, err)
+		s, err := signer.Open(vfs.NewMem(), "signer", k, nil)
+		check(t, err)
+		defer s.Close()
+		check(t, s.Resume(c.resumed, [2]int{3, 1}))
+		var opening signer.Statement
+		for range 6 {
+			opening, _ = s.Record().Opening(c.resumed)
+			_, err = s.Sign(opening, false)
+		}
+		if opening.Round != c.want || (err == nil) != (c.height == c.resumed) {
+			t.Errorf("%+v: it opens in round %d: %v", c, opening.Round, err)
+		}
+	}
 }
 
 func TestStrangersAreTurnedAway(t *testing.T) {
