@@ -13,7 +13,7 @@ import (
 // Accounts names the file that lists the accounts which exist at genesis, as
 // one 32-byte address after another. Millions of them would make the genesis
 // file too large for a client, which has no use for them. Each application
-// decides what such an account starts with.
+// decides what such an account starts with. No address may be listed twice.
 type Accounts struct {
 	File  string      `json:"file"` // relative to the genesis file
 	Count int         `json:"count"`

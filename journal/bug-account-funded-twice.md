@@ -6,8 +6,9 @@
 
 **Cause.** The ledger set the account twice, and multiplied by the length of the list.
 
-**Fix.** The command refuses such a list. So does the ledger when it makes its first state, for a list that was written by other means.
+**Fix.** The command refuses such a list.
 
-**Tests.** `TestAGenesisFundsNoAccountTwice` and `TestTheLedgerRefusesAGenesisThatListsAnAccountTwice`.
+**Tried in vain.** At first the ledger refused it too, for lists that were written by other means. A tester of that change showed that a chain which had been founded so could then never start a ledger without data again.
+To count the account once would give such a chain another first root. So its supply stays too high.
 
-**Cost.** One more lookup for each account at the first start. On a chain that was founded with such a list, a ledger without data no longer starts.
+**Test.** `TestAGenesisFundsNoAccountTwice`. The fix costs nothing.

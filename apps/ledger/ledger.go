@@ -2,8 +2,6 @@
 package ledger
 
 import (
-	"fmt"
-
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/rule"
@@ -35,9 +33,6 @@ func genesis(g *appkit.Genesis) error {
 		return err
 	}
 	for _, address := range g.Accounts {
-		if _, ok := accounts.Lookup(g, address); ok { // The supply would count it twice.
-			return fmt.Errorf("the genesis lists the account %s twice", address)
-		}
 		accounts.Set(g, address, asset.Each(asset.Funding))
 	}
 	total := asset.Each(appkit.Mul(uint64(len(g.Accounts)), asset.Funding))
