@@ -10,4 +10,4 @@
 
 **Test.** `TestANewClientLearnsThatSavedBytesHaveLapsed`.
 
-**Cost.** None. The lapse is reported at the first retry after the client has a height.
+**Cost.** None. The lapse is reported at the first retry after the client has a height, which is after about 4 s. A client with very few tries may give up before that, in doubt.

@@ -65,7 +65,7 @@ func (c *cli) queryCommand() *cobra.Command {
 			return nil, err
 		}
 		value := rawText(answer.Value)
-		if isCall(s.genesis, question) {
+		if len(answer.Value) == 0 || isCall(s.genesis, question) {
 			value = s.accounts.valueText(answer.Value)
 		}
 		return answerView{answer.Height, call || answer.Value != nil, value, s.proof(answer.Certificate)}, nil
