@@ -10,6 +10,10 @@ An archive lost every receipt, and a sole validator its whole chain. A restored 
 **Fix.** Before it opens them, a node syncs every file of its stores and its keys (`durable.SyncTree`). An application on the kit and the ABCI adapter do so for their own directories, so that one that runs elsewhere is covered too,
 and one whose disk fails does not end the node. One `syncfs` would have been simpler, but it waits for all that other programs have written to that disk.
 
-**Test.** `TestFilesThatWereMovedSurviveAPowerLossSoonAfterTheStart`, which needs root.
+**A gap in the fix.** A tester of it moved the data to a disk whose writes failed for some seconds. Three starts stopped, the fourth synced without writing anything, and the files were lost at the next mount.
+Linux takes a page for written [once it has failed to write it](bug-restart-trusts-the-page-cache.md). So a start that sees a sync fail now writes that file again before it stops, and the next start's sync is a real one.
 
-**Cost.** One sync for each file at each start, 64 at a time. That grows with an archive, and was not measured on a large one. No node can cover the time between the move and its start, so the handbook says to run `sync`.
+**Tests.** `TestFilesThatWereMovedSurviveAPowerLossSoonAfterTheStart`, which needs root, `TestACopyWhoseFirstSyncFailedIsWrittenByTheNext` and `TestLinksThatLeadNowhereDoNotFailTheSyncOfATree`.
+
+**Cost.** One sync for each file at each start, 64 at a time. On a crowded machine a start took 0.68 s for 0.59, and with 40,000 more files 2.05 s for 0.65. No node can cover the time between the move and its start,
+nor pages that a failing disk has never taken and the kernel has since dropped. So the handbook says to keep the old data until `sync -f` has succeeded.

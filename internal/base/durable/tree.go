@@ -2,11 +2,14 @@ package durable
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -36,7 +39,9 @@ func SyncTree(dir string) error {
 			case entry.IsDir(), entry.Type().IsRegular():
 				sync(path)
 			case entry.Type() == fs.ModeSymlink && follow && filepath.Dir(path) == root:
-				return walk(path, false)
+				if _, err := os.Stat(path); !errors.Is(err, syscall.ELOOP) {
+					return walk(path, false)
+				}
 			}
 			return nil
 		})
@@ -45,15 +50,32 @@ func SyncTree(dir string) error {
 }
 
 // SyncPath makes a real file or directory durable, unless it is missing or not ours to read.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
+func SyncPath(path string) error { return syncPath(vfs.Default, path) }
+
+func syncPath(disk vfs.FS, path string) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return ours(err)
 	}
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+	defer file.Close()
+	err = file.Sync()
+	if err == nil || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 		return nil // A file system that is only read has nothing to sync.
 	}
-	return ours(err)
+	// The kernel now takes the file for written, and the next start's sync would succeed without writing it.
+	if info, _ := file.Stat(); info != nil && !info.IsDir() {
+		err = errors.Join(err, writeAgain(disk, path, io.NewSectionReader(file, 0, info.Size())))
+	}
+	return fmt.Errorf("make %s durable: %w", path, err)
+}
+
+func writeAgain(disk vfs.FS, path string, content io.Reader) error {
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), content)
+	return errors.Join(err, file.Close())
 }
 
 func ours(err error) error {
