@@ -49,3 +49,25 @@ func (u unimportable) Import(_ context.Context, height format.Height, _ format.H
 	u.t.Errorf("an import at height %d", height)
 	return protocol.ImportProgress{Done: true}, nil
 }
+
+// The node will never have the heights up to the snapshot, and cannot stop without the application.
+func TestAProgramThatLacksRulesImportsOnANodeThatGoesNoFurther(t *testing.T) {
+	t.Parallel()
+	for name, halt := range map[string]format.Height{"halted": 5, "stranded": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, Config{Snapshots: true, HaltHeight: halt})
+			n.grow(5, 8)
+			o := n.nodes[0]
+			n.follow(o)
+			n.grow(10, 8)
+			if halt > 5 {
+				close(o.stranded)
+			}
+			i := importer{source: o.Source, height: n.chain.Height()}
+			if safe, err := o.maySkip(n.ctx, i, protocol.Info{RulesFrom: 3, Snapshots: true}, 0); !safe {
+				t.Errorf("it may not import: %v", err)
+			}
+		})
+	}
+}
