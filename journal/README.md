@@ -126,6 +126,8 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-state-without-a-bound](bug-abci-state-without-a-bound.md) | An ABCI application's state has no bound |
 | [abci-wrong-past](bug-abci-wrong-past.md) | The past of a Cosmos SDK chain was answered wrongly |
 | [snapshot-past-halt-height](bug-snapshot-past-halt-height.md) | A snapshot took a node past its halt height, where the earlier program gave wrong answers |
+| [backlog-across-an-upgrade](bug-backlog-across-an-upgrade.md) | After an upgrade under load, a slow copy of an ABCI application dissented for good |
+| [halt-waits-for-an-import](bug-halt-waits-for-an-import.md) | At a chain's second upgrade, a node that had lost an application's data never halted |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | [halt-starved-the-backfill](bug-halt-starved-the-backfill.md) | After an upgrade, a lost application that could not import never came back |
 | **In disks and clocks** | |

@@ -2,7 +2,7 @@
 
 **How it showed.** A release raised a fee from 1% to 5%, and set `RulesFrom`. The same named query at height 4 gave 1,010 before the upgrade at height 30, and 1,050 after it, on a validator and on an archive.
 
-**Found by.** A tester of the core, with real processes.
+**Found by.** A tester of the core, with real processes. A tester of halts and upgrades found it in the ABCI adapter, also with real processes.
 
 **Cause.** `RulesFrom` kept a release from executing earlier heights, but not from computing answers about them.
 

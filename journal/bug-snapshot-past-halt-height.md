@@ -13,14 +13,16 @@ and until it exited it answered named queries there by the old rules: 142 where 
   An archive that was away gets out in this way too. A replay that waits 2 s for the node's next height commits what it has, since that height may never come.
 - No import by choice passes the halt height.
 - An application whose state lies beyond the halt height gets no session, so it runs and answers nothing, however it got there: by an import that was a must, a step over idle heights, or a start with such data.
-- Nothing runs on top of the halt height: no dry run, no announced proposal, and no backlog. An application that cannot undo work used to run there the segment that settles after the upgrade.
+- Nothing runs on top of the halt height: no dry run, and no announced proposal.
 
 A leap already stopped at the halt height, and the admission of a submission asks no application.
+
+This fix caused two bugs: [a false dissent](bug-backlog-across-an-upgrade.md), and [a node that never halted](bug-halt-waits-for-an-import.md).
 
 **Considered and left.** To forbid an import that is a must as well. The node could then not tell an application that needs the next program from one that waits for a backfill, and would stop too early or never.
 The imported state is checked against a certified root, whichever program stores it.
 
 **Tests.** `TestANodeThatCannotReachItsHaltHeightStopsBelowIt`, `TestNoSnapshotTakesANodePastItsHaltHeight`, `TestNoImportByChoiceTakesAnApplicationPastTheHaltHeight`,
-`TestAnApplicationBeyondTheHaltHeightIsAskedNothing`, `TestNeitherADryRunNorTheBacklogRunsOnTopOfTheHaltHeight`, `TestAReplayCommitsTheLastHeightOfAStrandedNode`.
+`TestAnApplicationBeyondTheHaltHeightIsAskedNothing`, `TestNoDryRunRunsOnTopOfTheHaltHeight`, `TestAReplayCommitsTheLastHeightOfAStrandedNode`.
 
 **Cost.** Once the chain has passed its halt height, a node that is far behind replays all the way there, where a snapshot would have been faster. Dry runs are refused while a node stands at the halt height.

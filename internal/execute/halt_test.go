@@ -40,25 +40,39 @@ func TestAnApplicationBeyondTheHaltHeightIsAskedNothing(t *testing.T) {
 	})
 }
 
-// Both belong to the next height, which is the next program's.
-func TestNeitherADryRunNorTheBacklogRunsOnTopOfTheHaltHeight(t *testing.T) {
+// It belongs to the next height, which is the next program's.
+func TestNoDryRunRunsOnTopOfTheHaltHeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := vaultGenesis(1)
-		g.Applications[partOf("c")].SinglesOnly = true
-		c := newCluster(t, g)
+		c := newCluster(t, vaultGenesis(1))
 		n, tx := c.nodes[0], must.Get(format.Draft{Legs: touching("a")}.Sign(clientKey))
 		n.restartWithHalt(2)
 		c.decide(0)
 		must.Get(n.DryRun(t.Context(), tx))
 
-		c.submit(touching("c"))
 		c.decide(0)
 		if trace, err := n.DryRun(t.Context(), tx); err == nil {
 			t.Errorf("a dry run on top of height %d", trace.Height)
 		}
-		if ran := n.process("c").singles.Load(); ran > 0 {
-			t.Error("an application that cannot undo work has run a segment that settles after the upgrade")
-		}
+	})
+}
+
+// newClusterThatCannotUndo has one node, whose application c cannot undo work.
+func newClusterThatCannotUndo(t *testing.T) (*cluster, *node) {
+	g := vaultGenesis(1)
+	g.Applications[partOf("c")].SinglesOnly = true
+	c := newCluster(t, g)
+	return c, c.nodes[0]
+}
+
+// Other copies may have run the segment already, and cannot take that back for the next program.
+func TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := newClusterThatCannotUndo(t)
+		n.restartWithHalt(2)
+		c.decide(0)
+		c.submit(touching("c"))
+		c.decide(0)
+		c.expectSingles("c", 1)
 	})
 }
 
