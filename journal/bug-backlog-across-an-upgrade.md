@@ -6,8 +6,16 @@ That one ran blocks 71 and 72 by the new rules, raised a dissent, and never vote
 **Found by.** A tester of halts and upgrades, with real processes.
 
 **Cause.** An application that cannot undo work runs a segment once it is ordered, so a copy at the tip has run some that settle only after the halt height. All copies must therefore run those by the old rules.
-[An earlier fix](bug-snapshot-past-halt-height.md) had stopped the backlog once the node stood at the halt height.
+[An earlier fix](bug-snapshot-past-halt-height.md) had stopped the backlog once the node stood at the halt height. Two holes were older: the halt did not wait for the backlog,
+and an earlier program on a node whose history had passed the halt height never ran it, so the handbook's way back ended in the same dissent.
 
-**Fix.** The backlog runs at the halt height again, and not beyond.
+**Fix.** Once such an application has committed the halt height, its driver reads from history what was queued after that height, and runs it. The node stops only then.
 
-**Test.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`.
+**Cost.** A halt takes as long as the slowest such backlog. If the earlier program cannot run it, as when a transaction makes it crash, the node does not stop by itself, and its log says what it waits for.
+
+**Still open.** A copy can come to its new rules without that backlog: if its node is stopped by hand, or if it imports a state of the few heights before the backlog settles.
+We considered having the adapter refuse a segment that was ordered below `--rules-from`. But then no upgrade could get past a segment that crashes the earlier program everywhere.
+The adapter cannot tell the two apart, since only a later manifest shows by which rules the others ran it.
+
+**Tests.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`, `TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo`, `TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther`.
+`TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult` is expected to fail.

@@ -101,6 +101,11 @@ func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Ta
 	return block.tasks[part], block.manifest.Apps[part], nil
 }
 
+func (v nodeView) Queued(height format.Height, part format.Part) ([]*replica.Task, error) {
+	queue, err := order.Queue(v.x.genesis, v.x.history, height, part)
+	return replica.SegmentTasks(queue), err
+}
+
 // decidedBlocks hands decided megablocks to the drivers: from memory, and from
 // history when one is far behind. Drivers that replay together share the reading.
 type decidedBlocks struct {

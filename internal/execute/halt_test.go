@@ -34,7 +34,7 @@ func TestAnApplicationBeyondTheHaltHeightIsAskedNothing(t *testing.T) {
 		if _, err := n.Query(t.Context(), 0, protocol.QueryRequest{Height: 3}); !errors.Is(err, execute.ErrUnavailable) {
 			t.Errorf("a query of height 3: %v", err)
 		}
-		if err := n.AwaitCommitted(t.Context(), 0, 2); err != nil {
+		if err := n.AwaitHalt(t.Context(), 0, 2); err != nil {
 			t.Errorf("the node cannot halt: %v", err)
 		}
 	})
@@ -92,5 +92,43 @@ func TestAReplayCommitsTheLastHeightOfAStrandedNode(t *testing.T) {
 		if height := n.Status().Applications[partOf("a")].Height; height != 3 {
 			t.Errorf("the application has committed height %d", height)
 		}
+	})
+}
+
+func TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := newClusterThatCannotUndo(t)
+		n.restartWithHalt(2)
+		c.decide(0)
+		n.process("c").callTime.Store(int64(time.Minute))
+		c.submit(touching("c"))
+		c.decide(0)
+		if err := n.AwaitHalt(t.Context(), partOf("c"), 2); err != nil {
+			t.Fatal(err)
+		}
+		c.expectSingles("c", 1)
+	})
+}
+
+// The application has lost its data, and its earlier program replays up to the upgrade on a node that has passed that.
+func TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := newClusterThatCannotUndo(t)
+		c.decide(0)
+		c.submit(touching("c"))
+		c.decide(0)
+		c.decide(0)
+		c.submit(touching("c"), touching("c"))
+		c.decide(0)
+		n.stop()
+		n.restart("c", vault)
+		n.process("c").singles.Store(0)
+		n.halt = 2
+		n.start()
+		if err := n.AwaitHalt(t.Context(), partOf("c"), 2); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		c.expectSingles("c", 1)
 	})
 }

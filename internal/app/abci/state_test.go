@@ -629,6 +629,32 @@ func TestAReplayRunsTheFirstBlocksAfterAnUpgrade(t *testing.T) {
 	}
 }
 
+// Height 5 orders a segment that settles after the upgrade. One copy has run it. The other comes to its new rules
+// without having done so, as after a stop by hand, or an import at that height.
+func TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult(t *testing.T) {
+	bug := knownbug.Expect(t, "new rules run a segment that other copies of an ABCI application ran before the upgrade")
+	var roots []format.Hash
+	for _, drained := range []bool{true, false} {
+		p, dir := snapshotting(1), shortDir(t)
+		r := p.start(t, dir)
+		r.advance(4)
+		settled := r.info().Version
+		if drained {
+			r.execute(settled, 5, "queued=1")
+		}
+		r.commit(settled, 5)
+		check(t, r.close())
+
+		config := p.faultyOn("queued=").config(dir)
+		config.RulesFrom = 6
+		r = open(t, config)
+		roots = append(roots, r.execute(r.info().Version, 5, "queued=1").Root)
+	}
+	if roots[0] != roots[1] {
+		bug.Errorf("the roots are %s and %s", roots[0], roots[1])
+	}
+}
+
 // These are the remedies that a refused replay names.
 func TestABackupOrAnotherNodesDirectoryEndsADispute(t *testing.T) {
 	for _, remedy := range []string{"backup", "copy"} {

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater.example/megablock/format"
+)
+
+// drain has an application that cannot undo work run all that stays queued after the halt height.
+// Other copies may have run any of it before the upgrade, and keep those results. So all must run it by the
+// same rules. Any other application runs it after the upgrade, having saved nothing that is unsettled.
+func (r *Replica) drain(s *session) error {
+	if r.SinglesOnly && s.rulesFrom <= r.haltHeight {
+		// The node's own backlog will not do, since its history may have passed the halt height.
+		tasks, err := r.node.Queued(r.haltHeight, r.Part)
+		if err != nil {
+			return fmt.Errorf("read the backlog of the halt height: %w", err)
+		}
+		if len(tasks) > 0 {
+			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
+		}
+		r.mu.Lock()
+		end := last(s.head, s.chain(s.head, tasks))
+		r.mu.Unlock()
+		select {
+		case <-end.done:
+		case <-end.ctx.Done():
+			return end.ctx.Err()
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.drained = true
+	r.changed.Fire()
+	return nil
+}
+
+// AwaitHalt waits until the copy has done all that it must before its node stops at a height. It has committed
+// that, and if it is the halt height, the backlog is drained. A dissenting copy runs no backlog.
+func (r *Replica) AwaitHalt(ctx context.Context, height format.Height) error {
+	if !r.changed.Await(ctx, &r.mu, func() bool {
+		mustDrain := r.SinglesOnly && height == r.haltHeight && r.committed == height && r.dissent == 0
+		return r.committed >= height && (!mustDrain || r.session != nil && r.session.drained)
+	}) {
+		return ctx.Err()
+	}
+	return nil
+}
