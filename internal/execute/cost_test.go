@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"bytes"
 	"context"
 	"runtime"
 	"slices"
@@ -76,14 +77,14 @@ func TestAFloodOfNoticesKeepsTwo(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		m := &format.Manifest{Height: 2}
 		m.Root = m.CombinedRoot()
-		before := runtime.NumGoroutine()
 		for range 1000 {
 			c.nodes[1].Send(0, c.nodes[0].topic(0x30), append(make([]byte, 4), m.Encode()...))
 		}
 		time.Sleep(2 * linkDelay)
 		synctest.Wait()
-		// The runtime's count may take in a few goroutines that are just ending.
-		if waiting := runtime.NumGoroutine() - before; waiting > 100 {
+		// A count of all goroutines would take in those that are just ending, which on a busy machine are many.
+		stacks := make([]byte, 16<<20)
+		if waiting := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(".runAhead(")); waiting != 2 {
 			t.Errorf("%d notices wait", waiting)
 		}
 	})
