@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
@@ -83,6 +85,9 @@ func (a *lazySaver) Commit(ctx context.Context, version protocol.Version, height
 }
 
 func (a *lazySaver) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if os.Getenv("LAZY_SAVER_FAILS_IMPORTS") != "" {
+		return protocol.ImportProgress{}, errors.New("that state needs later rules")
+	}
 	progress, err := a.Host.Import(ctx, height, root, chunk)
 	if progress.Done {
 		a.save()
@@ -169,5 +174,35 @@ func TestAHaltingNodeSignsNothingAboveItsHaltHeight(t *testing.T) {
 	defer s.Close()
 	if last := s.Record().Last(); last.Height != halt {
 		t.Errorf("its last signature is a %v", last)
+	}
+}
+
+// A follower loses its counter's data after all have pruned. Its program cannot import the states beyond its halt height.
+func TestANodeHaltsBesideAnApplicationThatCanNeitherImportNorReplay(t *testing.T) {
+	bug := knownbug.Expect(t, "a node does not halt while an application can neither import nor replay")
+	n := newNetworkOf(t, []genesis.Application{{Name: "counter"}}, 1, 0)
+	outliveRetention(n)
+	follower := n.nodes[1]
+	u := &upgrade{network: n, sums: map[format.Height]uint64{}}
+	for _, v := range n.nodes {
+		v.serveCounter(self(t))
+	}
+	start(n.nodes...)
+	awaitReady(n.nodes...)
+	u.add(7)
+	awaitPrunedPast(n, n.highest()+n.genesis.Window)
+	follower.process.stop()
+	halt := n.highest() + 1
+	await(t, "later heights", func() bool { return n.highest() > halt+2 })
+
+	follower.serveCounter("env", "LAZY_SAVER=yes", "LAZY_SAVER_FAILS_IMPORTS=yes", self(t))
+	follower.configure(func(c *config.Config) { c.HaltHeight = halt })
+	start(follower)
+	follower.process.doomed.Store(true)
+	logged := func(text string) bool { return strings.Contains(readFile(t, follower.home.Path("node.log")), text) }
+	await(t, "the failed import", func() bool { return logged("failed to import a state beyond halt_height") })
+	time.Sleep(3 * time.Second)
+	if !logged("to save the halt height") {
+		bug.Errorf("it says: %s", follower.status().GetDetail())
 	}
 }

@@ -128,6 +128,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [snapshot-past-halt-height](bug-snapshot-past-halt-height.md) | A snapshot took a node past its halt height, where the earlier program gave wrong answers |
 | [backlog-across-an-upgrade](bug-backlog-across-an-upgrade.md) | After an upgrade under load, a slow copy of an ABCI application dissented for good |
 | [halt-waits-for-an-import](bug-halt-waits-for-an-import.md) | At a chain's second upgrade, a node that had lost an application's data never halted |
+| [import-by-earlier-rules](bug-import-by-earlier-rules.md) | An ABCI application failed for ever to import a state beyond the halt height |
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | [halt-starved-the-backfill](bug-halt-starved-the-backfill.md) | After an upgrade, a lost application that could not import never came back |
 | **In disks and clocks** | |

@@ -3,10 +3,15 @@ package catchup
 import (
 	"context"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
 func TestNoSnapshotTakesANodePastItsHaltHeight(t *testing.T) {
@@ -70,4 +75,36 @@ func TestAProgramThatLacksRulesImportsOnANodeThatGoesNoFurther(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An unfit application fails every import, as an ABCI one does that must run blocks of later rules for it.
+type unfit struct{ stumbler }
+
+func (unfit) Import(context.Context, format.Height, format.Hash, []byte) (protocol.ImportProgress, error) {
+	return protocol.ImportProgress{}, errCrashed
+}
+
+// The node has pruned, and its peers have not.
+func TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays(t *testing.T) {
+	t.Parallel()
+	n := startKeepingAll(t)
+	n.retention = history.Retention{Age: time.Second}
+	n.growUnevenly()
+	n.growUnevenly()
+	halt := n.chain.Height()
+	o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, HaltHeight: halt})
+	for _, h := range n.heights {
+		h.Log(t, o.log)
+		h.Write(t, o.history)
+	}
+	if n.prune(0); o.history.Base() == 0 {
+		t.Fatal("nothing is pruned")
+	}
+	n.grow(10, 8)
+	o.history.Retain(0)
+	meshtest.Await(t, "the application to be left to replay", func() bool {
+		restored, err := o.RestoreApplication(n.ctx, 0, unfit{}, 0)
+		return !restored && err == nil
+	})
+	n.expectKept(o, 1, halt)
 }
