@@ -220,6 +220,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [failed-read-called-pruned](bug-failed-read-called-pruned.md) | A failed read below a gap was answered as a pruning |
 | [failed-read-told-as-pruned](bug-failed-read-told-as-pruned.md) | A failed read was told to peers as a pruning, and an archive skipped those heights for good |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
+| [failed-start-panicked](bug-failed-start-panicked.md) | A disk that failed during a start could cause a panic in place of a reason |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
 | [held-megablocks-weigh-too-little](bug-held-megablocks-weigh-too-little.md) | Megablocks that were held for a lagging application counted for a small part of what they kept |
 | [late-work-cannot-be-dated](bug-late-work-cannot-be-dated.md) | A kept megablock could not be read once the height that ordered its work was pruned |

@@ -1,11 +1,49 @@
 package pebblefs
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"os"
+	"sync"
 
-// Guarded returns a file system that gives a failure to create, write or sync a
-// file to halt, which must not return. Pebble never sees it, and so cannot answer it
-// with a panic, some of which no caller can recover from.
-func Guarded(fs vfs.FS, halt func(error)) vfs.FS { return guardedFS{fs, halt} }
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Guarded returns a file system that gives a failure to create, write, sync or rename a file,
+// or to list a directory, to halt. If halt does not return, Pebble never sees the failure, and so
+// cannot answer it with a panic, some of which no caller can recover from.
+//
+// That is all that can fail in [pebble.Open] once it has flushed its log. By then it has work in
+// the background, and if it failed it would free its caches and give up its lock under that work.
+func Guarded(fs vfs.FS, halt func(error)) vfs.FS {
+	return &guardedFS{fs, halt} // Pebble compares file systems when it ingests a table.
+}
+
+// Open is [pebble.Open] for a database whose file system is not [Guarded]. It guards it until it is open.
+// After a failure of the disk the database stays as a crash would have left it, and locked until the process ends.
+func Open(dir string, options *pebble.Options) (*pebble.DB, error) {
+	var (
+		db    *pebble.DB
+		err   error
+		first sync.Once
+	)
+	ended := make(chan struct{})
+	end := func(opened *pebble.DB, failure error) {
+		first.Do(func() {
+			db, err = opened, failure
+			close(ended)
+		})
+	}
+	options = options.Clone()
+	options.FS = Guarded(options.FS, func(failure error) {
+		if end(nil, failure); db == nil {
+			select {}
+		}
+	})
+	go func() { end(pebble.Open(dir, options)) }()
+	<-ended
+	return db, err
+}
 
 type guard func(error)
 
@@ -34,6 +72,19 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (fs guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.wrap(fs.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func (fs guardedFS) Rename(oldName, newName string) error {
+	return fs.check(fs.FS.Rename(oldName, newName))
+}
+
+// List lets its caller see that a directory is missing, as that of a new database is.
+func (fs guardedFS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return names, fs.check(err)
 }
 
 // OpenDir guards the directory's syncs. Pebble expects that some are missing.

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/megablock/internal/base/disktest"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+func TestADiskThatFailsWhileTheArchiveOpensCausesNoPanic(t *testing.T) {
+	failEachStep(t, func(o Options, started func()) (int, error) {
+		a, err := openArchive(o)
+		if started(); err != nil {
+			return 0, err
+		}
+		count, err := addOne(a.db, pebble.Sync)
+		return count, errors.Join(err, a.close())
+	})
+}
+
+func TestADiskThatFailsWhileTheStateOpensCausesNoPanic(t *testing.T) {
+	failEachStep(t, func(o Options, started func()) (int, error) {
+		d, err := openDisk(o)
+		if started(); err != nil {
+			return 0, err
+		}
+		count, err := addOne(d.db, pebble.NoSync)
+		return count, errors.Join(err, d.db.Flush(), d.db.Close())
+	})
+}
+
+// Pebble tries for ever to make a table of its log. Here room comes back in the end, so that the test cannot hang.
+func TestAnArchiveThatOpensOnAFullDiskSaysSo(t *testing.T) {
+	o := Options{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}
+	a := must.Get(openArchive(o))
+	must.Get(addOne(a.db, pebble.Sync))
+	must.Do(a.close())
+	var tries atomic.Int64
+	o.FS = errorfs.Wrap(o.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && tries.Add(1) < 100 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := openArchive(o); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("after %d tries to create a table, the error is %v", tries.Load(), err)
+	}
+}
+
+// failEachStep is [disktest.FailEachStep] for a run that may also end in [Options.Halt].
+func failEachStep(t *testing.T, run func(o Options, started func()) (int, error)) {
+	disktest.FailEachStep(t, func(disk vfs.FS, started func()) (int, error) {
+		type outcome struct {
+			count int
+			err   error
+		}
+		ended := make(chan outcome, 1)
+		halt := func(err error) {
+			ended <- outcome{err: err}
+			select {}
+		}
+		go func() {
+			count, err := run(Options{FS: disk, Dir: "/", Log: slog.New(slog.DiscardHandler), Halt: halt}, started)
+			ended <- outcome{count, err}
+		}()
+		first := <-ended
+		return first.count, first.err
+	})
+}
+
+// addOne raises a count that a database keeps as the length of a value.
+func addOne(db *pebble.DB, options *pebble.WriteOptions) (int, error) {
+	count := 1
+	if value, closer, err := db.Get([]byte("count")); err == nil {
+		count += len(value)
+		must.Do(closer.Close())
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return 0, err
+	}
+	return count, db.Set([]byte("count"), make([]byte, count), options)
+}
