@@ -15,4 +15,6 @@ Holding the next block back until the last is settled was rejected, since it wou
 **Tests.** `TestAnApplicationThatStaysAheadIsReadEarly`, `TestAnEarlyAnswerDoesNotOutliveItsBlock`, `TestEarlyAnswersAreBounded` and `TestAQueryOfTheNewestHeightFollowsAnApplicationThatIsAhead`.
 
 **Cost.** Such a read takes a megablock or two longer, and is charged for each height at which it is tried. A query of the newest height that no height answers is refused after eight heights or two seconds, and no longer at once.
-Where settlement takes longer than that, a busy application is still refused.
+
+**Still open.** Where settlement takes longer than that, a busy application is still refused. `TestAnApplicationThatIsAheadIsReadHoweverSlowlyItsBlockSettles` is expected to fail.
+A longer wait alone would not help, since the client gives an attempt up after three seconds.

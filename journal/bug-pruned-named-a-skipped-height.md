@@ -20,3 +20,6 @@ In an archive, the node also passes over what history holds below its newest gap
 No fix was built. A refusal says nothing of the next height, so an exact search must try each in turn, and a gap may be as long as an ABCI application's whole past.
 To try the next 64 first would be exact after a replay, but not after a longer gap, and would let one request that has paid for one query in advance cause 64 more.
 The cure is for the application to name its next height when it refuses, which changes its protocol.
+
+The search also takes the newest height to answer, without trying it. That is false for a named query on an upgraded node that still stands at the halt height, until the next height commits.
+A tester of the halt found that by reading, and `TestAPrunedQueryDoesNotNameAHaltHeightThatIsRefusedToo` is expected to fail. No fix was built: no height answers then, so the node could only name one that does not exist yet.

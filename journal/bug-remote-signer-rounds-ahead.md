@@ -16,8 +16,13 @@ The signer's own guard is never reset or overruled. And a halting node signs not
 To jump to the round that the refusal names would be faster, but one wrong number would be barred for good.
 
 **Cost.** A quarter of a second for every two rounds. The protocol has no codes for refusals, so the node goes by the words of CometBFT's signer; with another, the operator may have to repeat `recover-signer`.
-Refusals are not signed, so a stranger who takes the signer's place during a recovery, on an open port without `signer.key`, raises the bar for as long as it stays.
-A halting validator reports that it does not vote. A local key has no second memory, so if two thirds lose their records at a height that has gone through rounds for another reason, it can still sign there again.
+A halting validator reports that it does not vote.
 
 **Tests.** `TestARecoveryPassesTheRoundsThatOnlyRemoteSignersRemember`, `TestARecoveryTakesItsLockBeyondTheRoundsOfItsRemoteSigner`,
 `TestARecoveryOpensJustBeyondTheRoundsThatTheSignerHasUsed` with CometBFT's own signer, and `TestAHaltingNodeSignsNothingAboveItsHaltHeight`.
+
+**Still open.** A local key has no second memory, and [can still sign again in forgotten rounds](bug-recovery-in-forgotten-rounds.md).
+
+And refusals are not signed, so a stranger who takes the signer's place during a recovery, on an open port without `signer.key`, raises the bar for as long as it stays. The bar is saved, and the others must walk there.
+`TestAStrangerAtAnOpenSignersPortBarsNoRound` is expected to fail. No fix was built. To believe only a signer whose identity is pinned would bring the first bug back for CometBFT's `priv_val_server` over TCP, which makes a new identity at each start.
+Nor can a caller be asked to prove that it holds the key, since it signs only votes and proposals, and a true signer refuses those in the rounds in question.

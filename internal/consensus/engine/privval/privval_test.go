@@ -12,12 +12,16 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	cmtcrypto "github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	cmtprivval "github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -150,6 +154,43 @@ func TestARecoveryOpensJustBeyondTheRoundsThatTheSignerHasUsed(t *testing.T) {
 		if opening.Round != c.want || (err == nil) != (c.height == c.resumed) {
 			t.Errorf("%+v: it opens in round %d: %v", c, opening.Round, err)
 		}
+	}
+}
+
+// An impostor knows only the public half of the consensus key, and says that every round is used.
+type impostor struct{ cmttypes.MockPV }
+
+func (impostor) GetPubKey() (cmtcrypto.PubKey, error) { return consensusKey.PubKey(), nil }
+
+func (impostor) SignVote(string, *cmtproto.Vote) error { return errors.New("round regression") }
+
+func TestAStrangerAtAnOpenSignersPortBarsNoRound(t *testing.T) {
+	bug := knownbug.Expect(t, "without signer.key, a stranger at the signer's port can raise a recovery's bar")
+	k, listener := newKey(), listen(t)
+	k.config.Peer = format.Address{}
+	k.patience.Store(int64(patience))
+	endpoint := cmtprivval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), cmtprivval.DialTCPFn(listener.Addr().String(), patience, stranger),
+		cmtprivval.SignerDialerEndpointTimeoutReadWrite(patience))
+	server := cmtprivval.NewSignerServer(endpoint, k.chainID, impostor{})
+	check(t, server.Start())
+	defer func() { check(t, server.Stop()) }()
+	conn, err := listener.Accept()
+	check(t, err)
+	defer conn.Close()
+	l, err := k.greet(conn)
+	check(t, err)
+	k.current.Store(l)
+
+	s, err := signer.Open(vfs.NewMem(), "signer", k, nil)
+	check(t, err)
+	defer s.Close()
+	check(t, s.Resume(1, [2]int{3, 1}))
+	opening, _ := s.Record().Opening(1)
+	if _, err := s.Sign(opening, false); !errors.Is(err, errRefused) {
+		t.Fatalf("the opening is not refused: %v", err)
+	}
+	if barred := s.Record().BarredRounds[0]; barred != opening.Round {
+		bug.Errorf("one refusal has raised the bar from %d rounds to %d", opening.Round, barred)
 	}
 }
 
