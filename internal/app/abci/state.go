@@ -381,9 +381,9 @@ func (a *Adapter) rebuildFromSnapshot(s *types.Snapshot, kept bool, last int64) 
 
 // replaceState ends an [Adapter.buildAnew] that has led from one block of the journal to another.
 func (a *Adapter) replaceState(start, last int64) error {
-	a.committed, a.open = last, false
-	a.early.forget()
-	a.setFinalized(last)
+	if err := a.goOnFrom(last); err != nil {
+		return err
+	}
 	// Until the old state is gone, a start may put it back.
 	if err := errors.Join(a.dropCopiesAfter(last), a.setSaved(min(start, a.saved), last)); err != nil {
 		return err

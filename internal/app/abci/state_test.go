@@ -416,6 +416,11 @@ func TestAKillAmidAChangeOfStateNeedsNoOperator(t *testing.T) {
 		r := p.start(t, dir)
 		height := r.info().Height
 		if heights[height] = true; height > 0 && r.committed == r.spans.last().block {
+			if height == 1 && r.wholeFrom > r.committed { // The kill came amid the next block, of which it may have written a part.
+				r.wantRead(height, protocol.ErrHeightNotKept.Error())
+				height++
+				r.advance(height)
+			}
 			r.wantRead(height, fmt.Sprint(height))
 		}
 		check(t, r.importFrom(source, bytes.Clone))
