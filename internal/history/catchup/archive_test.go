@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
@@ -146,6 +147,26 @@ func TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData(t *test
 	n.expectRestored(app)
 }
 
+// The third application has no snapshots, so it has stayed below the gap.
+func TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive(t *testing.T) {
+	t.Parallel()
+	n, o := startArchiveWithGap(t, false)
+	n.passGap(o, 0, 1)
+	config := o.config
+	config.Network, config.Applications = mute{o.face}, []protocol.Application{nil, nil, &plain{height: 5}}
+	s := New(config)
+	t.Cleanup(s.replay.close)
+	if s.Mend(n.ctx, 6) == nil {
+		t.Fatal("it gives up a height that an application has never run")
+	}
+	n.check(s.Mend(n.ctx, 5))
+}
+
+// A mute network lets a second source call through a node's mesh, and serves nothing for it.
+type mute struct{ mesh.Network }
+
+func (mute) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, error)) {}
+
 // Another application has met the damage. This one has come back from a backup that lies above it.
 func TestDamageBelowAnArchivesGapSkipsNoHeightOfAnApplicationThatIsBeyondIt(t *testing.T) {
 	t.Parallel()
@@ -186,7 +207,7 @@ type plain struct {
 }
 
 func (p *plain) Info(context.Context) (protocol.Info, error) {
-	return protocol.Info{Height: p.height}, nil
+	return protocol.Info{Height: p.height, Durable: p.height}, nil
 }
 
 // To stay behind would not help that application, and would cost the archive every later receipt of the others.

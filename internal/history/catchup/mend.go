@@ -36,17 +36,32 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 }
 
 // mayPass reports whether the applications may pass a damaged height by a snapshot. In an archive
-// they may only if it lies below a gap that all have passed before, where they need a snapshot anyway.
+// they may only if it lies below a gap that they have passed before, where they need a snapshot anyway.
+// One that has not passed the gap objects only if it says that it has yet to save the height. It skips nothing either way: see [Source.runsBelowGap].
 func (s *Source) mayPass(ctx context.Context, height format.Height) bool {
 	if !s.config.Archive {
 		return s.canImport(ctx)
 	}
+	passed := false
 	for part := range s.genesis.Applications {
-		if !s.history.PassedGap(format.Part(part), height) {
+		if s.history.PassedGap(format.Part(part), height) {
+			passed = true
+		} else if s.needs(ctx, part, height) {
 			return false
 		}
 	}
-	return true
+	return passed
+}
+
+// needs reports whether an application has yet to save a height. One that is down must not stop the node, so it does not count.
+func (s *Source) needs(ctx context.Context, part int, height format.Height) bool {
+	if part >= len(s.config.Applications) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
+	defer cancel()
+	info, err := s.config.Applications[part].Info(ctx)
+	return err == nil && info.Durable < height
 }
 
 func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
