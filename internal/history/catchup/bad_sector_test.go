@@ -3,13 +3,20 @@ package catchup
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -71,4 +78,44 @@ func TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMendGivesNoHeightUpOverAPassingFaultOfItsOwnDisk(t *testing.T) {
+	for lasts, want := range map[time.Duration]uint64{3 * time.Second: 0, time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var failing atomic.Bool
+			w, disk := newPrunedWorld(t, false), vfs.NewMem()
+			log := must.Get(batchlog.Open("batches", batchlog.Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && op.Kind == errorfs.OpFileReadAt {
+					return syscall.EIO
+				}
+				return nil
+			}))}))
+			store := must.Get(history.Open(history.Config{Genesis: w.genesis, Dir: "history", FS: disk, Log: log}))
+			defer func() { _ = errors.Join(store.Close(), log.Close()) }()
+			for _, h := range w.heights {
+				h.Log(t, log)
+				h.Write(t, store)
+			}
+			s := New(Config{Genesis: w.genesis, Network: w, Engine: newEngine(), History: store, Log: log, Snapshots: true})
+			defer s.replay.close()
+			failing.Store(true)
+			defer time.AfterFunc(lasts, func() { failing.Store(false) }).Stop()
+			if err := s.Mend(t.Context(), 1); err != nil || s.lost.Load() != want {
+				t.Errorf("after a fault of %v it has given up the heights to %d: %v", lasts, s.lost.Load(), err)
+			}
+		})
+	}
+}
+
+func TestAnArchiveMendsAHeightThatItsOnlyKeeperBrieflyFailsToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s := besideBadSector(t, Config{Snapshots: true, Archive: true}, 3*time.Second, false)
+		for _, h := range w.heights {
+			h.Write(t, s.history) // and its log has nothing
+		}
+		if err := s.Mend(t.Context(), 1); err != nil || s.readData(1) != nil {
+			t.Errorf("the height is not mended: %v", err)
+		}
+	})
 }

@@ -3,16 +3,24 @@ package catchup
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/lane/batchlog"
 )
 
-// mendTimeout bounds the search for a damaged height, for which applications wait.
-const mendTimeout = 2 * attemptTimeout
+const (
+	// mendTimeout bounds the search for a damaged height, for which applications wait.
+	mendTimeout = 2 * attemptTimeout
+	// mendPatience is how long a height is sought again while its loss may yet pass.
+	mendPatience = 30 * time.Second
+)
 
 // Mend implements [replica.Catchup]. If the peers have pruned the height, and the
 // applications can import a snapshot, then they are left to pass it by one.
 func (s *Source) Mend(ctx context.Context, height format.Height) error {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
 	defer cancel()
 	// Every application meets the same damage. The first mends it, and the rest find it done.
@@ -27,6 +35,17 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
 	err := s.fetchAgain(ctx, height)
+	for errors.Is(err, errGone) {
+		own := s.readData(height)
+		if own == nil {
+			return nil
+		}
+		doubtful := errors.Is(own, batchlog.ErrUnreadable) || s.config.Archive && errors.Is(err, errUnanswered)
+		if !doubtful || time.Since(began) >= mendPatience || !wait.Sleep(ctx, stuckPause) {
+			break
+		}
+		err = s.fetchAgain(ctx, height)
+	}
 	if errors.Is(err, errGone) && s.config.Snapshots && s.mayPass(ctx, height) {
 		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
 		s.lost.Store(uint64(height))
