@@ -17,4 +17,4 @@ An archive treats such a validator as one that is away, and goes on asking for u
 
 **Cost.** A validator that is connected but hangs, or whose read fails for good, delays an archive's snapshot by ten minutes, as one that is away does. One that hangs [now costs more](bug-slow-peer-taken-to-have-pruned.md). No format changes.
 A backfill and a mend still take the word of a third that has really pruned, whether the rest are away or cannot read, or one faulty validator could hold them for ever. The backfill asks again later.
-A mend [now waits a little first](bug-passing-read-error-taken-for-damage.md).
+A mend [now waits a little first](bug-passing-read-error-taken-for-damage.md), and [so does a backfill](bug-backfill-ended-over-a-failed-read.md).

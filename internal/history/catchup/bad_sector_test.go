@@ -119,3 +119,27 @@ func TestAnArchiveMendsAHeightThatItsOnlyKeeperBrieflyFailsToRead(t *testing.T) 
 		}
 	})
 }
+
+// backfillFor takes a snapshot, runs the backfill for a while, and returns how many heights it then says are left.
+func backfillFor(t *testing.T, s *Source, d time.Duration) (left uint64) {
+	if err := s.restore(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	defer cancel()
+	if err := s.backfill.run(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return uint64(s.Status().Backfill)
+}
+
+func TestABackfillIsNotDoneWhileAValidatorFailsToReadWhatItLacks(t *testing.T) {
+	for after, done := range map[time.Duration]bool{time.Minute: false, unreadPatience + time.Minute: true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, s := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
+			if left := backfillFor(t, s, after); (left == 0) != done {
+				t.Errorf("after %v, %d heights are left, and history starts at %d", after, left, s.history.Oldest())
+			}
+		})
+	}
+}

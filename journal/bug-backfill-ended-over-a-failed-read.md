@@ -1,0 +1,13 @@
+# A backfill was called done while a connected validator only failed to read the older history
+
+**How it showed.** Three validators pruned, and the fourth kept all but could not read `data/batches`. On an emptied disk `status --wait` ended, and the log said that no peer had older history. That invited the operator to empty the only copy next.
+
+**Found by.** A tester of the fixes for archives, with real processes and injected read errors.
+
+**Cause.** The backfill gave a gap up on the word of a third, whatever the rest had answered.
+
+**Fix.** It stays unfinished while a validator answers with a failed read, and names that one in the log. The wait is ten minutes for the whole backfill, so a faulty validator cannot renew it with each height.
+
+**Test.** `TestABackfillIsNotDoneWhileAValidatorFailsToReadWhatItLacks`.
+
+**Cost.** A bad sector or a liar delays the end of `status --wait` by ten minutes. The node votes and answers meanwhile. After that the operator must still compare "kept from".
