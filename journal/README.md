@@ -225,6 +225,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [damage-stopped-an-archive-without-snapshots](bug-damage-stopped-an-archive-without-snapshots.md) | Beside an application without snapshots, one damaged height below its gap stopped an archive at every start |
 | [passing-read-error-taken-for-damage](bug-passing-read-error-taken-for-damage.md) | An archive took a passing read error of its own for lost data, and skipped the states below its gap |
 | [backfill-ended-over-a-failed-read](bug-backfill-ended-over-a-failed-read.md) | A backfill was called done while a connected validator only failed to read the older history |
+| [hung-peer-hid-the-keeper](bug-hung-peer-hid-the-keeper.md) | Beside a validator that hung, an archive stopped asking the one that had its heights |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
 | [failed-start-panicked](bug-failed-start-panicked.md) | A disk that failed during a start could cause a panic in place of a reason |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |

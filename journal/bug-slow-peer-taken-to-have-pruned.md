@@ -9,7 +9,7 @@ It replayed some 40 heights from that validator, took a snapshot, and from then 
 Those that were already on their way still filled the link, and held up the next attempt.
 
 **Fix.** The requests of an archive's replay are vital: they await a peer that has not declined until its reply has come or has timed out. The eight minutes of that timeout begin anew whenever the same peer
-supplies another of them, so a long queue is no reason to give up. Nobody is asked twice in a last chance, and a replay has only so many heights open, so the wait ends. All other requests keep the 10 s.
+supplies another of them, so a long queue is no reason to give up. Nobody is asked again [without a bound](bug-hung-peer-hid-the-keeper.md) in a last chance, and a replay has only so many heights open, so the wait ends. All other requests keep the 10 s.
 
 **Tried in vain.** [Waiting ten minutes for a validator that has not answered](bug-failed-read-told-as-pruned.md) saves the tester's case, though the replay then takes 84 s, against 45 s with this fix.
 But a height that needs over 10 s by itself is cut off at every attempt, and skipped after the ten minutes. To await the reply with a fixed timeout fails once the queue is longer than that.

@@ -1,0 +1,79 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// The peers of a [slowKeeper] that a test may meddle with.
+const troubled, soleKeeper mesh.Peer = 1, 6
+
+// A meddler is a [slowKeeper] in which each call for a pruned height first passes a function, which may hold it or fail it.
+type meddler struct {
+	*slowKeeper
+	began  time.Time
+	meddle func(ctx context.Context, to mesh.Peer, at time.Duration) error
+}
+
+func (w *meddler) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	if q := must.Get(parseRequest(message)); q.height <= 80 {
+		if err := w.meddle(ctx, to, time.Since(w.began)); err != nil {
+			return nil, err
+		}
+	}
+	return w.slowKeeper.Call(ctx, to, topic, message)
+}
+
+// firstHeight has an empty archive seek its first height among meddled peers, for so long at most.
+func firstHeight(t *testing.T, limit time.Duration, meddle func(context.Context, mesh.Peer, time.Duration) error) error {
+	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, time.Millisecond, false)
+	config := old.config
+	config.Network = &meddler{w, time.Now(), meddle}
+	s := New(config)
+	t.Cleanup(s.replay.close)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := feed.New(feed.Config{Genesis: w.genesis, Network: config.Network, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
+	return err
+}
+
+func TestAnArchiveAsksItsKeeperAgainBesideAPeerThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := firstHeight(t, 2*time.Minute, func(ctx context.Context, to mesh.Peer, at time.Duration) error {
+			if to == troubled {
+				<-ctx.Done()
+				return ctx.Err()
+			} else if to == soleKeeper && at < time.Minute {
+				return mesh.ErrDown
+			}
+			return nil
+		})
+		if err != nil {
+			t.Errorf("a minute after the keeper's return: %v", err)
+		}
+	})
+}
+
+func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := firstHeight(t, 6*replyTimeout, func(ctx context.Context, to mesh.Peer, _ time.Duration) error {
+			if to != troubled && to != soleKeeper {
+				return nil
+			}
+			wait.Sleep(ctx, time.Minute+time.Duration(to)*7*time.Second)
+			return mesh.ErrDown
+		})
+		if !errors.Is(err, execute.ErrRestored) {
+			t.Errorf("it has no snapshot: %v", err)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# Beside a validator that hung, an archive stopped asking the one that had its heights
+
+**How it showed.** Two validators had pruned an archive's next heights, the third served them, and the fourth's disk hung. The third was restarted. The archive never asked it again, and stood still until it too had pruned them.
+
+**Found by.** A tester of the fixes for archives, with real processes and delayed reads.
+
+**Cause.** Nobody was asked twice in a last chance. That did no harm while it lasted 10 s, but an archive's [now lasts as long as any reply is awaited](bug-slow-peer-taken-to-have-pruned.md).
+
+**Fix.** Every second it asks again those that have failed without a verdict, for as long as some peer's first attempt is open. Later attempts earn nobody another, so the wait ends.
+
+**Tests.** `TestAnArchiveAsksItsKeeperAgainBesideAPeerThatHangs`. `TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot` bounds the cost.
+
+**Cost.** Two faulty peers together can make each of an archive's searches last two timeouts, where it was one. Other nodes are not affected.
