@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute"
@@ -74,6 +75,27 @@ func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
 		})
 		if !errors.Is(err, execute.ErrRestored) {
 			t.Errorf("it has no snapshot: %v", err)
+		}
+	})
+}
+
+// The keeper is out of reach for nearly ten minutes. Then it begins a slow reply, which one break of the link cuts off.
+func TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight(t *testing.T) {
+	bug := knownbug.Expect(t, "an archive whose ten minutes have run out skips a height at one break of the link to its keeper")
+	synctest.Test(t, func(t *testing.T) {
+		const back, broken = archivePatience - time.Minute, archivePatience + time.Minute
+		err := firstHeight(t, time.Hour, func(ctx context.Context, to mesh.Peer, at time.Duration) error {
+			if to != soleKeeper || at >= broken {
+				return nil
+			} else if at >= back {
+				wait.Sleep(ctx, broken-at)
+			}
+			return mesh.ErrDown
+		})
+		if errors.Is(err, execute.ErrRestored) {
+			bug.Errorf("it has taken a snapshot")
+		} else if err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -108,4 +109,29 @@ func TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABackfillAwaitsASlowSoleKeeper(t *testing.T) {
+	bug := knownbug.Expect(t, "a backfill gives the only keeper of older history 10 s for a reply")
+	synctest.Test(t, func(t *testing.T) {
+		_, s, _ := behindSlowKeeper(t, Config{Snapshots: true}, 2*lastChance, false)
+		if left := backfillFor(t, s, time.Hour); left == 0 && s.history.Oldest() > 1 {
+			bug.Errorf("it is done, and history starts at %d", s.history.Oldest())
+		}
+	})
+}
+
+func TestAMendAwaitsASlowSoleKeeper(t *testing.T) {
+	bug := knownbug.Expect(t, "a mend gives the only keeper of a damaged height 10 s for a reply")
+	synctest.Test(t, func(t *testing.T) {
+		w, s, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, 2*lastChance, false)
+		for _, h := range w.heights {
+			h.Write(t, s.history) // and its log has nothing
+		}
+		if err := s.Mend(t.Context(), 1); errors.Is(err, errGone) {
+			bug.Errorf("%v", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
 }
