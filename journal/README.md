@@ -111,6 +111,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | **In ABCI applications and halts** | |
 | [abci-abandoned-queries](bug-abci-abandoned-queries.md) | Abandoned queries filled an ABCI application's memory |
 | [abci-archive-forgot](bug-abci-archive-forgot.md) | An archive forgot an ABCI application's past after 4,096 blocks |
+| [abci-archive-lost-its-past](bug-abci-archive-lost-its-past.md) | An archive deleted an ABCI application's past when it took a snapshot |
 | [abci-busy-unreadable](bug-abci-busy-unreadable.md) | A busy ABCI application could not be read on slow links |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
 | [abci-half-a-block](bug-abci-half-a-block.md) | After a kill, half of an ABCI application's block was read as the block before |
@@ -123,6 +124,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-no-snapshot-yet](bug-abci-no-snapshot-yet.md) | An ABCI application could not be restored before its first snapshot |
 | [abci-restarts-hurt-sound-applications](bug-abci-restarts-hurt-sound-applications.md) | The adapter's restarts hurt ABCI applications that did nothing wrong |
 | [abci-saves-were-guessed](bug-abci-saves-were-guessed.md) | The ABCI journal forgot blocks that the application had never saved |
+| [abci-screening-ignores-order](bug-abci-screening-ignores-order.md) | A stranger can have an ABCI application's valid transactions screened out |
 | [abci-state-deleted](bug-abci-state-deleted.md) | The ABCI adapter deleted a state that it did not expect |
 | [abci-state-from-an-image](bug-abci-state-from-an-image.md) | An ABCI application whose files came from a container's image stopped for good at its next restart |
 | [abci-state-without-a-bound](bug-abci-state-without-a-bound.md) | An ABCI application's state has no bound |

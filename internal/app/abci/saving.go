@@ -117,7 +117,7 @@ func (a *Adapter) restartOrRebuild(s *types.Snapshot, kept bool) error {
 	if s != nil && a.savesRarely {
 		err := a.rebuildFromSnapshot(s, kept, a.committed)
 		if err == nil {
-			return a.replaceState(int64(s.Height), a.committed)
+			return a.replaceState(int64(s.Height), a.committed, a.discard)
 		}
 		if exists(a.previousDir()) { // The next start puts that back, in place of all that would be saved from here on.
 			return err

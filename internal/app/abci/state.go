@@ -139,6 +139,11 @@ func (a *Adapter) tidy() error {
 		if err := errors.Join(a.journal.clear(), a.remove(a.stateDir())); err != nil {
 			return err
 		}
+		if a.isPast(a.unrecordedDir()) {
+			if err := a.retire(a.unrecordedDir()); err != nil {
+				return err
+			}
+		}
 	}
 	return errors.Join(a.remove(a.unrecordedDir()), a.remove(a.supersededDir()), a.putBack(), a.findCopies())
 }
@@ -264,6 +269,9 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.dropCopiesAfter(0); err != nil {
 		return err
 	}
+	if err := a.keepJournal(a.previousDir()); err != nil {
+		return err
+	}
 	if err := a.rename(a.previousDir(), a.unrecordedDir()); err != nil {
 		return err
 	}
@@ -278,7 +286,7 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.journal.settle(only, 0, 0); err != nil {
 		return err
 	}
-	if err := a.discard(a.unrecordedDir()); err != nil {
+	if err := a.retire(a.unrecordedDir()); err != nil {
 		return err
 	}
 	return a.begin(spans{only}, b.root(), b.number, 0)
@@ -350,7 +358,13 @@ func (a *Adapter) goBack(number int64) error {
 		a.process.stop()
 		return errors.Join(refusal(err), a.fatal(a.resume()))
 	}
-	return a.fatal(a.replaceState(start, number))
+	if start != int64(s.Height) || s.Format == genesisFormat { // The new state has the same past.
+		return a.fatal(a.replaceState(start, number, a.discard))
+	}
+	if err := a.keepJournal(a.previousDir()); err != nil {
+		return a.fatal(err)
+	}
+	return a.fatal(a.replaceState(start, number, a.retire))
 }
 
 // rebuildFromSnapshot is an [Adapter.buildAnew] up to a block of the journal. The application may keep its snapshot
@@ -379,8 +393,8 @@ func (a *Adapter) rebuildFromSnapshot(s *types.Snapshot, kept bool, last int64) 
 	})
 }
 
-// replaceState ends an [Adapter.buildAnew] that has led from one block of the journal to another.
-func (a *Adapter) replaceState(start, last int64) error {
+// replaceState ends an [Adapter.buildAnew] that has led from one block of the journal to another. dispose takes the old state away.
+func (a *Adapter) replaceState(start, last int64, dispose func(dir string) error) error {
 	if err := a.goOnFrom(last); err != nil {
 		return err
 	}
@@ -388,7 +402,7 @@ func (a *Adapter) replaceState(start, last int64) error {
 	if err := errors.Join(a.dropCopiesAfter(last), a.setSaved(min(start, a.saved), last)); err != nil {
 		return err
 	}
-	if err := a.discard(a.previousDir()); err != nil {
+	if err := dispose(a.previousDir()); err != nil {
 		return err
 	}
 	return a.setSaved(start, last)

@@ -1,0 +1,115 @@
+package abci
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
+)
+
+func (p program) startArchive(t *testing.T, dir string) rig {
+	t.Helper()
+	config := p.config(dir)
+	config.Archive = true
+	return open(t, config)
+}
+
+func TestAnArchiveKeepsTheStatesThatItsImportsReplace(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	source, r, plain := p.start(t, shortDir(t)), p.startArchive(t, dir), p.start(t, shortDir(t))
+	r.advance(2)
+	source.advance(5)
+	check(t, errors.Join(r.importFrom(source, bytes.Clone), plain.importFrom(source, bytes.Clone)))
+	source.advance(9)
+	check(t, errors.Join(r.importFrom(source, bytes.Clone), r.close()))
+	p.startArchive(t, dir).wantRead(9, "9")
+
+	// Each is a whole directory, from which an adapter starts.
+	p.startArchive(t, filepath.Join(dir, "past.1")).wantRead(2, "2")
+	p.startArchive(t, filepath.Join(dir, "past.2")).wantRead(5, "5")
+	if exists(filepath.Join(dir, "past.3")) || exists(filepath.Join(plain.config.Dir, "past.1")) {
+		t.Error("a state is kept that need not be")
+	}
+}
+
+func TestAnArchiveKeepsTheStateThatAReplayFromASnapshotReplaces(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	r := p.startArchive(t, dir)
+	r.advance(5)
+	r.execute(r.info().Version, 6, "height=6")
+	_, err := r.replay(6, "height=6")
+	check(t, err)
+	past := p.startArchive(t, filepath.Join(dir, "past.1"))
+	if height := past.info().Height; height != 5 {
+		t.Fatalf("the state that is kept is at height %d", height)
+	}
+	past.advance(6)
+	past.wantRead(6, "6")
+}
+
+// The adapter is killed before each write of its journal amid an import.
+func TestAKillAmidAnImportDoesNotCostAnArchiveItsPast(t *testing.T) {
+	var (
+		p, dir, disk = snapshotting(1), shortDir(t), vfs.NewCrashableMem()
+		source       = p.start(t, shortDir(t))
+		images       map[*vfs.MemFS]string
+	)
+	copyAll := func(from, to string) error {
+		if past := filepath.Join(from, "past.1"); exists(past) {
+			if err := os.CopyFS(filepath.Join(to, "past.1"), os.DirFS(past)); err != nil {
+				return err
+			}
+		}
+		return copyStates(from, to)
+	}
+	source.advance(5)
+	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if images == nil || op.Kind != errorfs.OpFileWrite || !strings.HasSuffix(op.Path, ".log") || strings.Contains(op.Path, "past.") {
+			return nil
+		}
+		states := shortDir(t)
+		images[disk.CrashClone(vfs.CrashCloneCfg{})] = states
+		return copyAll(dir, states)
+	}))
+	r := p.startArchive(t, dir)
+	r.advance(2)
+	want := filesIn(t, r.stateDir())
+	images = map[*vfs.MemFS]string{}
+	check(t, errors.Join(r.importFrom(source, bytes.Clone), r.close()))
+
+	for journal, states := range images {
+		check(t, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), copyAll(states, dir)))
+		p.disk = journal
+		r := p.startArchive(t, dir)
+		check(t, errors.Join(r.importFrom(source, bytes.Clone), r.close()))
+		if !maps.Equal(filesIn(t, filepath.Join(dir, "past.1", "state")), want) {
+			t.Fatal("the old state has changed")
+		}
+		past := p.startArchive(t, filepath.Join(dir, "past.1"))
+		past.wantRead(2, "2")
+		check(t, past.close())
+	}
+}
+
+func TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport(t *testing.T) {
+	bug := knownbug.Expect(t, "an archive does not serve an ABCI application's past from before a snapshot")
+	p := lookingBack()
+	p.settings, p.disk = `{"snapshots": true, "key_path": "/key", "historical_paths": ["/key"]}`, nil
+	source, r := p.start(t, shortDir(t)), p.startArchive(t, shortDir(t))
+	r.advance(2)
+	r.wantRead(1, "2")
+	source.advance(5)
+	check(t, r.importFrom(source, bytes.Clone))
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 1, Key: []byte("height")}); errors.Is(err, protocol.ErrHeightNotKept) {
+		bug.Errorf("height 1 is refused")
+	}
+}
