@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,22 +16,41 @@ import (
 // A state that is built from a snapshot has no earlier past. So an archive keeps the one that it
 // replaces, with the journal as it then was, in a directory from which an adapter can start.
 
-// pastDir returns the first such directory that has no state yet.
+// pastDir returns the highest such directory if it has no state yet, and otherwise the next. So one that
+// awaits its state is found after a kill, even if the operator has moved the others away.
 func (a *Adapter) pastDir() string {
-	for n := 1; ; n++ {
-		if dir := filepath.Join(a.config.Dir, fmt.Sprint("past.", n)); !exists(filepath.Join(dir, "state")) {
-			return dir
+	name := func(n int) string { return filepath.Join(a.config.Dir, fmt.Sprint("past.", n)) }
+	entries, _ := os.ReadDir(a.config.Dir)
+	highest := 1
+	for _, entry := range entries {
+		digits, isPast := strings.CutPrefix(entry.Name(), "past.")
+		if n, err := strconv.Atoi(digits); isPast && err == nil {
+			highest = max(highest, n)
 		}
 	}
+	for exists(filepath.Join(name(highest), "state")) {
+		highest++
+	}
+	return name(highest)
 }
 
-// isPast reports whether an old state must be kept.
-func (a *Adapter) isPast(state string) bool { return a.config.Archive && hasFiles(state) }
+// isPast reports whether an old state must be kept: [Adapter.keepJournal] has made its directory.
+func (a *Adapter) isPast(state string) bool {
+	_, err := os.Lstat(a.pastDir())
+	return hasFiles(state) && !os.IsNotExist(err)
+}
 
-// keepJournal precedes [Adapter.retire], while the journal still describes the old state.
+// keepJournal precedes [Adapter.retire], while the journal still describes the old state. That of the genesis
+// is no past, and each import that is cut short leaves one.
 func (a *Adapter) keepJournal(state string) error {
-	if !a.isPast(state) {
+	if !a.config.Archive || !hasFiles(state) {
 		return nil
+	}
+	if _, ran, err := a.journal.spanFrom(2); !ran || err != nil {
+		return err
+	}
+	if err := durable.MakeDir(vfs.Default, a.pastDir()); err != nil {
+		return err
 	}
 	return a.journal.copyTo(filepath.Join(a.pastDir(), "journal"))
 }
@@ -40,12 +61,28 @@ func (a *Adapter) retire(state string) error {
 		return a.discard(state)
 	}
 	dir := a.pastDir()
-	if err := durable.MakeDir(vfs.Default, dir); err != nil {
-		return err
-	}
 	if err := os.Rename(state, filepath.Join(dir, "state")); err != nil {
 		return err
 	}
-	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served", "dir", dir)
+	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served. Back it up, and see 'An archive's past' in docs/abci.md", "dir", dir)
 	return errors.Join(durable.SyncDir(vfs.Default, dir), durable.SyncDir(vfs.Default, a.config.Dir))
+}
+
+// replaceStateKeepingPast is [Adapter.replaceState] for an archive's new state that has nothing before the block start.
+// Neither has the old one if it was built from there too, so an operator who repeats a replay gets no second copy.
+func (a *Adapter) replaceStateKeepingPast(start, last int64) error {
+	below, err := a.journal.number(pastKeptBelow)
+	if err != nil {
+		return err
+	}
+	if below == start {
+		return a.replaceState(start, last, a.discard)
+	}
+	if err := a.keepJournal(a.previousDir()); err != nil {
+		return err
+	}
+	if err := a.replaceState(start, last, a.retire); err != nil {
+		return err
+	}
+	return a.journal.setNumber(pastKeptBelow, start)
 }

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
@@ -97,6 +99,58 @@ func TestAKillAmidAnImportDoesNotCostAnArchiveItsPast(t *testing.T) {
 		past := p.startArchive(t, filepath.Join(dir, "past.1"))
 		past.wantRead(2, "2")
 		check(t, past.close())
+	}
+}
+
+func (r rig) wantPasts(count int) {
+	r.t.Helper()
+	pasts, err := filepath.Glob(filepath.Join(r.config.Dir, "past.*"))
+	if check(r.t, err); len(pasts) != count {
+		r.t.Errorf("it has kept %d states, not %d", len(pasts), count)
+	}
+}
+
+func TestRepeatedReplaysKeepAnArchivesPastOnce(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	r := p.startArchive(t, dir)
+	// The first replay starts from the genesis, and each of the others from a new snapshot.
+	for pasts, settled := range []format.Height{1, 5, 9} {
+		r.advance(settled)
+		r.execute(r.info().Version, settled+1, "a=b")
+		for range 2 {
+			_, err := r.replay(settled+1, "a=b")
+			check(t, errors.Join(err, r.close()))
+			r = p.startArchive(t, dir)
+		}
+		r.commit(r.execute(r.info().Version, settled+1, "a=b").Version, settled+1)
+		r.wantPasts(pasts)
+	}
+}
+
+func TestImportsThatAreCutShortKeepAnArchivesPastOnce(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	source, r := p.start(t, shortDir(t)), p.startArchive(t, dir)
+	source.advance(5)
+	r.advance(2)
+	earlier := filepath.Join(dir, "past.1")
+	check(t, os.MkdirAll(filepath.Join(earlier, "state"), 0o700))
+	for range 3 {
+		// These are the steps of an import up to where the old state no longer counts.
+		check(t, errors.Join(r.setAside(), r.keepJournal(r.previousDir()), r.rename(r.previousDir(), r.unrecordedDir()), r.close()))
+		check(t, os.RemoveAll(earlier)) // The operator makes room.
+		r = p.startArchive(t, dir)
+	}
+	check(t, r.importFrom(source, bytes.Clone))
+	r.wantPasts(1)
+	p.startArchive(t, filepath.Join(dir, "past.2")).wantRead(2, "2")
+}
+
+func TestAnArchiveDoesNotRebuildARareSaverFromItsSnapshot(t *testing.T) {
+	t.Parallel()
+	r := onlySnapshots(new(atomic.Bool)).startArchive(t, shortDir(t))
+	r.runTo(keptBlocks+2200, 0)
+	if _, err := r.journal.block(2); err != nil {
+		t.Errorf("it has lost the only copy of its past: %v", err)
 	}
 }
 

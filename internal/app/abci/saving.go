@@ -114,7 +114,7 @@ func (a *Adapter) spared() (bool, error) {
 
 // restartOrRebuild gives the journal a newer start. s is a snapshot that has just appeared, or nil.
 func (a *Adapter) restartOrRebuild(s *types.Snapshot, kept bool) error {
-	if s != nil && a.savesRarely {
+	if s != nil && a.savesRarely && !a.config.Archive { // An archive would lose the past before the snapshot.
 		err := a.rebuildFromSnapshot(s, kept, a.committed)
 		if err == nil {
 			return a.replaceState(int64(s.Height), a.committed, a.discard)

@@ -358,13 +358,10 @@ func (a *Adapter) goBack(number int64) error {
 		a.process.stop()
 		return errors.Join(refusal(err), a.fatal(a.resume()))
 	}
-	if start != int64(s.Height) || s.Format == genesisFormat { // The new state has the same past.
-		return a.fatal(a.replaceState(start, number, a.discard))
+	if a.config.Archive && start == int64(s.Height) && s.Format != genesisFormat { // The genesis, or a copy, leads to the same past.
+		return a.fatal(a.replaceStateKeepingPast(start, number))
 	}
-	if err := a.keepJournal(a.previousDir()); err != nil {
-		return a.fatal(err)
-	}
-	return a.fatal(a.replaceState(start, number, a.retire))
+	return a.fatal(a.replaceState(start, number, a.discard))
 }
 
 // rebuildFromSnapshot is an [Adapter.buildAnew] up to a block of the journal. The application may keep its snapshot
