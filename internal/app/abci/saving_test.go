@@ -364,3 +364,23 @@ func TestACopySharesNothingWithTheFiles(t *testing.T) {
 		}
 	}
 }
+
+// The node may have halted for an upgrade, after which the journal's blocks cannot be run again.
+func TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses(t *testing.T) {
+	config := savingEvery(1).config(shortDir(t))
+	run := config.Run
+	config.Run = func(ctx context.Context, dir string) error {
+		return errors.Join(run(ctx, dir), os.WriteFile(filepath.Join(dir, "last words"), nil, 0o600))
+	}
+	var synced bool
+	config.syncState = func(dir string) error {
+		synced = exists(filepath.Join(dir, "last words"))
+		return syncFiles(dir)
+	}
+	r := open(t, config)
+	r.advance(2)
+	check(t, os.RemoveAll(filepath.Join(r.stateDir(), "last words"))) // of any earlier run
+	if check(t, r.close()); !synced {
+		t.Error("the files were not synced after the application had stopped")
+	}
+}

@@ -1,0 +1,16 @@
+# A power loss after a halt cost an ABCI application blocks that its new rules could not run again
+
+**How it showed.** An application wrote every block in Commit, and synced none. Its node halted at block 71, lost power, and came back with block 32. The new release, with `--rules-from`, ran the rest by its own rules.
+The node raised a false dissent, or the application stayed down if settled blocks were among them. No answer was wrong.
+
+**Found by.** A tester of halts and upgrades, with real processes.
+
+**Cause.** The adapter calls a height durable once its journal has it. That holds only while the same rules can run the journal again.
+
+**Fix.** When the adapter closes, it syncs the application's files after the application has stopped. A node waits for the adapters that it runs before it exits.
+
+**Cost.** Every stop takes one sync of each file longer.
+
+**Limits.** A node kills an adapter that has not ended after 10 s, and does not stop one that the operator runs. A sync that fails shows in the adapter's log, and not in the node's exit status. The guide asks for `sync` where the first two apply.
+
+**Test.** `TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses`.
