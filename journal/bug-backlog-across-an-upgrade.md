@@ -11,11 +11,13 @@ and an earlier program on a node whose history had passed the halt height never 
 
 **Fix.** Once such an application has committed the halt height, its driver reads from history what was queued after that height, and runs it. The node stops only then.
 
-**Cost.** A halt takes as long as the slowest such backlog. If the earlier program cannot run it, as when a transaction makes it crash, the node does not stop by itself, and its log says what it waits for.
+**Cost.** A halt takes as long as the slowest such backlog. If the earlier program cannot run it, as when a transaction makes it crash, the node does not stop by itself, and its log says what to do.
+A second tester showed that with real processes. We found no bound that is safe: a node that gave up would also do so where its copy alone fails, and then dissent. `TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram` is expected to fail.
 
 **Still open.** A copy can come to its new rules without that backlog: if its node is stopped by hand, or if it imports a state of the few heights before the backlog settles.
 We considered having the adapter refuse a segment that was ordered below `--rules-from`. But then no upgrade could get past a segment that crashes the earlier program everywhere.
 The adapter cannot tell the two apart, since only a later manifest shows by which rules the others ran it.
 
-**Tests.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`, `TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo`, `TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther`.
+**Tests.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`, `TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo`, `TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther`,
+`TestAnEarlierProgramRunsNoSegmentThatWasOrderedAfterTheHaltHeight`.
 `TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult` is expected to fail.

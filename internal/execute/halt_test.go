@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 )
@@ -130,5 +132,38 @@ func TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		c.expectSingles("c", 1)
+	})
+}
+
+// The node is beyond the halt height, and the heights since have run nothing in the application. So the
+// earlier program has the state from which a later segment starts.
+func TestAnEarlierProgramRunsNoSegmentThatWasOrderedAfterTheHaltHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := newClusterThatCannotUndo(t)
+		n.restartWithHalt(2)
+		for range 3 {
+			c.decide(0)
+		}
+		c.submit(touching("c"))
+		c.decide(0)
+		time.Sleep(time.Minute)
+		c.expectSingles("c", 0)
+	})
+}
+
+func TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram(t *testing.T) {
+	bug := knownbug.Expect(t, "no node halts while a queued transaction crashes an application that cannot undo work")
+	synctest.Test(t, func(t *testing.T) {
+		c, n := newClusterThatCannotUndo(t)
+		n.restartWithHalt(2)
+		c.decide(0)
+		n.process("c").crashes.Store(true)
+		c.submit(touching("c"))
+		c.decide(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		if err := n.AwaitHalt(ctx, partOf("c"), 2); err != nil {
+			bug.Errorf("it still waits after ten minutes")
+		}
 	})
 }

@@ -18,7 +18,8 @@ func (r *Replica) drain(s *session) error {
 			return fmt.Errorf("read the backlog of the halt height: %w", err)
 		}
 		if len(tasks) > 0 {
-			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
+			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks),
+				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them")
 		}
 		r.mu.Lock()
 		end := last(s.head, s.chain(s.head, tasks))
