@@ -116,6 +116,19 @@ func served(t testing.TB, app App, options Options) protocol.Application {
 	return client
 }
 
+// A start writes a file again if its sync fails, so it must not get that far beside a running instance.
+func TestASecondInstanceStopsBeforeItSyncsTheFilesOfTheFirst(t *testing.T) {
+	app, options := newTallyApp(t).App, tallyOptions()
+	options.Dir, options.Listen = filepath.Join(t.TempDir(), "new"), socketIn(t)
+	serve := func(ctx context.Context) error { return Serve(ctx, app, options) }
+	_, stop := serveAt(t, options.Listen, serve)
+	if err := serve(t.Context()); err == nil || !strings.Contains(err.Error(), "another process is using "+options.Dir) {
+		t.Errorf("the second instance ends with %v", err)
+	}
+	stop()
+	serveAt(t, options.Listen, serve)
+}
+
 func itemOf(sender byte, methods ...string) protocol.Item {
 	item := protocol.Item{Sender: Address{sender}}
 	for _, method := range methods {

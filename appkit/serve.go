@@ -108,9 +108,11 @@ func loadOrMakeKey(path string) (ed25519.PrivateKey, error) {
 func Serve(ctx context.Context, app App, options Options) (err error) {
 	start := time.Now()
 	if options.Dir != "" { // It may have been moved or copied there just now.
-		if err := durable.SyncTree(options.Dir); err != nil {
+		release, err := durable.Claim(options.Dir)
+		if err != nil {
 			return err
 		}
+		defer release()
 	}
 	host, err := Open(app, options)
 	if err != nil {

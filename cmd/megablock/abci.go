@@ -39,9 +39,11 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 			if !isUnix || options.Name == "" || options.Dir == "" || genesisFile == "" {
 				return errors.New("outside a node, give --name, --genesis, --dir and --listen unix:PATH")
 			}
-			if err := durable.SyncTree(options.Dir); err != nil { // It may have been moved or copied there just now.
+			release, err := durable.Claim(options.Dir) // It may have been moved or copied there just now.
+			if err != nil {
 				return err
 			}
+			defer release()
 			if options.Genesis, err = genesis.Load(genesisFile); err != nil {
 				return err
 			}

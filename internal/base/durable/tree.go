@@ -16,11 +16,42 @@ import (
 // syncsAtOnce lets one flush of the disk serve many files.
 const syncsAtOnce = 64
 
+// Claim makes a real directory if need be, locks it until release is called, and then does as [SyncTree].
+// It fails at once if another has claimed the directory.
+func Claim(dir string) (release func(), err error) {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		if err := MakeDir(vfs.Default, dir); err != nil {
+			return nil, err
+		}
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	release = func() {
+		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) // A child that is being started shares the file.
+		lock.Close()
+	}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		err = SyncTree(dir)
+	} else if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = fmt.Errorf("another process is using %s: stop it first", dir)
+	} else {
+		err = fmt.Errorf("lock %s: %w", dir, err)
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
 // SyncTree makes a real directory durable with all that it holds. A store takes the files that it
 // finds for synced, but whoever has moved or copied them there has left them in the page cache.
 //
 // It follows links only at dir and directly in it, and passes over what is missing or not ours to read.
 // It must run before the stores are opened, since closing a file releases this process's lock on it.
+// The caller must have kept other processes out, since a file whose sync fails is written again.
 func SyncTree(dir string) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(syncsAtOnce)
