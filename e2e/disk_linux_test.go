@@ -276,7 +276,7 @@ func flipABit(t *testing.T, path string) {
 	check(t, os.WriteFile(path, content, 0o600))
 }
 
-var damageNamed = regexp.MustCompile(`(?ms)^megablock: .*(remove the directory|empty that directory)`)
+var damageNamed = regexp.MustCompile(`(?ms)^megablock: .*(move the directory aside|empty that directory)`)
 
 // servedBy reports whether a client gets every receipt and the newest state at
 // once. What it does get must be right.

@@ -231,6 +231,8 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [backfill-ended-over-a-failed-read](bug-backfill-ended-over-a-failed-read.md) | A backfill was called done while a connected validator only failed to read the older history |
 | [hung-peer-hid-the-keeper](bug-hung-peer-hid-the-keeper.md) | Beside a validator that hung, an archive stopped asking the one that had its heights |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
+| [failed-start-kept-its-tables](bug-failed-start-kept-its-tables.md) | Each failed start of an archive's application took all free room and kept it |
+| [failed-change-of-logs-panicked](bug-failed-change-of-logs-panicked.md) | An archive's application panicked if its disk failed as it changed logs |
 | [failed-start-panicked](bug-failed-start-panicked.md) | A disk that failed during a start could cause a panic in place of a reason |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
 | [held-megablocks-weigh-too-little](bug-held-megablocks-weigh-too-little.md) | Megablocks that were held for a lagging application counted for a small part of what they kept |

@@ -3,12 +3,17 @@ package history
 import (
 	"errors"
 	"log/slog"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/internal/base/disktest"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestADiskThatFailsWhileTheDatabaseOpensCausesNoPanic(t *testing.T) {
@@ -24,4 +29,25 @@ func TestADiskThatFailsWhileTheDatabaseOpensCausesNoPanic(t *testing.T) {
 		tally = append(tally, 1)
 		return len(tally), errors.Join(db.commit(func(b *pebble.Batch) { set(b, lastKey, tally) }), db.sync(), db.close())
 	})
+}
+
+func TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
+	bug := knownbug.Expect(t, "a node's start on a full disk leaves the tables of an unfinished flush")
+	disk, log := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	db := must.Get(openDatabase("/", disk, log))
+	must.Do(errors.Join(db.commit(func(b *pebble.Batch) { set(b, lastKey, []byte{1}) }), db.sync(), db.close()))
+	full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := openDatabase("/", full, log); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the error is %v", err)
+	}
+	for _, name := range must.Get(disk.List("/")) {
+		if strings.HasSuffix(name, ".sst") {
+			bug.Errorf("%s is left", name)
+		}
+	}
 }

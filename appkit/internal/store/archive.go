@@ -44,7 +44,7 @@ func openArchive(o Options) (*archive, error) {
 	a, dir := new(archive), o.FS.PathJoin(o.Dir, "archive")
 	err := pebblefs.CheckWhole(dir, options)
 	if err == nil {
-		a.db, err = pebblefs.Open(dir, options)
+		a.db, err = pebblefs.Open(dir, options, o.halt) // Pebble panics if it fails to change logs.
 	}
 	if err != nil {
 		return nil, explain(err)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -53,6 +54,59 @@ func TestAnArchiveThatOpensOnAFullDiskSaysSo(t *testing.T) {
 	}))
 	if _, err := openArchive(o); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("after %d tries to create a table, the error is %v", tries.Load(), err)
+	}
+}
+
+// A node starts its application again and again, so what each start left would add up.
+func TestAnArchiveThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	o := Options{FS: sound, Dir: "/", Log: slog.New(slog.DiscardHandler)}
+	a := must.Get(openArchive(o))
+	must.Get(addOne(a.db, pebble.Sync))
+	must.Do(a.db.Flush())
+	for key := range byte(8) { // Enough for several tables.
+		must.Do(a.db.Set([]byte{key}, make([]byte, 1<<20), pebble.Sync))
+	}
+	must.Do(a.close())
+	tables := func() []string {
+		names := slices.Sorted(slices.Values(must.Get(sound.List("/archive"))))
+		return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	}
+	before := tables()
+	var created atomic.Int64
+	o.FS = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.HasSuffix(op.Path, ".sst") && op.Kind == errorfs.OpCreate {
+			created.Add(1)
+		} else if op.Kind == errorfs.OpFileWrite && created.Load() > 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := openArchive(o); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the error is %v", err)
+	}
+	if after := tables(); !slices.Equal(after, before) {
+		t.Fatalf("the tables were %v, and are %v", before, after)
+	}
+}
+
+func TestAnArchiveHaltsIfItsDiskFailsAsItChangesLogs(t *testing.T) {
+	var failing atomic.Bool
+	halted := make(chan error, 1)
+	a := must.Get(openArchive(Options{
+		Dir: "/", Log: slog.New(slog.DiscardHandler),
+		Halt: func(err error) { halted <- err; select {} },
+		FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileSync && op.Path == "/archive" {
+				return syscall.EIO
+			}
+			return nil
+		})),
+	}))
+	failing.Store(true)
+	go func() { halted <- a.db.Flush() }()
+	if err := <-halted; !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "move the directory aside") {
+		t.Fatalf("the reason is %v", err)
 	}
 }
 

@@ -21,24 +21,31 @@ func Guarded(fs vfs.FS, halt func(error)) vfs.FS {
 
 // Open is [pebble.Open] for a database whose file system is not [Guarded]. It guards it until it is open.
 // After a failure of the disk the database stays as a crash would have left it, and locked until the process ends.
-func Open(dir string, options *pebble.Options) (*pebble.DB, error) {
+// The tables of its unfinished flush are removed, since each failed start would add more.
+//
+// Once the database is open, failures go to later, and then to Pebble if that returns.
+func Open(dir string, options *pebble.Options, later func(error)) (*pebble.DB, error) {
 	var (
 		db    *pebble.DB
 		err   error
 		first sync.Once
 	)
 	ended := make(chan struct{})
+	fs := &unnamedFS{FS: options.FS}
 	end := func(opened *pebble.DB, failure error) {
 		first.Do(func() {
-			db, err = opened, failure
+			if db, err = opened, failure; err != nil {
+				fs.abandon()
+			}
 			close(ended)
 		})
 	}
 	options = options.Clone()
-	options.FS = Guarded(options.FS, func(failure error) {
+	options.FS = Guarded(fs, func(failure error) {
 		if end(nil, failure); db == nil {
 			select {}
 		}
+		later(failure)
 	})
 	go func() { end(pebble.Open(dir, options)) }()
 	<-ended
