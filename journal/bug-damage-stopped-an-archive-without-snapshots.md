@@ -11,3 +11,6 @@
 **Test.** `TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive`.
 
 **Cost.** One that was down at that moment, and does need the height, stays down and skips nothing. The height is sought again only at the node's next start.
+
+**Still open.** So if it does need the height, a race decides whether the archive stops, as it did at three starts of five. A tester of this fix found that. When the archive runs, the application meets the damage again some eight times a second, and `status` says only that it is down.
+No further fix was tried. `TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst` is expected to fail.

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
@@ -160,6 +161,31 @@ func TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive(t *testing
 		t.Fatal("it gives up a height that an application has never run")
 	}
 	n.check(s.Mend(n.ctx, 5))
+}
+
+// The third application needs the damaged height, and may or may not be up when another meets it.
+func TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an archive stops at some starts over a damaged height that an application without snapshots needs")
+	n, o := startArchiveWithGap(t, false)
+	n.passGap(o, 0, 1)
+	mend := func(third protocol.Application) error {
+		config := o.config
+		config.Network, config.Applications = mute{o.face}, []protocol.Application{nil, nil, third}
+		s := New(config)
+		t.Cleanup(s.replay.close)
+		return s.Mend(n.ctx, 6)
+	}
+	n.check(mend(notUpYet{}))
+	if err := mend(&plain{height: 5}); err != nil {
+		bug.Errorf("it goes on if that application is not up yet, and otherwise stops: %v", err)
+	}
+}
+
+type notUpYet struct{ protocol.Application }
+
+func (notUpYet) Info(context.Context) (protocol.Info, error) {
+	return protocol.Info{}, context.DeadlineExceeded
 }
 
 // A mute network lets a second source call through a node's mesh, and serves nothing for it.
