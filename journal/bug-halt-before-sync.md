@@ -9,6 +9,10 @@ The node raised a false dissent, or the application stayed down if settled block
 
 **Fix.** When the adapter closes, it syncs the application's files after the application has stopped. A node waits for the adapters that it runs before it exits.
 
+**A bug in the fix.** A tester of locks and syncs, with real processes, filled a thin volume's pool for some seconds around a halt. The new sync failed, which used up the kernel's one report and left the pages clean.
+So the next start's sync succeeded without writing them, and after a clean remount the application's file held zeros. The adapter now syncs with `durable.SyncPath`, which [writes such a file again](bug-moved-data-not-synced.md), here and when it restarts the application.
+`TestAnApplicationsFilesAreSyncedAsTheNodesOwnAre` shows only that it takes that path. `TestACopyWhoseFirstSyncFailedIsWrittenByTheNext` has the failing disk.
+
 **Cost.** Every stop takes one sync of each file longer.
 
 **Limits.** A node kills an adapter that has not ended after 10 s, and does not stop one that the operator runs. A sync that fails shows in the adapter's log, and not in the node's exit status. The guide asks for `sync` where the first two apply.

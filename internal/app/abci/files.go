@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/internal/base/durable"
 )
 
 // A file is a regular file, a directory or a symbolic link among an application's.
@@ -99,23 +101,16 @@ func (f file) resolve(trees []file) (link, elsewhere string, err error) {
 	return link, "", err
 }
 
-// syncFiles makes a directory's content survive a power loss. Nothing may be changing it.
+// syncFiles makes a directory's content survive a power loss. Nothing may be changing it,
+// since a file whose sync fails is written again.
 func syncFiles(dir string) error {
 	files, err := listFiles(dir)
 	for _, f := range files {
 		if f.link == "" {
-			err = errors.Join(err, unlessDenied(syncFile(f.path)))
+			err = errors.Join(err, durable.SyncPath(f.path))
 		}
 	}
 	return err
-}
-
-func syncFile(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // hasLinkOut reports whether a directory has a link that leads out of it.

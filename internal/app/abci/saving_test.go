@@ -384,3 +384,11 @@ func TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses(t *testing.T) {
 		t.Error("the files were not synced after the application had stopped")
 	}
 }
+
+// A plain sync that fails leaves the pages clean, so that the next succeeds without writing them. No real file here
+// fails so, but one that has nothing to sync also tells a plain sync from that of the package durable, which writes again.
+func TestAnApplicationsFilesAreSyncedAsTheNodesOwnAre(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Symlink("/proc/version", filepath.Join(dir, "unsyncable")))
+	check(t, syncFiles(dir))
+}
