@@ -69,20 +69,10 @@ func (a *Adapter) retire(state string) error {
 }
 
 // replaceStateKeepingPast is [Adapter.replaceState] for an archive's new state that has nothing before the block start.
-// Neither has the old one if it was built from there too, so an operator who repeats a replay gets no second copy.
+// It keeps the old one even if a replay is repeated, since the operator may have put any state there meanwhile.
 func (a *Adapter) replaceStateKeepingPast(start, last int64) error {
-	below, err := a.journal.number(pastKeptBelow)
-	if err != nil {
-		return err
-	}
-	if below == start {
-		return a.replaceState(start, last, a.discard)
-	}
 	if err := a.keepJournal(a.previousDir()); err != nil {
 		return err
 	}
-	if err := a.replaceState(start, last, a.retire); err != nil {
-		return err
-	}
-	return a.journal.setNumber(pastKeptBelow, start)
+	return a.replaceState(start, last, a.retire)
 }

@@ -110,11 +110,11 @@ func (r rig) wantPasts(count int) {
 	}
 }
 
-func TestRepeatedReplaysKeepAnArchivesPastOnce(t *testing.T) {
+func TestEachReplayFromASnapshotKeepsOneStateOfAnArchive(t *testing.T) {
 	p, dir := snapshotting(1), shortDir(t)
 	r := p.startArchive(t, dir)
-	// The first replay starts from the genesis, and each of the others from a new snapshot.
-	for pasts, settled := range []format.Height{1, 5, 9} {
+	// The first two replays start from the genesis, and each later pair from a new snapshot.
+	for pairs, settled := range []format.Height{1, 5, 9} {
 		r.advance(settled)
 		r.execute(r.info().Version, settled+1, "a=b")
 		for range 2 {
@@ -123,7 +123,23 @@ func TestRepeatedReplaysKeepAnArchivesPastOnce(t *testing.T) {
 			r = p.startArchive(t, dir)
 		}
 		r.commit(r.execute(r.info().Version, settled+1, "a=b").Version, settled+1)
-		r.wantPasts(pasts)
+		r.wantPasts(2 * pairs)
+	}
+}
+
+func TestASecondReplayKeepsThePastThatAnOperatorHasMovedBack(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	r, kept := p.startArchive(t, dir), filepath.Join(dir, "past.1", "state")
+	r.advance(5)
+	r.execute(r.info().Version, 6, "a=b")
+	_, err := r.replay(6, "a=b")
+	check(t, errors.Join(err, r.close()))
+	check(t, errors.Join(os.RemoveAll(r.stateDir()), os.Rename(kept, r.stateDir())))
+	check(t, os.WriteFile(filepath.Join(r.stateDir(), "early versions"), nil, 0o600))
+
+	_, err = p.startArchive(t, dir).replay(6, "a=b")
+	if check(t, err); !exists(filepath.Join(kept, "early versions")) {
+		t.Error("the only state with the past is deleted")
 	}
 }
 
