@@ -13,6 +13,9 @@ The rebuilding of an application that saves too rarely deleted its state as well
 **A bug in the fix.** For a while the journal noted the snapshot of the last replay, and a repeated one deleted the state, to save a copy. A tester of that fix, with real processes, moved `past.1/state` back between two replays, and the second deleted the only past.
 The adapter cannot know what an operator has put in `state/`, so the shortcut is gone, and a repeated replay costs a spare copy. Test: `TestASecondReplayKeepsThePastThatAnOperatorHasMovedBack`.
 
+**A gap in the fix.** The same tester ran an application that keeps no files. Its past is in the journal alone, which an import emptied, since an empty state counted as no past.
+It now counts like any other. Test: `TestAnArchiveKeepsTheJournalOfAnApplicationWithoutFiles`.
+
 **Still open.** The past is kept, but not served. That takes a second process of the application for each such directory, at another address, which a command with `--address` cannot have. It was not attempted.
 `TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport` is expected to fail. An operator can [start a second adapter](../docs/abci.md#an-archives-past) on the directory, which was tried with the SDK chain.
 A copy of the archive with that directory in place of the application's was tried in vain: the node wants to restore the application, and answers nothing for it meanwhile.

@@ -35,15 +35,15 @@ func (a *Adapter) pastDir() string {
 }
 
 // isPast reports whether an old state must be kept: [Adapter.keepJournal] has made its directory.
-func (a *Adapter) isPast(state string) bool {
+func (a *Adapter) isPast() bool {
 	_, err := os.Lstat(a.pastDir())
-	return hasFiles(state) && !os.IsNotExist(err)
+	return !os.IsNotExist(err)
 }
 
 // keepJournal precedes [Adapter.retire], while the journal still describes the old state. That of the genesis
-// is no past, and each import that is cut short leaves one.
-func (a *Adapter) keepJournal(state string) error {
-	if !a.config.Archive || !hasFiles(state) {
+// is no past, and each import that is cut short leaves one. A state without files has its past in the journal.
+func (a *Adapter) keepJournal() error {
+	if !a.config.Archive {
 		return nil
 	}
 	if _, ran, err := a.journal.spanFrom(2); !ran || err != nil {
@@ -57,7 +57,7 @@ func (a *Adapter) keepJournal(state string) error {
 
 // retire is [Adapter.discard] for a state whose successor comes from a snapshot.
 func (a *Adapter) retire(state string) error {
-	if !a.isPast(state) {
+	if !a.isPast() {
 		return a.discard(state)
 	}
 	dir := a.pastDir()
@@ -71,7 +71,7 @@ func (a *Adapter) retire(state string) error {
 // replaceStateKeepingPast is [Adapter.replaceState] for an archive's new state that has nothing before the block start.
 // It keeps the old one even if a replay is repeated, since the operator may have put any state there meanwhile.
 func (a *Adapter) replaceStateKeepingPast(start, last int64) error {
-	if err := a.keepJournal(a.previousDir()); err != nil {
+	if err := a.keepJournal(); err != nil {
 		return err
 	}
 	return a.replaceState(start, last, a.retire)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
@@ -152,13 +153,26 @@ func TestImportsThatAreCutShortKeepAnArchivesPastOnce(t *testing.T) {
 	check(t, os.MkdirAll(filepath.Join(earlier, "state"), 0o700))
 	for range 3 {
 		// These are the steps of an import up to where the old state no longer counts.
-		check(t, errors.Join(r.setAside(), r.keepJournal(r.previousDir()), r.rename(r.previousDir(), r.unrecordedDir()), r.close()))
+		check(t, errors.Join(r.setAside(), r.keepJournal(), r.rename(r.previousDir(), r.unrecordedDir()), r.close()))
 		check(t, os.RemoveAll(earlier)) // The operator makes room.
 		r = p.startArchive(t, dir)
 	}
 	check(t, r.importFrom(source, bytes.Clone))
 	r.wantPasts(1)
 	p.startArchive(t, filepath.Join(dir, "past.2")).wantRead(2, "2")
+}
+
+func TestAnArchiveKeepsTheJournalOfAnApplicationWithoutFiles(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	source := p.start(t, shortDir(t))
+	source.advance(5)
+	open := p.open
+	p.open = func(string) (types.Application, error) { return open(shortDir(t)) } // Each start finds nothing.
+	r := p.startArchive(t, dir)
+	r.advance(2)
+	check(t, r.importFrom(source, bytes.Clone))
+	r.wantPasts(1)
+	p.startArchive(t, filepath.Join(dir, "past.1")).wantRead(2, "2")
 }
 
 func TestAnArchiveDoesNotRebuildARareSaverFromItsSnapshot(t *testing.T) {

@@ -139,7 +139,7 @@ func (a *Adapter) tidy() error {
 		if err := errors.Join(a.journal.clear(), a.remove(a.stateDir())); err != nil {
 			return err
 		}
-		if a.isPast(a.unrecordedDir()) {
+		if a.isPast() {
 			if err := a.retire(a.unrecordedDir()); err != nil {
 				return err
 			}
@@ -269,7 +269,7 @@ func (a *Adapter) adopt(height format.Height, record func() (*block, error)) err
 	if err := a.dropCopiesAfter(0); err != nil {
 		return err
 	}
-	if err := a.keepJournal(a.previousDir()); err != nil {
+	if err := a.keepJournal(); err != nil {
 		return err
 	}
 	if err := a.rename(a.previousDir(), a.unrecordedDir()); err != nil {
