@@ -14,6 +14,9 @@ and an earlier program on a node whose history had passed the halt height never 
 **Cost.** A halt takes as long as the slowest such backlog. If the earlier program cannot run it, as when a transaction makes it crash, the node does not stop by itself, and its log says what to do.
 A second tester showed that with real processes. We found no bound that is safe: a node that gave up would also do so where its copy alone fails, and then dissent. `TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram` is expected to fail.
 
+**A gap in the advice.** A tester of these fixes, with real processes, followed it with an application that saves every 32nd block and when it is stopped. A crash saves nothing, so the new release had to run settled blocks again, got other hashes, and stayed down on every node.
+The handbook now has the operator run the earlier adapter once by itself first, which gives the application those blocks from the journal. The tester tried that on four nodes. No test in the repository covers it.
+
 **Still open.** A copy can come to its new rules without that backlog: if its node is stopped by hand, or if it imports a state of the few heights before the backlog settles.
 We considered having the adapter refuse a segment that was ordered below `--rules-from`. But then no upgrade could get past a segment that crashes the earlier program everywhere.
 The adapter cannot tell the two apart, since only a later manifest shows by which rules the others ran it.
