@@ -11,3 +11,6 @@
 **Test.** `TestABackfillIsNotDoneWhileAValidatorFailsToReadWhatItLacks`.
 
 **Cost.** A bad sector or a liar delays the end of `status --wait` by ten minutes. The node votes and answers meanwhile. After that the operator must still compare "kept from".
+
+**A hole in the fix.** A second tester, with real processes and injected read errors, found that only validators' failed reads counted, though the usual keeper of older history is an archive. Now any peer's do, within the same ten minutes.
+The log says that it is a follower or an archive, but not which. The test is `TestABackfillIsNotDoneWhileAnArchiveFailsToReadWhatItLacks`.

@@ -11,3 +11,6 @@
 **Test.** `TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot`.
 
 **Cost.** A node that is no archive takes a snapshot that it could have spared, if such a fault lasts over 10 s and then passes. The validator logs every failed read while an archive waits. No format changes.
+
+**A regression.** A second tester, with real processes and injected read errors, found that a mend now stopped the node after 10 s of its peer's failed reads, or 30 s in an archive, where it had waited two minutes.
+A mend that no snapshot can replace again uses its whole two minutes while a peer answers with failed reads. The test is `TestAMendStopsNoNodeOverAPassingFaultOfItsPeersDisk`.

@@ -11,3 +11,7 @@
 **Tests.** `TestAnArchiveAsksItsKeeperAgainBesideAPeerThatHangs`. `TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot` bounds the cost.
 
 **Cost.** Two faulty peers together can make each of an archive's searches last two timeouts, where it was one. Other nodes are not affected.
+
+**A hole in the fix.** A second tester, who broke connections between real processes, found that the stall and the loss remained if the hung validator's call broke first. The search awaited its second attempt, but with no first attempt open it asked nobody again.
+One condition now decides both: for as long as a search awaits any attempt, it asks again every peer that has not declined. Time bounds it, not the count of attempts: a turn that is given eight minutes or more after the last call is not itself awaited.
+So two faulty peers that take turns can make a search last two timeouts, as before. `TestAnArchiveAsksItsKeeperAgainInWhateverOrderCallsBreak` tries five orders.

@@ -143,3 +143,45 @@ func TestABackfillIsNotDoneWhileAValidatorFailsToReadWhatItLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestAMendStopsNoNodeOverAPassingFaultOfItsPeersDisk(t *testing.T) {
+	for _, config := range []Config{{}, {Snapshots: true, Archive: true}} {
+		for lasts, mends := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
+			synctest.Test(t, func(t *testing.T) {
+				w, s := besideBadSector(t, config, lasts, true)
+				for _, h := range w.heights {
+					h.Write(t, s.history) // and its log has nothing
+				}
+				began := time.Now()
+				if err := s.Mend(t.Context(), 1); (err == nil) != mends || time.Since(began) > mendTimeout {
+					t.Errorf("archive %v, fault of %v: after %v it ends with: %v", config.Archive, lasts, time.Since(began), err)
+				}
+			})
+		}
+	}
+}
+
+// A badArchive is a [badSector] whose keeper is an archive. All the validators have pruned.
+type badArchive struct{ *badSector }
+
+func (w badArchive) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	if int(to) < len(w.genesis.Validators) {
+		return w.prunedWorld.Call(ctx, to, topic, message)
+	}
+	return w.badSector.Call(ctx, to-1, topic, message)
+}
+
+func TestABackfillIsNotDoneWhileAnArchiveFailsToReadWhatItLacks(t *testing.T) {
+	for after, done := range map[time.Duration]bool{time.Minute: false, unreadPatience + time.Minute: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, old := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
+			config := old.config
+			config.Network, config.Followers = badArchive{w}, 1
+			s := New(config)
+			t.Cleanup(s.replay.close)
+			if left := backfillFor(t, s, after); (left == 0) != done {
+				t.Errorf("after %v, %d heights are left, and history starts at %d", after, left, s.history.Oldest())
+			}
+		})
+	}
+}

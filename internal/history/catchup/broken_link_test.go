@@ -99,3 +99,37 @@ func TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight(t *testing.T) {
 		}
 	})
 }
+
+// One peer's call breaks, and it holds the next. The keeper's call breaks too, and it is away for a while.
+func TestAnArchiveAsksItsKeeperAgainInWhateverOrderCallsBreak(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct{ hungBreaks, keeperBreaks, keeperBack time.Duration }{
+		"the hung peer's first":        {20 * s, 24 * s, 25 * s},
+		"the keeper's first":           {24 * s, 20 * s, 60 * s},
+		"both at once":                 {20 * s, 20 * s, 60 * s},
+		"the keeper is away for long":  {20 * s, 24 * s, 7 * time.Minute},
+		"both shortly before timeouts": {7 * time.Minute, 7*time.Minute + 4*s, 9 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				err := firstHeight(t, c.keeperBack+30*s, func(ctx context.Context, to mesh.Peer, at time.Duration) error {
+					switch {
+					case to == troubled && at < c.hungBreaks:
+						wait.Sleep(ctx, c.hungBreaks-at)
+					case to == troubled:
+						<-ctx.Done()
+						return ctx.Err()
+					case to == soleKeeper && at < c.keeperBack:
+						wait.Sleep(ctx, max(c.keeperBreaks-at, time.Millisecond))
+					default:
+						return nil
+					}
+					return mesh.ErrDown
+				})
+				if err != nil {
+					t.Errorf("half a minute after the keeper's return: %v", err)
+				}
+			})
+		})
+	}
+}

@@ -51,6 +51,10 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 		s.lost.Store(uint64(height))
 		return nil
 	}
+	// An error stops the node, so a peer that holds the height has all the time that is left to read it.
+	for errors.Is(err, errUnread) && wait.Sleep(ctx, stuckPause) {
+		err = s.fetchAgain(ctx, height)
+	}
 	return err
 }
 
