@@ -19,3 +19,5 @@ So the next start's sync succeeded without writing them, and after a clean remou
 The first always befalls an application that ignores SIGTERM, since its adapter waits as long for it. That bug is open: `TestAnApplicationThatIgnoresSIGTERMIsSyncedBeforeItsAdapterIsKilled`.
 
 **Test.** `TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses`.
+
+**What writing again costs.** A tester saw a sparse file filled in after a failed sync. A sync that fails because the file system is only read now counts as done.

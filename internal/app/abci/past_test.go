@@ -2,6 +2,7 @@ package abci
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"os"
@@ -196,4 +197,40 @@ func TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport(t *testing.T) {
 	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 1, Key: []byte("height")}); errors.Is(err, protocol.ErrHeightNotKept) {
 		bug.Errorf("height 1 is refused")
 	}
+}
+
+// An application without files is built from the journal's snapshot, so it has no past below that.
+func TestTheJournalThatAReplayKeepsAsideBeginsWhereTheOldOneDid(t *testing.T) {
+	bug := knownbug.Expect(t, "the journal that a replay keeps aside begins at the new snapshot, so an application without files serves no past from it")
+	p, dir := snapshotting(1), shortDir(t)
+	open, inits := p.open, new(atomic.Int32)
+	p.open = func(string) (types.Application, error) { // Each start finds nothing.
+		app, err := open(shortDir(t))
+		return countingInits{app, inits}, err
+	}
+	r := p.startArchive(t, dir)
+	r.advance(5)
+	check(t, r.close())
+	inits.Store(0)
+	if r = p.startArchive(t, dir); inits.Load() == 0 {
+		t.Fatal("a restart does not build it from the genesis")
+	}
+	r.execute(r.info().Version, 6, "a=b")
+	_, err := r.replay(6, "a=b")
+	check(t, errors.Join(err, r.close()))
+	r.wantPasts(1)
+	inits.Store(0)
+	if p.startArchive(t, filepath.Join(dir, "past.1")); inits.Load() == 0 {
+		bug.Errorf("a second adapter does not build it from the genesis")
+	}
+}
+
+type countingInits struct {
+	types.Application
+	inits *atomic.Int32
+}
+
+func (c countingInits) InitChain(ctx context.Context, request *types.RequestInitChain) (*types.ResponseInitChain, error) {
+	c.inits.Add(1)
+	return c.Application.InitChain(ctx, request)
 }

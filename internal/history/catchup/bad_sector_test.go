@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/feed"
@@ -181,6 +182,62 @@ func TestABackfillIsNotDoneWhileAnArchiveFailsToReadWhatItLacks(t *testing.T) {
 			t.Cleanup(s.replay.close)
 			if left := backfillFor(t, s, after); (left == 0) != done {
 				t.Errorf("after %v, %d heights are left, and history starts at %d", after, left, s.history.Oldest())
+			}
+		})
+	}
+}
+
+// A badTable is a [badArchive] that fails to read everything, as when the fault is in history's tables.
+type badTable struct{ badArchive }
+
+func (w badTable) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	reply, err := w.badArchive.Call(ctx, to, topic, message)
+	if int(to) >= len(w.genesis.Validators) && must.Get(parseRequest(message)).height <= 80 {
+		return nil, mesh.RemoteError("not readable now")
+	}
+	return reply, err
+}
+
+func TestABackfillIsNotDoneWhileAnArchiveFailsToReadItsTables(t *testing.T) {
+	bug := knownbug.Expect(t, "a backfill awaits an archive that fails to read its batches, but not its tables")
+	synctest.Test(t, func(t *testing.T) {
+		w, old := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
+		config := old.config
+		config.Network, config.Followers = badTable{badArchive{w}}, 1
+		s := New(config)
+		t.Cleanup(s.replay.close)
+		if backfillFor(t, s, time.Minute) == 0 {
+			bug.Errorf("it is done, and history starts at %d", s.history.Oldest())
+		}
+	})
+}
+
+// A lateArchive is a [badArchive] that connects only at a certain time.
+type lateArchive struct {
+	badArchive
+	from time.Time
+}
+
+func (w lateArchive) Up(peer mesh.Peer) bool {
+	return int(peer) < len(w.genesis.Validators) || !time.Now().Before(w.from)
+}
+
+func TestAMendAwaitsAnArchiveThatHasYetToConnect(t *testing.T) {
+	bug := knownbug.Expect(t, "a node that has just started stops over a damaged height which its archive has")
+	for _, late := range []time.Duration{0, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w, old := besideBadSector(t, Config{}, 0, false)
+			config := old.config
+			config.Network, config.Followers = lateArchive{badArchive{w}, time.Now().Add(late)}, 1
+			s := New(config)
+			t.Cleanup(s.replay.close)
+			for _, h := range w.heights {
+				h.Write(t, s.history) // and its log has nothing
+			}
+			if err := s.Mend(t.Context(), 1); late > 0 && errors.Is(err, errGone) {
+				bug.Errorf("%v", err)
+			} else if err != nil {
+				t.Error(err)
 			}
 		})
 	}
