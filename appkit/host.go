@@ -34,6 +34,8 @@ type Options struct {
 	Name string
 	// RulesFrom raises the network's entry in [App.RulesFrom], for a release that was built without
 	// knowing the upgrade's height.
+	//
+	// It is off by default: [App.RulesFrom] says what it gains, and when to set it.
 	RulesFrom format.Height
 
 	// Dir holds its state. Without one, the state ends with the process.
