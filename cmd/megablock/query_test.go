@@ -52,3 +52,14 @@ func TestAnABCIApplicationsBytesAreNeverShownAsACall(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// Under a key that is no call, it once came out as two quotation marks.
+func TestAnAbsentValueIsEmptyWhateverItsKey(t *testing.T) {
+	home, chain := homeOnAChain(t)
+	node := chain.Serve(0, nil)
+	var screen strings.Builder
+	err := (&cli{stdout: &screen, stderr: &screen}).execute(t, home, "query", "--json", "--node", node.URL, apitest.Notes, `"a key"`)
+	if err != nil || !strings.Contains(screen.String(), `"found":false,"value":"",`) {
+		t.Errorf("it shows %q: %v", &screen, err)
+	}
+}
