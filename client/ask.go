@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // A call is one attempt at a read.
@@ -25,29 +23,25 @@ type reply[T any] struct {
 // ask makes attempts until a call succeeds, as [Retry] describes.
 //
 // A refusal that blames the request proves nothing, so it is believed only from more
-// than a third of the power. That a height is pruned is true of one node alone, so
-// no number of nodes can say it for the others.
+// than a third of the power, in the same words. That a height is pruned is true of one
+// node alone, so no number of nodes can say it for the others.
 func ask[T any](ctx context.Context, c *Client, o ReadOptions, do call[T]) (T, error) {
 	var (
-		best     reply[T]
-		accusers testimony
+		result   T
+		answered bool
 	)
+	heard := objections{router: c.router}
 	err := gather(ctx, c, o, do, func(r reply[T]) (enough bool) {
-		pruned := hasCode(r.err, apiv1.ErrorCode_ERROR_CODE_PRUNED)
-		if !pruned {
-			accusers.add(c.router, r.endpoint)
+		if refusal, ok := errors.AsType[*Error](r.err); ok {
+			return heard.add(r.endpoint, refusal)
 		}
-		enough = r.err == nil || accusers.convincing(c.router)
-		if enough || pruned || best.err == nil {
-			best = r
-		}
-		return enough
+		result, answered = r.result, true
+		return true
 	})
-	if err != nil {
-		var zero T
-		return zero, err
+	if err == nil && !answered {
+		err = heard.verdict()
 	}
-	return best.result, best.err
+	return result, err
 }
 
 // gather calls endpoints until hear has had enough. It shows hear each endpoint's

@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/client"
@@ -14,6 +16,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // A client that took a true refusal for a lie would shun one honest node after another,
@@ -100,5 +103,50 @@ func TestAnApplicationsFalseProofMakesNoLiars(t *testing.T) {
 	once := client.ReadOptions{Route: client.Route{Retry: client.Retry{Tries: 1}}}
 	if _, err := n.client().Query(t.Context(), note("a"), once); !refusedWith(err, apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A refuser is a node that refuses every query in the same words.
+type refuser struct {
+	apiv1connect.NodeServiceClient
+	code apiv1.ErrorCode
+	text string
+}
+
+func (r refuser) Query(context.Context, *connect.Request[apiv1.QueryRequest]) (*connect.Response[apiv1.QueryResponse], error) {
+	err := connect.NewError(connect.CodeInvalidArgument, errors.New(r.text))
+	err.AddDetail(must.Get(connect.NewErrorDetail(&apiv1.Error{Code: r.code, Message: r.text})))
+	return nil, err
+}
+
+// Each validator in turn is asked first, and the liar is the last. With three, any two are over a third.
+func TestALiarCannotChooseWhyAReadIsRefused(t *testing.T) {
+	const rejected, malformed = apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED, apiv1.ErrorCode_ERROR_CODE_MALFORMED
+	down := refuser{code: apiv1.ErrorCode_ERROR_CODE_CATCHING_UP}
+	for name, c := range map[string]struct {
+		nodes [3]refuser
+		code  apiv1.ErrorCode // none if the read is to give up
+		text  string
+	}{
+		"another code":         {[3]refuser{{nil, rejected, "true"}, {nil, rejected, "true"}, {nil, malformed, "true"}}, rejected, "true"},
+		"other words":          {[3]refuser{{nil, rejected, "true"}, {nil, rejected, "true"}, {nil, rejected, "false"}}, rejected, "true"},
+		"honest words differ":  {[3]refuser{{nil, rejected, "true"}, {nil, rejected, "also true"}, {nil, rejected, "false"}}, rejected, "too few confirm these words: "},
+		"one word against one": {[3]refuser{{nil, rejected, "true"}, down, {nil, rejected, "false"}}, rejected, "too few confirm these words: "},
+		"one code against one": {[3]refuser{{nil, rejected, "true"}, down, {nil, malformed, "false"}}, 0, ""},
+	} {
+		n := newNetwork(t, 1, 1, 1)
+		for i, node := range c.nodes {
+			node.NodeServiceClient = n.nodes[i].Service
+			_, n.Genesis.Validators[i].API = serveLiar(t, node, func(proto.Message) {})
+		}
+		n.Commit(apitest.Plan{})
+		for first := range c.nodes {
+			o := client.ReadOptions{Height: 1, Route: client.Route{Entry: []int{first}, Retry: client.Retry{Tries: 2}}}
+			_, err := n.client().Query(t.Context(), note("a"), o)
+			refusal, ok := errors.AsType[*client.Error](err)
+			if c.code == 0 && (ok || !errors.Is(err, client.ErrGaveUp)) || c.code != 0 && (!ok || refusal.Code != c.code || !strings.HasPrefix(refusal.Message, c.text)) {
+				t.Errorf("%s, asking %d first: got %v", name, first, err)
+			}
+		}
 	}
 }
