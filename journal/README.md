@@ -147,6 +147,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [history-unsynced-without-commits](bug-history-unsynced-without-commits.md) | While no application committed, a power loss took heights |
 | [hole-in-history](bug-hole-in-history.md) | A hole in history passed for proof that a payment had lapsed |
 | [moved-data-not-synced](bug-moved-data-not-synced.md) | A power loss soon after a move of the data destroyed the history |
+| [failed-sync-passed-for-done](bug-failed-sync-passed-for-done.md) | A sync that had failed could pass for done |
 | [restart-trusts-the-page-cache](bug-restart-trusts-the-page-cache.md) | After a failed sync, a restart trusted the page cache |
 | [start-deletes-sound-tables](bug-start-deletes-sound-tables.md) | A start deleted sound tables after damage to one small file |
 | [trial-disk-came-back-dead](bug-trial-disk-came-back-dead.md) | After a staged power loss, trial could mount the dead file system again |
@@ -163,6 +164,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grew without bound while an application was down |
 | [import-waits-for-a-passed-height](bug-import-waits-for-a-passed-height.md) | An import waits two minutes for a height that the only running copy has passed |
 | [liar-spoiled-every-landmark](bug-liar-spoiled-every-landmark.md) | A liar could spoil every landmark, and keep an application from being restored |
+| [liar-chose-the-refusal](bug-liar-chose-the-refusal.md) | One liar could choose why a read was refused |
 | [no-snapshots-cost-a-validator](bug-no-snapshots-cost-a-validator.md) | One application without snapshots kept a validator that had been away from ever voting again |
 | [one-peer-on-a-slow-link](bug-one-peer-on-a-slow-link.md) | A node with one honest peer on a slow link stayed behind for good |
 | [remedy-for-lost-data](bug-remedy-for-lost-data.md) | After a third had lost its data, the handbook's remedy could fail, and no node named the height |

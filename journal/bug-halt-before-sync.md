@@ -20,4 +20,4 @@ The first always befalls an application that ignores SIGTERM, since its adapter 
 
 **Test.** `TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses`.
 
-**What writing again costs.** A tester saw a sparse file filled in after a failed sync. A sync that fails because the file system is only read now counts as done.
+A file that is written again [keeps its holes](bug-failed-sync-passed-for-done.md).

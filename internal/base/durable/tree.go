@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // syncsAtOnce lets one flush of the disk serve many files.
@@ -90,23 +92,42 @@ func syncPath(disk vfs.FS, path string) error {
 	}
 	defer file.Close()
 	err = file.Sync()
-	if err == nil || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
-		return nil // A file system that is only read has nothing to sync.
+	// A file system that was mounted read-only answers with one of these. EROFS comes
+	// from one that has given up writing after an error, and may have lost the file.
+	if err == nil || errors.Is(err, syscall.EINVAL) {
+		return nil
 	}
 	// The kernel now takes the file for written, and the next start's sync would succeed without writing it.
 	if info, _ := file.Stat(); info != nil && !info.IsDir() {
-		err = errors.Join(err, writeAgain(disk, path, io.NewSectionReader(file, 0, info.Size())))
+		err = errors.Join(err, writeAgain(disk, path, file, info.Size()))
 	}
 	return fmt.Errorf("make %s durable: %w", path, err)
 }
 
-func writeAgain(disk vfs.FS, path string, content io.Reader) error {
+// writeAgain passes over holes, since to fill them could fill the disk before the rest is written.
+func writeAgain(disk vfs.FS, path string, content io.ReaderAt, size int64) error {
 	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(file, 0), content)
+	buffer := make([]byte, 32<<10)
+	for at := int64(0); at < size && err == nil; at += int64(len(buffer)) {
+		piece := buffer[:min(int64(len(buffer)), size-at)]
+		if _, err = content.ReadAt(piece, at); err == nil && !isHole(file, at, piece) {
+			_, err = file.WriteAt(piece, at)
+		}
+	}
 	return errors.Join(err, file.Close())
+}
+
+// isHole reports whether a piece of a file reads as zeros and has no place on the disk. Neither is enough alone:
+// zeros may be meant to replace other bytes, and what the kernel has failed to write may have no place yet.
+func isHole(file vfs.File, at int64, piece []byte) bool {
+	if file.Fd() == vfs.InvalidFd || bytes.Count(piece, []byte{0}) < len(piece) {
+		return false
+	}
+	data, err := unix.Seek(int(file.Fd()), at, unix.SEEK_DATA)
+	return errors.Is(err, unix.ENXIO) || err == nil && data >= at+int64(len(piece))
 }
 
 func ours(err error) error {

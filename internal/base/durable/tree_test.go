@@ -5,11 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/internal/base/disktest"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 )
 
@@ -31,6 +34,70 @@ func TestACopyWhoseFirstSyncFailedIsWrittenByTheNext(t *testing.T) {
 	}
 	if !bytes.Equal(disktest.Read(disk.PowerLoss(), "/table"), content) {
 		t.Error("the file is not on the disk")
+	}
+}
+
+// failing returns a disk on which every operation of one kind fails.
+func failing(disk vfs.FS, kind errorfs.OpKind, err error) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind {
+			return err
+		}
+		return nil
+	}))
+}
+
+// The failed write stands for the kill: after either, the rest of the file is not written again.
+func TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced(t *testing.T) {
+	bug := knownbug.Expect(t, "a file passes for synced if its sync failed and the process ended before it had written it again")
+	disk, content := syncedByReaders{disktest.NewForgetful()}, bytes.Repeat([]byte("moved"), 20_000)
+	file := must.Get(disk.Create("/table", vfs.WriteCategoryUnspecified))
+	must.Get(file.Write(content))
+	must.Get(0, errors.Join(file.Close(), SyncDir(disk, "/")))
+	disk.FailNextSync()
+	if syncPath(failing(disk, errorfs.OpFileWriteAt, syscall.EINTR), "/table") == nil {
+		t.Fatal("the first sync succeeds")
+	}
+	if syncPath(disk, "/table") == nil && !bytes.Equal(disktest.Read(disk.PowerLoss(), "/table"), content) {
+		bug.Errorf("the second sync succeeds, and the file is not on the disk")
+	}
+}
+
+// That is how a file system answers once it has given up writing after an error.
+func TestASyncThatIsRefusedAsReadOnlyHasFailed(t *testing.T) {
+	disk := vfs.NewMem()
+	disktest.Write(disk, "/table", []byte("unsaved"))
+	if err := syncPath(failing(disk, errorfs.OpFileSync, syscall.EROFS), "/table"); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("the sync ends with %v", err)
+	}
+}
+
+func TestAFileThatIsWrittenAgainKeepsItsHolesAndSkipsNothingElse(t *testing.T) {
+	const size, zeros = 16 << 20, 1 << 20
+	path := filepath.Join(t.TempDir(), "sparse")
+	file := must.Get(os.Create(path))
+	must.Get(file.Write(make([]byte, zeros))) // They may stand in place of other bytes.
+	must.Get(file.WriteAt([]byte("middle"), size/2+5000))
+	must.Do(errors.Join(file.Truncate(size+1), file.Close()))
+	blocks := func() int64 { return must.Get(os.Stat(path)).Sys().(*syscall.Stat_t).Blocks }
+	if blocks()*512 > size/2 {
+		t.Skip("this file system has no holes")
+	}
+	content, written := must.Get(os.ReadFile(path)), map[int64]bool{}
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			written[op.Offset] = true
+		}
+		return nil
+	}))
+	if syncPath(failing(disk, errorfs.OpFileSync, syscall.EIO), path) == nil {
+		t.Fatal("the sync succeeds")
+	}
+	if blocks()*512 > size/2 || !bytes.Equal(must.Get(os.ReadFile(path)), content) {
+		t.Errorf("the file has changed, and takes %d blocks", blocks())
+	}
+	if !written[0] || !written[zeros/2] || !written[size/2] {
+		t.Errorf("it was written only at %v", written)
 	}
 }
 
