@@ -106,7 +106,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [honest-opening-called-a-lie](bug-honest-opening-called-a-lie.md) | A late recovery called an honest validator a liar, and advised going on without it |
 | [remote-signer-rounds-ahead](bug-remote-signer-rounds-ahead.md) | A recovery opened in a round that its remote signer had passed, and asked for it for ever |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A validator whose disk was rolled back signed twice before its witness had answered |
-| [slow-return-in-late-rounds](bug-slow-return-in-late-rounds.md) | A validator that restarts at the first height, with an application away, holds up a chain that needs it |
+| [slow-return-in-late-rounds](bug-slow-return-in-late-rounds.md) | A validator that restarted at the first height, with an application away, held up a chain that needed it |
 | [waits-that-never-grew](bug-waits-that-never-grew.md) | Round trips of 3 s halted consensus, because some waits never grew |
 | [wiped-without-vouchers](bug-wiped-without-vouchers.md) | One validator that never vouched kept a wiped one out for good |
 | [witness-missed-during-a-start](bug-witness-missed-during-a-start.md) | A validator waited 15 s for witnesses that had been up while it opened its data |

@@ -1,10 +1,10 @@
-# A validator that restarts at the first height, with an application away, holds up a chain that needs it
+# A validator that restarted at the first height, with an application away, held up a chain that needed it
 
-This bug is open. It is a delay that ends by itself, and no answer is wrong.
+It was a delay that ended by itself, and no answer was wrong.
 
-**How it showed.** `go test ./internal/simulation -run Seeds -seeds 11301336 -story` fails with "progress: height 1 is not decided". The simulation allows 30 s after the faults end, or 12 rounds if those take longer.
+**How it showed.** `go test ./internal/simulation -run Seeds -seeds 11301336 -story` failed with "progress: height 1 is not decided". The simulation allows 30 s after the faults end, or 12 rounds if those take longer.
 Of four validators one is faulty and falls silent, so the height needs the other three. One of them starts just as the faults end, and three of its four applications stay away.
-In a copy of the simulation that waits longer, the height is decided after 31.9 s, in round 29, and the rest of the run passes every check. The seed fails alike at 9e6b12e.
+In a copy of the simulation that waits longer, the height is decided after 31.9 s, in round 29, and the rest of the run passes every check. The seed failed alike at 9e6b12e.
 
 **Found by.** A sweep of the simulation.
 
@@ -19,10 +19,15 @@ In a copy of the simulation that waits longer, the height is decided after 31.9 
 
 The lock that one validator has held since round 6 is no obstacle: honest proposers offer that very block, and it is the one decided. The first wait applies only while a node has no height.
 
-**The fix to try.** End the wait for genesis roots once the engine holds a valid block of the first height. The wait is there so that the first manifest has every root, and a manifest with a polka is already written.
-It has not been tried. The wait also gives an application time to show that it has the data of another chain, which keeps the node from voting, so that guard needs a test beside a polka first.
-A second saving would be not to wait out `Budget.Results` for a block with a polka where the copy is known to be away. To shorten `firstAnswerWait` would only move the limit, and cost slow starters their root.
+**Fix.** The wait for genesis roots ends once the engine holds a block of the first height with a polka. The wait is there so that the first manifest has every root, and that manifest is already written.
+Only the moment at which the node may vote has changed, and not what it accepts. The seed passes.
 
-**Until then,** start a new network's applications before its nodes, or wait.
+The wait also gives an application time to show that it has the data of another chain. A node that has seen such data still does not vote, polka or not. Data that shows later meets
+[the second guard](bug-dead-application-before-the-first-height.md), as it always did after 20 s. And a polka means that honest validators with over a third of the power have waited in full or heard from all their applications.
 
-**Test.** `TestAStuckHeightIsDecidedSoonAfterANeededValidatorReturns` runs that seed, and is marked as a known bug. A seed's history changes with the code, so an unrelated change can hide the failure. The test then needs another seed.
+**Cost.** None. Without a polka the wait lasts its 20 s from each start, by design, and the rounds that follow are as long as they have grown meanwhile. So start a new network's applications before its nodes.
+
+**Rejected.** To shorten `firstAnswerWait` would only move the limit, and cost slow starters their root.
+Not to wait out `Budget.Results` for a copy that is known to be away would save 6 s more, but changes the vote at every height.
+
+**Tests.** `TestAPolkaEndsTheWaitForGenesisRoots` and `TestTheChainLearnsOfAPolkaWhileItMayNotVote`. They replace a test that ran the seed, whose history changes with any code. `TestANodeNoticesThatAnApplicationsOldDataIsDeleted` has old data beside a polka.

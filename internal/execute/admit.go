@@ -23,7 +23,7 @@ func (e *TurnedAwayError) Error() string { return e.Outcome.String() }
 // It checks no signature.
 func (x *Executor) Admit(txs []*format.Tx) []error {
 	errs := make([]error, len(txs))
-	unready := x.unready(x.source.Newest())
+	unready := x.unready(x.source.Newest(), false)
 	x.stateMu.RLock()
 	defer x.stateMu.RUnlock()
 	for i, tx := range txs {

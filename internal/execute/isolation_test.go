@@ -282,10 +282,10 @@ func TestOnlyANodeThatHasCaughtUpOnceMayVoteAMomentBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		height := c.decide(0).Height
-		if !c.nodes[0].MayVote(height, height+1) {
+		if !c.nodes[0].MayVote(height, height+1, false) {
 			t.Error("it may not vote, though it has reached the height at which it found the network")
 		}
-		if c.nodes[0].MayVote(height+1, height+1) {
+		if c.nodes[0].MayVote(height+1, height+1, false) {
 			t.Error("it may vote below the height at which it found the network")
 		}
 	})
@@ -295,7 +295,7 @@ func TestANodeMayNotVoteUntilWhatItHasFetchedIsSecured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))
 		height := c.decide(0).Height
-		if c.unsecured.Store(true); c.nodes[0].MayVote(height, height+1) {
+		if c.unsecured.Store(true); c.nodes[0].MayVote(height, height+1, false) {
 			t.Error("it may vote, though a power loss would take the heights that it has fetched")
 		}
 	})

@@ -241,7 +241,7 @@ func (crookedChain) Work(format.Height, int) time.Duration { return 0 }
 
 func (crookedChain) Declines(int) bool { return false }
 
-func (crookedChain) MayVote(_, _ format.Height) bool { return true }
+func (crookedChain) MayVote(_, _ format.Height, _ bool) bool { return true }
 
 // Verify accepts whatever is wrong, and what is right only now and then.
 func (a crookedChain) Verify(ctx context.Context, round engine.Round, manifest []byte) bool {

@@ -139,6 +139,24 @@ func TestTheValidBlockIsProposedAgainWithItsPolka(t *testing.T) {
 	})
 }
 
+// A chain that waits for its applications before the first height stops waiting at a polka.
+func TestTheChainLearnsOfAPolkaWhileItMayNotVote(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		s.chain.awaitsPolka.Store(true)
+		x := s.propose(0)
+		s.vote(0, signer.Prevote, x.Block, 1, 2)
+		s.vote(1, signer.Prevote, none, 1, 2)
+		if s.pass(linkPoll); len(s.said) > 0 || s.Status().Voting {
+			t.Fatal("it votes without a polka")
+		}
+		s.showValid(t, 0, x)
+		s.pass(linkPoll)
+		s.vote(1, signer.Precommit, none, 1, 2, 3)
+		s.pass(linkPoll)
+		s.expect(t, 2, signer.Prevote, x.Block)
+	})
+}
+
 func TestForgedPolkasAreRefused(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		x, y := s.proposal(wire.Turn{Height: 1}, nil), s.proposal(wire.Turn{Height: 1, Round: 1}, nil)
