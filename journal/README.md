@@ -118,6 +118,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
 | [abci-half-a-block](bug-abci-half-a-block.md) | After a kill, half of an ABCI application's block was read as the block before |
 | [abci-import-of-another-height](bug-abci-import-of-another-height.md) | An interrupted ABCI import was taken for that of a later height |
+| [abci-kept-journal-lost](bug-abci-kept-journal-lost.md) | The journal that an archive kept aside lacked the past, or was overwritten |
 | [abci-kvstore-crash](bug-abci-kvstore-crash.md) | Twelve bytes ended the documented kvstore on every validator |
 | [abci-large-segment](bug-abci-large-segment.md) | A burst of 4 MiB ended an ABCI application on gRPC for good |
 | [abci-late-saver](bug-abci-late-saver.md) | An ABCI application that saved late lost settled transactions |

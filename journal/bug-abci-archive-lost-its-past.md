@@ -25,5 +25,4 @@ A copy of the archive with that directory in place of the application's was trie
 **Tests.** `TestAnArchiveKeepsTheStatesThatItsImportsReplace`, `TestAnArchiveKeepsTheStateThatAReplayFromASnapshotReplaces`, `TestAKillAmidAnImportDoesNotCostAnArchiveItsPast`,
 `TestEachReplayFromASnapshotKeepsOneStateOfAnArchive`, `TestImportsThatAreCutShortKeepAnArchivesPastOnce`, `TestAnArchiveDoesNotRebuildARareSaverFromItsSnapshot`.
 
-**Still open: a replay of an application without files.** The journal takes the new snapshot before it is copied, so a second adapter builds such an application from there, and has no past. A tester of these fixes found that with real processes.
-The fix to try is to copy the journal first. `TestTheJournalThatAReplayKeepsAsideBeginsWhereTheOldOneDid` is expected to fail.
+Two more ways to lose the past of an application without files have [an entry of their own](bug-abci-kept-journal-lost.md).

@@ -49,6 +49,13 @@ func (a *Adapter) keepJournal() error {
 	if _, ran, err := a.journal.spanFrom(2); !ran || err != nil {
 		return err
 	}
+	// A journal without a state may be the only copy of a past: a backup can leave out an empty
+	// directory, and a replay can be killed after the journal has let go of its earlier snapshot.
+	if exists(filepath.Join(a.pastDir(), "journal")) {
+		if err := durable.MakeDir(vfs.Default, filepath.Join(a.pastDir(), "state")); err != nil {
+			return err
+		}
+	}
 	if err := durable.MakeDir(vfs.Default, a.pastDir()); err != nil {
 		return err
 	}
@@ -66,13 +73,4 @@ func (a *Adapter) retire(state string) error {
 	}
 	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served. Back it up, and see 'An archive's past' in docs/abci.md", "dir", dir)
 	return errors.Join(durable.SyncDir(vfs.Default, dir), durable.SyncDir(vfs.Default, a.config.Dir))
-}
-
-// replaceStateKeepingPast is [Adapter.replaceState] for an archive's new state that has nothing before the block start.
-// It keeps the old one even if a replay is repeated, since the operator may have put any state there meanwhile.
-func (a *Adapter) replaceStateKeepingPast(start, last int64) error {
-	if err := a.keepJournal(); err != nil {
-		return err
-	}
-	return a.replaceState(start, last, a.retire)
 }

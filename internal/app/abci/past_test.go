@@ -140,7 +140,7 @@ func TestASecondReplayKeepsThePastThatAnOperatorHasMovedBack(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(r.stateDir(), "early versions"), nil, 0o600))
 
 	_, err = p.startArchive(t, dir).replay(6, "a=b")
-	if check(t, err); !exists(filepath.Join(kept, "early versions")) {
+	if check(t, err); !exists(filepath.Join(dir, "past.2", "state", "early versions")) {
 		t.Error("the only state with the past is deleted")
 	}
 }
@@ -201,7 +201,6 @@ func TestAnArchiveReadsAnABCIApplicationsPastAfterAnImport(t *testing.T) {
 
 // An application without files is built from the journal's snapshot, so it has no past below that.
 func TestTheJournalThatAReplayKeepsAsideBeginsWhereTheOldOneDid(t *testing.T) {
-	bug := knownbug.Expect(t, "the journal that a replay keeps aside begins at the new snapshot, so an application without files serves no past from it")
 	p, dir := snapshotting(1), shortDir(t)
 	open, inits := p.open, new(atomic.Int32)
 	p.open = func(string) (types.Application, error) { // Each start finds nothing.
@@ -221,8 +220,35 @@ func TestTheJournalThatAReplayKeepsAsideBeginsWhereTheOldOneDid(t *testing.T) {
 	r.wantPasts(1)
 	inits.Store(0)
 	if p.startArchive(t, filepath.Join(dir, "past.1")); inits.Load() == 0 {
-		bug.Errorf("a second adapter does not build it from the genesis")
+		t.Error("a second adapter does not build it from the genesis")
 	}
+}
+
+// A backup may leave out an empty directory, and a kill may come before the state has joined its journal.
+func TestAnImportOverwritesNoJournalThatWasKeptWithoutAState(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	source := p.start(t, shortDir(t))
+	open := p.open
+	p.open = func(string) (types.Application, error) { return open(shortDir(t)) } // Each start finds nothing.
+	r := p.startArchive(t, dir)
+	r.advance(2)
+	source.advance(5)
+	check(t, errors.Join(r.importFrom(source, bytes.Clone), os.Remove(filepath.Join(dir, "past.1", "state"))))
+	source.advance(9)
+	check(t, r.importFrom(source, bytes.Clone))
+	p.startArchive(t, filepath.Join(dir, "past.1")).wantRead(2, "2")
+	p.startArchive(t, filepath.Join(dir, "past.2")).wantRead(5, "5")
+}
+
+func TestACopyOfTheJournalThatWasCutShortAddsNoPast(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	source, r := p.start(t, shortDir(t)), p.startArchive(t, dir)
+	r.advance(2)
+	source.advance(5)
+	check(t, os.MkdirAll(filepath.Join(dir, "past.1", "journal.unfinished", "debris"), 0o700))
+	check(t, r.importFrom(source, bytes.Clone))
+	r.wantPasts(1)
+	p.startArchive(t, filepath.Join(dir, "past.1")).wantRead(2, "2")
 }
 
 type countingInits struct {

@@ -359,16 +359,23 @@ func (a *Adapter) goBack(number int64) error {
 		return errors.Join(refusal(err), a.fatal(a.resume()))
 	}
 	if a.config.Archive && start == int64(s.Height) && s.Format != genesisFormat { // The genesis, or a copy, leads to the same past.
-		return a.fatal(a.replaceStateKeepingPast(start, number))
+		// Even a repeated replay keeps the old state, since the operator may have put any there meanwhile.
+		return a.fatal(a.replaceState(start, number, a.retire))
 	}
 	return a.fatal(a.replaceState(start, number, a.discard))
 }
 
 // rebuildFromSnapshot is an [Adapter.buildAnew] up to a block of the journal. The application may keep its snapshot
-// among its state, so the journal first takes the chunks. They displace the kept ones only once they have proved sound.
+// among its state, so the journal first takes the chunks. They displace the kept ones only once they have proved sound,
+// and an archive has copied the journal: the earlier snapshot may be all that leads to its past.
 func (a *Adapter) rebuildFromSnapshot(s *types.Snapshot, kept bool, last int64) error {
 	if kept || s.Format == genesisFormat {
-		return a.buildAnew(0, func() error { return a.rebuild(s, a.journal.keptChunk, last) })
+		return a.buildAnew(0, func() error {
+			if err := a.rebuild(s, a.journal.keptChunk, last); err != nil || s.Format == genesisFormat {
+				return err
+			}
+			return a.keepJournal()
+		})
 	}
 	if err := a.journal.dropChunks(); err != nil {
 		return err
@@ -384,6 +391,9 @@ func (a *Adapter) rebuildFromSnapshot(s *types.Snapshot, kept bool, last int64) 
 	}
 	return a.buildAnew(0, func() error {
 		if err := a.rebuild(s, a.journal.chunk, last); err != nil {
+			return err
+		}
+		if err := a.keepJournal(); err != nil {
 			return err
 		}
 		return a.journal.keep(s)
