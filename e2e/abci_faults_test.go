@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	ossignal "os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +33,7 @@ const neverLimit = 45 * time.Second
 // abciProgram is the application of CometBFT's own end-to-end tests, with some of its settings.
 type abciProgram struct {
 	PersistEvery, SnapshotEvery uint64
-	Faulty                      bool
+	Faulty, IgnoresSIGTERM      bool
 }
 
 func init() {
@@ -42,6 +44,9 @@ func init() {
 	var p abciProgram
 	if err := json.Unmarshal([]byte(text), &p); err != nil {
 		panic(err)
+	}
+	if p.IgnoresSIGTERM {
+		ossignal.Ignore(syscall.SIGTERM)
 	}
 	inner, err := testapp.NewApplication(&testapp.Config{Dir: os.Getenv("ABCI_DATA"), PersistInterval: p.PersistEvery, SnapshotInterval: p.SnapshotEvery})
 	if err != nil {

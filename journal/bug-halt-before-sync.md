@@ -15,8 +15,7 @@ So the next start's sync succeeded without writing them, and after a clean remou
 
 **Cost.** Every stop takes one sync of each file longer.
 
-**Limits.** A node kills an adapter that has not ended after 10 s, and does not stop one that the operator runs. A sync that fails shows in the adapter's log, and not in the node's exit status. The guide asks for `sync` where the first two apply.
-The first always befalls an application that ignores SIGTERM, since its adapter waits as long for it. That bug is open: `TestAnApplicationThatIgnoresSIGTERMIsSyncedBeforeItsAdapterIsKilled`.
+**Limits.** A node does not stop an adapter that the operator runs. [Two more gaps](bug-halt-hid-a-failed-sync.md) are closed.
 
 **Test.** `TestAnAdapterSyncsWhatItsApplicationHasWrittenWhenItCloses`.
 

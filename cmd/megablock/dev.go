@@ -32,7 +32,7 @@ const (
 	// devStartTimeout allows for 1,300 processes, or for a busy small machine.
 	devStartTimeout = 5 * time.Minute
 	// nodeGrace outlasts the grace that a node gives its own applications.
-	nodeGrace    = 20 * time.Second
+	nodeGrace    = 30 * time.Second
 	logTailLines = 10
 	demoLoan     = 100_000_000 // 100 USD
 )

@@ -26,6 +26,10 @@ const (
 	// How long WithApplication waits for the application to load its state.
 	applicationStartTimeout = 10 * time.Minute
 	applicationPoll         = 50 * time.Millisecond
+
+	// adapterGrace is how long a singles_only application has to stop. It may be an ABCI adapter,
+	// which gives its own application the usual time, and only then syncs that one's files.
+	adapterGrace = 2 * supervise.DefaultGrace
 )
 
 // link returns where an application listens, and the process to run for it,
@@ -49,7 +53,11 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 			command = append(command, "--", fmt.Sprint("--rules-from=", from))
 		}
 	}
-	return Command(s.home, s.config, s.home.GenesisFile(), name, command)
+	endpoint, process, err := Command(s.home, s.config, s.home.GenesisFile(), name, command)
+	if part, _ := s.genesis.Part(name); err == nil && s.genesis.Applications[part].SinglesOnly {
+		process.Grace = adapterGrace
+	}
+	return endpoint, process, err
 }
 
 // Command returns the process by which a node runs an application's command, and
@@ -95,7 +103,8 @@ func (n *node) startApplications() error {
 		children.Wait()
 		return nil
 	})
-	for _, app := range n.genesis.Applications {
+	n.unsynced = make([]error, len(n.genesis.Applications))
+	for part, app := range n.genesis.Applications {
 		endpoint, process, err := n.link(app.Name, n.options)
 		if err != nil {
 			return err
@@ -108,7 +117,10 @@ func (n *node) startApplications() error {
 		n.applications = append(n.applications, client)
 		if process != nil {
 			children.Go(func() {
-				supervisor.Keep(ctx, *process)
+				if err := supervisor.Keep(ctx, *process); err != nil && app.SinglesOnly {
+					n.unsynced[part] = fmt.Errorf("%w, so its files may not be synced: see %s. "+
+						"Do not upgrade until the node has been started and has stopped without this error", err, process.Log)
+				}
 				// The last one out removes a directory that held only sockets.
 				os.Remove(filepath.Dir(strings.TrimPrefix(endpoint.Address, "unix:")))
 			})

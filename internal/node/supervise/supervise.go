@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// defaultGrace is how long a child has between SIGTERM and SIGKILL.
-	defaultGrace = 10 * time.Second
+	// DefaultGrace is how long a child has between SIGTERM and SIGKILL.
+	DefaultGrace = 10 * time.Second
 
 	// Transactions wait while their application is down, so the first restart
 	// is prompt, and even one that always crashes is tried every second.
@@ -57,14 +57,18 @@ type Process struct {
 func (p Process) Run(ctx context.Context) error {
 	output := p.openLog()
 	defer output.Close()
-	return p.run(ctx, output)
+	if stopped, err := p.run(ctx, output); !stopped {
+		return err
+	}
+	return nil
 }
 
 func (p Process) openLog() *lumberjack.Logger {
 	return &lumberjack.Logger{Filename: p.Log, MaxSize: maxLogMiB, MaxBackups: 1}
 }
 
-func (p Process) run(ctx context.Context, output *lumberjack.Logger) error {
+// run reports whether it has stopped the process. The error is nil only if that then exited with status 0.
+func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bool, _ error) {
 	// The kernel ties the parent-death signal to the thread that forked, so
 	// that thread must live as long as the child.
 	runtime.LockOSThread()
@@ -77,7 +81,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) error {
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = minBackoff // a grandchild may hold the output open
 	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", p.Name, err)
+		return false, fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	signalGroup := func(s syscall.Signal) { _ = syscall.Kill(-cmd.Process.Pid, s) }
 	defer signalGroup(syscall.SIGKILL) // whatever the child started
@@ -88,7 +92,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) error {
 		if err := WritePID(p.PIDFile, cmd.Process.Pid); err != nil {
 			signalGroup(syscall.SIGKILL)
 			<-exited
-			return err
+			return false, err
 		}
 		defer os.Remove(p.PIDFile)
 	}
@@ -98,19 +102,21 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) error {
 		if err == nil {
 			err = errors.New("exit status 0")
 		}
-		return fmt.Errorf("%s ended: %w", p.Name, err)
+		return false, fmt.Errorf("%s ended: %w", p.Name, err)
 	case <-ctx.Done():
 	}
 	signalGroup(syscall.SIGTERM)
 	signalGroup(syscall.SIGCONT) // a paused child cannot obey
 	grace := p.Grace
 	if grace == 0 {
-		grace = defaultGrace
+		grace = DefaultGrace
 	}
 	force := time.AfterFunc(grace, func() { signalGroup(syscall.SIGKILL) })
 	defer force.Stop()
-	<-exited
-	return nil
+	if err := <-exited; err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return true, fmt.Errorf("%s ended: %w", p.Name, err)
+	}
+	return true, nil
 }
 
 // A Supervisor restarts processes that end.
@@ -132,8 +138,9 @@ func New(log *slog.Logger, metrics prometheus.Registerer) *Supervisor {
 
 // Keep runs the process until ctx ends, restarting it whenever it dies. It
 // never gives up: an application's failure must not end the node, and mending
-// the program on disk is then all that recovery takes.
-func (s *Supervisor) Keep(ctx context.Context, p Process) {
+// the program on disk is then all that recovery takes. It returns how the last
+// run ended, unless the process was asked to stop and exited with status 0.
+func (s *Supervisor) Keep(ctx context.Context, p Process) error {
 	output := p.openLog()
 	defer output.Close()
 	restarts := s.restarts.WithLabelValues(p.Name)
@@ -141,9 +148,9 @@ func (s *Supervisor) Keep(ctx context.Context, p Process) {
 	var wait time.Duration
 	for {
 		started := time.Now()
-		err := p.run(ctx, output)
+		_, err := p.run(ctx, output)
 		if ctx.Err() != nil {
-			return
+			return err
 		}
 		wait = backoff(wait, time.Since(started))
 		s.log.Warn("restarting an application", "application", p.Name, "error", err, "after", wait, "log", p.Log)
@@ -151,7 +158,7 @@ func (s *Supervisor) Keep(ctx context.Context, p Process) {
 		case <-time.After(wait):
 			restarts.Inc()
 		case <-ctx.Done():
-			return
+			return err
 		}
 	}
 }

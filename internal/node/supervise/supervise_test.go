@@ -2,6 +2,7 @@ package supervise
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -75,7 +76,7 @@ func TestKeepRestartsAKilledChild(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		New(slog.New(slog.DiscardHandler), nil).Keep(ctx, p)
+		_ = New(slog.New(slog.DiscardHandler), nil).Keep(ctx, p)
 	}()
 
 	last := 0
@@ -100,6 +101,23 @@ func TestKeepRestartsAKilledChild(t *testing.T) {
 	<-done
 	if syscall.Kill(last, 0) == nil {
 		t.Error("the child outlived Keep")
+	}
+}
+
+func TestKeepReportsAStopThatWasNotInGoodOrder(t *testing.T) {
+	for trap, want := range map[string]string{"exit 0": "<nil>", "exit 1": "exit status 1", "": "killed"} {
+		p := shell(t, "trap '"+trap+"' TERM; echo started; while :; do sleep 0.05; done")
+		if p.Grace = time.Minute; trap == "" {
+			p.Grace = time.Millisecond
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		done := make(chan error, 1)
+		go func() { done <- New(slog.New(slog.DiscardHandler), nil).Keep(ctx, p) }()
+		await(t, "the child", func() bool { return logged(p, "started") == 1 })
+		stop()
+		if err := <-done; !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with the trap %q, Keep() = %v, want %s", trap, err, want)
+		}
 	}
 }
 
