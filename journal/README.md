@@ -115,6 +115,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-archive-forgot](bug-abci-archive-forgot.md) | An archive forgot an ABCI application's past after 4,096 blocks |
 | [abci-archive-lost-its-past](bug-abci-archive-lost-its-past.md) | An archive deleted an ABCI application's past when it took a snapshot |
 | [abci-busy-unreadable](bug-abci-busy-unreadable.md) | A busy ABCI application could not be read on slow links |
+| [abci-crash-loop-never-saved](bug-abci-crash-loop-never-saved.md) | An ABCI application that saves late stayed down after an upgrade by hand |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
 | [abci-half-a-block](bug-abci-half-a-block.md) | After a kill, half of an ABCI application's block was read as the block before |
 | [abci-import-of-another-height](bug-abci-import-of-another-height.md) | An interrupted ABCI import was taken for that of a later height |

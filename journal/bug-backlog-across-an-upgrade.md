@@ -15,7 +15,7 @@ and an earlier program on a node whose history had passed the halt height never 
 A second tester showed that with real processes. We found no bound that is safe: a node that gave up would also do so where its copy alone fails, and then dissent. `TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram` is expected to fail.
 
 **A gap in the advice.** A tester of these fixes, with real processes, followed it with an application that saves every 32nd block and when it is stopped. A crash saves nothing, so the new release had to run settled blocks again, got other hashes, and stayed down on every node.
-The handbook now has the operator run the earlier adapter once by itself first, which gives the application those blocks from the journal. The tester tried that on four nodes. No test in the repository covers it.
+The handbook now has the operator run the earlier adapter once by itself first, which gives the application those blocks from the journal. The tester tried that on four nodes. [The adapter now does that by itself](bug-abci-crash-loop-never-saved.md) in the usual case.
 
 **Still open.** A copy can come to its new rules without that backlog: if its node is stopped by hand, or if it imports a state of the few heights before the backlog settles.
 We considered having the adapter refuse a segment that was ordered below `--rules-from`. But then no upgrade could get past a segment that crashes the earlier program everywhere.

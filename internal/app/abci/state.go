@@ -102,6 +102,12 @@ func (a *Adapter) resume() error {
 		}
 	}
 	number, start, err := a.comeBack(settled.number)
+	// The next block may crash it again, until it is replaced by a release that cannot run those which it has just
+	// been given. So it is stopped once, and can save them. One that saves too rarely would take too long to start twice.
+	if err == nil && number < settled.number && !a.savesRarely {
+		a.process.stop()
+		number, start, err = a.comeBack(settled.number)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,60 @@
 package abci
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cometbft/cometbft/abci/types"
+
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
 
-// The earlier program has crashed, and so has not saved its last settled blocks.
+// The application saves only when it is stopped. A queued transaction crashes it, at every start, until it is upgraded.
+func TestALateSaverThatKeepsCrashingSavesWhatIsSettled(t *testing.T) {
+	var (
+		dir     = shortDir(t)
+		app     *versioned
+		crashed atomic.Bool
+	)
+	earlier := program{open: func(dir string) (types.Application, error) {
+		crashed.Store(false)
+		app = new(versioned)
+		if saved, _ := os.ReadFile(filepath.Join(dir, "saved")); len(saved) > 0 { // The file's length tells the number.
+			app.hash, app.number = format.Hash(saved), int64(len(saved)-len(app.hash))
+		}
+		return app, nil
+	}}
+	config := earlier.config(dir)
+	run := config.Run
+	config.Run = func(ctx context.Context, dir string) error {
+		if err := run(ctx, dir); err != nil || crashed.Load() {
+			return errors.Join(err, errors.New("it has crashed"))
+		}
+		return os.WriteFile(filepath.Join(dir, "saved"), slices.Concat(app.hash[:], make([]byte, app.number)), 0o600)
+	}
+	var want format.Hash
+	for range 2 {
+		r := open(t, config)
+		r.advance(5)
+		want = r.info().Root
+		crashed.Store(true)
+		check(t, r.close())
+	}
+
+	config = earlier.faultyOn("height=").config(dir)
+	config.RulesFrom = 6
+	if got := open(t, config).info(); got.Height != 5 || got.Root != want {
+		t.Errorf("the new release starts at height %d with the root %s, not at 5 with %s", got.Height, got.Root, want)
+	}
+}
+
+// The earlier program has not saved its last settled blocks, and is not started again. Nor does it save when it is stopped.
 func TestALateSaverStartsAfterAnUpgradeByHand(t *testing.T) {
 	bug := knownbug.Expect(t, "an ABCI application that saves late stays down after an upgrade by hand")
 	for _, saveEvery := range []uint64{1, 4} {
