@@ -7,12 +7,22 @@ The fourth ran it some seconds later. Its status said that the first was lying, 
 
 **Cause.** A recovery believes 64 rounds beyond those that a third of the power has been led to, and openings lead nobody. It named the first validator over that limit, since an honest opening used to be only a few rounds ahead.
 
-**Fix.** Only the words have changed, and not what is signed or when. Status names the validator with the furthest claim, and only if that is 64 beyond what a third of the power claims, openings included.
+**Fix.** At first only the words changed, and not what is signed or when. Status names the validator with the furthest claim, and only if that is 64 beyond what a third of the power claims, openings included.
 Otherwise it says to wait. One honest validator whose signer alone is that far ahead cannot be told from a liar, so the accusation now states that exception.
 
 **Cost.** None.
 
 **Test.** `TestARecoveryAccusesNobodyOfARoundThatOthersShare`.
 
-**Still open.** The late recovery waits 10 s for each round above 64, and `TestALateRecoverySoonJoinsOpeningsInAFarRound` is expected to fail. No fix was tried.
-To count openings toward the limit would end the wait, but might let a liar gain 64 rounds with each recovery, so it needs an analysis of its own.
+## The wait itself
+
+The late recovery still waited 10 s for each round above 64, which is 23 minutes for round 200, and so did a chain that needed it.
+
+**Fix.** A recovery believes at once a round that over a third of the power claims, openings included. An honest validator has voted or opened there, so the recovery would have to bar that round in any case.
+The limit decides only when a recovery goes on, once all have answered. The bar is still two beyond the furthest claim, so no key signs anywhere that it could not before.
+
+**Rejected.** To grant the lead of 64 rounds from there too. A liar and the last honest opening would then gain as many with each recovery: `TestAFarOpeningBuysALiarNoLead`.
+
+**Cost.** None. Each round that is claimed by a third or less still takes its 10 s, since that may be a liar's.
+
+**Test.** `TestALateRecoverySoonJoinsOpeningsInAFarRound`. The two openings of `TestARecoveryAccusesNobodyOfARoundThatOthersShare` are now 50 rounds apart, so that there is still a wait to look at.

@@ -96,6 +96,7 @@ The [simulation](simulation.md#three-in-200000) found four more.
 **The sixth came from the fix for the fourth.** Openings no longer drew others to their round, and the same function told a recovery how far to bar. But an opening still counts toward the quorum that ends a round.
 A validator walked on with the help of one, was wiped, and barred too few rounds, because the only validator that remembered had nothing but its opening to show. A recovery now counts openings.
 An honest one can lie just beyond the 64 rounds that are believed, if a liar has sent it there. So the limit grows by a round for every 10 s that the recovery has waited.
+A round that over a third of the power claims [is believed at once](bug-honest-opening-called-a-lie.md#the-wait-itself).
 That wait first counted from the node's start, so that twenty minutes spent waiting for another operator let a liar bar 167 rounds for good. Counting from when all had answered once left the same hole, if a height was decided and the wait for an operator came then. It now counts only while the status names the liar.
 
 **The seventh we had known, and only written down.** A liar sends a recovery ahead, and its opening reaches nobody honest. The key is wiped again, resumes lower, and later precommits in that round. No bar can cover a round that nobody knows.
