@@ -99,6 +99,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [minority-does-not-stop-a-height](bug-minority-does-not-stop-a-height.md) | A height commits although an honest minority has another result |
 | [ran-alone](bug-ran-alone.md) | A validator that had once run alone could not join its network by the advice that it gave |
 | [record-written-back](bug-record-written-back.md) | A backup that was written back in place passed for the signer's record |
+| [recovery-beside-a-bare-certificate](bug-recovery-beside-a-bare-certificate.md) | A recovery halts at a height of which a follower has only the certificate |
 | [recovery-in-forgotten-rounds](bug-recovery-in-forgotten-rounds.md) | After a recovery, a local key signs again in rounds that every validator has forgotten |
 | [recovery-past-a-follower](bug-recovery-past-a-follower.md) | A recovery of the signers went on from an older block, although a follower had the newest |
 | [remote-signer-ahead-of-a-recovery](bug-remote-signer-ahead-of-a-recovery.md) | A remote signer that was a height ahead halted a recovery without a word |

@@ -39,6 +39,6 @@ The rule's own test, `TestOnlyAPeerThatWithholdsAReplyIsShunned`, went with it. 
 
 ## What is left of the seed
 
-It fails still: `go test ./internal/simulation -run Seeds -seeds 9415720 -story`. Its honest validator also has a thin link. That carries 16.4 kB of history a second, and the chain makes 15 to 16, since certificates are not scaled.
+It fails still, and did at 3afe6fc, where the follower ended 500 heights behind: `go test ./internal/simulation -run Seeds -seeds 9415720 -story`. Its honest validator also has a thin link. That carries 16.4 kB of history a second, and the chain makes 15 to 16, since certificates are not scaled.
 So even with the rule above, three of twelve other orders of events ended behind. In the one that we read, the link carried 10.2 heights a second, and the chain made 10.
 No way of fetching from that validator helps there. With twice the rate for history, as a trial, twelve of twelve passed with the rule, and six of six without either change.

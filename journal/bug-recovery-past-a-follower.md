@@ -16,3 +16,4 @@ A greeting is now also answered with a certificate that history has handed over,
 **Rejected.** To give up on followers once a third of the power vouches. Validators that have just been recovered vouch too, and know nothing.
 
 **Still open.** If no node has the newest block, nothing shows that it existed. `TestARecoveryVoidsNoBlockThatEveryNodeHasLost` is expected to fail.
+And if the follower has [only its certificate](bug-recovery-beside-a-bare-certificate.md), the chain halts there.
