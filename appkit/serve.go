@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/logqueue"
 	"tidewater.example/megablock/internal/node/keyfile"
 )
 
@@ -29,7 +30,9 @@ func Main(app App) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := Run(ctx, app, os.Args[1:]); err != nil && !errors.Is(err, flag.ErrHelp) {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", app.Name, err)
+		stderr := logqueue.New(os.Stderr)
+		fmt.Fprintf(stderr, "%s: %v\n", app.Name, err)
+		stderr.Flush()
 		os.Exit(1)
 	}
 }
@@ -44,7 +47,11 @@ func Run(ctx context.Context, app App, args []string) error {
 		return err
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The log's reader may end first.
-	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("application", cmp.Or(options.Name, app.Name))
+	// The reader may also stall.
+	stderr := logqueue.New(os.Stderr)
+	defer stderr.Flush()
+	options.Logger = slog.New(slog.NewTextHandler(stderr, nil)).With("application", cmp.Or(options.Name, app.Name))
+	stderr.ReportTo(options.Logger)
 	ended := make(chan error)
 	options.halt = func(err error) {
 		ended <- err

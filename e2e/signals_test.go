@@ -69,3 +69,21 @@ func TestAPaymentThatAppliedSucceedsThoughItsPipeIsBroken(t *testing.T) {
 	pay.Stdout = writer
 	check(t, pay.Run())
 }
+
+// As under a pager that nobody scrolls, or a journal daemon that is stuck.
+func TestANodeRunsAndStopsWhileNobodyReadsItsLog(t *testing.T) {
+	v := newNetworkOf(t, builtIn("ledger"), 1).nodes[0]
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	go func() { _, _ = writer.Write(make([]byte, 4<<20)) }() // It keeps the pipe full.
+	_, err = reader.Read(make([]byte, 1))
+	check(t, err)
+	cmd := exec.CommandContext(patient(t), megablock, "start", "--home", string(v.home))
+	cmd.Stderr = writer
+	check(t, cmd.Start())
+	v.awaitHeight(2)
+	check(t, cmd.Process.Signal(syscall.SIGTERM))
+	check(t, cmd.Wait())
+}

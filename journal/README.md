@@ -209,6 +209,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [a-node-hung-the-client](bug-a-node-hung-the-client.md) | One node could hang the client and the commands for good |
 | [account-funded-twice](bug-account-funded-twice.md) | An account that was funded twice made a supply that nobody held |
 | [broken-log-ended-a-node](bug-broken-log-ended-a-node.md) | A node ended when the reader of its log did |
+| [stalled-log-froze-a-node](bug-stalled-log-froze-a-node.md) | A node froze when the reader of its log stalled |
 | [commands-replaced-keys](bug-commands-replaced-keys.md) | init, genesis and testnet could replace a key or a genesis |
 | [dev-deleted-keys](bug-dev-deleted-keys.md) | dev deleted keys that it had not made |
 | [failed-init-could-not-be-repeated](bug-failed-init-could-not-be-repeated.md) | An init that had failed could not be repeated |

@@ -20,13 +20,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/megablock/internal/base/logqueue"
 	"tidewater.example/megablock/internal/node/config"
 )
 
 func main() {
 	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
-	if err := c.command().ExecuteContext(untilSignal()); err != nil {
+	err := c.command().ExecuteContext(untilSignal())
+	if err != nil {
 		c.showError(err)
+	}
+	if c.queue != nil {
+		c.queue.Flush()
+	}
+	if err != nil {
 		os.Exit(exitStatus(err))
 	}
 }
@@ -68,6 +75,9 @@ func outliveLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
 // A cli holds what all commands share.
 type cli struct {
 	stdout, stderr io.Writer
+	// Once a command has a log, stderr is this queue, and terminal says whether that leads to one.
+	queue    *logqueue.Queue
+	terminal bool
 
 	home config.Home
 	json bool

@@ -15,6 +15,7 @@ import (
 	"github.com/lmittmann/tint"
 	"golang.org/x/term"
 
+	"tidewater.example/megablock/internal/base/logqueue"
 	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/node/config"
 )
@@ -72,16 +73,33 @@ func (c *cli) tell(field, prefix, text string) {
 
 func (c *cli) showError(err error) { c.tell("error", "megablock: ", err.Error()) }
 
-func (c *cli) logger(options config.Log) *slog.Logger {
-	if c.json || options.Format == "json" {
-		return slog.New(slog.NewJSONHandler(c.stderr, &slog.HandlerOptions{Level: options.Level}))
+// queueLog keeps a stalled reader of standard error from stalling this process, or its end.
+func (c *cli) queueLog() {
+	if file, ok := c.stderr.(*os.File); ok {
+		c.queue, c.terminal = logqueue.New(file), isTerminal(file)
+		c.stderr = c.queue
 	}
-	return slog.New(tint.NewTextHandler(c.stderr, &tint.Options{
+}
+
+func (c *cli) logger(options config.Log) *slog.Logger {
+	c.queueLog()
+	log := slog.New(c.logHandler(options))
+	if c.queue != nil {
+		c.queue.ReportTo(log)
+	}
+	return log
+}
+
+func (c *cli) logHandler(options config.Log) slog.Handler {
+	if c.json || options.Format == "json" {
+		return slog.NewJSONHandler(c.stderr, &slog.HandlerOptions{Level: options.Level})
+	}
+	return tint.NewTextHandler(c.stderr, &tint.Options{
 		Level:       options.Level,
 		TimeFormat:  time.DateTime + ".000",
-		NoColor:     !isTerminal(c.stderr) || os.Getenv("NO_COLOR") != "",
+		NoColor:     !c.terminal || os.Getenv("NO_COLOR") != "",
 		ReplaceAttr: withoutEscapes,
-	}))
+	})
 }
 
 // withoutEscapes spells out the escape sequences in what is logged, which may be a peer's

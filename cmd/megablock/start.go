@@ -74,6 +74,7 @@ that it outlives the node. On a machine without a home, pass the flags that 'meg
 					return err
 				}
 			}
+			c.queueLog()
 			return appkit.Run(cmd.Context(), app, flags)
 		},
 	}
