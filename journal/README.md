@@ -241,6 +241,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
 | [failed-start-kept-its-tables](bug-failed-start-kept-its-tables.md) | Each failed start of an archive's application took all free room and kept it |
 | [failed-change-of-logs-panicked](bug-failed-change-of-logs-panicked.md) | An archive's application panicked if its disk failed as it changed logs |
+| [archive-retried-a-failed-read](bug-archive-retried-a-failed-read.md) | An archive's application hung while it could not read a table |
 | [failed-start-panicked](bug-failed-start-panicked.md) | A disk that failed during a start could cause a panic in place of a reason |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
 | [held-megablocks-weigh-too-little](bug-held-megablocks-weigh-too-little.md) | Megablocks that were held for a lagging application counted for a small part of what they kept |

@@ -41,6 +41,11 @@ func openArchive(o Options) (*archive, error) {
 	options.MemTableSize = 32 << 20
 	options.CacheSize = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Pebble tries a failed compaction for ever, and meanwhile stops taking writes.
+	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		o.halt(err)
+		o.Log.Error("the archive's disk has failed", "error", err)
+	}}
 	a, dir := new(archive), o.FS.PathJoin(o.Dir, "archive")
 	err := pebblefs.CheckWhole(dir, options)
 	if err == nil {

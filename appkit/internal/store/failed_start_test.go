@@ -110,6 +110,39 @@ func TestAnArchiveHaltsIfItsDiskFailsAsItChangesLogs(t *testing.T) {
 	}
 }
 
+// Pebble tries a compaction for ever, and takes no more writes once a dozen tables await one.
+// Here the reads succeed in the end, so that the test cannot hang.
+func TestAnArchiveHaltsIfItCannotReadWhatItCompacts(t *testing.T) {
+	var tries atomic.Int64
+	ended := make(chan error, 1)
+	end := func(err error) {
+		select {
+		case ended <- err:
+		default:
+		}
+	}
+	a := must.Get(openArchive(Options{
+		Dir: "/", Log: slog.New(slog.DiscardHandler),
+		Halt: func(err error) { end(err); select {} },
+		FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && tries.Add(1) < 10_000 {
+				return syscall.EIO
+			}
+			return nil
+		})),
+	}))
+	go func() {
+		var err error
+		for range 20 {
+			err = errors.Join(err, a.db.Set([]byte("key"), nil, pebble.NoSync), a.db.Flush())
+		}
+		end(errors.Join(err, a.close()))
+	}()
+	if err := <-ended; !errors.Is(err, syscall.EIO) {
+		t.Fatalf("after %d tries to read a table, the reason is %v", tries.Load(), err)
+	}
+}
+
 // failEachStep is [disktest.FailEachStep] for a run that may also end in [Options.Halt].
 func failEachStep(t *testing.T, run func(o Options, started func()) (int, error)) {
 	disktest.FailEachStep(t, func(disk vfs.FS, started func()) (int, error) {
