@@ -8,10 +8,13 @@
 
 **Fix.** When `pebblefs.Open` fails it removes the tables that were created since the last write to a manifest began, and lets no later write to a manifest happen.
 
-**Cost.** None is known. A start that writes all its tables and fails at the manifest itself still leaves them until one succeeds.
+A table exists before the record that names it is composed, so no manifest can name one of those. History and the ABCI journal had always left such tables, and now open in the same way.
 
-**Still open.** History and the ABCI journal do not open through `pebblefs.Open`, and have always left such tables. `TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable` shows it for history.
+**Cost.** None is known.
+
+**Still open.** A start that writes all its tables and fails at the manifest itself leaves them until one succeeds. A write that has failed may yet have reached the disk, so to delete them could lose what the manifest names.
+`TestADatabaseThatHasNoRoomForItsManifestLeavesNoNewTable` shows it for history.
 
 **Tried in vain.** To remove only the table whose write has failed is too little, since a flush writes several.
 
-**Test.** `TestAnArchiveThatOpensOnAFullDiskLeavesNoNewTable`.
+**Tests.** `TestAnArchiveThatOpensOnAFullDiskLeavesNoNewTable`, `TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable` and `TestAJournalThatOpensOnAFullDiskLeavesNoNewTable`.

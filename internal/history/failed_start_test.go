@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,12 +33,25 @@ func TestADiskThatFailsWhileTheDatabaseOpensCausesNoPanic(t *testing.T) {
 }
 
 func TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
-	bug := knownbug.Expect(t, "a node's start on a full disk leaves the tables of an unfinished flush")
+	for _, name := range tablesAfterAFailedStart(t, ".sst") {
+		t.Errorf("%s is left", name)
+	}
+}
+
+func TestADatabaseThatHasNoRoomForItsManifestLeavesNoNewTable(t *testing.T) {
+	bug := knownbug.Expect(t, "a start that has room for its tables and none for its manifest leaves the tables")
+	for _, name := range tablesAfterAFailedStart(t, "MANIFEST") {
+		bug.Errorf("%s is left", name)
+	}
+}
+
+// tablesAfterAFailedStart opens a database that has only a log, with no room to write the files whose names have a given part.
+func tablesAfterAFailedStart(t *testing.T, part string) []string {
 	disk, log := vfs.NewMem(), slog.New(slog.DiscardHandler)
 	db := must.Get(openDatabase("/", disk, log))
 	must.Do(errors.Join(db.commit(func(b *pebble.Batch) { set(b, lastKey, []byte{1}) }), db.sync(), db.close()))
 	full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, part) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -45,9 +59,5 @@ func TestADatabaseThatOpensOnAFullDiskLeavesNoNewTable(t *testing.T) {
 	if _, err := openDatabase("/", full, log); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("the error is %v", err)
 	}
-	for _, name := range must.Get(disk.List("/")) {
-		if strings.HasSuffix(name, ".sst") {
-			bug.Errorf("%s is left", name)
-		}
-	}
+	return slices.DeleteFunc(must.Get(disk.List("/")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 }
