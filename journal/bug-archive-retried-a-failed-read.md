@@ -13,4 +13,6 @@ Its log had a line for each try, and no remedy. Nothing was lost.
 
 **Left as it is.** The kit's state also tries a failed compaction again, and logs each try as an error. Its saves do not wait for compactions, and one that fails ends the application.
 
+**Tried in vain.** A tester once saw a start hang under injected read errors. After this fix, some 70 starts of an archive with errors injected into its reads and listings each ended, or ran. Whether this was the cause is not known.
+
 **Test.** `TestAnArchiveHaltsIfItCannotReadWhatItCompacts`.
