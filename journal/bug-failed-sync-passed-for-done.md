@@ -4,7 +4,7 @@
 
 1. A sync that ended with `EROFS` counted as done. An adapter whose application kept its files on such a disk would have dropped blocks from its journal that those files lacked.
 2. After a failed sync a file is [written again](bug-moved-data-not-synced.md). That filled the holes of a sparse file. If this filled the disk, the rest of the file was not written again, and the next sync succeeded without it.
-3. The same follows if the process ends before it has written the file again, as when a node kills an adapter after 10 s. **This is open.**
+3. The same follows if the process ends before it has written the file again, as when a node kills an adapter that takes too long to stop. **This is open.**
 
 **Found by.** A tester of locks and syncs saw the filled file, with real processes, and suspected the rest. A developer confirmed all three with injected errors.
 
