@@ -308,6 +308,21 @@ func TestAFollowerOfOneValidatorNeedsItsWordAndAYoungMegablock(t *testing.T) {
 	})
 }
 
+func TestAFollowerOfOneValidatorThatIsBehindIsNotCalledCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := start(t, 1, 1, 1, 1, 0)
+		follower := nodes[4]
+		for _, n := range nodes[1:4] {
+			n.hidden.Store(true)
+		}
+		commit(ages, nodes[:4]...)
+		follower.newest.Store(nodes[0].newest.Load())
+		expect(t, moment, ErrBehind, follower)
+		nodes[0].hidden.Store(true)
+		expect(t, moment, ErrCutOff, follower)
+	})
+}
+
 func TestANodeThatHasNotBeenGreetedConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := start(t, 1, 1, 1, 1)
