@@ -255,6 +255,9 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [replay-holds-many-cuts](bug-replay-holds-many-cuts.md) | A node that caught up could hold a full cut for every height that was on its way |
 | [sent-replies-pile-up](bug-sent-replies-pile-up.md) | A flood of large replies took a node's memory without bound |
 | [slow-peer-taken-to-have-pruned](bug-slow-peer-taken-to-have-pruned.md) | A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good |
+| [archive-skipped-at-a-failure](bug-archive-skipped-at-a-failure.md) | An archive that had waited ten minutes for a pruned height skipped it at the next failure |
+| [backfill-and-mend-gave-up-on-a-keeper](bug-backfill-and-mend-gave-up-on-a-keeper.md) | A backfill and a mend gave up on the only keeper of a height |
+| [stranded-node-starved-its-backfill](bug-stranded-node-starved-its-backfill.md) | The backfill of a node that was stranded below its halt height yielded for ever |
 | [slow-seed-taken-to-spin](bug-slow-seed-taken-to-spin.md) | A slow seed of the simulation was taken to spin when it shared the machine with the tests |
 | [small-retention-prunes-too-much](bug-small-retention-prunes-too-much.md) | A small retention in bytes lost most of its receipts to one file of the batch log |
 | [snapshot-after-snapshot](bug-snapshot-after-snapshot.md) | On a slow link a node took one snapshot after another, and never arrived |

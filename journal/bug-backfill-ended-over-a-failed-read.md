@@ -15,5 +15,5 @@
 **A hole in the fix.** A second tester, with real processes and injected read errors, found that only validators' failed reads counted, though the usual keeper of older history is an archive. Now any peer's do, within the same ten minutes.
 The log says that it is a follower or an archive, but not which. The test is `TestABackfillIsNotDoneWhileAnArchiveFailsToReadWhatItLacks`.
 
-**Still open: tables.** A failed call counts as a failed read only for batches and transcripts. Certificates lie in history's tables, and are asked for first, so an archive that fails there lets the backfill end.
-A tester of the last fix found that with real processes. To count every kind is the fix to try. `TestABackfillIsNotDoneWhileAnArchiveFailsToReadItsTables` is expected to fail.
+**Another hole: tables.** A failed call counted as a failed read only for batches and transcripts. Certificates lie in history's tables, and are asked for first, so an archive that failed there let the backfill end.
+A tester of the last fix found that with real processes. [Now any peer in reach that has not declined counts](bug-backfill-and-mend-gave-up-on-a-keeper.md).

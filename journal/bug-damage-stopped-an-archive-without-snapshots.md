@@ -12,5 +12,6 @@
 
 **Cost.** One that was down at that moment, and does need the height, stays down and skips nothing. The height is sought again only at the node's next start.
 
-**Still open.** So if it does need the height, a race decides whether the archive stops, as it did at three starts of five. A tester of this fix found that. When the archive runs, the application meets the damage again some eight times a second, and `status` says only that it is down.
-No further fix was tried. `TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst` is expected to fail.
+**A race in the fix.** If it did need the height, then whether it was up decided whether the archive stopped, as it did at three starts of five. When the archive ran, `status` said only that the application was down. A tester of this fix found that.
+Now no application is asked. The archive goes on if any has passed the gap. One that has not skips nothing, as before, so the stop protected no data. `status` names the application and the height, which it still tries to read some eight times a second.
+The test is `TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst`. Two tests that demanded the stop now demand that the application is left to run the height.

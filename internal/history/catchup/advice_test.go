@@ -9,12 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/execute/feed"
 )
 
 func TestAnArchiveBlamesNoLossOfDataForItsKeepersFailedReads(t *testing.T) {
-	bug := knownbug.Expect(t, "an archive that waits for a keeper whose reads fail gives the wrong advice")
 	synctest.Test(t, func(t *testing.T) {
 		w, s := besideBadSector(t, Config{Snapshots: true, Archive: true}, time.Hour, true)
 		ctx, cancel := context.WithTimeout(t.Context(), archivePatience/2)
@@ -27,8 +25,12 @@ func TestAnArchiveBlamesNoLossOfDataForItsKeepersFailedReads(t *testing.T) {
 		}()
 		for ; ctx.Err() == nil; time.Sleep(time.Second) {
 			if status := fmt.Sprint(s.Status()); strings.Contains(status, "have lost data") {
-				bug.Errorf("its status is %s", status)
+				t.Errorf("its status is %s", status)
+				cancel()
 			}
+		}
+		if detail, keeper := s.Status().Detail, w.genesis.Validators[soleKeeper].Name; !strings.Contains(detail, keeper) {
+			t.Errorf("its status does not name %s: %s", keeper, detail)
 		}
 		synctest.Wait()
 	})

@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
@@ -140,12 +139,22 @@ func TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData(t *test
 	if must.Get(o.RestoreApplication(n.ctx, 0, app, 0)) {
 		t.Fatal("it took a snapshot before it knew of the damage")
 	}
-	if o.Mend(n.ctx, 1) == nil {
-		t.Fatal("it gives up a height that an application has never run")
-	}
-	n.passGap(o, 2)
 	n.check(o.Mend(n.ctx, 1))
 	n.expectRestored(app)
+	if restored, err := o.RestoreApplication(n.ctx, 2, unimportable{t: t}, 0); restored || err != nil {
+		t.Errorf("an application that has never run the height is not left to run it: %v", err)
+	}
+	if detail := o.Status().Detail; !strings.Contains(detail, "has yet to run height 1") {
+		t.Errorf("the status says %q", detail)
+	}
+}
+
+func TestDamageBelowAGapThatNoApplicationHasPassedStopsAnArchive(t *testing.T) {
+	t.Parallel()
+	n, o := startArchiveWithGap(t, false)
+	if o.Mend(n.ctx, 1) == nil {
+		t.Error("it gives up a height that no application has run")
+	}
 }
 
 // The third application has no snapshots, so it has stayed below the gap.
@@ -157,16 +166,16 @@ func TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive(t *testing
 	config.Network, config.Applications = mute{o.face}, []protocol.Application{nil, nil, &plain{height: 5}}
 	s := New(config)
 	t.Cleanup(s.replay.close)
-	if s.Mend(n.ctx, 6) == nil {
-		t.Fatal("it gives up a height that an application has never run")
-	}
 	n.check(s.Mend(n.ctx, 5))
+	n.check(s.Mend(n.ctx, 6))
+	if !s.runsBelowGap(2, protocol.Info{Height: 5}) {
+		t.Error("it gives up a height that an application has never run")
+	}
 }
 
 // The third application needs the damaged height, and may or may not be up when another meets it.
 func TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "an archive stops at some starts over a damaged height that an application without snapshots needs")
 	n, o := startArchiveWithGap(t, false)
 	n.passGap(o, 0, 1)
 	mend := func(third protocol.Application) error {
@@ -178,7 +187,7 @@ func TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst(t
 	}
 	n.check(mend(notUpYet{}))
 	if err := mend(&plain{height: 5}); err != nil {
-		bug.Errorf("it goes on if that application is not up yet, and otherwise stops: %v", err)
+		t.Errorf("it goes on if that application is not up yet, and otherwise stops: %v", err)
 	}
 }
 

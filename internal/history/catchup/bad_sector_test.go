@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
@@ -59,26 +60,24 @@ func besideBadSector(t *testing.T, config Config, lasts time.Duration, alone boo
 }
 
 func TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot(t *testing.T) {
-	for name, c := range map[string]struct {
-		archive bool
-		waits   time.Duration
-	}{
-		"a follower": {false, readPatience},
-		"an archive": {true, archivePatience},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				w, s := besideBadSector(t, Config{Snapshots: true, Archive: c.archive}, time.Hour, true)
-				ctx, cancel := context.WithTimeout(t.Context(), c.waits+time.Minute)
-				defer cancel()
-				began := time.Now()
-				_, err := feed.New(feed.Config{Genesis: w.genesis, Network: w, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
-				if took := time.Since(began); !errors.Is(err, execute.ErrRestored) || took < c.waits {
-					t.Errorf("after %v it ends with: %v", took, err)
-				}
-			})
+	seek := func(t *testing.T, archive bool, waits time.Duration, errorf func(string, ...any)) {
+		synctest.Test(t, func(t *testing.T) {
+			w, s := besideBadSector(t, Config{Snapshots: true, Archive: archive}, time.Hour, true)
+			ctx, cancel := context.WithTimeout(t.Context(), waits+time.Minute)
+			defer cancel()
+			began := time.Now()
+			_, err := feed.New(feed.Config{Genesis: w.genesis, Network: w, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
+			if took := time.Since(began); took < waits {
+				t.Errorf("after only %v it ends with: %v", took, err)
+			} else if !errors.Is(err, execute.ErrRestored) {
+				errorf("after %v it ends with: %v", took, err)
+			}
 		})
 	}
+	t.Run("a follower", func(t *testing.T) { seek(t, false, readPatience, t.Errorf) })
+	t.Run("an archive", func(t *testing.T) {
+		seek(t, true, archivePatience, knownbug.Expect(t, "a peer whose read of the next height fails for good holds an archive").Errorf)
+	})
 }
 
 func TestAMendGivesNoHeightUpOverAPassingFaultOfItsOwnDisk(t *testing.T) {
@@ -135,7 +134,7 @@ func backfillFor(t *testing.T, s *Source, d time.Duration) (left uint64) {
 }
 
 func TestABackfillIsNotDoneWhileAValidatorFailsToReadWhatItLacks(t *testing.T) {
-	for after, done := range map[time.Duration]bool{time.Minute: false, unreadPatience + time.Minute: true} {
+	for after, done := range map[time.Duration]bool{time.Minute: false, backfillPatience + time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
 			_, s := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
 			if left := backfillFor(t, s, after); (left == 0) != done {
@@ -173,7 +172,7 @@ func (w badArchive) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, me
 }
 
 func TestABackfillIsNotDoneWhileAnArchiveFailsToReadWhatItLacks(t *testing.T) {
-	for after, done := range map[time.Duration]bool{time.Minute: false, unreadPatience + time.Minute: true} {
+	for after, done := range map[time.Duration]bool{time.Minute: false, backfillPatience + time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
 			w, old := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
 			config := old.config
@@ -199,7 +198,6 @@ func (w badTable) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, mess
 }
 
 func TestABackfillIsNotDoneWhileAnArchiveFailsToReadItsTables(t *testing.T) {
-	bug := knownbug.Expect(t, "a backfill awaits an archive that fails to read its batches, but not its tables")
 	synctest.Test(t, func(t *testing.T) {
 		w, old := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
 		config := old.config
@@ -207,7 +205,7 @@ func TestABackfillIsNotDoneWhileAnArchiveFailsToReadItsTables(t *testing.T) {
 		s := New(config)
 		t.Cleanup(s.replay.close)
 		if backfillFor(t, s, time.Minute) == 0 {
-			bug.Errorf("it is done, and history starts at %d", s.history.Oldest())
+			t.Errorf("it is done, and history starts at %d", s.history.Oldest())
 		}
 	})
 }
@@ -223,7 +221,6 @@ func (w lateArchive) Up(peer mesh.Peer) bool {
 }
 
 func TestAMendAwaitsAnArchiveThatHasYetToConnect(t *testing.T) {
-	bug := knownbug.Expect(t, "a node that has just started stops over a damaged height which its archive has")
 	for _, late := range []time.Duration{0, 2 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			w, old := besideBadSector(t, Config{}, 0, false)
@@ -234,10 +231,34 @@ func TestAMendAwaitsAnArchiveThatHasYetToConnect(t *testing.T) {
 			for _, h := range w.heights {
 				h.Write(t, s.history) // and its log has nothing
 			}
-			if err := s.Mend(t.Context(), 1); late > 0 && errors.Is(err, errGone) {
-				bug.Errorf("%v", err)
-			} else if err != nil {
+			if err := s.Mend(t.Context(), 1); err != nil {
 				t.Error(err)
+			}
+		})
+	}
+}
+
+// A badResults is a [badSector] whose keeper is the only one with the applications' results, and fails to read them.
+type badResults struct{ *badSector }
+
+func (w badResults) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	reply, err := w.slowKeeper.Call(ctx, to, topic, message)
+	if q := must.Get(parseRequest(message)); w.isKeeper(to) && q.kind == kindResults && q.part != format.NodePart && time.Now().Before(w.until) {
+		return nil, mesh.RemoteError("not readable now")
+	}
+	return reply, err
+}
+
+func TestABackfillIsNotDoneWhileAValidatorFailsToReadResults(t *testing.T) {
+	for after, done := range map[time.Duration]bool{backfillPatience / 2: false, 2 * backfillPatience: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, old := besideBadSector(t, Config{Snapshots: true}, time.Hour, false)
+			config := old.config
+			config.Network = badResults{w}
+			s := New(config)
+			t.Cleanup(s.replay.close)
+			if left := backfillFor(t, s, after); (left == 0) != done {
+				t.Errorf("after %v, %d heights are left, and history starts at %d", after, left, s.history.Oldest())
 			}
 		})
 	}

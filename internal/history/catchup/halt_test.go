@@ -108,3 +108,17 @@ func TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays(t *testing.T) 
 	})
 	n.expectKept(o, 1, halt)
 }
+
+// It stops only once its applications have saved what it has, for which one may need older heights.
+func TestTheBackfillOfAStrandedNodeDoesNotYield(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true, HaltHeight: 5})
+	n.outrun()
+	o := n.nodes[0]
+	if !o.backfill.mustYield() {
+		t.Error("it does not yield to a replay")
+	}
+	if close(o.stranded); o.backfill.mustYield() {
+		t.Error("it yields to a replay that will never come")
+	}
+}

@@ -20,9 +20,6 @@ const (
 // Mend implements [replica.Catchup]. If the peers have pruned the height, and the
 // applications can import a snapshot, then they are left to pass it by one.
 func (s *Source) Mend(ctx context.Context, height format.Height) error {
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
-	defer cancel()
 	// Every application meets the same damage. The first mends it, and the rest find it done.
 	select {
 	case s.mending <- struct{}{}:
@@ -34,66 +31,65 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 		return nil
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
-	err := s.fetchAgain(ctx, height)
+	err := s.seekDamaged(ctx, height)
+	if errors.Is(err, errGone) && ctx.Err() == nil && s.mayPass(ctx, height) {
+		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
+		s.lost.Store(uint64(height))
+		return nil
+	}
+	return err
+}
+
+// seekDamaged fetches a height again. Once a third have said that it is gone, a peer in reach that has not
+// declined it has all the time that is left, and the error stays [errGone] however that peer spends it.
+func (s *Source) seekDamaged(ctx context.Context, height format.Height) error {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
+	defer cancel()
+	err := s.fetchAgain(ctx, height, false)
 	for errors.Is(err, errGone) {
 		own := s.readData(height)
 		if own == nil {
 			return nil
 		}
-		doubtful := errors.Is(own, batchlog.ErrUnreadable) || s.config.Archive && errors.Is(err, errUnanswered)
-		if !doubtful || time.Since(began) >= mendPatience || !wait.Sleep(ctx, stuckPause) {
+		// A peer that has yet to connect is awaited only if the height's loss would stop the node, or cost an archive its states.
+		silent, absent := undeclined(err)
+		mayHeal := time.Since(began) < mendPatience &&
+			(errors.Is(own, batchlog.ErrUnreadable) || len(absent) > 0 && (s.config.Archive || !s.mayPass(ctx, height)))
+		if len(silent) == 0 && !mayHeal || !wait.Sleep(ctx, stuckPause) {
 			break
 		}
-		err = s.fetchAgain(ctx, height)
-	}
-	if errors.Is(err, errGone) && s.config.Snapshots && s.mayPass(ctx, height) {
-		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
-		s.lost.Store(uint64(height))
-		return nil
-	}
-	// An error stops the node, so a peer that holds the height has all the time that is left to read it.
-	for errors.Is(err, errUnread) && wait.Sleep(ctx, stuckPause) {
-		err = s.fetchAgain(ctx, height)
+		if again := s.fetchAgain(ctx, height, true); again == nil || ctx.Err() == nil {
+			err = again
+		}
 	}
 	return err
 }
 
 // mayPass reports whether the applications may pass a damaged height by a snapshot. In an archive
-// they may only if it lies below a gap that they have passed before, where they need a snapshot anyway.
-// One that has not passed the gap objects only if it says that it has yet to save the height. It skips nothing either way: see [Source.runsBelowGap].
+// they may only if it lies below a gap that one has passed before, where it needs a snapshot anyway.
+// One that has not passed the gap skips nothing, and stays down if it needs the height: see [Source.runsBelowGap].
 func (s *Source) mayPass(ctx context.Context, height format.Height) bool {
-	if !s.config.Archive {
+	if !s.config.Snapshots {
+		return false
+	} else if !s.config.Archive {
 		return s.canImport(ctx)
 	}
-	passed := false
 	for part := range s.genesis.Applications {
 		if s.history.PassedGap(format.Part(part), height) {
-			passed = true
-		} else if s.needs(ctx, part, height) {
-			return false
+			return true
 		}
 	}
-	return passed
+	return false
 }
 
-// needs reports whether an application has yet to save a height. One that is down must not stop the node, so it does not count.
-func (s *Source) needs(ctx context.Context, part int, height format.Height) bool {
-	if part >= len(s.config.Applications) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
-	defer cancel()
-	info, err := s.config.Applications[part].Info(ctx)
-	return err == nil && info.Durable < height
-}
-
-func (s *Source) fetchAgain(ctx context.Context, height format.Height) error {
+func (s *Source) fetchAgain(ctx context.Context, height format.Height, vital bool) error {
 	c, err := s.history.Certificate(height)
 	if err != nil {
 		return err
 	}
 	late := s.fetcher
-	late.log = s.history.Logs()
+	late.log, late.vital = s.history.Logs(), vital
 	if _, err := late.batches(ctx, c.Manifest); err != nil {
 		return err
 	}

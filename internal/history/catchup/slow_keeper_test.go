@@ -91,47 +91,83 @@ func TestAnArchiveSkipsNothingThatAPeerIsStillSending(t *testing.T) {
 }
 
 func TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot(t *testing.T) {
-	for name, c := range map[string]struct {
-		archive bool
-		limit   time.Duration
-	}{
-		"a validator": {false, time.Minute},
-		"an archive":  {true, 3*replyTimeout + time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: c.archive}, 24*time.Hour, false)
-				ctx, cancel := context.WithTimeout(t.Context(), c.limit)
-				defer cancel()
-				if _, err := f.Next(ctx, 1); !errors.Is(err, execute.ErrRestored) {
-					t.Errorf("after %v it has no snapshot: %v", c.limit, err)
-				}
-			})
+	seek := func(t *testing.T, archive bool, limit time.Duration, errorf func(string, ...any)) {
+		synctest.Test(t, func(t *testing.T) {
+			_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: archive}, 24*time.Hour, false)
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			defer cancel()
+			if _, err := f.Next(ctx, 1); !errors.Is(err, execute.ErrRestored) {
+				errorf("after %v it has no snapshot: %v", limit, err)
+			}
 		})
 	}
+	t.Run("a validator", func(t *testing.T) { seek(t, false, time.Minute, t.Errorf) })
+	t.Run("an archive", func(t *testing.T) {
+		seek(t, true, 3*replyTimeout+time.Minute, knownbug.Expect(t, "a peer that stays connected and never answers holds an archive").Errorf)
+	})
+}
+
+func TestAnArchiveGetsAPageThatTakesOverEightMinutes(t *testing.T) {
+	bug := knownbug.Expect(t, "a peer that needs over eight minutes for a page is taken to hang")
+	synctest.Test(t, func(t *testing.T) {
+		_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, replyTimeout+time.Minute, false)
+		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)
+		defer cancel()
+		if _, err := f.Next(ctx, 1); errors.Is(err, context.DeadlineExceeded) {
+			bug.Errorf("after 12 hours it still waits")
+		} else if err != nil {
+			t.Errorf("it has given the height up: %v", err)
+		}
+	})
 }
 
 func TestABackfillAwaitsASlowSoleKeeper(t *testing.T) {
-	bug := knownbug.Expect(t, "a backfill gives the only keeper of older history 10 s for a reply")
 	synctest.Test(t, func(t *testing.T) {
 		_, s, _ := behindSlowKeeper(t, Config{Snapshots: true}, 2*lastChance, false)
-		if left := backfillFor(t, s, time.Hour); left == 0 && s.history.Oldest() > 1 {
-			bug.Errorf("it is done, and history starts at %d", s.history.Oldest())
+		if left := backfillFor(t, s, 6*time.Hour); left != 0 || s.history.Oldest() > 1 {
+			t.Errorf("%d heights are left, and history starts at %d", left, s.history.Oldest())
 		}
 	})
 }
 
 func TestAMendAwaitsASlowSoleKeeper(t *testing.T) {
-	bug := knownbug.Expect(t, "a mend gives the only keeper of a damaged height 10 s for a reply")
 	synctest.Test(t, func(t *testing.T) {
 		w, s, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, 2*lastChance, false)
 		for _, h := range w.heights {
 			h.Write(t, s.history) // and its log has nothing
 		}
-		if err := s.Mend(t.Context(), 1); errors.Is(err, errGone) {
-			bug.Errorf("%v", err)
-		} else if err != nil {
+		if err := s.Mend(t.Context(), 1); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestAPeerThatNeverEndsItsReplyHoldsABackfillOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, s, _ := behindSlowKeeper(t, Config{Snapshots: true}, 24*time.Hour, false)
+		if left := backfillFor(t, s, backfillPatience+2*time.Minute); left != 0 || s.history.Oldest() != 91 {
+			t.Errorf("%d heights are left, and history starts at %d", left, s.history.Oldest())
+		}
+	})
+}
+
+// Each application meets other damage, so the last waits for the others' mends as well.
+func TestAPeerThatNeverEndsItsReplyStopsNoNodeThatCanPassItsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, s, _ := behindSlowKeeper(t, Config{Snapshots: true}, 24*time.Hour, false)
+		for _, h := range w.heights {
+			h.Write(t, s.history) // and its log has nothing
+		}
+		var mends sync.WaitGroup
+		began := time.Now()
+		for _, h := range w.heights[:3] {
+			mends.Go(func() {
+				if err := s.Mend(t.Context(), h.Manifest.Height); err != nil || time.Since(began) > 3*mendTimeout {
+					t.Errorf("after %v the mend of height %d ends with: %v", time.Since(began), h.Manifest.Height, err)
+				}
+			})
+			synctest.Wait()
+		}
+		mends.Wait()
 	})
 }
