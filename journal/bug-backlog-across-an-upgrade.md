@@ -17,10 +17,19 @@ A second tester showed that with real processes. We found no bound that is safe:
 **A gap in the advice.** A tester of these fixes, with real processes, followed it with an application that saves every 32nd block and when it is stopped. A crash saves nothing, so the new release had to run settled blocks again, got other hashes, and stayed down on every node.
 The handbook now has the operator run the earlier adapter once by itself first, which gives the application those blocks from the journal. The tester tried that on four nodes. [The adapter now does that by itself](bug-abci-crash-loop-never-saved.md) in the usual case.
 
-**Still open.** A copy can come to its new rules without that backlog: if its node is stopped by hand, or if it imports a state of the few heights before the backlog settles.
-We considered having the adapter refuse a segment that was ordered below `--rules-from`. But then no upgrade could get past a segment that crashes the earlier program everywhere.
-The adapter cannot tell the two apart, since only a later manifest shows by which rules the others ran it.
+**A copy that missed the backlog.** A copy could still come to its new rules without that backlog: if its node was stopped by hand, or if it imported a state of the few heights before the backlog settled. It then ran it by the new rules, and dissented.
+The adapter now refuses a segment that was ordered below `--rules-from`, unless its journal has the answer. The driver asks for those segments before it commits any height, so the copy stays where the earlier program can take it.
+It imports a snapshot only once the backlog is settled: an earlier one would be refused again, and would lie beyond the halt height. `status` names the way out.
+With `committed_reads` no copy has committed the earlier program's last block, so that one is still run again. An operator's replay is not refused either.
+
+We had rejected this at first, since no upgrade could then get past a segment that crashes the earlier program everywhere, and a node cannot tell that from a fault of its own copy. But the operators can, and need no new setting for it:
+the new rules then truly begin at the height that ordered that segment, so they give that as `--rules-from`.
+
+**Cost of the refusal.** Such an upgrade takes that one step more, and named queries between that height and the halt are answered by the new rules. A copy that is refused stays down even if the new rules would have given the same results.
+The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that.
+With real processes, one of four validators was stopped during its backlog and came back by a snapshot, or by the earlier program, and so did two of four by the earlier program. All four got past a transaction that crashed the earlier release. None dissented.
 
 **Tests.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`, `TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo`, `TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther`,
 `TestAnEarlierProgramRunsNoSegmentThatWasOrderedAfterTheHaltHeight`.
-`TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult` is expected to fail.
+For the refusal: `TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult`, `TestNewRulesRunTheBacklogFromTheirOwnHeightOn`, `TestACopyThatRefusesTheBacklogOfAnUpgradeStaysAtTheHaltHeight`,
+`TestAProgramThatRefusesItsBacklogAndCannotImportIsReported`.

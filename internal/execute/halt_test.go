@@ -151,6 +151,41 @@ func TestAnEarlierProgramRunsNoSegmentThatWasOrderedAfterTheHaltHeight(t *testin
 	})
 }
 
+// The fourth node is upgraded by hand before its copy has run the segment of the halt height. That copy must
+// stay where the earlier program can take it, and a snapshot helps it only once the segment is settled.
+func TestACopyThatRefusesTheBacklogOfAnUpgradeStaysAtTheHaltHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Applications[partOf("c")].SinglesOnly = true
+		c := newCluster(t, g)
+		late := c.nodes[3]
+		c.decide(0)
+		for _, n := range c.nodes {
+			n.process("c").stall(time.Minute)
+		}
+		c.submit(touching("c"))
+		c.decide(0)
+		late.stop()
+		late.process("c").stall(0)
+		late.process("c").rulesFrom.Store(3)
+		late.start()
+		expect := func(want protocol.Refusal) {
+			t.Helper()
+			time.Sleep(time.Second)
+			height := must.Get(late.process("c").Info(t.Context())).Height
+			if got := c.refusal.Load(); height != 2 || got != want {
+				t.Errorf("the copy is at height %d, and catch-up is told %+v, not %+v", height, got, want)
+			}
+		}
+		c.decide(0)
+		expect(protocol.Refusal{Ordered: 2})
+
+		time.Sleep(time.Minute)
+		c.decide(0)
+		expect(protocol.Refusal{Ordered: 2, SettledBy: 4})
+	})
+}
+
 func TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram(t *testing.T) {
 	bug := knownbug.Expect(t, "no node halts while a queued transaction crashes an application that cannot undo work")
 	synctest.Test(t, func(t *testing.T) {

@@ -110,8 +110,9 @@ func TestAnArchiveReadsHeightsWhoseBlocksItHasForgotten(t *testing.T) {
 
 func TestANamedQueryIsNotComputedByLaterRules(t *testing.T) {
 	config := lookingBack().config(shortDir(t))
-	config.RulesFrom = 3
 	r := open(t, config)
+	r.advance(2)
+	r.config.RulesFrom = 3
 	r.advance(4)
 	r.wantRead(2, "3") // A key holds what it held.
 	for height, want := range map[format.Height]error{1: protocol.ErrHeightNotKept, 2: protocol.ErrHeightNotKept, 3: nil, 4: nil} {

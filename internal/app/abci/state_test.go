@@ -2,6 +2,7 @@ package abci
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 )
 
 // filesIn returns the content of every file below a directory, by its path from there.
@@ -634,30 +636,58 @@ func TestAReplayRunsTheFirstBlocksAfterAnUpgrade(t *testing.T) {
 	}
 }
 
-// Height 5 orders a segment that settles after the upgrade. One copy has run it. The other comes to its new rules
-// without having done so, as after a stop by hand, or an import at that height.
+// Heights 4 and 5 order segments that settle after the upgrade. One copy has run both. The others come to their new
+// rules without having done so, as after a stop by hand, or an import at that height.
 func TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult(t *testing.T) {
-	bug := knownbug.Expect(t, "new rules run a segment that other copies of an ABCI application ran before the upgrade")
-	var roots []format.Hash
-	for _, drained := range []bool{true, false} {
-		p, dir := snapshotting(1), shortDir(t)
-		r := p.start(t, dir)
-		r.advance(4)
-		settled := r.info().Version
-		if drained {
-			r.execute(settled, 5, "queued=1")
-		}
-		r.commit(settled, 5)
-		check(t, r.close())
+	for _, settings := range []string{`{}`, `{"committed_reads": true}`} {
+		var want format.Hash
+		for _, ran := range []int{2, 1, 0} {
+			p, dir := snapshotting(1), shortDir(t)
+			p.settings = settings
+			run := func(config Config, segments int) (last protocol.ExecuteResponse, err error) {
+				r := open(t, config)
+				last.Version = r.info().Version
+				for i := 0; i < segments && err == nil; i++ {
+					last, err = r.Execute(t.Context(), segment(last.Version, format.Height(4+i), fmt.Sprint("queued=", i)))
+				}
+				check(t, errors.Join(context.Cause(r.Life()), r.close()))
+				return last, err
+			}
+			r := p.start(t, dir)
+			r.advance(3)
+			r.commit(r.info().Version, 5)
+			check(t, r.close())
+			must.Get(run(p.config(dir), ran))
 
-		config := p.faultyOn("queued=").config(dir)
-		config.RulesFrom = 6
-		r = open(t, config)
-		roots = append(roots, r.execute(r.info().Version, 5, "queued=1").Root)
+			upgraded := p.faultyOn("queued=").config(dir)
+			upgraded.RulesFrom = 6
+			if ran < 2 {
+				if _, err := run(upgraded, 2); !errors.Is(err, protocol.ErrEarlierRules) {
+					t.Errorf("%s: after %d segments the new rules run the rest: %v", settings, ran, err)
+				}
+				must.Get(run(p.config(dir), 2))
+			}
+			got := must.Get(run(upgraded, 2)).Root
+			if want = cmp.Or(want, got); got != want {
+				t.Errorf("%s: after %d segments the root is %s, not %s", settings, ran, got, want)
+			}
+		}
 	}
-	if roots[0] != roots[1] {
-		bug.Errorf("the roots are %s and %s", roots[0], roots[1])
-	}
+}
+
+// No copy could run the segment of height 5, so the new rules begin with it, although the chain has gone on to height 9.
+func TestNewRulesRunTheBacklogFromTheirOwnHeightOn(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	r := p.start(t, dir)
+	r.advance(4)
+	r.commit(r.info().Version, 9)
+	check(t, r.close())
+
+	config := p.config(dir)
+	config.RulesFrom = 5
+	r = open(t, config)
+	r.commit(r.execute(r.info().Version, 5, "height=5").Version, 10)
+	r.wantRead(10, "5")
 }
 
 // These are the remedies that a refused replay names.

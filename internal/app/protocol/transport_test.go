@@ -30,7 +30,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, 4, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}}, e.err
+	return Info{"echo", "v1", true, false, true, true, 4, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
 }
 
 func (e echo) Execute(ctx context.Context, request ExecuteRequest) (ExecuteResponse, error) {
@@ -137,7 +137,7 @@ func TestStockGRPCClientIsServed(t *testing.T) {
 }
 
 func TestErrorsKeepTheirIdentity(t *testing.T) {
-	known := []error{ErrUnknownVersion, ErrHeightNotKept, ErrBadChunk, ErrBadQuery}
+	known := []error{ErrUnknownVersion, ErrHeightNotKept, ErrBadChunk, ErrBadQuery, ErrEarlierRules}
 	for _, sent := range append(known, errors.New("disk full")) {
 		_, got := connect(t, echo{err: fmt.Errorf("%w: details", sent)}).Seal(t.Context(), 1)
 		for _, identity := range append(known, ErrUnavailable, ErrBadReply) {

@@ -19,7 +19,7 @@ func (r *Replica) drain(s *session) error {
 		}
 		if len(tasks) > 0 {
 			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks),
-				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them, but first see 'Upgrading' in docs/operations.md if it saves late")
+				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them as 'Upgrading' in docs/operations.md says")
 		}
 		r.mu.Lock()
 		end := last(s.head, s.chain(s.head, tasks))

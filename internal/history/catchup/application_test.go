@@ -225,6 +225,26 @@ func TestAProgramThatLacksRulesAndCannotImportIsReported(t *testing.T) {
 	}
 }
 
+// While the backlog is not settled, a snapshot would only take the copy beyond the reach of its earlier program.
+func TestAProgramThatRefusesItsBacklogAndCannotImportIsReported(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{Snapshots: true})
+	n.grow(5, 8)
+	o := n.nodes[0]
+	n.follow(o)
+	pending, settled := protocol.Refusal{Ordered: 2}, protocol.Refusal{Ordered: 2, SettledBy: 5}
+	for want, info := range map[string]protocol.Info{
+		"not settled: run its earlier program with halt_height = 3": {Height: 3, RulesFrom: 4, Refusal: pending, Snapshots: true},
+		"snapshot: run its earlier program with halt_height = 3":    {Height: 3, RulesFrom: 4, Refusal: settled},
+		"snapshot: move its data away, run its earlier program":     {Height: 4, RulesFrom: 4, Refusal: settled},
+	} {
+		_, err := o.RestoreApplication(n.ctx, 0, later{info: info}, info.Height)
+		if detail := o.Status().Detail; err == nil || !strings.Contains(detail, want) || !strings.Contains(detail, "ordered at height 2") {
+			t.Errorf("%v; status %q, want %q", err, detail, want)
+		}
+	}
+}
+
 // Nothing is fetched for a program that lacks the rules, so its operator must not be told to wait.
 // A program that has them all has no earlier one.
 func TestAHaltHeightIsNamedExactlyIfTheProgramLacksRules(t *testing.T) {

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+)
+
+// tryBacklog asks an application that cannot undo work for the queued segments that were ordered before its upgrade.
+// It answers for those that its earlier program has run in [Replica.drain], and refuses any other.
+// That must be known before it commits another height, since the earlier program takes no state beyond the halt height.
+func (r *Replica) tryBacklog(ctx context.Context, info protocol.Info) (refusal protocol.Refusal, _ error) {
+	if info.Bundles || info.RulesFrom == 0 || info.Height == 0 {
+		return refusal, nil
+	}
+	if queued, err := r.queuedBelow(info.RulesFrom, info.Height); !queued {
+		return refusal, err
+	}
+	tasks, err := r.node.Queued(info.Height, r.Part)
+	if err != nil {
+		return refusal, fmt.Errorf("read the backlog of the upgrade: %w", err)
+	}
+	version := info.Version
+	for _, t := range tasks {
+		if t.height >= info.RulesFrom {
+			break
+		}
+		response, err := r.process.Execute(ctx, t.request(version))
+		if errors.Is(err, protocol.ErrEarlierRules) {
+			return protocol.Refusal{Ordered: t.height}, nil
+		} else if err != nil {
+			return refusal, fmt.Errorf("execute: %w", err)
+		}
+		version = response.Version
+	}
+	return refusal, nil
+}
+
+// queuedBelow reports whether a segment that was ordered below rulesFrom is still queued after a height.
+func (r *Replica) queuedBelow(rulesFrom, height format.Height) (bool, error) {
+	record, err := r.history.Record(height)
+	if err != nil {
+		return false, fmt.Errorf("read the queues of height %d: %w", height, err)
+	}
+	oldest, err := record.Unsettled(r.genesis)
+	return err == nil && oldest[r.Part] != 0 && oldest[r.Part] < rulesFrom, err
+}
+
+// passBacklog lets catch-up replace a state whose backlog is refused by one in which that is settled.
+// It returns nil only if it has.
+func (r *Replica) passBacklog(ctx context.Context, info protocol.Info) error {
+	process, height := r.refused, r.node.Height()
+	if queued, err := r.queuedBelow(info.RulesFrom, height); err != nil {
+		return err
+	} else if !queued {
+		process.refusal.SettledBy = height
+	}
+	if restored, err := r.catchup.RestoreApplication(ctx, r.Part, process, info.Height); restored || err != nil {
+		return err
+	}
+	return protocol.ErrEarlierRules
+}
+
+// refusing is a process whose Info has a refusal, for as long as it has the version that this was met on.
+type refusing struct {
+	protocol.Application
+	version protocol.Version
+	refusal protocol.Refusal
+}
+
+func (p refusing) Info(ctx context.Context) (protocol.Info, error) {
+	info, err := p.Application.Info(ctx)
+	if info.Version == p.version {
+		info.Refusal = p.refusal
+	}
+	return info, err
+}
