@@ -15,11 +15,15 @@
 **A bug of the fix.** At first those tries carried the time of the height that was asked for, or none. So anyone could have an application run a named query at a height with a time that it never had,
 and one that remembers its answers would have served that one later. Each try now has its height's time: `TestAPrunedQueryIsTriedAtOtherHeightsWithTheirOwnTimes`.
 
-**Still open.** Among several gaps the height that is named answers, but need not be the first that does. `TestAPrunedQueryNamesTheFirstHeightThatAnswersAmongSeveralGaps` is expected to fail.
-In an archive, the node also passes over what history holds below its newest gap.
-No fix was built. A refusal says nothing of the next height, so an exact search must try each in turn, and a gap may be as long as an ABCI application's whole past.
-To try the next 64 first would be exact after a replay, but not after a longer gap, and would let one request that has paid for one query in advance cause 64 more.
-The cure is for the application to name its next height when it refuses, which changes its protocol.
+**Several gaps.** Halving passes over heights that answer. So the node now tries 64 heights in turn first, which is exact after a replay, whose checkpoints are no further apart.
+`TestAPrunedQueryNamesTheFirstHeightThatAnswersAmongSeveralGaps` shows it. A query in such a gap can cost its host 64 more, or about 10 ms, of which only the first is paid in advance.
+A `singles_only` application is halved at once as before, since a replay skips none of its heights, and most refusals of an ABCI one would pay for all 64.
 
-The search also takes the newest height to answer, without trying it. That is false for a named query on an upgraded node that still stands at the halt height, until the next height commits.
-A tester of the halt found that by reading, and `TestAPrunedQueryDoesNotNameAHaltHeightThatIsRefusedToo` is expected to fail. No fix was built: no height answers then, so the node could only name one that does not exist yet.
+**The halt height.** The search also took the newest height to answer, without trying it. That is false for a named query on an upgraded node that still stands at the halt height.
+A tester of the halt found that by reading. The newest is now tried like any other, and if it is refused too, the node names the next, where a client waits for the chain. `TestAPrunedQueryDoesNotNameAHaltHeightThatIsRefusedToo` shows it.
+Nothing can show that a height which is yet to come will answer: a busy ABCI application may be ahead of that one too.
+
+**Still open.** After a gap of over 64 heights, or one that slow commits have left in a `singles_only` application, the height that is named answers, but need not be the first that does.
+`TestAPrunedQueryNamesTheFirstHeightThatAnswersAfterALongGap` is expected to fail. In an archive, the node also passes over what history holds below its newest gap.
+A refusal says nothing of the next height, so an exact search must try each in turn, and a gap may be as long as an application's whole past.
+The cure is for the application to name its next height when it refuses, which changes its protocol.

@@ -27,6 +27,8 @@ const (
 	// A client gives an attempt up after three seconds.
 	maxFollowWait, maxFollowHeights = 2 * time.Second, 8
 	maxQuestionBytes                = 16 << 10
+	// A pruned query is tried at so many heights in turn, which spans the gap between two checkpoints of a replay.
+	maxTriesInTurn = 64
 	// maxTextBytes bounds an answer that is also given in readable form, which can take
 	// a hundred times its size to make.
 	maxTextBytes = 64 << 10
@@ -188,13 +190,19 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	return answer, s.applicationError(err)
 }
 
-// answering returns a height from least on at which an application answers a question: least itself, or else the
-// first after a gap. Only the application knows which heights it has skipped, or cannot read for this question, so
-// this asks it, and halves the range each time. Refusals are quick, so a height at which it takes too long will do.
+// answering returns the first height from least on at which an application answers a question, or the next to be
+// committed if none does. Only the application knows which heights it has skipped, or cannot read for this question,
+// so this asks it: at one height after another, and in a long gap by halving the range, which may pass over
+// some that answer. One that takes only singles is not replayed by checkpoints, and often has no past, so it is halved at once.
+// Refusals are quick, so a height at which it takes too long will do.
 func (s *Server) answering(ctx context.Context, part format.Part, question protocol.QueryRequest, least format.Height) format.Height {
-	known, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
+	newest, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
 	question.Prove = false
-	for question.Height = least; least < known; question.Height = least + (known-least)/2 {
+	for tries, known := 0, newest+1; least < known; tries++ {
+		question.Height = least
+		if tries >= maxTriesInTurn || tries > 0 && s.genesis.Applications[part].SinglesOnly {
+			question.Height += (known - least) / 2
+		}
 		c, err := s.history.Certificate(question.Height)
 		if err != nil {
 			return question.Height
