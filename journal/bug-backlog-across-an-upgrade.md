@@ -12,7 +12,8 @@ and an earlier program on a node whose history had passed the halt height never 
 **Fix.** Once such an application has committed the halt height, its driver reads from history what was queued after that height, and runs it. The node stops only then.
 
 **Cost.** A halt takes as long as the slowest such backlog. If the earlier program cannot run it, as when a transaction makes it crash, the node does not stop by itself, and its log says what to do.
-A second tester showed that with real processes. We found no bound that is safe: a node that gave up would also do so where its copy alone fails, and then dissent. `TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram` is expected to fail.
+A second tester showed that with real processes. We found no bound that is safe: a node that gave up would also do so where its copy alone fails, and then dissent.
+The refusal below spares an ABCI copy that dissent, but not an application that does not make it. And status 0 would then ask for an upgrade after which the copy stays down, so the halt still waits. `TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram` is expected to fail.
 
 **A gap in the advice.** A tester of these fixes, with real processes, followed it with an application that saves every 32nd block and when it is stopped. A crash saves nothing, so the new release had to run settled blocks again, got other hashes, and stayed down on every node.
 The handbook now has the operator run the earlier adapter once by itself first, which gives the application those blocks from the journal. The tester tried that on four nodes. [The adapter now does that by itself](bug-abci-crash-loop-never-saved.md) in the usual case.
