@@ -522,6 +522,28 @@ func (r rig) replay(height format.Height, txs ...string) (protocol.ExecuteRespon
 	return r.Execute(r.t.Context(), request)
 }
 
+// The evidence's root does not tell these cases from the state that it began with, if the app hash has stayed the same.
+func TestAReplayOfSettledWorkAddsNoBlock(t *testing.T) {
+	p := snapshotting(1)
+	source := p.start(t, shortDir(t))
+	source.advance(3)
+	for name, prepare := range map[string]func(rig){
+		"settled":            func(r rig) { r.advance(3) },
+		"with work after it": func(r rig) { r.advance(3); r.execute(r.info().Version, 4, "height=4") },
+		"imported":           func(r rig) { check(r.t, r.importFrom(source, bytes.Clone)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := p.start(t, shortDir(t))
+			prepare(r)
+			if _, err := r.replay(3, "height=3"); err == nil {
+				t.Error("the replay is not refused")
+			}
+			r.advance(4)
+			r.wantRead(4, "4")
+		})
+	}
+}
+
 func TestAReplayRunsACommittedBlockWithTheMendedProgram(t *testing.T) {
 	// With block 4 the application takes its first snapshot.
 	for _, settled := range []format.Height{1, 2, 3, 5} {
