@@ -104,6 +104,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [recovery-past-a-follower](bug-recovery-past-a-follower.md) | A recovery of the signers went on from an older block, although a follower had the newest |
 | [remote-signer-ahead-of-a-recovery](bug-remote-signer-ahead-of-a-recovery.md) | A remote signer that was a height ahead halted a recovery without a word |
 | [remote-signer-kept-out](bug-remote-signer-kept-out.md) | Idle connections kept a remote signer out |
+| [remote-signer-restarted](bug-remote-signer-restarted.md) | A remote signer that was restarted promptly was turned away as another signer |
 | [honest-opening-called-a-lie](bug-honest-opening-called-a-lie.md) | A late recovery called an honest validator a liar, and advised going on without it |
 | [remote-signer-rounds-ahead](bug-remote-signer-rounds-ahead.md) | A recovery opened in a round that its remote signer had passed, and asked for it for ever |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A validator whose disk was rolled back signed twice before its witness had answered |
