@@ -167,8 +167,8 @@ func earlierLedger() appkit.App {
 }
 
 func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
-	n := newNetworkOf(t, builtIn("ledger"), 1, 0, 0)
-	validator, follower, beside := n.nodes[0], n.nodes[1], n.nodes[2]
+	n := newNetworkOf(t, builtIn("ledger"), 1, 0, 0, 0)
+	validator, follower, beside, wrapped := n.nodes[0], n.nodes[1], n.nodes[2], n.nodes[3]
 	validator.configure(func(c *config.Config) {
 		c.Applications = map[string]config.Application{"ledger": {Command: []string{"env", "LEDGER_IS_EARLIER=yes", self(t)}}}
 	})
@@ -188,9 +188,12 @@ func TestABuiltInApplicationSkipsTheHeightsBeforeItsRules(t *testing.T) {
 	beside.configure(func(c *config.Config) {
 		c.Applications = map[string]config.Application{"ledger": {Address: "unix:" + socket}}
 	})
+	wrapped.configure(func(c *config.Config) {
+		c.Applications = map[string]config.Application{"ledger": {Command: []string{"env", megablock, "app", "ledger"}}}
+	})
 	start(n.nodes...)
 	spawn(t, beside.home.Path("ledger.log"), nil, "app", "ledger", "--home", string(beside.home))
-	for _, v := range []*node{follower, beside} {
+	for _, v := range []*node{follower, beside, wrapped} {
 		await(t, v.name+"'s ledger to pass the upgrade", func() bool {
 			if v.shows(apiv1.Disagreement_KIND_DISSENT) {
 				t.Fatalf("%s dissents", v.name)

@@ -201,6 +201,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [quarantine-halted-the-chain](bug-quarantine-halted-the-chain.md) | Quarantine did not let the other applications go on |
 | [query-by-later-rules](bug-query-by-later-rules.md) | After an upgrade, a named query at an earlier height was answered by the new rules |
 | [reasons-depended-on-unicode](bug-reasons-depended-on-unicode.md) | A result depended on the release of Go that built the application |
+| [rules-from-beside-a-command](bug-rules-from-beside-a-command.md) | A built-in application with a `command` did not get `rules_from` |
 | [slow-commit-froze-an-application](bug-slow-commit-froze-an-application.md) | An application whose Commit outlasts a height never ran another transaction |
 | [split-without-an-alarm](bug-split-without-an-alarm.md) | A disagreement beside an absent validator raised no alarm |
 | [state-without-a-bound](bug-state-without-a-bound.md) | Keys that own nothing could fill every validator's memory for good |

@@ -75,6 +75,9 @@ that it outlives the node. On a machine without a home, pass the flags that 'meg
 				}
 			}
 			c.queueLog()
+			if from := os.Getenv(node.BuiltInRulesVariable); from != "" {
+				flags = append([]string{"--rules-from=" + from}, flags...) // The operator's own flag comes later, and wins.
+			}
 			return appkit.Run(cmd.Context(), app, flags)
 		},
 	}

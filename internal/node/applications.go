@@ -32,6 +32,10 @@ const (
 	adapterGrace = 2 * supervise.DefaultGrace
 )
 
+// BuiltInRulesVariable carries config.toml's rules_from to 'megablock app', whatever command wraps that. It is not
+// the kit's own variable, since other applications, and the built-in ones of version 1, have other rules.
+const BuiltInRulesVariable = "MEGABLOCK_BUILT_IN_RULES_FROM"
+
 // link returns where an application listens, and the process to run for it,
 // which is nil if the operator runs it.
 func (s *settings) link(name string, options Options) (protocol.Endpoint, *supervise.Process, error) {
@@ -49,15 +53,18 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 				"the genesis has the application %s, which is not built in: give it a command or an address under [applications.%[1]s] in %s", name, s.home.ConfigFile())
 		}
 		command = append(slices.Clone(options.AppCommand), name)
-		if from := s.config.RulesFrom; from != 0 {
-			command = append(command, "--", fmt.Sprint("--rules-from=", from))
-		}
 	}
 	endpoint, process, err := Command(s.home, s.config, s.home.GenesisFile(), name, command)
-	if part, _ := s.genesis.Part(name); err == nil && s.genesis.Applications[part].SinglesOnly {
+	if err != nil {
+		return protocol.Endpoint{}, nil, err
+	}
+	if part, _ := s.genesis.Part(name); s.genesis.Applications[part].SinglesOnly {
 		process.Grace = adapterGrace
 	}
-	return endpoint, process, err
+	if from := s.config.RulesFrom; from != 0 {
+		process.Env = append(process.Env, fmt.Sprint(BuiltInRulesVariable, "=", from))
+	}
+	return endpoint, process, nil
 }
 
 // Command returns the process by which a node runs an application's command, and
