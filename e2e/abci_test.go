@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cometbft/cometbft/abci/server"
 	testapp "github.com/cometbft/cometbft/test/e2e/app"
 
@@ -24,6 +26,8 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/keyfile"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // buildKVStore builds CometBFT's own command, which serves its kvstore.
@@ -68,6 +72,19 @@ func TestAnABCIApplicationFromTheCommandLine(t *testing.T) {
 	runFailing(t, "abci_screened", command("tx --from alice kv nonsense")...)
 	runFailing(t, "abci_screened", command("tx --from alice kv name:crash")...)
 	runFailing(t, "kv takes no part in bundles", command("tx --from alice ledger burn USD 1, kv name=bundled")...)
+}
+
+func TestAnABCIApplicationIsNotAskedInTheKitsEncoding(t *testing.T) {
+	v := startKVNetwork(t).nodes[0]
+	service := apiv1connect.NewNodeServiceClient(http.DefaultClient, "http://"+v.API)
+	for _, request := range []*apiv1.QueryRequest{
+		{Application: "kv", Question: &apiv1.QueryRequest_KeyText{KeyText: "name"}},
+		{Application: "kv", Question: &apiv1.QueryRequest_CallText{CallText: "name"}},
+	} {
+		if answer, err := service.Query(patient(t), connect.NewRequest(request)); connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("%v got %v and %v, want a refusal", request, answer, err)
+		}
+	}
 }
 
 // A writer sets one key again and again, and reads it meanwhile.

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/node/keyfile"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -193,6 +194,31 @@ func lookThingsUp(p tab, submit func(...format.Leg) *client.Receipt) {
 	p.see("#detail", "unknown", "A later one still may")
 	p.search("999999999")
 	p.see("#detail", "Nothing to show", "height 999999999")
+}
+
+func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
+	browser := findBrowser(t)
+	v := startKVNetwork(t).nodes[0]
+	check(t, keyfile.Save(v.home.AccountKeyFile("alice"), alice))
+	run(t, "tx", "--from", "alice", "kv", "name=satoshi", "--home", string(v.home), "--timeout", patience.String())
+
+	// The kvstore rejects nothing in a block, so a proxy stages that.
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: v.API}))
+	mux.HandleFunc("/page/transactions/{code}", func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"state": "rejected", "height": 1, "code": %q}`, r.PathValue("code"))
+	})
+	proxy := httptest.NewServer(mux)
+	t.Cleanup(proxy.Close)
+
+	p := openTab(t, browser, proxy.URL+"/#/transaction/abci_5")
+	p.see("#detail", "abci_5", "may have spent a fee or a sequence")
+	p.evaluate(`location.hash = "#/transaction/abci_screened"`)
+	p.see("#detail", "abci_screened", "Nothing that it did was kept")
+	for _, key := range []string{"name", "0x6e616d65"} {
+		p.search("kv " + key)
+		p.see("#detail dl", key, "c2F0b3NoaQ==")
+	}
 }
 
 // The states that are brief or rare are staged, by a proxy that answers for the

@@ -225,6 +225,8 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [tx-doubted-a-refusal](bug-tx-doubted-a-refusal.md) | megablock tx said that a bundle might yet settle which never could |
 | [tx-misreported](bug-tx-misreported.md) | megablock tx misreported what a transaction did |
 | **In the API** | |
+| [abci-asked-in-the-kits-encoding](bug-abci-asked-in-the-kits-encoding.md) | The web page and `key_text` called an ABCI application's key absent, and the page misreported a rejection |
+| [page-calls-settled-pending](bug-page-calls-settled-pending.md) | The web page called a settled transaction pending |
 | [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |
 | [alarm-waits-for-every-segment](bug-alarm-waits-for-every-segment.md) | A dissenter's alarm, and its return to voting, waited a second for every segment of the height |
 | [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |

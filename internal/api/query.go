@@ -73,6 +73,9 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	if err != nil {
 		return nil, err
 	}
+	if readable && s.genesis.Applications[part].SinglesOnly { // It would be asked for another key, and call that absent.
+		return nil, malformed("%s is singles_only, and is asked in its own bytes: give key or call", request.Msg.GetApplication())
+	}
 	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {
 		return nil, err
 	}

@@ -95,6 +95,9 @@ func (p *page) transaction(r *http.Request) (t transaction, err error) {
 	if err == nil && stale != nil && fate.State.MayChange() {
 		return t, staleError{stale}
 	}
+	if err == nil && fate.State == history.Pending && fate.Height != 0 {
+		return t, staleError{fmt.Errorf("height %d has settled it, but this node's copy of its application has yet to run that", fate.Height)}
+	}
 	if err != nil || fate.State != history.Final {
 		return transaction{ID: id, Expiry: id.Expiry(), State: fate.State.String(), Height: fate.AsOf}, err
 	}

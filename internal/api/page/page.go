@@ -89,7 +89,7 @@ func New(config Config) http.Handler {
 
 var errBusy = errors.New("this node's page is busy; try again")
 
-// A staleError is the reason for which [Config.Current] held an answer back.
+// A staleError is the reason for which an answer that may be out of date was held back.
 type staleError struct{ error }
 
 // answer serves as JSON what view returns. A slow reader holds up nobody, since
@@ -161,6 +161,7 @@ func readHeight(text string) (format.Height, error) {
 type network struct {
 	IntervalMs   int64       `json:"intervalMs"`
 	Applications []string    `json:"applications"`
+	SinglesOnly  []string    `json:"singlesOnly,omitempty"` // those that are asked in their own bytes
 	Validators   []validator `json:"validators"`
 }
 
@@ -173,6 +174,9 @@ func (p *page) network(*http.Request) (network, error) {
 	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
 	for _, app := range p.Genesis.Applications {
 		n.Applications = append(n.Applications, app.Name)
+		if app.SinglesOnly {
+			n.SinglesOnly = append(n.SinglesOnly, app.Name)
+		}
 	}
 	for _, v := range p.Genesis.Validators {
 		n.Validators = append(n.Validators, validator{v.Name, v.Power})

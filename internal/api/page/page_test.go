@@ -161,6 +161,23 @@ func TestEveryFateIsTold(t *testing.T) {
 	}
 }
 
+func TestASettledTransactionIsNotCalledPendingWhileItsApplicationTrails(t *testing.T) {
+	f := start(t, historytest.Genesis(4, 1, window))
+	tx := f.Tx(window, 0)
+	h := f.Next([]*format.Tx{tx})
+	h.Log(t, f.log)
+	h.Write(t, f.config.History, 0)
+	if reply := f.get("/page/transactions/" + tx.ID.String()); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("got status %d and %s, want a refusal", reply.Code, reply.Body)
+	}
+	if err := f.config.History.AddResults(1, 0, h.Results[0]); err != nil {
+		t.Fatal(err)
+	}
+	if told := get[transaction](f, "/page/transactions/%s", tx.ID); told.State != "applied" {
+		t.Errorf("once the application has run it, it is %s", told.State)
+	}
+}
+
 func TestListingsCoverASubBlock(t *testing.T) {
 	f := start(t, historytest.Genesis(4, 1, window))
 	f.commit(f.Traffic(600))

@@ -120,11 +120,15 @@ async function transaction(id) {
       'Sender': t.sender && accountLink(t.sender),
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
-      'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), ' Nothing that it did was kept.'],
+      'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), whatWasKept(t)],
     })),
     t.legs && card(html('ol.legs', t.legs.map((leg, i) => legOf(t, leg, i)))),
   ];
 }
+
+// ABCI takes nothing back from a transaction that has run.
+const whatWasKept = ({code}) => (code.startsWith('abci_') && code !== 'abci_screened' ?
+  ' It may have spent a fee or a sequence.' : ' Nothing that it did was kept.');
 
 const why = t => [html('bdi', t.reason), ' (', html('code.bad', t.code), ').'];
 
@@ -154,15 +158,24 @@ function value(answer) {
   return html('ol.fields', fields.map(field => html('li', /^\d+$/.test(field) ? number(field) : readable(field))));
 }
 
+// query asks for a key or a call. As on the command line, a singles_only application
+// is not given the kit's encoding, but the text itself, or the bytes that follow 0x.
+function query(application, kind, text) {
+  if (!network.singlesOnly?.includes(application)) return call('Query', {application, [`${kind}Text`]: text});
+  const bytes = /^0x([0-9a-f]{2})+$/i.test(text) ? text.slice(2).match(/../g).map(pair => parseInt(pair, 16)) :
+    new TextEncoder().encode(text.startsWith('"') ? JSON.parse(text) : text);
+  return call('Query', {application, [kind]: btoa(String.fromCharCode(...bytes))});
+}
+
 // The node knows no application's keys. The page asks each for the one that is
 // customary, and state lets a person ask for any other.
 async function account(address) {
   if (!/^[0-9a-f]{64}$/i.test(address)) throw new Error('An account is @ and 64 hexadecimal digits. “megablock keys” lists your own.');
-  const keyText = `account @${address}`;
-  const answers = await Promise.all(network.applications.map(application => call('Query', {application, keyText}).catch(error => error)));
-  const absent = network.applications.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
+  const asked = network.applications.filter(name => !network.singlesOnly?.includes(name));
+  const answers = await Promise.all(asked.map(name => query(name, 'key', `account @${address}`).catch(error => error)));
+  const absent = asked.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
   return card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
-    html('dl', network.applications.map((name, i) => !absent.includes(name) && [html('dt', name),
+    html('dl', asked.map((name, i) => !absent.includes(name) && [html('dt', name),
       html('dd', value(answers[i]), answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
     html('p.quiet.note', 'These are the fields under the key “account @…”; only each application knows what they mean. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
       'For another key or a query, search for an application’s name followed by it.'));
@@ -173,7 +186,7 @@ async function state(text) {
   if (!network.applications.includes(application)) {
     throw new Error('Search for a height, a transaction’s ID, @ and an address, or an application’s name followed by a key or a query.');
   }
-  let answer = await call('Query', {application, keyText: question});
-  if (!answer.value) answer = await call('Query', {application, callText: question}).catch(() => answer);
+  let answer = await query(application, 'key', question);
+  if (!answer.value) answer = await query(application, 'call', question).catch(() => answer);
   return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: heightLink(answer.height)}));
 }
