@@ -66,7 +66,7 @@ An archive never took a snapshot, so one that was away for longer than the valid
 that was `archive = false`, and that pruned the only copy of the old receipts within seconds. It now takes a snapshot when it must, and keeps its older stretch. A file marks its history against pruning.
 
 The first version believed a third of the power that the next height was gone, like any node. An existing test then failed: an archive that had just started heard the one validator
-that prunes before the one that does not, and lost states that it could have had. So an archive skips only once each peer [has declined the height, or been out of reach for ten minutes](bug-archive-skipped-at-a-failure.md).
+that prunes before the one that does not, and lost states that it could have had. So an archive skips only once each peer [has declined the height, or been away or failed for ten minutes](bug-archive-skipped-at-a-failure.md).
 
 A validator asks its followers only for heights that some validator has pruned. All that they send is verified, so no list of trusted archives is needed.
 

@@ -8,18 +8,18 @@ While it waited for a keeper whose reads failed, `status` suggested that a third
 **Cause.** The ten minutes counted from the first "gone", whatever happened in them, and after that any search that gave up was enough. [Three](bug-failed-read-told-as-pruned.md) [earlier](bug-slow-peer-taken-to-have-pruned.md) [fixes](bug-hung-peer-hid-the-keeper.md) had each made one search last longer, and left that clock alone.
 Reading showed two more ways to the same loss. An archive that is a validator did not wait for its followers at all. And the clock ran while the archive itself was cut off.
 
-**Fix.** One rule, in `keepers.go`: a peer may have the height until it has declined it, or has been out of reach for ten minutes. Each peer has its own clock, which begins anew whenever it is in reach without declining,
-and whenever no search has ended for a minute. A search that gives up says who was silent and who was absent, and how it ended no longer matters.
+**Fix.** One rule, in `keepers.go`: a peer may have the height until it has declined it, or has used up an allowance of its own. It has ten minutes for being out of reach, which begin anew when it returns,
+ten in all for failing at once, and ten in all for replies that never end. A long search counts only in part, so the archive's own outage uses up little. A search that gives up says who was silent and who was absent.
 `status` names the peers that are awaited. A follower that has a link and is behind says that it is catching up. It had been called cut off, since a follower of a few validators needs a young megablock for its lease.
 
-**Tests.** `TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight`, `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongBeenAway`, `TestAnArchiveBlamesNoLossOfDataForItsKeepersFailedReads`, `TestAFollowerOfOneValidatorThatIsBehindIsNotCalledCutOff`.
+**Tests.** `TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight`, `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongFailed`, `TestNoLiarHoldsAnArchiveForGood`, `TestAnArchiveBlamesNoLossOfDataForItsKeepersFailedReads`, `TestAFollowerOfOneValidatorThatIsBehindIsNotCalledCutOff`.
+The second replaces `TestAnArchiveWaitsForAnAbsentValidatorOnlyForAWhile`, which called the function that is gone.
 
-**Cost.** One faulty peer can hold an archive whose next height is pruned, where it could for 24 minutes, and so can one bad sector. The validators prune on meanwhile, so an archive that nobody attends ends with a wider gap.
-The archive is unready all that time, and [the operator ends the wait](../docs/operations.md#archives) by keeping that peer away for ten minutes. A validator that is an archive also waits ten minutes for a listed follower that is away. No format changes.
+**Cost.** A peer that hangs holds an archive for 24 minutes, as before. One that comes and goes, or hangs beside a dead validator, holds it for up to two hours, and several liars can take turns at that.
+The operator [can end the wait](../docs/operations.md#archives) by keeping them away. A validator that is an archive also waits ten minutes for a listed follower that is away. No format changes.
 
-**Why no limit will do.** An honest keeper can fail for longer than any limit, and until then it looks just like a liar. So the three tests that bounded the wait are now expected to fail for an archive:
-`TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot`, `TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot` and `TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot`.
-A peer that is out of reach keeps its limit, although it may be the keeper too. Among a hundred validators one is nearly always down, and an archive would never come back.
+**Tried in vain: no limit for a peer that is connected.** No failure then costs a state. But one liar, or one bad sector, holds the archive until an operator acts, while the validators prune receipts that it would have saved.
+That failed `TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot`, `TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot` and `TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot`, and was undone.
 
-**Still open: a page that takes over eight minutes.** The archive no longer skips that height, but it gives each reply up, so it never gets it. That is under 10 kB/s. Without a timeout, each call that a liar holds would stay open for good.
-`TestAnArchiveGetsAPageThatTakesOverEightMinutes` is expected to fail.
+**Still open, and no fix is possible.** An honest keeper can be away or fail for longer than any limit, and until it serves it looks just like a dead validator or a liar. So the archive must either skip a height that it could have had, or wait while newer ones are pruned.
+A peer that needs over eight minutes for a page, which is under 10 kB/s, looks like one that hangs. `TestAnArchiveAwaitsAKeeperThatFailsForLong` and `TestAnArchiveGetsAPageThatTakesOverEightMinutes` are expected to fail.

@@ -9,7 +9,7 @@ If it befell the only validator that still had the archive's next height, the ar
 And an archive asked only whether every validator was in reach, not what each had answered.
 
 **Fix.** `Logs.Get` keeps the failure, and the server fails the call, as it does when its database cannot be read. A search that gives up says whether some validator has answered neither "gone" nor "not yet".
-An archive treats such a validator as one that is away, and goes on asking for up to ten minutes. It [now waits without a limit](bug-archive-skipped-at-a-failure.md).
+An archive treats such a validator as one that is away, and goes on asking for up to ten minutes. Each peer [now has its own ten minutes](bug-archive-skipped-at-a-failure.md).
 
 **Tried in vain.** The first two changes alone do not help where the others have really pruned, since the word of a third ends the search.
 

@@ -15,4 +15,4 @@
 **A regression.** A second tester, with real processes and injected read errors, found that a mend now stopped the node after 10 s of its peer's failed reads, or 30 s in an archive, where it had waited two minutes.
 A mend that no snapshot can replace again uses its whole two minutes while a peer answers with failed reads. The test is `TestAMendStopsNoNodeOverAPassingFaultOfItsPeersDisk`.
 
-**Later.** An archive [no longer goes on after ten minutes](bug-archive-skipped-at-a-failure.md) of a peer's failed reads, and a mend [awaits a keeper that has yet to connect](bug-backfill-and-mend-gave-up-on-a-keeper.md).
+**Later.** An archive [counts each peer's failures by themselves](bug-archive-skipped-at-a-failure.md), and a mend [awaits a keeper that has yet to connect](bug-backfill-and-mend-gave-up-on-a-keeper.md).

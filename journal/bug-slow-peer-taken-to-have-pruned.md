@@ -18,4 +18,4 @@ But a height that needs over 10 s by itself is cut off at every attempt, and ski
 
 **Cost.** A peer that stays connected and never ends its reply delays an archive's snapshot by three timeouts, or 24 minutes, where it was ten. One that does supply heights, however slowly, keeps the archive replaying. No format changes.
 A peer that needs over eight minutes for one page of about 4 MB, which is under 10 kB/s, cannot be told from one that hangs.
-Since then, an archive [skips nothing over a timeout](bug-archive-skipped-at-a-failure.md), and a backfill and a mend [await a slow keeper too](bug-backfill-and-mend-gave-up-on-a-keeper.md).
+Since then, an archive [skips nothing over a single failure](bug-archive-skipped-at-a-failure.md), and a backfill and a mend [await a slow keeper too](bug-backfill-and-mend-gave-up-on-a-keeper.md).

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/feed"
@@ -60,24 +59,26 @@ func besideBadSector(t *testing.T, config Config, lasts time.Duration, alone boo
 }
 
 func TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot(t *testing.T) {
-	seek := func(t *testing.T, archive bool, waits time.Duration, errorf func(string, ...any)) {
-		synctest.Test(t, func(t *testing.T) {
-			w, s := besideBadSector(t, Config{Snapshots: true, Archive: archive}, time.Hour, true)
-			ctx, cancel := context.WithTimeout(t.Context(), waits+time.Minute)
-			defer cancel()
-			began := time.Now()
-			_, err := feed.New(feed.Config{Genesis: w.genesis, Network: w, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
-			if took := time.Since(began); took < waits {
-				t.Errorf("after only %v it ends with: %v", took, err)
-			} else if !errors.Is(err, execute.ErrRestored) {
-				errorf("after %v it ends with: %v", took, err)
-			}
+	for name, c := range map[string]struct {
+		archive bool
+		waits   time.Duration
+	}{
+		"a follower": {false, readPatience},
+		"an archive": {true, archivePatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, s := besideBadSector(t, Config{Snapshots: true, Archive: c.archive}, time.Hour, true)
+				ctx, cancel := context.WithTimeout(t.Context(), c.waits+time.Minute)
+				defer cancel()
+				began := time.Now()
+				_, err := feed.New(feed.Config{Genesis: w.genesis, Network: w, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
+				if took := time.Since(began); !errors.Is(err, execute.ErrRestored) || took < c.waits {
+					t.Errorf("after %v it ends with: %v", took, err)
+				}
+			})
 		})
 	}
-	t.Run("a follower", func(t *testing.T) { seek(t, false, readPatience, t.Errorf) })
-	t.Run("an archive", func(t *testing.T) {
-		seek(t, true, archivePatience, knownbug.Expect(t, "a peer whose read of the next height fails for good holds an archive").Errorf)
-	})
 }
 
 func TestAMendGivesNoHeightUpOverAPassingFaultOfItsOwnDisk(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute"
@@ -65,7 +64,6 @@ func TestAnArchiveAsksItsKeeperAgainBesideAPeerThatHangs(t *testing.T) {
 }
 
 func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
-	bug := knownbug.Expect(t, "peers that stay connected and fail every call hold an archive")
 	synctest.Test(t, func(t *testing.T) {
 		err := firstHeight(t, 6*replyTimeout, func(ctx context.Context, to mesh.Peer, _ time.Duration) error {
 			if to != troubled && to != soleKeeper {
@@ -75,7 +73,7 @@ func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
 			return mesh.ErrDown
 		})
 		if !errors.Is(err, execute.ErrRestored) {
-			bug.Errorf("it has no snapshot: %v", err)
+			t.Errorf("it has no snapshot: %v", err)
 		}
 	})
 }

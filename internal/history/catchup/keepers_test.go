@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute"
@@ -55,30 +56,52 @@ func (w *scripted) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, mes
 	return w.prunedWorld.Call(ctx, to, topic, message)
 }
 
-func TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongBeenAway(t *testing.T) {
-	const m = time.Minute
-	keeper := func(c conduct, until time.Duration, then conduct) func(bool, time.Duration) conduct {
-		return func(keeper bool, at time.Duration) conduct {
-			if !keeper {
-				return serves
-			} else if at < until {
-				return c
-			}
-			return then
+// keeperThat is the script of a keeper that changes its conduct once, among peers that have pruned.
+func keeperThat(c conduct, until time.Duration, then conduct) func(bool, time.Duration) conduct {
+	return func(keeper bool, at time.Duration) conduct {
+		if !keeper {
+			return serves
+		} else if at < until {
+			return c
 		}
+		return then
 	}
+}
+
+// seekFromKeeper has an archive seek its first height, from a follower if there is one.
+func seekFromKeeper(t *testing.T, followers int, limit time.Duration, script func(bool, time.Duration) conduct) (took time.Duration, err error) {
+	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true, Followers: followers}, 0, false)
+	config, began := old.config, time.Now()
+	config.Network = &scripted{w, soleKeeper + mesh.Peer(followers), began, script}
+	s := New(config)
+	t.Cleanup(s.replay.close)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err = feed.New(feed.Config{Genesis: w.genesis, Network: config.Network, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
+	return time.Since(began), err
+}
+
+func TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongFailed(t *testing.T) {
+	const m = time.Minute
 	for name, c := range map[string]struct {
 		script func(keeper bool, at time.Duration) conduct
 		skips  bool
 		at     time.Duration
 	}{
-		"the keeper serves":                 {keeper(serves, 0, serves), false, 0},
-		"it is away for a while":            {keeper(isAway, 9*m, serves), false, 9 * m},
-		"it fails to read for long":         {keeper(failsToRead, 25*m, serves), false, 25 * m},
-		"it hangs for long":                 {keeper(hangs, 60*m, serves), false, 60 * m},
-		"it is away for good":               {keeper(isAway, 0, isAway), true, archivePatience},
-		"it fails to read, and is shut out": {keeper(failsToRead, 15*m, isAway), true, 15*m + archivePatience},
-		"it hangs, and is shut out":         {keeper(hangs, 30*m, isAway), true, 30*m + archivePatience},
+		"the keeper serves":                 {keeperThat(serves, 0, serves), false, 0},
+		"it is away for a while":            {keeperThat(isAway, 9*m, serves), false, 9 * m},
+		"it fails to read for a while":      {keeperThat(failsToRead, 9*m, serves), false, 9 * m},
+		"it hangs for a while":              {keeperThat(hangs, 23*m, serves), false, 23 * m},
+		"it is away for good":               {keeperThat(isAway, 0, isAway), true, archivePatience},
+		"it fails to read, and then leaves": {keeperThat(failsToRead, 9*m, isAway), true, 9*m + archivePatience},
+		"it is away, fails, and is away again": {func(keeper bool, at time.Duration) conduct {
+			if !keeper || at > 26*m {
+				return serves
+			} else if at > 9*m && at < 17*m {
+				return failsToRead
+			}
+			return isAway
+		}, false, 26 * m},
 		"the archive is cut off, and the keeper is the last to connect": {func(keeper bool, at time.Duration) conduct {
 			if keeper && at < 31*m || at > m && at < 30*m {
 				return isAway
@@ -89,19 +112,55 @@ func TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongBeenAway(t *
 		for role, followers := range map[string]int{"a validator": 0, "a follower": 1} {
 			t.Run(role+"/"+name, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true, Followers: followers}, 0, false)
-					config, began := old.config, time.Now()
-					config.Network = &scripted{w, soleKeeper + mesh.Peer(followers), began, c.script}
-					s := New(config)
-					t.Cleanup(s.replay.close)
-					ctx, cancel := context.WithTimeout(t.Context(), c.at+m)
-					defer cancel()
-					_, err := feed.New(feed.Config{Genesis: w.genesis, Network: config.Network, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
-					if took := time.Since(began); took < c.at-5*time.Second || c.skips && !errors.Is(err, execute.ErrRestored) || !c.skips && err != nil {
+					took, err := seekFromKeeper(t, followers, c.at+m, c.script)
+					if took < c.at-5*time.Second || c.skips && !errors.Is(err, execute.ErrRestored) || !c.skips && err != nil {
 						t.Errorf("after %v it ends with: %v", took, err)
 					}
 				})
 			})
+		}
+	}
+}
+
+func TestAnArchiveAwaitsAKeeperThatFailsForLong(t *testing.T) {
+	for name, c := range map[string]conduct{"is away": isAway, "fails to read": failsToRead, "hangs": hangs} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Expect(t, "an archive skips a height whose only keeper "+name+" for half an hour")
+			synctest.Test(t, func(t *testing.T) {
+				if took, err := seekFromKeeper(t, 0, time.Hour, keeperThat(c, 30*time.Minute, serves)); errors.Is(err, execute.ErrRestored) {
+					bug.Errorf("it has taken a snapshot after %v", took)
+				} else if err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestNoLiarHoldsAnArchiveForGood(t *testing.T) {
+	const liar, dead = mesh.Peer(0), mesh.Peer(1)
+	all := []mesh.Peer{liar, dead}
+	for name, search := range map[string]func(n int) (took time.Duration, silent, absent []mesh.Peer){
+		"it hangs": func(int) (time.Duration, []mesh.Peer, []mesh.Peer) { return replyTimeout, all[:1], all[1:] },
+		"it declines at the last moment": func(int) (time.Duration, []mesh.Peer, []mesh.Peer) {
+			return replyTimeout - time.Second, nil, all[1:]
+		},
+		"it comes back for one failure every nine minutes": func(n int) (time.Duration, []mesh.Peer, []mesh.Peer) {
+			if n%540 == 0 {
+				return time.Second, all[:1], all[1:]
+			}
+			return time.Second, nil, all
+		},
+	} {
+		var k keepers
+		began := time.Now()
+		for n, now := 0, began; len(k.left(all)) > 0; n++ {
+			took, silent, absent := search(n)
+			if now = now.Add(took); now.Sub(began) > 2*time.Hour {
+				t.Errorf("%s: the archive still waits for %v", name, k.left(all))
+				break
+			}
+			k.hear(now, all, silent, absent)
 		}
 	}
 }

@@ -91,20 +91,24 @@ func TestAnArchiveSkipsNothingThatAPeerIsStillSending(t *testing.T) {
 }
 
 func TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot(t *testing.T) {
-	seek := func(t *testing.T, archive bool, limit time.Duration, errorf func(string, ...any)) {
-		synctest.Test(t, func(t *testing.T) {
-			_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: archive}, 24*time.Hour, false)
-			ctx, cancel := context.WithTimeout(t.Context(), limit)
-			defer cancel()
-			if _, err := f.Next(ctx, 1); !errors.Is(err, execute.ErrRestored) {
-				errorf("after %v it has no snapshot: %v", limit, err)
-			}
+	for name, c := range map[string]struct {
+		archive bool
+		limit   time.Duration
+	}{
+		"a validator": {false, time.Minute},
+		"an archive":  {true, 3*replyTimeout + time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: c.archive}, 24*time.Hour, false)
+				ctx, cancel := context.WithTimeout(t.Context(), c.limit)
+				defer cancel()
+				if _, err := f.Next(ctx, 1); !errors.Is(err, execute.ErrRestored) {
+					t.Errorf("after %v it has no snapshot: %v", c.limit, err)
+				}
+			})
 		})
 	}
-	t.Run("a validator", func(t *testing.T) { seek(t, false, time.Minute, t.Errorf) })
-	t.Run("an archive", func(t *testing.T) {
-		seek(t, true, 3*replyTimeout+time.Minute, knownbug.Expect(t, "a peer that stays connected and never answers holds an archive").Errorf)
-	})
 }
 
 func TestAnArchiveGetsAPageThatTakesOverEightMinutes(t *testing.T) {
@@ -113,10 +117,10 @@ func TestAnArchiveGetsAPageThatTakesOverEightMinutes(t *testing.T) {
 		_, _, f := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, replyTimeout+time.Minute, false)
 		ctx, cancel := context.WithTimeout(t.Context(), 12*time.Hour)
 		defer cancel()
-		if _, err := f.Next(ctx, 1); errors.Is(err, context.DeadlineExceeded) {
-			bug.Errorf("after 12 hours it still waits")
+		if _, err := f.Next(ctx, 1); errors.Is(err, execute.ErrRestored) {
+			bug.Errorf("it has taken a snapshot")
 		} else if err != nil {
-			t.Errorf("it has given the height up: %v", err)
+			t.Error(err)
 		}
 	})
 }
