@@ -103,10 +103,13 @@ func TestTLSToAnApplicationAndToClients(t *testing.T) {
 	runFailing(t, "unknown authority", "status", "--home", string(v.home))
 }
 
-func writeCertificate(t *testing.T, home config.Home) {
+func writeCertificate(t *testing.T, home config.Home, names ...string) {
 	public, private, err := ed25519.GenerateKey(nil)
 	check(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	if len(names) > 0 {
+		template.DNSNames, template.IPAddresses = names, nil
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	check(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)

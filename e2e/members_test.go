@@ -73,6 +73,26 @@ func TestNodesThatServeOnlyMembers(t *testing.T) {
 	}
 }
 
+func TestStatusDoesNotWaitForANodeThatWillNeverAnswerIt(t *testing.T) {
+	const token = "the-operators-token"
+	v := newNetwork(t, 1).nodes[0]
+	writeCertificate(t, v.home, "validator.example")
+	v.configure(func(c *config.Config) {
+		c.API.TLSCertificate, c.API.TLSKey = "api.pem", "api.key"
+		c.API.Members = map[string]config.Member{"operator": {Tokens: []format.Hash{sha256.Sum256([]byte(token))}}}
+	})
+	check(t, os.WriteFile(v.home.Path("tokens"), []byte("https://"+v.API+" "+token+"\n"), 0o600))
+	start(v)
+	wait := func(flags ...string) []string {
+		return append([]string{"status", "--wait", "--home", string(v.home), "--timeout", patience.String()}, flags...)
+	}
+	ca, tokens := "--ca="+v.home.Path("api.pem"), "--tokens="+v.home.Path("tokens")
+	run(t, wait(ca, tokens)...)
+	runFailing(t, "serves only its members", wait(ca)...)
+	runFailing(t, "--ca", wait(tokens)...)
+	runFailing(t, "--ca", wait(ca, tokens, "--node", "https://"+v.API)...) // Another's node must have the name that it is called by.
+}
+
 func TestAConfigurationThatHasLostItsMembersServesNobody(t *testing.T) {
 	n := newNetwork(t, 1)
 	v := n.nodes[0]

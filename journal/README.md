@@ -222,6 +222,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [query-printed-another-value](bug-query-printed-another-value.md) | megablock query printed another value than an ABCI application had stored |
 | [seen-height-not-synced](bug-seen-height-not-synced.md) | A power loss could lower the height that the command had seen |
 | [signing-by-an-old-height](bug-signing-by-an-old-height.md) | A client could sign for heights that were pruned, and never learn the fate |
+| [status-waited-for-a-refusal](bug-status-waited-for-a-refusal.md) | status --wait waited for ever on a healthy node with TLS or members |
 | [tx-doubted-a-refusal](bug-tx-doubted-a-refusal.md) | megablock tx said that a bundle might yet settle which never could |
 | [tx-misreported](bug-tx-misreported.md) | megablock tx misreported what a transaction did |
 | **In the API** | |
