@@ -67,6 +67,15 @@ func (p Process) openLog() *lumberjack.Logger {
 	return &lumberjack.Logger{Filename: p.Log, MaxSize: maxLogMiB, MaxBackups: 1}
 }
 
+// A lossy log drops what it cannot write. After one error, [exec.Cmd] would close
+// the child's output for good, and report that error in place of its exit status.
+type lossy struct{ log *lumberjack.Logger }
+
+func (l lossy) Write(b []byte) (int, error) {
+	_, _ = l.log.Write(b)
+	return len(b), nil
+}
+
 // run reports whether it has stopped the process. The error is nil only if that then exited with status 0.
 func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bool, _ error) {
 	// The kernel ties the parent-death signal to the thread that forked, so
@@ -77,7 +86,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	cmd := exec.Command(p.Command[0], p.Command[1:]...)
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Dir = p.Dir
-	cmd.Stdout, cmd.Stderr = output, output
+	cmd.Stdout, cmd.Stderr = lossy{output}, lossy{output}
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = minBackoff // a grandchild may hold the output open
 	if err := cmd.Start(); err != nil {

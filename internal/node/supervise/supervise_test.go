@@ -69,6 +69,30 @@ func TestRunKillsAChildThatIgnoresSIGTERM(t *testing.T) {
 	}
 }
 
+func TestAFailedWriteToItsLogCostsAChildOnlyThoseLines(t *testing.T) {
+	// The first output is more than a pipe holds, so the child goes on only once some of it has been lost.
+	p := shell(t, "trap '' PIPE; trap 'exit 0' TERM; head -c 1000000 /dev/zero; rm logs; echo later; touch done; while :; do sleep 0.01; done")
+	p.Log = filepath.Join(p.Dir, "logs", "child.log")
+	if err := os.WriteFile(filepath.Dir(p.Log), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan error)
+	go func() { done <- New(slog.New(slog.DiscardHandler), nil).Keep(ctx, p) }()
+	await(t, "the child", func() bool {
+		_, err := os.Stat(filepath.Join(p.Dir, "done"))
+		return err == nil
+	})
+	for deadline := time.Now().Add(30 * time.Second); logged(p, "later") == 0 && time.Now().Before(deadline); {
+		time.Sleep(5 * time.Millisecond)
+	}
+	stop()
+	if err := <-done; err != nil || logged(p, "later") != 1 {
+		t.Errorf("Keep() = %v, and the log has %d later lines", err, logged(p, "later"))
+	}
+}
+
 func TestKeepRestartsAKilledChild(t *testing.T) {
 	p := shell(t, "echo started; exec sleep 600")
 	ctx, stop := context.WithCancel(t.Context())
