@@ -208,6 +208,15 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 	mux.HandleFunc("/page/transactions/{code}", func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"state": "rejected", "height": 1, "code": %q}`, r.PathValue("code"))
 	})
+	var queries atomic.Int32
+	mux.HandleFunc("/flaky"+apiv1connect.NodeServiceQueryProcedure, func(w http.ResponseWriter, _ *http.Request) {
+		if queries.Add(1)%2 == 0 { // The key is absent, and then the named query fails.
+			http.Error(w, `{"code": "unavailable", "message": "the application is down"}`, http.StatusServiceUnavailable)
+		} else {
+			_, _ = io.WriteString(w, `{"height": "1"}`)
+		}
+	})
+	mux.Handle("/flaky/", http.StripPrefix("/flaky", mux))
 	proxy := httptest.NewServer(mux)
 	t.Cleanup(proxy.Close)
 
@@ -219,6 +228,10 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 		p.search("kv " + key)
 		p.see("#detail dl", key, "c2F0b3NoaQ==")
 	}
+	p.search("ledger nonsense")
+	p.see("#detail dl", "nonsense", "no such key")
+	p.do(chromedp.Navigate(proxy.URL + "/flaky/#/state/ledger%20supply"))
+	p.see("#detail", "the application is down")
 }
 
 // The states that are brief or rare are staged, by a proxy that answers for the

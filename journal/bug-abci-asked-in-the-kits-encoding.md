@@ -8,6 +8,8 @@
 
 **Fix.** The API refuses both fields for a `singles_only` application. The page sends such an application the bytes themselves, as the command line does, leaves it out of an account's view, and says that a rejection may have spent a fee or a sequence.
 
+The same tester read that the page said "no such key" whenever a named query failed, for any application. It now does so only if the query was rejected as such, and otherwise shows the error.
+
 **Cost.** The genesis does not tell an ABCI application from one on the kit that is marked `singles_only`. A client of the latter must now encode its key itself, and on the page must write that encoding in hexadecimal.
 
 **Tests.** `TestAnABCIApplicationIsNotAskedInTheKitsEncoding` and `TestThePageTellsTheTruthAboutAnABCIApplication`.

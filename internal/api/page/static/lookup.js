@@ -187,6 +187,6 @@ async function state(text) {
     throw new Error('Search for a height, a transaction’s ID, @ and an address, or an application’s name followed by a key or a query.');
   }
   let answer = await query(application, 'key', question);
-  if (!answer.value) answer = await query(application, 'call', question).catch(() => answer);
-  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: heightLink(answer.height)}));
+  if (!answer.value) answer = await query(application, 'call', question).catch(error => (error.cause === 'invalid_argument' ? answer : error));
+  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: answer.height && heightLink(answer.height)}));
 }

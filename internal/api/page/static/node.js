@@ -6,7 +6,7 @@ const timeoutMs = 8000;
 async function request(path, options) {
   const reply = await fetch(path, {...options, signal: AbortSignal.timeout(timeoutMs)});
   const body = await reply.json().catch(() => null);
-  if (!reply.ok || !body) throw new Error(body?.message ?? `the node answered ${reply.status}`);
+  if (!reply.ok || !body) throw new Error(body?.message ?? `the node answered ${reply.status}`, {cause: body?.code});
   return body;
 }
 
