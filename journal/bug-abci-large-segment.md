@@ -16,4 +16,8 @@ Each block is in the journal before it is committed, so a copy that is killed am
 **A bug of the fix.** At first every block had that number. An upgraded adapter then refused its own journal, on every validator at once, and gave each block another hash than its peers and its history had.
 Now a segment's first block is encoded as before, and a half-collected plan in the earlier format gives way to a new one: `TestTheFirstBlockOfASegmentKeepsItsEncoding`, `TestAPlanOfAnEarlierReleaseGivesWay`.
 
+**The fix changes results, so it is an upgrade of the application.** A tester of the operator's tools, with real processes, upgraded a chain that had once had such a segment, and then emptied a disk.
+The new adapter cut the old segment up, reached another root, and raised a false dissent. Nothing in history says which adapter ran a height, and the node's `rules_from` does not either, since some builds split segments and still had the earlier built-in applications.
+So that upgrade takes `--rules-from`, like any other that changes results, which [the handbook](../docs/operations.md#upgrading) had failed to say. With it the same case raises no dissent, and `status` asks for the earlier program.
+
 `TestAFullCutOfDenseEventsIsRun` stages the five million events and attributes. With the whole cut in one block, the adapter refuses the reply.
