@@ -168,6 +168,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [catch-up-slow-connections](bug-catch-up-slow-connections.md) | Honest peers on slow connections were all passed over |
 | [copies-of-live-batches](bug-copies-of-live-batches.md) | A validator on a thin link fetched again what it was being sent, and never caught up |
 | [history-grows-in-an-outage](bug-history-grows-in-an-outage.md) | History grew without bound while an application was down |
+| [failed-import-repeated-for-ever](bug-failed-import-repeated-for-ever.md) | An import that the application failed was repeated at the same height for ever |
 | [import-waits-for-a-passed-height](bug-import-waits-for-a-passed-height.md) | An import waits two minutes for a height that the only running copy has passed |
 | [liar-spoiled-every-landmark](bug-liar-spoiled-every-landmark.md) | A liar could spoil every landmark, and keep an application from being restored |
 | [liar-chose-the-refusal](bug-liar-chose-the-refusal.md) | One liar could choose why a read was refused |

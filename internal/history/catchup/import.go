@@ -37,6 +37,8 @@ type importer struct {
 	unchecked bool
 	deadline  time.Time     // after which no chunk is sought; zero if there is none
 	grace     time.Duration // of the request for the first chunk
+	// resumeOnly has the height count as gone unless the application has kept some of its chunks.
+	resumeOnly bool
 
 	root format.Hash // from the height's certificate
 }
@@ -60,6 +62,9 @@ func (i importer) run(ctx, offer context.Context) error {
 		s.progress.seek(i.part, name)
 	}
 	progress, err := i.app.Import(ctx, i.height, i.root, nil)
+	if err == nil && i.resumeOnly && slices.Equal(progress.Missing, []int{0}) {
+		return errGone
+	}
 	if err == nil && len(progress.Missing) > 0 {
 		progress, err = i.chunk(ctx, offer, progress.Missing[0])
 	}
