@@ -7,8 +7,10 @@ import (
 	signals "os/signal"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/node/keyfile"
 )
 
@@ -86,4 +88,26 @@ func TestANodeRunsAndStopsWhileNobodyReadsItsLog(t *testing.T) {
 	v.awaitHeight(2)
 	check(t, cmd.Process.Signal(syscall.SIGTERM))
 	check(t, cmd.Wait())
+}
+
+// Go reports SIGABRT as it does a panic: it writes to standard error itself, and only then exits.
+func TestANodeThatCrashesEndsWhileNobodyReadsItsLog(t *testing.T) {
+	bug := knownbug.Expect(t, "a process that panics beside a stalled reader of its log does not end")
+	v := newNetworkOf(t, builtIn("ledger"), 1).nodes[0]
+	reader, writer, err := os.Pipe()
+	check(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	go func() { _, _ = writer.Write(make([]byte, 4<<20)) }() // It keeps the pipe full.
+	_, err = reader.Read(make([]byte, 1))
+	check(t, err)
+	cmd := exec.CommandContext(patient(t), megablock, "start", "--home", string(v.home))
+	cmd.Stderr = writer
+	check(t, cmd.Start())
+	v.awaitHeight(2)
+	check(t, cmd.Process.Signal(syscall.SIGABRT))
+	kill := time.AfterFunc(5*time.Second, func() { _ = cmd.Process.Kill() })
+	if err := cmd.Wait(); !kill.Stop() {
+		bug.Errorf("it was still there after 5 s, and ended with: %v", err)
+	}
 }

@@ -10,6 +10,7 @@
 
 **Cost.** Those lines are lost, and so is what is still held 3 s after the process has finished its work. Each line takes a goroutine.
 
-**Limits.** Go itself writes the report of a panic, so a process that panics beside a stalled reader stays until that reads, or until it is killed.
+**Limits.** Go itself writes the report of a panic, so a process that panics beside a stalled reader stays until that reads, or until it is killed. That is a known issue, and `TestANodeThatCrashesEndsWhileNobodyReadsItsLog` is expected to fail.
+No fix was built: to make standard error non-blocking would change it for every process that shares it.
 
 **Tests.** `TestANodeRunsAndStopsWhileNobodyReadsItsLog`, which stages only the node, and `TestAStalledReaderCostsOneShortWaitAndTheLinesThatDoNotFit`.
