@@ -26,6 +26,9 @@ With `committed_reads` no copy has committed the earlier program's last block, s
 We had rejected this at first, since no upgrade could then get past a segment that crashes the earlier program everywhere, and a node cannot tell that from a fault of its own copy. But the operators can, and need no new setting for it:
 the new rules then truly begin at the height that ordered that segment, so they give that as `--rules-from`.
 
+**A bug in the refusal.** A tester of it, with real processes, killed nodes just after an upgrade, and in another run replayed a dispute. Either takes back the earlier program's last block after the new rules have begun the next.
+It then no longer looked like the last, and was refused, so the application settled nothing. The journal now remembers that block, in one more number: `TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost`.
+
 **Cost of the refusal.** Such an upgrade takes that one step more, and named queries between that height and the halt are answered by the new rules. A copy that is refused stays down even if the new rules would have given the same results.
 The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that.
 With real processes, one of four validators was stopped during its backlog and came back by a snapshot, or by the earlier program, and so did two of four by the earlier program. All four got past a transaction that crashed the earlier release. None dissented.

@@ -74,3 +74,38 @@ func TestALateSaverStartsAfterAnUpgradeByHand(t *testing.T) {
 		check(t, a.Close())
 	}
 }
+
+// The new release has run the earlier program's last block again, and the next. Neither has settled.
+func TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost(t *testing.T) {
+	for name, replay := range map[string]bool{"by a late saver": false, "by a replay": true} {
+		t.Run(name, func(t *testing.T) {
+			p, dir := snapshotting(map[bool]uint64{false: 4, true: 1}[replay]), shortDir(t)
+			p.settings = `{"committed_reads": true}`
+			r := p.start(t, dir)
+			r.advance(3) // block 4, which is saved
+			settled := r.info().Version
+			r.commit(settled, 5)
+			r.execute(settled, 5, "queued=1")
+			check(t, r.close())
+
+			upgraded := p.config(dir)
+			upgraded.RulesFrom = 6
+			run := func() format.Hash {
+				r = open(t, upgraded)
+				settled = r.info().Version
+				return r.execute(r.execute(settled, 5, "queued=1").Version, 6, "later=1").Root
+			}
+			want := run()
+			if replay {
+				request := segment(settled, 5, "queued=1")
+				request.Trace = true
+				_, err := r.Execute(t.Context(), request)
+				check(t, err)
+			}
+			check(t, r.close())
+			if got := run(); got != want {
+				t.Errorf("the root is %s, not %s", got, want)
+			}
+		})
+	}
+}
