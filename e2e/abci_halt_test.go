@@ -3,11 +3,16 @@ package e2e
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 // haltBeside runs a lone validator up to its halt height, with a command for the application kv. It returns how the node ended.
@@ -38,4 +43,57 @@ func TestANodeFailsAtItsHaltHeightIfAnAdapterFailsToSync(t *testing.T) {
 	log, err := os.ReadFile(v.home.Path("node.log"))
 	check(t, err)
 	wantText(t, string(log), "its files may not be synced")
+}
+
+// failsAtSIGTERM runs an application under a shell that then exits with status 1, as one does whose disk is full.
+func failsAtSIGTERM(t *testing.T, p abciProgram) []string {
+	return slices.Insert(p.command(t), 3, "sh", "-c", `trap : TERM; "$@"; exit 1`, "sh")
+}
+
+func TestANodeFailsAtItsHaltHeightIfAnApplicationFailsToSaveWhenItStops(t *testing.T) {
+	v, exit := haltBeside(t, failsAtSIGTERM(t, abciProgram{PersistEvery: 1000}))
+	wantText(t, exit, "exit status 1")
+	log, err := os.ReadFile(v.home.Path("logs/kv.log"))
+	check(t, err)
+	wantText(t, string(log), "it comes back at block 0")
+}
+
+func TestAnApplicationThatHasSavedMayStopWithAnyStatus(t *testing.T) {
+	_, exit := haltBeside(t, failsAtSIGTERM(t, abciProgram{PersistEvery: 1}))
+	wantText(t, exit, "exit status 0")
+}
+
+func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) {
+	bug := knownbug.Expect(t, "a halt passes although an ABCI application has obeyed SIGTERM without saving")
+	if _, exit := haltBeside(t, abciProgram{PersistEvery: 1000}.command(t)); strings.Contains(exit, "exit status 0") {
+		bug.Errorf("the node exits with status 0, and the application has saved no block")
+	}
+}
+
+// The application may have lost the work that was ordered and not settled, which only its earlier program can run.
+func TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment(t *testing.T) {
+	v := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).nodes[0]
+	hold := v.home.Path("hold")
+	serveKV(slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `while [ -e "$0" ]; do sleep 0.05; done; exec "$@"`, hold), v)
+	v.configure(func(c *config.Config) { c.HaltHeight = 3 })
+	start(v)
+	v.process.doomed.Store(true)
+	logged := func(text string) bool {
+		log, _ := os.ReadFile(v.home.Path("node.log"))
+		return strings.Contains(string(log), text)
+	}
+	await(t, "the halt", func() bool { return logged("saved the halt height") })
+	began := time.Now()
+	check(t, os.WriteFile(hold, nil, 0o600))
+	pid, err := supervise.ReadPID(v.home.Path("data/applications/kv/abci.pid"))
+	if err == nil {
+		err = syscall.Kill(pid, syscall.SIGKILL)
+	}
+	await(t, "the node to notice", func() bool { return logged("restarting an application") || logged("halt height reached") })
+	if err != nil || logged("halt height reached") || time.Since(began) > 3*time.Second {
+		t.Skip("the machine is too slow to crash it while the node lingers")
+	}
+	time.Sleep(6 * time.Second) // The node lingers for five.
+	check(t, os.Remove(hold))
+	wantText(t, v.process.awaitExit(t), "exit status 0")
 }

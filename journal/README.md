@@ -143,6 +143,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [halt-before-save](bug-halt-before-save.md) | A node halted before its applications had saved the halt height |
 | [halt-before-sync](bug-halt-before-sync.md) | A power loss after a halt cost an ABCI application blocks that its new rules could not run again |
 | [halt-hid-a-failed-sync](bug-halt-hid-a-failed-sync.md) | A node exited with 0 at its halt height although an ABCI application was not synced |
+| [halt-hid-a-failed-save](bug-halt-hid-a-failed-save.md) | A node exited with 0 at its halt height although an ABCI application had failed to save |
 | [halt-starved-the-backfill](bug-halt-starved-the-backfill.md) | After an upgrade, a lost application that could not import never came back |
 | **In disks and clocks** | |
 | [clock-jump-prunes-receipts](bug-clock-jump-prunes-receipts.md) | A jump of some clocks deleted young receipts on every validator |

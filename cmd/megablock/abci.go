@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -59,10 +60,10 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 			options.Replaced = program.replaced
 			options.Run = func(ctx context.Context, dir string) error {
 				program.note()
-				return runABCI(ctx, options, command, dir)
+				return runABCI(ctx, options, command, dir, supervise.DefaultGrace)
 			}
 			outliveLog()
-			return serveABCI(cmd.Context(), options, listen)
+			return serveABCI(cmd.Context(), options, command, listen)
 		},
 	}
 	flags := cmd.Flags()
@@ -103,39 +104,55 @@ func (p *programFile) replaced() bool {
 	return then != nil && (!os.SameFile(then, now) || !then.ModTime().Equal(now.ModTime()))
 }
 
-func runABCI(ctx context.Context, options abci.Config, command []string, dir string) error {
+func runABCI(ctx context.Context, options abci.Config, command []string, dir string, grace time.Duration) error {
 	p := supervise.Process{
 		Name:    command[0],
 		Env:     []string{"ABCI_ADDRESS=" + options.Address, "ABCI_DATA=" + dir},
 		Log:     filepath.Join(options.Dir, "abci.log"),
 		PIDFile: filepath.Join(options.Dir, "abci.pid"),
+		Grace:   grace,
 	}
 	variables := strings.NewReplacer("$ABCI_ADDRESS", options.Address, "$ABCI_DATA", dir)
 	for _, word := range command {
 		p.Command = append(p.Command, variables.Replace(word))
 	}
-	if err := p.Run(ctx); err != nil {
+	if err := p.RunToEnd(ctx); err != nil {
 		return fmt.Errorf("%w: see %s", err, p.Log)
 	}
 	return nil
 }
 
-// serveABCI returns nil when ctx ends, and otherwise the fault that ended the adapter.
-func serveABCI(ctx context.Context, options abci.Config, listen string) (err error) {
+// checkTimeout is how long after the order to stop an application may take to show what it has saved. A node waits 20 s.
+const checkTimeout = 18 * time.Second
+
+// closeABCI closes an adapter that was told to stop, and fails if the application's blocks may not be saved.
+func closeABCI(adapter *abci.Adapter, options abci.Config, command []string) error {
+	began := time.Now()
+	if err := adapter.Close(); err != nil {
+		return err
+	}
+	// Its two stops share one grace, or one that ignores SIGTERM would outlast the node's patience.
+	grace := max(supervise.DefaultGrace-time.Since(began), time.Second)
+	ctx, cancel := context.WithDeadline(context.Background(), began.Add(checkTimeout))
+	defer cancel()
+	return adapter.CheckSaved(ctx, func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir, grace) })
+}
+
+// serveABCI returns the fault that ended the adapter, or that befell its stop when ctx ended.
+func serveABCI(ctx context.Context, options abci.Config, command []string, listen string) error {
 	adapter, err := abci.Open(ctx, options)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, adapter.Close()) }()
 	listener, err := protocol.Listen(ctx, protocol.Endpoint{Address: listen})
 	if err != nil {
-		return err
+		return errors.Join(err, adapter.Close())
 	}
 	if info, err := adapter.Info(ctx); err == nil {
 		options.Logger.Info("serving", "address", listen, "height", info.Height, "root", info.Root)
 	}
 	if err := protocol.Serve(adapter.Life(), listener, adapter); ctx.Err() == nil {
-		return cmp.Or(err, context.Cause(adapter.Life()))
+		return errors.Join(cmp.Or(err, context.Cause(adapter.Life())), adapter.Close())
 	}
-	return nil
+	return closeABCI(adapter, options, command)
 }

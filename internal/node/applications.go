@@ -102,7 +102,7 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 // startApplications starts the applications that the node supervises, and dials
 // all of them. It waits for none. They stop after the services that call them.
 func (n *node) startApplications() error {
-	supervisor := supervise.New(n.log, n.metrics)
+	n.supervisor = supervise.New(n.log, n.metrics)
 	ctx, cancel := context.WithCancel(context.Background())
 	var children sync.WaitGroup
 	n.onClose(func() error {
@@ -124,8 +124,8 @@ func (n *node) startApplications() error {
 		n.applications = append(n.applications, client)
 		if process != nil {
 			children.Go(func() {
-				if err := supervisor.Keep(ctx, *process); err != nil && app.SinglesOnly {
-					n.unsynced[part] = fmt.Errorf("%w, so its files may not be synced: see %s. "+
+				if err := n.supervisor.Keep(ctx, *process); err != nil && app.SinglesOnly {
+					n.unsynced[part] = fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
 						"Do not upgrade until the node has been started and has stopped without this error", err, process.Log)
 				}
 				// The last one out removes a directory that held only sockets.

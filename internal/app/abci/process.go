@@ -35,6 +35,7 @@ type process struct {
 	connections []io.Closer
 	cancel      context.CancelFunc
 	ended       chan struct{}
+	err         error // how it has ended
 }
 
 // launch runs the application with its state in dir, and waits until it listens. If it ends unasked,
@@ -60,8 +61,8 @@ func (a *Adapter) launch(dir string) error {
 	a.process = p
 	go func() {
 		defer close(p.ended)
-		if err := a.config.Run(ctx, dir); ctx.Err() == nil {
-			a.fail(cmp.Or(err, errors.New("the application has ended")))
+		if p.err = a.config.Run(ctx, dir); ctx.Err() == nil {
+			a.fail(cmp.Or(p.err, errors.New("the application has ended")))
 		}
 	}()
 	if err := dial.await(ctx, true, startTimeout); err != nil {

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,21 @@ func (p Process) Run(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// RunToEnd is like Run, but also fails if the process does not obey when it is stopped: if it has to be killed,
+// or reports a failure. To die of SIGTERM is to obey, and so is status 143, by which a shell or a JVM says that.
+func (p Process) RunToEnd(ctx context.Context) error {
+	output := p.openLog()
+	defer output.Close()
+	stopped, err := p.run(ctx, output)
+	if exit := new(exec.ExitError); stopped && errors.As(err, &exit) {
+		status, _ := exit.Sys().(syscall.WaitStatus)
+		if status.Signal() == syscall.SIGTERM || status.ExitStatus() == 128+int(syscall.SIGTERM) {
+			return nil
+		}
+	}
+	return err
 }
 
 func (p Process) openLog() *lumberjack.Logger {
@@ -132,6 +148,7 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 type Supervisor struct {
 	log      *slog.Logger
 	restarts *prometheus.CounterVec
+	retired  atomic.Bool
 }
 
 // New returns a Supervisor. The registerer may be nil.
@@ -144,6 +161,9 @@ func New(log *slog.Logger, metrics prometheus.Registerer) *Supervisor {
 		}, []string{"application"}),
 	}
 }
+
+// Retire ends all restarts, so that no later run hides how the present one ends.
+func (s *Supervisor) Retire() { s.retired.Store(true) }
 
 // Keep runs the process until ctx ends, restarting it whenever it dies. It
 // never gives up: an application's failure must not end the node, and mending
@@ -165,6 +185,9 @@ func (s *Supervisor) Keep(ctx context.Context, p Process) error {
 		s.log.Warn("restarting an application", "application", p.Name, "error", err, "after", wait, "log", p.Log)
 		select {
 		case <-time.After(wait):
+			if s.retired.Load() {
+				return err
+			}
 			restarts.Inc()
 		case <-ctx.Done():
 			return err

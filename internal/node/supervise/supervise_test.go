@@ -156,3 +156,30 @@ func TestBackoff(t *testing.T) {
 		t.Errorf("backoff after a steady run = %v, want %v", wait, minBackoff)
 	}
 }
+
+func TestRunToEndTakesDeathBySIGTERMForObedience(t *testing.T) {
+	for trap, obeys := range map[string]bool{"-": true, "exit 143": true, "exit 0": true, "exit 1": false, "": false} {
+		p := shell(t, "trap '"+trap+"' TERM; echo started; while :; do sleep 0.05; done")
+		if p.Grace = time.Minute; trap == "" {
+			p.Grace = time.Millisecond
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		done := make(chan error, 1)
+		go func() { done <- p.RunToEnd(ctx) }()
+		await(t, "the child", func() bool { return logged(p, "started") == 1 })
+		stop()
+		if err := <-done; obeys != (err == nil) {
+			t.Errorf("with the trap %q, RunToEnd() = %v", trap, err)
+		}
+	}
+}
+
+func TestARetiredSupervisorReportsACrashAndRestartsNothing(t *testing.T) {
+	s, p := New(slog.New(slog.DiscardHandler), nil), shell(t, "echo started; exit 3")
+	s.Retire()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.Keep(ctx, p); err == nil || logged(p, "started") > 1 {
+		t.Errorf("Keep() = %v after %d starts", err, logged(p, "started"))
+	}
+}
