@@ -91,6 +91,11 @@ func syncPath(disk vfs.FS, path string) error {
 		return ours(err)
 	}
 	defer file.Close()
+	if _, err := unix.Fgetxattr(int(file.Fd()), unwrittenMark, nil); err == nil {
+		if err := mend(disk, path, file); err != nil {
+			return fmt.Errorf("write %s again, since an earlier sync has failed (its attribute %s says so): %w", path, unwrittenMark, err)
+		}
+	}
 	err = file.Sync()
 	// A file system that was mounted read-only answers with one of these. EROFS comes
 	// from one that has given up writing after an error, and may have lost the file.
@@ -98,10 +103,25 @@ func syncPath(disk vfs.FS, path string) error {
 		return nil
 	}
 	// The kernel now takes the file for written, and the next start's sync would succeed without writing it.
-	if info, _ := file.Stat(); info != nil && !info.IsDir() {
-		err = errors.Join(err, writeAgain(disk, path, file, info.Size()))
+	return fmt.Errorf("make %s durable: %w", path, errors.Join(err, mend(disk, path, file)))
+}
+
+// unwrittenMark is an extended attribute of a file whose sync has failed, until that is written again in full.
+// It need not be durable, since the pages that it is about do not outlast a reboot either.
+const unwrittenMark = "user.megablock.unwritten"
+
+// mend has the kernel take a file for unwritten again. If it is cut off, the mark tells the next process to do it.
+func mend(disk vfs.FS, path string, file vfs.File) error {
+	info, err := file.Stat()
+	if err != nil || info.IsDir() {
+		return err
 	}
-	return fmt.Errorf("make %s durable: %w", path, err)
+	_ = unix.Fsetxattr(int(file.Fd()), unwrittenMark, []byte{1}, 0) // The file needs writing even where it cannot be marked.
+	if err := writeAgain(disk, path, file, info.Size()); err != nil {
+		return err
+	}
+	_ = unix.Fremovexattr(int(file.Fd()), unwrittenMark) // A mark that stays only has it written once more.
+	return nil
 }
 
 // writeAgain passes over holes, since to fill them could fill the disk before the rest is written.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
 
 	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/knownbug"
@@ -47,19 +48,81 @@ func failing(disk vfs.FS, kind errorfs.OpKind, err error) vfs.FS {
 	}))
 }
 
-// The failed write stands for the kill: after either, the rest of the file is not written again.
-func TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced(t *testing.T) {
-	bug := knownbug.Expect(t, "a file passes for synced if its sync failed and the process ended before it had written it again")
+// withAttributes is a disk whose files keep their extended attributes in a real one.
+type withAttributes struct {
+	vfs.FS
+	keeper *os.File
+}
+
+type fileWithAttributes struct {
+	vfs.File
+	keeper *os.File
+}
+
+func (d withAttributes) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path)
+	return fileWithAttributes{file, d.keeper}, err
+}
+
+func (f fileWithAttributes) Fd() uintptr { return f.keeper.Fd() }
+
+// attributeKeeper returns a real file that takes extended attributes.
+func attributeKeeper(t *testing.T) *os.File {
+	file := must.Get(os.Create(filepath.Join(t.TempDir(), "keeper")))
+	t.Cleanup(func() { file.Close() })
+	if err := unix.Fsetxattr(int(file.Fd()), "user.test", []byte{1}, 0); err != nil {
+		t.Skip("this file system has no extended attributes")
+	}
+	return file
+}
+
+// failingCopy returns a disk whose next sync fails, and which has an unsynced file at /table.
+func failingCopy() (syncedByReaders, []byte) {
 	disk, content := syncedByReaders{disktest.NewForgetful()}, bytes.Repeat([]byte("moved"), 20_000)
 	file := must.Get(disk.Create("/table", vfs.WriteCategoryUnspecified))
 	must.Get(file.Write(content))
 	must.Get(0, errors.Join(file.Close(), SyncDir(disk, "/")))
 	disk.FailNextSync()
-	if syncPath(failing(disk, errorfs.OpFileWriteAt, syscall.EINTR), "/table") == nil {
-		t.Fatal("the first sync succeeds")
+	return disk, content
+}
+
+// The failed write stands for the kill: after either, the rest of the file is not written again.
+func TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced(t *testing.T) {
+	inner, content := failingCopy()
+	disk := withAttributes{inner, attributeKeeper(t)}
+	unwritable := failing(disk, errorfs.OpFileWriteAt, syscall.EINTR)
+	for try := range 2 {
+		if syncPath(unwritable, "/table") == nil {
+			t.Fatalf("sync %d succeeds, although the file was not written again", try+1)
+		}
 	}
-	if syncPath(disk, "/table") == nil && !bytes.Equal(disktest.Read(disk.PowerLoss(), "/table"), content) {
-		bug.Errorf("the second sync succeeds, and the file is not on the disk")
+	if err := syncPath(disk, "/table"); err != nil || !bytes.Equal(disktest.Read(inner.PowerLoss(), "/table"), content) {
+		t.Errorf("the last sync ends with %v, and the file is not on the disk", err)
+	}
+	if err := syncPath(unwritable, "/table"); err != nil {
+		t.Errorf("the file is written again at every start: %v", err)
+	}
+}
+
+func TestAFailedSyncThatLeftNoMarkIsNotTakenForDone(t *testing.T) {
+	bug := knownbug.Expect(t, "a file passes for synced if its sync failed and the process ended before it could mark it")
+	for cause, fail := range map[string]func(disk vfs.FS) error{
+		"a kill during the sync": func(disk vfs.FS) error {
+			file := must.Get(disk.Open("/table"))
+			defer file.Close()
+			return file.Sync()
+		},
+		"a kill during the rewrite, on a disk without extended attributes": func(disk vfs.FS) error {
+			return syncPath(failing(disk, errorfs.OpFileWriteAt, syscall.EINTR), "/table")
+		},
+	} {
+		disk, content := failingCopy()
+		if fail(disk) == nil {
+			t.Fatal("the first sync succeeds")
+		}
+		if syncPath(disk, "/table") == nil && !bytes.Equal(disktest.Read(disk.PowerLoss(), "/table"), content) {
+			bug.Errorf("after %s the second sync succeeds, and the file is not on the disk", cause)
+		}
 	}
 }
 
