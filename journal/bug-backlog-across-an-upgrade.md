@@ -29,6 +29,9 @@ the new rules then truly begin at the height that ordered that segment, so they 
 **A bug in the refusal.** A tester of it, with real processes, killed nodes just after an upgrade, and in another run replayed a dispute. Either takes back the earlier program's last block after the new rules have begun the next.
 It then no longer looked like the last, and was refused, so the application settled nothing. The journal now remembers that block, in one more number: `TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost`.
 
+The same tester found that a `--rules-from` below the halt height took no copy of the files for a later replay. The adapter now also copies them whenever that setting has risen since its last start,
+which costs one spare copy after an import: `TestAReplayWorksUnderRulesThatBeginBelowTheHaltHeight`.
+
 **Cost of the refusal.** Such an upgrade takes that one step more, and named queries between that height and the halt are answered by the new rules. A copy that is refused stays down even if the new rules would have given the same results.
 The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that.
 With real processes, one of four validators was stopped during its backlog and came back by a snapshot, or by the earlier program, and so did two of four by the earlier program. All four got past a transaction that crashed the earlier release. None dissented.

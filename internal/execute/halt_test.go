@@ -202,3 +202,31 @@ func TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram(t *testing.T) 
 		}
 	})
 }
+
+// Two nodes stand at the halt height. The others are upgraded, and have run the backlog's last segment again by their new rules.
+func TestTheEarlierProgramsReportsRaiseNoAlarmAfterTheHaltHeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Applications[partOf("c")].SinglesOnly = true
+		c := newCluster(t, g)
+		for _, n := range c.nodes[:2] {
+			n.restartWithHalt(2)
+		}
+		time.Sleep(5 * time.Second)
+		c.decide(2)
+		c.submit([]format.Leg{leg("c", "take", 0, 0)})
+		c.decide(2)
+		time.Sleep(time.Second)
+		for _, n := range c.nodes[2:] {
+			n.restart("c", wrongVault(500))
+		}
+		for range 20 {
+			time.Sleep(time.Second)
+			for _, n := range c.nodes {
+				if s := n.Status().Applications[partOf("c")]; s.Alarm != nil || s.Split || s.Disputed {
+					t.Fatalf("node %d says %+v", n.self, s)
+				}
+			}
+		}
+	})
+}

@@ -109,3 +109,23 @@ func TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost(t *testing.T) {
 		})
 	}
 }
+
+// No copy could run the segment of height 5, so the new rules begin below the halt height, which is 9.
+func TestAReplayWorksUnderRulesThatBeginBelowTheHaltHeight(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	p.settings = `{}`
+	r := p.start(t, dir)
+	r.advance(4)
+	r.commit(r.info().Version, 9)
+	check(t, r.close())
+
+	for _, trace := range []bool{false, true} {
+		config := p.faultyOn("height=").config(dir)
+		config.RulesFrom = 5
+		r = open(t, config)
+		request := segment(r.info().Version, 5, "queued=1")
+		request.Trace = trace
+		_, err := r.Execute(t.Context(), request)
+		check(t, errors.Join(err, r.close()))
+	}
+}
