@@ -26,3 +26,6 @@ The limit decides only when a recovery goes on, once all have answered. The bar 
 **Cost.** None. Each round that is claimed by a third or less still takes its 10 s, since that may be a liar's.
 
 **Test.** `TestALateRecoverySoonJoinsOpeningsInAFarRound`. The two openings of `TestARecoveryAccusesNobodyOfARoundThatOthersShare` are now 50 rounds apart, so that there is still a wait to look at.
+
+**Still open.** A tester of this fix had four operators recover 12 s apart, with real processes and signers at round 76. The first opened alone, and the chain stood for 123 s: no other can open before it believes that round, so no third ever claims it.
+To believe a lone claim would let one liar bar any number of rounds for good. `TestALateRecoverySoonJoinsALoneOpeningInAFarRound` is expected to fail.
