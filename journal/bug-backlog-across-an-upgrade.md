@@ -23,16 +23,15 @@ The adapter now refuses a segment that was ordered below `--rules-from`, unless 
 It imports a snapshot only once the backlog is settled: an earlier one would be refused again, and would lie beyond the halt height. `status` names the way out.
 With `committed_reads` no copy has committed the earlier program's last block, so that one is still run again. An operator's replay is not refused either.
 
-We had rejected this at first, since no upgrade could then get past a segment that crashes the earlier program everywhere, and a node cannot tell that from a fault of its own copy. But the operators can, and need no new setting for it:
-the new rules then truly begin at the height that ordered that segment, so they give that as `--rules-from`.
+We had rejected this at first, since no upgrade could then get past a segment that crashes the earlier program everywhere, and a node cannot tell that from a fault of its own copy. But the operators can, and give the height that ordered it as `--backlog-from`.
 
 **A bug in the refusal.** A tester of it, with real processes, killed nodes just after an upgrade, and in another run replayed a dispute. Either takes back the earlier program's last block after the new rules have begun the next.
 It then no longer looked like the last, and was refused, so the application settled nothing. The journal now remembers that block, in one more number: `TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost`.
 
-The same tester found that a `--rules-from` below the halt height took no copy of the files for a later replay. The adapter now also copies them whenever that setting has risen since its last start,
-which costs one spare copy after an import: `TestAReplayWorksUnderRulesThatBeginBelowTheHaltHeight`.
+**Tried in vain: a lower `--rules-from` in place of a new setting.** The same tester found that named queries between that height and the halt then changed their answers, and that no copy of the files was taken for a later replay.
+`TestNewRulesRunTheBacklogFromTheirOwnHeightOn` and `TestAReplayWorksOnABacklogThatOnlyTheNewRulesCouldRun` guard both.
 
-**Cost of the refusal.** Such an upgrade takes that one step more, and named queries between that height and the halt are answered by the new rules. A copy that is refused stays down even if the new rules would have given the same results.
+**Cost of the refusal.** Such an upgrade takes that one step more. A copy that is refused stays down even if the new rules would have given the same results.
 The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that.
 With real processes, one of four validators was stopped during its backlog and came back by a snapshot, or by the earlier program, and so did two of four by the earlier program. All four got past a transaction that crashed the earlier release. None dissented.
 

@@ -92,13 +92,11 @@ func (a *Adapter) resume() error {
 	}
 	settled, err := a.journal.block(spans.last().block)
 	saved, savedErr := a.journal.saved()
-	rules, rulesErr := a.journal.number(startedRules)
-	if err := errors.Join(err, savedErr, rulesErr); err != nil {
+	if err := errors.Join(err, savedErr); err != nil {
 		return a.unusable(err)
 	}
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
-	// They may begin below the halt height, if the earlier program could not run its backlog.
-	if min(spans.last().last, format.Height(rules)) < a.config.RulesFrom && !slices.Contains(a.copies, settled.number) {
+	if spans.last().last < a.config.RulesFrom && !slices.Contains(a.copies, settled.number) {
 		if err := a.beginCopy(); err != nil {
 			return err
 		}
@@ -111,9 +109,6 @@ func (a *Adapter) resume() error {
 		number, start, err = a.comeBack(settled.number)
 	}
 	if err != nil {
-		return err
-	}
-	if err := a.journal.setNumber(startedRules, int64(a.config.RulesFrom)); err != nil {
 		return err
 	}
 	// The journal's later blocks stay until they are run again. They may be in a state that this command did not find.

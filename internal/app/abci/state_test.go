@@ -697,7 +697,7 @@ func TestACopyThatMissedTheBacklogOfAnUpgradeGetsNoOtherResult(t *testing.T) {
 	}
 }
 
-// No copy could run the segment of height 5, so the new rules begin with it, although the chain has gone on to height 9.
+// No copy could run the segment of height 5, so the new rules run it, although the chain has gone on to height 9.
 func TestNewRulesRunTheBacklogFromTheirOwnHeightOn(t *testing.T) {
 	p, dir := snapshotting(1), shortDir(t)
 	r := p.start(t, dir)
@@ -706,8 +706,14 @@ func TestNewRulesRunTheBacklogFromTheirOwnHeightOn(t *testing.T) {
 	check(t, r.close())
 
 	config := p.config(dir)
-	config.RulesFrom = 5
+	config.RulesFrom, config.BacklogFrom = 10, 5
 	r = open(t, config)
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 9, Call: []byte("/balance")}); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("the new rules answer a named query at the halt height: %v", err)
+	}
+	if _, err := r.Execute(t.Context(), segment(r.info().Version, 4, "earlier=1")); !errors.Is(err, protocol.ErrEarlierRules) {
+		t.Errorf("they run an earlier segment: %v", err)
+	}
 	r.commit(r.execute(r.info().Version, 5, "height=5").Version, 10)
 	r.wantRead(10, "5")
 }

@@ -110,8 +110,8 @@ func TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost(t *testing.T) {
 	}
 }
 
-// No copy could run the segment of height 5, so the new rules begin below the halt height, which is 9.
-func TestAReplayWorksUnderRulesThatBeginBelowTheHaltHeight(t *testing.T) {
+// No copy could run the segment of height 5, so the new rules run it after the halt at height 9.
+func TestAReplayWorksOnABacklogThatOnlyTheNewRulesCouldRun(t *testing.T) {
 	p, dir := snapshotting(1), shortDir(t)
 	p.settings = `{}`
 	r := p.start(t, dir)
@@ -121,7 +121,7 @@ func TestAReplayWorksUnderRulesThatBeginBelowTheHaltHeight(t *testing.T) {
 
 	for _, trace := range []bool{false, true} {
 		config := p.faultyOn("height=").config(dir)
-		config.RulesFrom = 5
+		config.RulesFrom, config.BacklogFrom = 10, 5
 		r = open(t, config)
 		request := segment(r.info().Version, 5, "queued=1")
 		request.Trace = trace
