@@ -116,6 +116,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-abandoned-queries](bug-abci-abandoned-queries.md) | Abandoned queries filled an ABCI application's memory |
 | [abci-archive-forgot](bug-abci-archive-forgot.md) | An archive forgot an ABCI application's past after 4,096 blocks |
 | [abci-archive-lost-its-past](bug-abci-archive-lost-its-past.md) | An archive deleted an ABCI application's past when it took a snapshot |
+| [replay-ignored-the-archive-mark](bug-replay-ignored-the-archive-mark.md) | A replay deleted an archive's ABCI past if the configuration said `archive = false` |
 | [abci-busy-unreadable](bug-abci-busy-unreadable.md) | A busy ABCI application could not be read on slow links |
 | [abci-crash-loop-never-saved](bug-abci-crash-loop-never-saved.md) | An ABCI application that saves late stayed down after an upgrade by hand |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |

@@ -89,6 +89,9 @@ func flagsFromHome(home config.Home, name string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := node.CheckArchive(home, settings); err != nil {
+		return nil, err
+	}
 	socket, ok := strings.CutPrefix(settings.Applications[name].Address, "unix:")
 	if !ok {
 		return nil, fmt.Errorf("to run %s beside its node, set address = 'unix:PATH' under [applications.%[1]s] in %s", name, home.ConfigFile())

@@ -151,6 +151,9 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 		return err
 	}
 	defer unlock()
+	if err := CheckArchive(s.home, s.config); err != nil {
+		return err
+	}
 	endpoint, process, err := s.link(name, options)
 	if err != nil {
 		return err

@@ -16,6 +16,26 @@ import (
 // A state that is built from a snapshot has no earlier past. So an archive keeps the one that it
 // replaces, with the journal as it then was, in a directory from which an adapter can start.
 
+// markArchive sees that an adapter which has been an archive's stays so, since one forgotten flag must not cost
+// the past. It goes on where a node would refuse to start: its directory may be a copy of an archive's, made for a repair.
+func (a *Adapter) markArchive() error {
+	mark := filepath.Join(a.config.Dir, "ARCHIVE")
+	_, err := os.Lstat(mark)
+	switch unmarked := os.IsNotExist(err); {
+	case unmarked && a.config.Archive:
+		if err := durable.MakeDir(vfs.Default, a.config.Dir); err != nil {
+			return err
+		}
+		return durable.ReplaceFile(vfs.Default, mark, nil) // An empty file needs no room.
+	case unmarked:
+		return nil
+	case err == nil && !a.config.Archive:
+		a.config.Logger.Warn("this directory has been an archive's, so the application's past is still kept. To end that, remove the mark and start again", "mark", mark)
+		a.config.Archive = true
+	}
+	return err
+}
+
 // pastDir returns the highest such directory if it has no state yet, and otherwise the next. So one that
 // awaits its state is found after a kill, even if the operator has moved the others away.
 func (a *Adapter) pastDir() string {

@@ -260,3 +260,19 @@ func (c countingInits) InitChain(ctx context.Context, request *types.RequestInit
 	c.inits.Add(1)
 	return c.Application.InitChain(ctx, request)
 }
+
+func TestAnArchiveThatIsStartedWithoutItsFlagKeepsItsPast(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	check(t, p.startArchive(t, dir).close())
+	r := p.start(t, dir)
+	r.advance(5)
+	r.execute(r.info().Version, 6, "a=b")
+	_, err := r.replay(6, "a=b")
+	check(t, errors.Join(err, r.close()))
+	r.wantPasts(1)
+
+	check(t, os.Remove(filepath.Join(dir, "ARCHIVE")))
+	if p.start(t, dir).config.Archive {
+		t.Error("it is still an archive without its mark")
+	}
+}
