@@ -130,6 +130,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-mount-below-the-state](bug-abci-mount-below-the-state.md) | A kill could cost an ABCI application the part of its state that was on a mount of its own |
 | [abci-never-saves](bug-abci-never-saves.md) | An ABCI application that never saved filled the disk, or stayed down after a kill |
 | [abci-no-snapshot-yet](bug-abci-no-snapshot-yet.md) | An ABCI application could not be restored before its first snapshot |
+| [abci-pruned-while-a-block-ran](bug-abci-pruned-while-a-block-ran.md) | A kept height of an ABCI application was called pruned while a block ran |
 | [abci-replay-of-settled-work](bug-abci-replay-of-settled-work.md) | A replay after the end of a dispute gave an ABCI application a block that nobody had ordered |
 | [abci-restarts-hurt-sound-applications](bug-abci-restarts-hurt-sound-applications.md) | The adapter's restarts hurt ABCI applications that did nothing wrong |
 | [abci-saves-were-guessed](bug-abci-saves-were-guessed.md) | The ABCI journal forgot blocks that the application had never saved |

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/abci/types"
@@ -174,5 +176,46 @@ func TestEarlyAnswersAreBounded(t *testing.T) {
 		if _, kept := early.get(c.block, request); kept != c.kept || len(early.blocks) != 1 {
 			t.Errorf("block %d: kept is %v, among %d blocks", c.block, kept, len(early.blocks))
 		}
+	}
+}
+
+// A lingering application stays in the block 4 until it is let go.
+type lingering struct {
+	echoing
+	entered, leave chan struct{}
+}
+
+func (l *lingering) FinalizeBlock(ctx context.Context, request *types.RequestFinalizeBlock) (*types.ResponseFinalizeBlock, error) {
+	if request.Height == 4 {
+		close(l.entered)
+		<-l.leave
+	}
+	return l.echoing.FinalizeBlock(ctx, request)
+}
+
+func TestAKeptHeightIsNotCalledPrunedWhileABlockIsOpen(t *testing.T) {
+	p, app := lookingBack(), &lingering{entered: make(chan struct{}), leave: make(chan struct{})}
+	p.open = func(string) (types.Application, error) { return app, nil }
+	r := p.start(t, shortDir(t))
+	r.advance(2) // block 3
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(app.leave)
+	calls.Go(func() {
+		if _, err := r.Execute(t.Context(), segment(r.info().Version, 3, "a=b")); err != nil {
+			t.Error(err)
+		}
+	})
+	<-app.entered
+	calls.Go(func() { r.wantRead(1, "2") })
+	calls.Go(func() { r.wantRead(2, "3") })
+
+	impatient, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := r.Query(impatient, protocol.QueryRequest{Height: 1, Key: []byte("height")}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a read that cannot wait for the block gets %v", err)
+	}
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 1, Call: []byte("/newest")}); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("a path that does not look back gives %v", err)
 	}
 }
