@@ -238,6 +238,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |
 | [compaction-prunes-receipts](bug-compaction-prunes-receipts.md) | A compaction made history prune receipts that were within its retention |
 | [connections-take-every-descriptor](bug-connections-take-every-descriptor.md) | Idle connections could take a node's last file descriptor |
+| [quarantined-bundle-left-no-evidence](bug-quarantined-bundle-left-no-evidence.md) | Under quarantine, a dispute over a bundle left no evidence and no line in the log |
 | [dispute-filled-the-disk](bug-dispute-filled-the-disk.md) | During a dispute, one faulty proposer could fill every validator's disk |
 | [dissent-was-lowered](bug-dissent-was-lowered.md) | A dissent could end below the height that had begun it |
 | [dry-run-leaves-a-version](bug-dry-run-leaves-a-version.md) | A dry run whose reply was late or too large left a version in the application |

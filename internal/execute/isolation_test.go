@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/replica"
@@ -637,6 +638,51 @@ func TestDisputeStopsTheChainUnlessQuarantined(t *testing.T) {
 			c.auditAll()
 		})
 	}
+}
+
+// quarantineBundle has a bundle disputed at height 1, and commits that without it before the reports are next watched.
+func quarantineBundle(t *testing.T) (*cluster, format.ID) {
+	g := vaultGenesis(4)
+	g.Quarantine = true
+	c := newCluster(t, g)
+	c.nodes[2].restart("a", wrongVault(500))
+	c.nodes[3].restart("a", wrongVault(600))
+	time.Sleep(5 * time.Second)
+	ids := c.submit([]format.Leg{leg("a", "take", 0, 0), touching("b")[0]})
+	c.votes(0, c.propose(0))
+	time.Sleep(100 * time.Millisecond) // for the reports
+	if !c.nodes[1].Status().Applications[partOf("a")].Disputed {
+		t.Fatal("the script has failed: there is no dispute")
+	}
+	c.decide(1)
+	time.Sleep(5 * time.Second)
+	return c, ids[0]
+}
+
+func TestAQuarantinedBundleLeavesEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, bundle := quarantineBundle(t)
+		for _, n := range c.nodes {
+			if _, err := replica.Replay(t.Context(), c.expectAlarm(n, 1, bundle).Evidence, n.process("a")); err != nil {
+				t.Errorf("node %d cannot replay its evidence: %v", n.self, err)
+			}
+		}
+	})
+}
+
+func TestAQuarantinedBundleCanBeReplayedAfterLaterSingles(t *testing.T) {
+	bug := knownbug.Expect(t, "the evidence of a quarantined bundle cannot be replayed once a single has changed the state")
+	synctest.Test(t, func(t *testing.T) {
+		c, bundle := quarantineBundle(t)
+		single := c.submit(touching("a"))
+		for proposer := range c.nodes {
+			c.decide(proposer)
+		}
+		c.expect(c.nodes[0], single, "applied")
+		if _, err := replica.Replay(t.Context(), c.expectAlarm(c.nodes[0], 1, bundle).Evidence, c.nodes[0].process("a")); err != nil {
+			bug.Errorf("%v", err)
+		}
+	})
 }
 
 // restoringSource says once that history has moved to a snapshot.

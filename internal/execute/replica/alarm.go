@@ -41,6 +41,11 @@ func (r *Replica) WatchReports() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.watchSplit()
+	r.watchAlarm()
+}
+
+// watchAlarm needs the lock held.
+func (r *Replica) watchAlarm() {
 	inputs := r.tally.Disputed()
 	message := disputeMessage
 	if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
@@ -60,7 +65,8 @@ func (r *Replica) WatchReports() {
 		if steps := s.head.path(input); steps != nil {
 			height := steps[len(steps)-1].task.height
 			r.alarm = &Alarm{Height: height, ofSplit: message == splitMessage}
-			go r.raise(s, message, height, steps, format.Hash{})
+			e, copies := r.gather(s, height, steps, format.Hash{}) // The head may move as soon as the lock is let go.
+			go r.publish(s.ctx, message, e, copies)
 			return
 		}
 	}
@@ -77,6 +83,13 @@ const (
 // and tells the operator. The committed root is zero if there is none.
 func (r *Replica) raise(s *session, message string, height format.Height, steps []*step, committed format.Hash) {
 	r.mu.Lock()
+	e, copies := r.gather(s, height, steps, committed)
+	r.mu.Unlock()
+	r.publish(s.ctx, message, e, copies)
+}
+
+// gather is the part of [Replica.raise] that needs the lock held. It returns evidence without steps, and copies of those.
+func (r *Replica) gather(s *session, height format.Height, steps []*step, committed format.Hash) (evidence, []step) {
 	e := evidence{Application: r.Name, Height: height, BaseHeight: s.height, BaseRoot: s.head.Root, CommittedRoot: committed}
 	copies := make([]step, 0, len(steps))
 	for _, st := range steps {
@@ -84,12 +97,16 @@ func (r *Replica) raise(s *session, message string, height format.Height, steps 
 			copies = append(copies, *st)
 		}
 	}
-	r.mu.Unlock()
+	return e, copies
+}
 
+// publish is the rest of [Replica.raise].
+func (r *Replica) publish(ctx context.Context, message string, e evidence, copies []step) {
+	height := e.Height
 	for _, st := range copies {
 		e.addStep(st.task, st.results, st.Root)
 	}
-	e.Transaction = r.firstDifference(s.ctx, copies)
+	e.Transaction = r.firstDifference(ctx, copies)
 	label := strconv.FormatUint(uint64(height), 10)
 	if message == splitMessage {
 		label = "split" // One faulty proposer can stage any number, so each replaces the last.
