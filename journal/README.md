@@ -251,6 +251,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [backfill-ended-over-a-failed-read](bug-backfill-ended-over-a-failed-read.md) | A backfill was called done while a connected validator only failed to read the older history |
 | [hung-peer-hid-the-keeper](bug-hung-peer-hid-the-keeper.md) | Beside a validator that hung, an archive stopped asking the one that had its heights |
 | [failed-rounds-filled-the-disk](bug-failed-rounds-filled-the-disk.md) | While rounds kept failing, one faulty proposer could fill every validator's disk |
+| [lost-state-erased-the-archive](bug-lost-state-erased-the-archive.md) | An archive's application that lost `state/` erased its archived heights |
 | [failed-start-kept-its-tables](bug-failed-start-kept-its-tables.md) | Each failed start of an archive's application took all free room and kept it |
 | [failed-change-of-logs-panicked](bug-failed-change-of-logs-panicked.md) | An archive's application panicked if its disk failed as it changed logs |
 | [archive-retried-a-failed-read](bug-archive-retried-a-failed-read.md) | An archive's application hung while it could not read a table |

@@ -24,11 +24,13 @@ const (
 // archiveBatchBytes bounds a batch of nodes.
 const archiveBatchBytes = 1 << 20
 
+var errStateLost = errors.New("state/ is missing or empty; stop the node and put back a copy of state/, however old, or else move the whole directory aside")
+
 // An archive keeps every committed tree on disk. A node is written after its
 // children and a root after its nodes, so whatever a crash leaves is complete.
 // One goroutine at a time writes it, while any may read.
 type archive struct {
-	last     *trie.Tree // the newest tree in it, which it does not hold
+	last     *trie.Tree // the last tree written, which it does not hold
 	oldest   atomic.Uint64
 	sequence pebblefs.Sequence
 
@@ -64,12 +66,26 @@ func nodeKey(hash trie.Hash) []byte { return append([]byte{nodePrefix}, hash[:].
 
 func (a *archive) oldestHeight() format.Height { return format.Height(a.oldest.Load()) }
 
-// restart makes s, which need not be related to what is there, the newest state.
-func (a *archive) restart(s state) error {
-	end := []byte{heightPrefix + 1}
-	if err := a.db.DeleteRange(heightKey(heightPrefix, s.height+1), end, pebble.NoSync); err != nil {
+// checkUnused fails if the archive has any height but the genesis.
+func (a *archive) checkUnused() error {
+	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: heightKey(heightPrefix, 1), UpperBound: []byte{heightPrefix + 1}})
+	if err != nil {
 		return err
 	}
+	if it.Last() {
+		err = fmt.Errorf("the archive reaches height %d, but %w", heightOf(it.Key()), errStateLost)
+	}
+	return errors.Join(err, it.Close())
+}
+
+// undoAbove forgets the heights above one. The next write makes that durable.
+func (a *archive) undoAbove(height format.Height) error {
+	return a.db.DeleteRange(heightKey(heightPrefix, height+1), []byte{heightPrefix + 1}, pebble.NoSync)
+}
+
+// restart goes on from s, which need not be related to what is there. Any heights above it
+// stay, since no replay may reach them again. They are not read until the store has passed them.
+func (a *archive) restart(s state) error {
 	root, err := a.get(nodeKey(s.tree.Hash()))
 	if err != nil {
 		return err
@@ -80,7 +96,7 @@ func (a *archive) restart(s state) error {
 	if err := a.add([]state{s}); err != nil {
 		return err
 	}
-	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{heightPrefix}, UpperBound: end})
+	it, err := a.db.NewIter(&pebble.IterOptions{LowerBound: []byte{heightPrefix}, UpperBound: []byte{heightPrefix + 1}})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// After a gap or an upgrade, no replay makes an archive's heights again.
+func TestAnArchiveKeepsItsHeightsIfItsStateIsLostOrOld(t *testing.T) {
+	fs := vfs.NewMem()
+	at := func(height format.Height) model { return model{"height": fmt.Sprint(height)} }
+	options := optionsFor(fs, at(0))
+	options.Archive = true
+	runTo := func(last format.Height) {
+		s := open(t, options)
+		for height := must.Get(s.Info()).Height + 1; height <= last; height++ {
+			commit(t, s, at(height))
+		}
+		must.Do(s.Close())
+	}
+	runTo(0)
+	must.Do(fs.RemoveAll("store/state")) // as if the first start had crashed
+	runTo(2)
+	must.Get(vfs.Clone(fs, fs, "store/state", "backup"))
+	runTo(9)
+
+	must.Do(fs.RemoveAll("store/state"))
+	for range 2 {
+		s, err := Open(options)
+		if err == nil {
+			must.Do(s.Close())
+		}
+		if !errors.Is(err, errStateLost) {
+			t.Errorf("without its state it opens with %v", err)
+		}
+	}
+
+	must.Do(fs.RemoveAll("store/state"))
+	must.Get(vfs.Clone(fs, fs, "backup", "store/state"))
+	s := open(t, options)
+	for _, height := range []format.Height{6, 20} {
+		source := open(t, optionsFor(vfs.NewMem(), at(height)))
+		if !must.Get(s.Import(height, at(height).root(), must.Get(source.Export(0, 0, 0)).Data)).Done {
+			t.Fatal("the import needs more than one chunk")
+		}
+	}
+	for height := range format.Height(10) {
+		if err := checkHeight(s, height, at(height)); err != nil {
+			t.Error(err)
+		}
+	}
+}
