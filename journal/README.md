@@ -234,6 +234,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-asked-in-the-kits-encoding](bug-abci-asked-in-the-kits-encoding.md) | The web page and `key_text` called an ABCI application's key absent, and the page misreported a rejection |
 | [page-calls-settled-pending](bug-page-calls-settled-pending.md) | The web page called a settled transaction pending |
 | [admitted-bundle-refused-as-backlog](bug-admitted-bundle-refused-as-backlog.md) | A bundle that had been admitted could be refused as backlog, and then apply |
+| [follower-forgot-what-it-admitted](bug-follower-forgot-what-it-admitted.md) | A follower refused as backlog a bundle that it had itself admitted |
 | [alarm-waits-for-every-segment](bug-alarm-waits-for-every-segment.md) | A dissenter's alarm, and its return to voting, waited a second for every segment of the height |
 | [cancelled-queries-pile-up](bug-cancelled-queries-pile-up.md) | A cancelled query freed its turn while the application went on with it |
 | [compaction-prunes-receipts](bug-compaction-prunes-receipts.md) | A compaction made history prune receipts that were within its retention |

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ type Node struct {
 
 	chain  *Chain
 	health atomic.Pointer[Health]
+	unseen sync.Map // the IDs that it has admitted and that no lane holds
 }
 
 // Health is what is wrong with a node's core. The zero value is sound.
@@ -165,6 +167,8 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 			errs[i] = lane.ErrBadSignature
 		case !health.Lose:
 			admitted = append(admitted, tx)
+		default:
+			x.unseen.Store(tx.ID, true)
 		}
 	}
 	x.chain.Offer(admitted...)
@@ -181,6 +185,11 @@ func (x executor) Holds(id format.ID) bool {
 	x.chain.poolMu.Lock()
 	defer x.chain.poolMu.Unlock()
 	return slices.ContainsFunc(x.chain.pool, func(tx *format.Tx) bool { return tx.ID == id })
+}
+
+func (x executor) MayBeOnItsWay(id format.ID) bool {
+	_, unseen := x.unseen.Load(id)
+	return unseen && x.Orderable(id) || x.Holds(id)
 }
 
 func (x executor) QueryHeight(ctx context.Context, _ format.Part, least format.Height) (format.Height, error) {
