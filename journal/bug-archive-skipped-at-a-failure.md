@@ -15,7 +15,10 @@ ten in all for failing at once, and ten in all for replies that never end. A lon
 **Tests.** `TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight`, `TestAnArchiveSkipsAHeightOnlyOnceEachPeerHasDeclinedItOrHasLongFailed`, `TestNoLiarHoldsAnArchiveForGood`, `TestAnArchiveBlamesNoLossOfDataForItsKeepersFailedReads`, `TestAFollowerOfOneValidatorThatIsBehindIsNotCalledCutOff`.
 The second replaces `TestAnArchiveWaitsForAnAbsentValidatorOnlyForAWhile`, which called the function that is gone.
 
-**Cost.** A peer that hangs holds an archive for 24 minutes, as before. One that comes and goes, or hangs beside a dead validator, holds it for up to two hours, and several liars can take turns at that.
+**A bug in the fix.** A tester of it, with real processes, had a keeper hang beside a validator that did not list the archive. Each search then took eight minutes and counted as one for the absent validator, so the archive was still waiting after 25.
+Such a search now counts alike for both: `TestAHungPeerHoldsAnArchiveNoLongerBesideOneThatIsAway`.
+
+**Cost.** A peer that hangs holds an archive for 24 minutes, as before. One that comes and goes, or declines only at the last moment beside a dead validator, holds it for up to two hours, and several liars can take turns at that.
 The operator [can end the wait](../docs/operations.md#archives) by keeping them away. A validator that is an archive also waits ten minutes for a listed follower that is away. No format changes.
 
 **Tried in vain: no limit for a peer that is connected.** No failure then costs a state. But one liar, or one bad sector, holds the archive until an operator acts, while the validators prune receipts that it would have saved.

@@ -34,19 +34,24 @@ func (k *keepers) hear(now time.Time, all, silent, absent []mesh.Peer) {
 		return
 	}
 	// A long search counts only in part, since the archive itself may have been cut off or paused.
+	// For the absent it counts for more if a peer that did not answer explains its length.
+	slow, away := min(took, archivePatience/2), min(took, attemptTimeout)
+	if len(silent) > 0 {
+		away = slow
+	}
 	for _, peer := range all {
 		p := k.peers[peer]
 		switch {
 		case slices.Contains(silent, peer):
 			if took > lastChance {
-				p.slow += min(took, archivePatience/2)
+				p.slow += slow
 			} else {
 				p.failed += took
 			}
 			p.failed += min(p.away, attemptTimeout) // A return has its price, or a liar could come and go for ever.
 			p.declined, p.away = false, 0
 		case slices.Contains(absent, peer):
-			p.away += min(took, attemptTimeout)
+			p.away += away
 		default:
 			p.declined = true
 		}

@@ -164,3 +164,59 @@ func TestNoLiarHoldsAnArchiveForGood(t *testing.T) {
 		}
 	}
 }
+
+// A validator that does not list the archive is out of its reach for good.
+func TestAHungPeerHoldsAnArchiveNoLongerBesideOneThatIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, 0, false)
+		config := old.config
+		config.Network = oneAway{&scripted{w, soleKeeper, time.Now(), keeperThat(hangs, 0, hangs)}}
+		s := New(config)
+		t.Cleanup(s.replay.close)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*replyTimeout+time.Minute)
+		defer cancel()
+		_, err := feed.New(feed.Config{Genesis: w.genesis, Network: config.Network, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
+		if !errors.Is(err, execute.ErrRestored) {
+			t.Errorf("it has no snapshot: %v", err)
+		}
+	})
+}
+
+type oneAway struct{ *scripted }
+
+func (w oneAway) Up(peer mesh.Peer) bool { return peer != troubled && w.scripted.Up(peer) }
+
+func (w oneAway) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	if to == troubled {
+		return nil, mesh.ErrDown
+	}
+	return w.scripted.Call(ctx, to, topic, message)
+}
+
+func TestAnOutageUsesUpNoPatienceOfABackfill(t *testing.T) {
+	const from, until = time.Hour, time.Hour + 2*backfillPatience
+	for name, outage := range map[string]conduct{"the links are down": isAway, "the peers are paused": hangs} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
+				network := &scripted{w, soleKeeper, time.Now(), func(keeper bool, at time.Duration) conduct {
+					if at >= from && at < until {
+						return outage
+					}
+					return keeperThat(failsToRead, 0, failsToRead)(keeper, at)
+				}}
+				config := old.config
+				config.Network = network
+				s := New(config)
+				t.Cleanup(s.replay.close)
+				must.Do(s.restore(t.Context()))
+				time.Sleep(time.Until(network.began.Add(from)))
+				ctx, cancel := context.WithDeadline(t.Context(), network.began.Add(until+backfillPatience/2))
+				defer cancel()
+				if must.Do(s.backfill.run(ctx)); s.Status().Backfill == 0 {
+					t.Errorf("it is done, and history starts at %d", s.history.Oldest())
+				}
+			})
+		})
+	}
+}
