@@ -271,6 +271,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [slow-peer-taken-to-have-pruned](bug-slow-peer-taken-to-have-pruned.md) | A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good |
 | [archive-skipped-at-a-failure](bug-archive-skipped-at-a-failure.md) | An archive that had waited ten minutes for a pruned height skipped it at the next failure |
 | [backfill-and-mend-gave-up-on-a-keeper](bug-backfill-and-mend-gave-up-on-a-keeper.md) | A backfill and a mend gave up on the only keeper of a height |
+| [backfill-ended-at-a-keepers-gap](bug-backfill-ended-at-a-keepers-gap.md) | An archive never fetched what a peer kept below heights that nobody had |
 | [stranded-node-starved-its-backfill](bug-stranded-node-starved-its-backfill.md) | The backfill of a node that was stranded below its halt height yielded for ever |
 | [slow-seed-taken-to-spin](bug-slow-seed-taken-to-spin.md) | A slow seed of the simulation was taken to spin when it shared the machine with the tests |
 | [small-retention-prunes-too-much](bug-small-retention-prunes-too-much.md) | A small retention in bytes lost most of its receipts to one file of the batch log |

@@ -21,7 +21,8 @@ func (s stretch) has(height format.Height) bool { return s.base < height && heig
 const growing = format.Height(math.MaxUint64)
 
 // A layout says which heights a store holds, up to its last. Every snapshot starts a
-// stretch, and leaves a gap below it that a backfill closes from above.
+// stretch, and leaves a gap below it that a backfill closes from above. Below heights
+// that no peer has, an archive's backfill starts a stretch too.
 //
 // A layout is a value: its stretches are never changed in place.
 type layout struct {
@@ -98,6 +99,22 @@ func (l layout) extended(base format.Height) layout {
 	l.unsought = min(l.unsought, base)
 	l.stretches = slices.Clone(l.stretches)
 	l.stretches[l.unbroken()].base = base
+	return l
+}
+
+// above returns the index of the oldest stretch whose base is at least a height, which must be no higher than [layout.base].
+func (l layout) above(height format.Height) int {
+	return slices.IndexFunc(l.stretches, func(s stretch) bool { return s.base >= height })
+}
+
+// filled returns the layout with some more heights of a gap, which leave its base where it is.
+func (l layout) filled(heights stretch) layout {
+	i := l.above(heights.last)
+	if l.stretches = slices.Clone(l.stretches); l.stretches[i].base == heights.last {
+		l.stretches[i].base = heights.base
+	} else {
+		l.stretches = slices.Insert(l.stretches, i, heights)
+	}
 	return l
 }
 

@@ -1,0 +1,84 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// leadsEach is how often one descent goes where one peer says that it has heights.
+const leadsEach = 4
+
+// A descent is an archive's search below a height that no peer has. A peer that came back by a snapshot
+// keeps what it had below its own gap, and that may be the only copy. One follows each attempt at that height.
+//
+// It asks the peers where their history resumes, and the backfill goes on from there. Their word only says
+// where to look, and it goes to the highest that any names, so a liar hides nothing. It moves
+// only downwards, and follows each peer only [leadsEach] times, so a liar cannot make it last either.
+type descent struct {
+	from     format.Height     // the highest that is left to look at
+	found    bool              // a peer has named that height, or supplied the one above
+	followed map[mesh.Peer]int // how often each has named the highest; nil between two descents
+}
+
+// descend returns the heights to fetch next. If there are none, the descent is over, or has to yield.
+func (b *backfill) descend(ctx context.Context) history.Gap {
+	d := &b.descent
+	for ctx.Err() == nil && !b.mustYield() {
+		gap := b.history.GapBelow(d.from)
+		if gap.Left == 0 {
+			*d = descent{}
+			b.lower.Store(0)
+			b.older.until = time.Now().Add(b.older.pause)
+			break
+		}
+		if b.lower.Load() > 0 {
+			b.lower.Store(uint64(gap.Left))
+		}
+		if d.found && gap.Top == d.from {
+			return gap
+		}
+		newest := b.survey(ctx, gap.Top)
+		d.from = slices.Max(newest)
+		if d.found = d.from > gap.Bottom; d.found {
+			for peer, height := range newest {
+				if height == d.from {
+					d.followed[mesh.Peer(peer)]++
+				}
+			}
+		}
+	}
+	return history.Gap{}
+}
+
+// survey returns, by peer, the newest height up to a given one that it claims to hold. That is
+// zero for one that does not answer in time, is of an earlier release, or is no longer followed.
+func (b *backfill) survey(ctx context.Context, height format.Height) []format.Height {
+	ctx, cancel := context.WithTimeout(ctx, lastChance)
+	defer cancel()
+	newest := make([]format.Height, len(b.peers.standings))
+	var calls sync.WaitGroup
+	for _, peer := range b.peers.others() {
+		if b.descent.followed[peer] >= leadsEach || !b.peers.network.Up(peer) {
+			continue
+		}
+		calls.Go(func() {
+			reply, err := b.peers.call(ctx, peer, request{kind: kindVolume, height: height})
+			if err == nil || errors.Is(err, errGone) {
+				r := codec.NewReader(reply.payload)
+				r.Int(math.MaxInt, "volume")
+				newest[peer] = min(format.Height(r.Uint()), height)
+			}
+		})
+	}
+	calls.Wait()
+	return newest
+}
