@@ -234,10 +234,11 @@ func (s *Store) follow(l lead, id format.ID, held extent) (Fate, error) {
 }
 
 // unsettled follows a lead that no height here is known to have settled. If it is
-// from below the base, one that is not here may have.
+// from below the base, one that is not here may have. A hole that was cut since the scan
+// counts too: its sweep deletes the key that tells, and the record can outlast that in a cache.
 func (s *Store) unsettled(l lead, id format.ID, held extent) (Fate, error) {
 	fate, err := s.pending(l, id)
-	if fate.State != Pending || l.height > held.base() {
+	if fate.State != Pending || l.height > max(held.base(), s.held().base()) {
 		return fate, err
 	}
 	waits, err := order.Waits(s.genesis, s, held.last, l.height, format.Part(l.place), id)
