@@ -97,3 +97,20 @@ func TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment(t *testing.T)
 	check(t, os.Remove(hold))
 	wantText(t, v.process.awaitExit(t), "exit status 0")
 }
+
+// The log has said by then that the halt height is saved, so an operator takes status 0 for leave to upgrade.
+func TestASignalWhileANodeLingersHidesNoFailedSave(t *testing.T) {
+	v := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).nodes[0]
+	serveKV(failsAtSIGTERM(t, abciProgram{PersistEvery: 1000}), v)
+	v.configure(func(c *config.Config) { c.HaltHeight = 3 })
+	start(v)
+	v.process.doomed.Store(true)
+	await(t, "the halt", func() bool {
+		log, _ := os.ReadFile(v.home.Path("node.log"))
+		return strings.Contains(string(log), "saved the halt height")
+	})
+	if pid, err := supervise.ReadPID(v.process.pidFile); err == nil { // On a slow machine it may have ended by itself.
+		_ = syscall.Kill(pid, syscall.SIGTERM)
+	}
+	wantText(t, v.process.awaitExit(t), "exit status 1")
+}
