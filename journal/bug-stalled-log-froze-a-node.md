@@ -10,6 +10,8 @@
 
 **Cost.** Those lines are lost, and so is what is still held 3 s after the process has finished its work. Each line takes a goroutine.
 
+**A bug in the fix.** A tester saw that a full queue also dropped the error that ended the process. The queue now makes room for that, so a reader that catches up within those 3 s gets it: `TestTheFinalErrorReachesAReaderOfTheLogThatWasFarBehind`.
+
 **Limits.** Go itself writes the report of a panic, so a process that panics beside a stalled reader stays until that reads, or until it is killed. That is a known issue, and `TestANodeThatCrashesEndsWhileNobodyReadsItsLog` is expected to fail.
 No fix was built: to make standard error non-blocking would change it for every process that shares it.
 

@@ -27,14 +27,19 @@ import (
 func main() {
 	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
 	err := c.command().ExecuteContext(untilSignal())
+	if c.finish(err); err != nil {
+		os.Exit(exitStatus(err))
+	}
+}
+
+// finish shows the error, if any, that ends the process, and waits briefly for the log's reader.
+func (c *cli) finish(err error) {
+	if c.queue != nil {
+		c.queue.MakeRoom()
+		defer c.queue.Flush()
+	}
 	if err != nil {
 		c.showError(err)
-	}
-	if c.queue != nil {
-		c.queue.Flush()
-	}
-	if err != nil {
-		os.Exit(exitStatus(err))
 	}
 }
 

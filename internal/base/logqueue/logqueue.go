@@ -26,6 +26,7 @@ type Queue struct {
 	mu      sync.Mutex
 	lines   [][]byte // the first is being written
 	bytes   int
+	limit   int           // of bytes
 	empty   chan struct{} // closed while there are no lines
 	dropped int
 	log     *slog.Logger
@@ -33,7 +34,7 @@ type Queue struct {
 
 // New returns a queue in front of out.
 func New(out io.Writer) *Queue {
-	q := &Queue{out: out, empty: make(chan struct{}), log: slog.New(slog.DiscardHandler)}
+	q := &Queue{out: out, limit: maxBytes, empty: make(chan struct{}), log: slog.New(slog.DiscardHandler)}
 	close(q.empty)
 	return q
 }
@@ -53,6 +54,13 @@ func (q *Queue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// MakeRoom lets a queue that is full take more. Call it before the last lines, which say why the process ends.
+func (q *Queue) MakeRoom() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.limit = q.bytes + maxBytes
+}
+
 // Flush waits a few seconds at most for the lines that are left. Call it before the process ends.
 func (q *Queue) Flush() {
 	q.mu.Lock()
@@ -65,7 +73,7 @@ func (q *Queue) Flush() {
 func (q *Queue) add(line []byte) <-chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes >= maxBytes {
+	if q.bytes >= q.limit {
 		q.dropped++
 		return nil
 	}
