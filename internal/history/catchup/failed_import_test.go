@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -75,5 +76,20 @@ func TestAnImportKeepsItsChunksHoweverOftenItFails(t *testing.T) {
 	app.left.Store(stateKeys)
 	if info := n.expectRestored(app); info.Height != begun {
 		t.Errorf("it began at height %d, and was restored at %d", begun, info.Height)
+	}
+}
+
+func TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds(t *testing.T) {
+	t.Parallel()
+	n := startWithApplication(t)
+	app := &spurning{Application: n.host("", false)}
+	n.expectFailedImport(app)
+	if detail := n.nodes[0].Status().Detail; !strings.Contains(detail, errCrashed.Error()) {
+		t.Errorf("after the failure, the status says %q", detail)
+	}
+	n.advance()
+	n.expectRestored(app)
+	if detail := n.nodes[0].Status().Detail; strings.Contains(detail, errCrashed.Error()) {
+		t.Errorf("after the success, the status says %q", detail)
 	}
 }
