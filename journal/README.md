@@ -155,6 +155,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [dissent-not-saved](bug-dissent-not-saved.md) | A dissent that could not be saved was forgotten at a restart |
 | [genesis-never-synced](bug-genesis-never-synced.md) | A power loss soon after init emptied the genesis |
 | [history-unsynced-without-commits](bug-history-unsynced-without-commits.md) | While no application committed, a power loss took heights |
+| [lookup-overtaken-by-a-sweep](bug-lookup-overtaken-by-a-sweep.md) | A lookup that a sweep overtook could call a settled transaction pending |
 | [hole-in-history](bug-hole-in-history.md) | A hole in history passed for proof that a payment had lapsed |
 | [moved-data-not-synced](bug-moved-data-not-synced.md) | A power loss soon after a move of the data destroyed the history |
 | [failed-sync-passed-for-done](bug-failed-sync-passed-for-done.md) | A sync that had failed could pass for done |
@@ -255,6 +256,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [lost-state-erased-the-archive](bug-lost-state-erased-the-archive.md) | An archive's application that lost `state/` erased its archived heights |
 | [failed-start-kept-its-tables](bug-failed-start-kept-its-tables.md) | Each failed start of an archive's application took all free room and kept it |
 | [failed-change-of-logs-panicked](bug-failed-change-of-logs-panicked.md) | An archive's application panicked if its disk failed as it changed logs |
+| [damaged-archive-piles-up-tables](bug-damaged-archive-piles-up-tables.md) | An archive's application that has a damaged table piles up files |
 | [archive-retried-a-failed-read](bug-archive-retried-a-failed-read.md) | An archive's application hung while it could not read a table |
 | [failed-start-panicked](bug-failed-start-panicked.md) | A disk that failed during a start could cause a panic in place of a reason |
 | [header-table-crash](bug-header-table-crash.md) | One connection could crash any node by resizing its header table |
