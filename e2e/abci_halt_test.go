@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -61,6 +62,16 @@ func TestANodeFailsAtItsHaltHeightIfAnApplicationFailsToSaveWhenItStops(t *testi
 func TestAnApplicationThatHasSavedMayStopWithAnyStatus(t *testing.T) {
 	_, exit := haltBeside(t, failsAtSIGTERM(t, abciProgram{PersistEvery: 1}))
 	wantText(t, exit, "exit status 0")
+}
+
+// A second save could fail or be cut off, and spoil the files that have just passed the check.
+func TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain(t *testing.T) {
+	stops := filepath.Join(t.TempDir(), "stops")
+	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap 'echo asked >>"$0"' TERM; "$@"; exit 1`, stops))
+	wantText(t, exit, "exit status 0")
+	if asked := strings.Count(readFile(t, stops), "asked"); asked != 1 {
+		t.Errorf("it was asked to stop %d times", asked)
+	}
 }
 
 func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) {

@@ -120,7 +120,7 @@ The line **Found by** says who found it, by role and method, or that the record 
 | [abci-busy-unreadable](bug-abci-busy-unreadable.md) | A busy ABCI application could not be read on slow links |
 | [abci-crash-loop-never-saved](bug-abci-crash-loop-never-saved.md) | An ABCI application that saves late stayed down after an upgrade by hand |
 | [abci-dispute-outlasts-repair](bug-abci-dispute-outlasts-repair.md) | Mending an ABCI application did not end a dispute |
-| [abci-false-dispute-at-an-upgrade](bug-abci-false-dispute-at-an-upgrade.md) | An ordinary upgrade with committed_reads raised a false dispute |
+| [abci-false-dispute-at-an-upgrade](bug-abci-false-dispute-at-an-upgrade.md) | An ordinary upgrade with committed_reads raises a false dispute |
 | [abci-half-a-block](bug-abci-half-a-block.md) | After a kill, half of an ABCI application's block was read as the block before |
 | [abci-import-of-another-height](bug-abci-import-of-another-height.md) | An interrupted ABCI import was taken for that of a later height |
 | [abci-kept-journal-lost](bug-abci-kept-journal-lost.md) | The journal that an archive kept aside lacked the past, or was overwritten |

@@ -10,6 +10,9 @@ Each time the node exited with 0. The files lacked about twenty blocks, and the 
 **Fix.** If the application had to be killed, or has reported a failure, the adapter starts it once more, and fails unless it comes back with the last committed block. The status alone cannot decide, since one that saves every block may end in any way.
 After it has lingered, the node waits again until each `singles_only` application has run its backlog. From then on it restarts none, so a later crash [fails the halt](bug-halt-hid-a-failed-sync.md).
 
+**A bug in the fix.** A tester of it, with real processes, had an application that took 6 s to rewrite its file at SIGTERM, and then exited with 1. Its second run had only the remaining 4 s, and was killed amid that save, which spoilt the file after the check had passed.
+The second run is now killed without being asked to stop: `TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain`.
+
 **Cost.** Such an application is started once more at every stop of its adapter, which cannot tell a halt from any other. If it is not listening 18 s after the order to stop, or its program was replaced while it ran, the halt's status is 1 even if it has lost nothing.
 
 **A gap in the fix.** A tester found that a signal during those 5 s made the stop an ordinary one, so the status was 0 whatever had failed. Any stop after the line `saved the halt height` now reports how the applications ended:

@@ -133,11 +133,12 @@ func closeABCI(adapter *abci.Adapter, options abci.Config, command []string) err
 	if err := adapter.Close(); err != nil {
 		return err
 	}
-	// Its two stops share one grace, or one that ignores SIGTERM would outlast the node's patience.
-	grace := max(supervise.DefaultGrace-time.Since(began), time.Second)
 	ctx, cancel := context.WithDeadline(context.Background(), began.Add(checkTimeout))
 	defer cancel()
-	return adapter.CheckSaved(ctx, func(ctx context.Context, dir string) error { return runABCI(ctx, options, command, dir, grace) })
+	// That run is given no block, so it has nothing to save, and a save that failed could spoil what has just been checked.
+	return adapter.CheckSaved(ctx, func(ctx context.Context, dir string) error {
+		return runABCI(ctx, options, command, dir, supervise.NoGrace)
+	})
 }
 
 // serveABCI returns the fault that ended the adapter, or that befell its stop when ctx ended.

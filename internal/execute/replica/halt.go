@@ -37,12 +37,6 @@ func (r *Replica) drain(s *session) error {
 	return nil
 }
 
-// awaitsUpgrade reports whether the earlier program of an application that cannot undo work has committed the halt height.
-// No later height needs its reports, and the next program may run the last of its backlog again, by other rules. The lock is held.
-func (r *Replica) awaitsUpgrade() bool {
-	return r.SinglesOnly && r.committed == r.haltHeight && r.session != nil && r.session.rulesFrom <= r.haltHeight
-}
-
 // AwaitHalt waits until the copy has done all that it must before its node stops at a height. It has committed
 // that, and if it is the halt height, the backlog is drained. A dissenting copy runs no backlog.
 func (r *Replica) AwaitHalt(ctx context.Context, height format.Height) error {

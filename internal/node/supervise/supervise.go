@@ -27,6 +27,8 @@ import (
 const (
 	// DefaultGrace is how long a child has between SIGTERM and SIGKILL.
 	DefaultGrace = 10 * time.Second
+	// NoGrace has a child killed before it can act on SIGTERM.
+	NoGrace time.Duration = -1
 
 	// Transactions wait while their application is down, so the first restart
 	// is prompt, and even one that always crashes is tried every second.
@@ -129,6 +131,9 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 		}
 		return false, fmt.Errorf("%s ended: %w", p.Name, err)
 	case <-ctx.Done():
+	}
+	if p.Grace == NoGrace {
+		signalGroup(syscall.SIGKILL)
 	}
 	signalGroup(syscall.SIGTERM)
 	signalGroup(syscall.SIGCONT) // a paused child cannot obey
