@@ -6,12 +6,17 @@
 
 **Cause.** A node looked for the disputed step twice a second. Under quarantine the next round commits without the bundle, which drops that step, mostly before the next look. A single stays queued, and so does its step.
 
-**Fix.** Under quarantine a node also looks just before its copy moves to the next height. It copies the steps and their base at once, since the head moves before the file is written. No result or vote depends on the alarm.
+**Tried in vain.** The first fix only looked once more, just before a copy moved to the next height. But reports wait 10 ms to share a message, and on a fast network a failed round and the next take less.
+The height was decided before any node knew of the dispute, and in four of five runs there was still no evidence. The test had passed because it waited for the reports. Another tester of the operator's tools found that, with real processes.
 
-**Cost.** One pass over the tally for each application and height, only under quarantine.
+**Fix.** Under quarantine a node looks just before its copy moves to the next height. It then copies the legs that the height has left out, with the steps before them and their base, unless their result has a quorum.
+The alarm looks among those copies too. They go once the result has a quorum, or after 10 s. They hold no version in the application, and no result or vote depends on them or on the alarm.
 
-**Still open.** A node that learns of the dispute only after it has applied that height saves nothing, but those that left the bundle out for the dispute knew of it before.
-The application's singles go on, and a replay starts only from the newest state, so it refuses the evidence once that has changed. The application protocol has no call that runs work on an earlier height, and none was added.
+**Cost.** Only under quarantine: one pass over the tally and the finished steps for each application and height, and the memory of at most four such copies for each application.
+
+**Limits.** A node saves nothing if it had not finished the legs when their height was decided, or if the reports reach it only after its copy of them is gone. Its `status` still shows the dispute.
+
+**Still open.** The application's singles go on, and a replay starts only from the newest state, so it refuses the evidence once that has changed. The application protocol has no call that runs work on an earlier height, and none was added.
 The files still hold each validator's calls and results. `TestAQuarantinedBundleCanBeReplayedAfterLaterSingles` is expected to fail.
 
-**Test.** `TestAQuarantinedBundleLeavesEvidence`.
+**Tests.** `TestAQuarantinedBundleLeavesEvidence` and `TestAQuarantinedBundleLeavesEvidenceIfTheHeightCommitsBeforeTheReports`.

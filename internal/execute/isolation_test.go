@@ -670,6 +670,33 @@ func TestAQuarantinedBundleLeavesEvidence(t *testing.T) {
 	})
 }
 
+// On a fast network a round fails, and the next commits, in less time than reports take.
+func TestAQuarantinedBundleLeavesEvidenceIfTheHeightCommitsBeforeTheReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Quarantine = true
+		c := newCluster(t, g)
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].restart("a", wrongVault(600))
+		time.Sleep(5 * time.Second)
+		without := c.propose(1)
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0), touching("b")[0]})
+		c.votes(0, c.propose(0))
+		for _, n := range c.nodes {
+			if n.Status().Applications[partOf("a")].Disputed {
+				t.Fatalf("the script has failed: node %d already knows of the dispute", n.self)
+			}
+		}
+		c.commit(without)
+		time.Sleep(5 * time.Second)
+		for _, n := range c.nodes {
+			if _, err := replica.Replay(t.Context(), c.expectAlarm(n, 1, ids[0]).Evidence, n.process("a")); err != nil {
+				t.Errorf("node %d cannot replay its evidence: %v", n.self, err)
+			}
+		}
+	})
+}
+
 func TestAQuarantinedBundleCanBeReplayedAfterLaterSingles(t *testing.T) {
 	bug := knownbug.Expect(t, "the evidence of a quarantined bundle cannot be replayed once a single has changed the state")
 	synctest.Test(t, func(t *testing.T) {

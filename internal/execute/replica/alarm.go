@@ -42,6 +42,9 @@ func (r *Replica) WatchReports() {
 	defer r.mu.Unlock()
 	r.watchSplit()
 	r.watchAlarm()
+	if r.session != nil {
+		r.forgetLeftOut(r.session)
+	}
 }
 
 // watchAlarm needs the lock held.
@@ -62,14 +65,66 @@ func (r *Replica) watchAlarm() {
 	}
 	s := r.session
 	for _, input := range inputs {
-		if steps := s.head.path(input); steps != nil {
-			height := steps[len(steps)-1].task.height
-			r.alarm = &Alarm{Height: height, ofSplit: message == splitMessage}
-			e, copies := r.gather(s, height, steps, format.Hash{}) // The head may move as soon as the lock is let go.
+		if e, copies := r.evidenceOf(s, input); copies != nil {
+			r.alarm = &Alarm{Height: e.Height, ofSplit: message == splitMessage}
 			go r.publish(s.ctx, message, e, copies)
 			return
 		}
 	}
+}
+
+// evidenceOf is [Replica.gather] for the step with that input, which may have been left out lately.
+// It returns no copies if there is none.
+func (r *Replica) evidenceOf(s *session, input format.Hash) (evidence, []step) {
+	if steps := s.head.path(input); steps != nil {
+		return r.gather(s, last(nil, steps).task.height, steps, format.Hash{})
+	}
+	for _, l := range s.leftOut {
+		if l.input == input {
+			return l.evidence, l.copies
+		}
+	}
+	return evidence{}, nil
+}
+
+// leftOut is the evidence of legs that ran in a failed round, and that their height then left out. Under quarantine
+// that can take less time than the reports which show a dispute. It holds no version in the application.
+type leftOut struct {
+	input    format.Hash
+	until    time.Time
+	evidence evidence
+	copies   []step
+}
+
+// A session keeps only so many of those, and for several times what honest reports take.
+const (
+	maxLeftOut  = maxRivals
+	leftOutKept = 10 * time.Second
+)
+
+// keepLeftOut copies the legs that the session will drop as it advances to head, unless
+// their result has a quorum. It needs the lock held.
+func (r *Replica) keepLeftOut(s *session, head *step, height format.Height) {
+	r.forgetLeftOut(s)
+	for _, own := range s.reports() {
+		if _, agreed := r.tally.Agreed(own.Input); agreed {
+			continue
+		}
+		steps := s.head.path(own.Input)
+		if st := last(nil, steps); st != head && st.task.segment == nil && st.task.height <= height {
+			e, copies := r.gather(s, st.task.height, steps, format.Hash{})
+			s.leftOut = append(s.leftOut, leftOut{own.Input, time.Now().Add(leftOutKept), e, copies})
+		}
+	}
+	s.leftOut = slices.Delete(s.leftOut, 0, max(len(s.leftOut)-maxLeftOut, 0))
+}
+
+// forgetLeftOut drops the copies that are old, or that can no longer be disputed. It needs the lock held.
+func (r *Replica) forgetLeftOut(s *session) {
+	s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOut) bool {
+		_, agreed := r.tally.Agreed(l.input)
+		return agreed || time.Now().After(l.until)
+	})
 }
 
 // What the log says of each kind of alarm.
@@ -94,7 +149,7 @@ func (r *Replica) gather(s *session, height format.Height, steps []*step, commit
 	copies := make([]step, 0, len(steps))
 	for _, st := range steps {
 		if st.task != nil { // else it has been committed since
-			copies = append(copies, *st)
+			copies = append(copies, step{task: st.task, input: st.input, results: st.results, Output: st.Output})
 		}
 	}
 	return e, copies
