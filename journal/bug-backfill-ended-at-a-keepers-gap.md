@@ -25,3 +25,4 @@ Other nodes still stop at such a height. Their room is estimated from the base, 
 
 The search has limits too. Results that no peer supplied for a lower stretch are sought again only once the gap above has closed, as for any older stretch.
 A keeper that names four heights which it cannot serve, as from a damaged log, is not followed further down. A liar that alone holds some heights can use up the 256 stretches.
+In that order, `TestAnArchiveSeeksResultsAgainBelowHeightsThatNobodyHas`, `TestAnArchiveFollowsAKeeperBelowFourHeightsThatItCannotServe` and `TestALiarLeavesABackfillAStretchForAnHonestKeeper` are marked as known bugs.

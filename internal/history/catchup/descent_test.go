@@ -168,3 +168,68 @@ func TestAValidatorFetchesWhatLiesBelowHeightsThatNobodyHas(t *testing.T) {
 		bug.Errorf("its backfill has ended without height %d, which a peer serves", kept)
 	}
 }
+
+// heldArchive returns an archive that has come by a snapshot, and whose own backfill does nothing.
+func (n *network) heldArchive() *node {
+	o := n.restart(0, vfs.NewMem(), Config{Archive: true, BackfillRate: unpaced})
+	o.progress.begin(0, "an application", time.Now().Add(time.Hour))
+	n.jump(o)
+	return o
+}
+
+// backfillOnce takes a new backfill of a held archive down to the gap, through one descent, and through one pass over the abandoned results.
+func (n *network) backfillOnce(o *node) {
+	b := newBackfill(New(Config{Genesis: n.genesis, Network: deaf{o.face}, History: o.history, Log: o.log, Engine: o.engine, Blame: o.config.Blame, Archive: true, BackfillRate: unpaced}))
+	for gap := must.Get(o.history.Gap()); !b.isExhausted(gap); gap = must.Get(o.history.Gap()) {
+		n.check(b.advance(n.ctx, gap))
+	}
+	for gap := b.descend(n.ctx); gap.Left > 0; gap = b.descend(n.ctx) {
+		n.check(b.advance(n.ctx, gap))
+	}
+	for gap := b.seekAgain(); gap.Left > 0; gap = b.seekAgain() {
+		n.check(b.advance(n.ctx, gap))
+	}
+}
+
+func TestAnArchiveSeeksResultsAgainBelowHeightsThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an archive does not seek results again below a height that no peer has")
+	const late = kept - 2
+	n := startKeeperWithGap(t)
+	n.nodes[3].face.behave(func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindResults && q.height == late && q.part == 0 {
+			return page{verdict: gone}
+		}
+		return honest(q)
+	})
+	o := n.heldArchive()
+	meshtest.Await(t, "the heights below the gap", func() bool {
+		n.backfillOnce(o)
+		return o.history.Keeps(late - 1)
+	})
+
+	n.nodes[3].face.manner.Store(nil)
+	n.backfillOnce(o)
+	if _, err := o.history.Results(late, 0); err != nil {
+		bug.Errorf("it lacks results of height %d, which a peer now serves: %v", late, err)
+	}
+}
+
+func TestAnArchiveFollowsAKeeperBelowFourHeightsThatItCannotServe(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an archive does not follow a keeper below four heights that it names and cannot serve")
+	const sound = kept - 4
+	n := startKeeperWithGap(t)
+	n.nodes[3].face.behave(func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindBatches && sound < q.height && q.height <= kept {
+			return page{verdict: gone}
+		}
+		return honest(q)
+	})
+	o := n.heldArchive()
+	n.backfillOnce(o)
+	n.backfillOnce(o) // The next descent gets no further.
+	if !o.history.Keeps(1) {
+		bug.Errorf("it lacks the heights up to %d, which the keeper serves", sound)
+	}
+}
