@@ -81,7 +81,8 @@ type InfoResponse struct {
 	// The oldest height that can be queried.
 	OldestHeight uint64 `protobuf:"varint,10,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
 	// The first height that this program computes as the network did, or zero if
-	// it computes all of them. The node never has it run an earlier one.
+	// it computes all of them. The node never has it run an earlier one, but
+	// for segments that are still queued: see FAILED_PRECONDITION.
 	RulesFrom uint64 `protobuf:"varint,11,opt,name=rules_from,json=rulesFrom,proto3" json:"rules_from,omitempty"`
 	// Import cannot check a chunk against the root. The node then gives it only
 	// chunks that validators with over a third of the power export alike.
