@@ -12,4 +12,6 @@
 
 **Cost.** The read waits for the rest of a block, and is `APPLICATION_UNAVAILABLE` after the second that any query has. A read of the newest height at such a path had up to two seconds to outlast a block, and now has that one.
 
-**Test.** `TestAKeptHeightIsNotCalledPrunedWhileABlockIsOpen`.
+**A sibling.** A tester of this fix, with real processes, killed the adapter. Its newest height, which [must be refused](bug-abci-half-a-block.md) until the next commit, was called pruned too. At `historical_paths` it is now unavailable.
+
+**Tests.** `TestAKeptHeightIsNotCalledPrunedWhileABlockIsOpen`, `TestAKeptHeightIsNotCalledPrunedAfterARestart`.

@@ -18,3 +18,6 @@ A validator that admits that many within a window, and drops them, can bring tha
 
 **Still open.** The memory does not outlive a restart: `TestAFollowerThatRestartsKnowsWhatItHasPassedOn`. That would take a sync before each answer, or no `BACKLOG` for a window after each start, and neither was tried.
 A submission that has not been answered yet counts as one that is sent again.
+
+**A bug in the fix.** A tester of it, with real processes, sent bundles to a follower and hung up at once. The calls were cancelled, so the bundles stayed remembered and were never ordered. In 20 s one client filled the memory, and everybody's bundles were `OVERLOADED`.
+A follower now lets a call run to the validator's answer, for two seconds at most, once it has noted its bundles: `TestAFollowerPassesOnEveryBundleThatItRemembers`.

@@ -20,3 +20,6 @@ The alarm looks among those copies too. They go once the result has a quorum, or
 The files still hold each validator's calls and results. `TestAQuarantinedBundleCanBeReplayedAfterLaterSingles` is expected to fail.
 
 **Tests.** `TestAQuarantinedBundleLeavesEvidence` and `TestAQuarantinedBundleLeavesEvidenceIfTheHeightCommitsBeforeTheReports`.
+
+**A bug in the fix.** A tester of it, with real processes, had a single disputed a few seconds after the bundle. The bundle's alarm still stood, so the single, which stops its application for good, left no evidence.
+A quarantined bundle's alarm now gives way to that of singles: `TestAQuarantinedBundlesAlarmGivesWayToThatOfASingle`.

@@ -697,6 +697,23 @@ func TestAQuarantinedBundleLeavesEvidenceIfTheHeightCommitsBeforeTheReports(t *t
 	})
 }
 
+// The bundle will expire, but the single stays queued, and stops its application until that is mended.
+func TestAQuarantinedBundlesAlarmGivesWayToThatOfASingle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := quarantineBundle(t)
+		single := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.votes(0, c.propose(0))
+		time.Sleep(time.Second)
+		c.decide(1)
+		time.Sleep(5 * time.Second)
+		for _, n := range c.nodes {
+			if _, err := replica.Replay(t.Context(), c.expectAlarm(n, 2, single[0]).Evidence, n.process("a")); err != nil {
+				t.Errorf("node %d cannot replay its evidence: %v", n.self, err)
+			}
+		}
+	})
+}
+
 func TestAQuarantinedBundleCanBeReplayedAfterLaterSingles(t *testing.T) {
 	bug := knownbug.Expect(t, "the evidence of a quarantined bundle cannot be replayed once a single has changed the state")
 	synctest.Test(t, func(t *testing.T) {

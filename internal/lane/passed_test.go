@@ -1,9 +1,11 @@
 package lane
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
@@ -48,6 +50,21 @@ func TestAFollowerRemembersABundleUntilItIsOrderedOrExpires(t *testing.T) {
 	remembers([3]bool{false, true, false})
 	follower.Ordered(2, nil)
 	remembers([3]bool{})
+}
+
+// Otherwise a client that hangs up could fill the follower's memory with bundles that no height will order.
+func TestAFollowerPassesOnEveryBundleThatItRemembers(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, 1, 0)
+	n.passOnUntilAdmitted(1, newBundle(n.genesisHash, 9))
+	for i := range 200 {
+		tx := newBundle(n.genesisHash, 9)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*5*time.Microsecond) // before the check, in it, or in the call
+		verdict := n.nodes[1].Submit(ctx, []*format.Tx{tx})[0]
+		if cancel(); errors.Is(verdict, context.DeadlineExceeded) && n.nodes[1].MayBeOnItsWay(tx.ID) {
+			t.Fatal("it remembers a bundle whose call it has cancelled")
+		}
+	}
 }
 
 func TestAFollowersMemoryIsBoundedAndForgetsNothingThatWasAdmitted(t *testing.T) {

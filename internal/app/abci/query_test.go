@@ -219,3 +219,18 @@ func TestAKeptHeightIsNotCalledPrunedWhileABlockIsOpen(t *testing.T) {
 		t.Errorf("a path that does not look back gives %v", err)
 	}
 }
+
+// The block that was begun may be half written, so the read must be refused. But it is answered once that is committed.
+func TestAKeptHeightIsNotCalledPrunedAfterARestart(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	p.settings = `{"committed_reads": true, "key_path": "/key", "historical_paths": ["/key"]}`
+	r := p.start(t, dir)
+	r.advance(2)
+	r.execute(r.info().Version, 3, "height=3")
+	check(t, r.close())
+
+	r = p.start(t, dir)
+	if _, err := r.Query(t.Context(), protocol.QueryRequest{Height: 2, Key: []byte("height")}); err == nil || errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("the read ends with: %v", err)
+	}
+}

@@ -21,6 +21,7 @@ type Alarm struct {
 	Evidence    string // the file that [Replay] takes
 
 	ofSplit bool
+	ofLegs  bool // of a bundle under quarantine, which will expire
 }
 
 // keptFingerprints bounds the steps whose fingerprints are kept for peers that differ.
@@ -60,17 +61,22 @@ func (r *Replica) watchAlarm() {
 	if len(inputs) == 0 && r.dissent == 0 {
 		r.alarm = nil
 	}
-	if r.alarm != nil || r.session == nil {
+	// A quarantined bundle's alarm gives way to that of singles, which stay queued until the application is mended.
+	if r.alarm != nil && (!r.alarm.ofLegs || r.dissent != 0) || r.session == nil {
 		return
 	}
 	s := r.session
 	for _, input := range inputs {
-		if e, copies := r.evidenceOf(s, input); copies != nil {
+		if e, copies := r.evidenceOf(s, input); copies != nil && (r.alarm == nil || !endsWithLegs(copies)) {
 			r.alarm = &Alarm{Height: e.Height, ofSplit: message == splitMessage}
 			go r.publish(s.ctx, message, e, copies)
 			return
 		}
 	}
+}
+
+func endsWithLegs(copies []step) bool {
+	return len(copies) > 0 && copies[len(copies)-1].task.segment == nil
 }
 
 // evidenceOf is [Replica.gather] for the step with that input, which may have been left out lately.
@@ -178,6 +184,7 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path, ofSplit: message == splitMessage}
+	r.alarm.ofLegs = r.genesis.Quarantine && message == disputeMessage && endsWithLegs(copies)
 }
 
 // firstDifference returns the first transaction of some steps for which a validator
