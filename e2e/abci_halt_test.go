@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,30 +82,56 @@ func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) 
 	}
 }
 
+func TestAHaltPassesIfAnApplicationHasSavedAndItsProgramWasReplaced(t *testing.T) {
+	bug := knownbug.Expect(t, "a node exits with 1 at its halt height although its ABCI application has saved every block")
+	// A new time on its file is how the adapter tells that a program was replaced.
+	program := filepath.Join(t.TempDir(), "program")
+	check(t, os.WriteFile(program, []byte("#!/bin/sh\ntouch \"$0\"; trap : TERM; \"$@\"; exit 1\n"), 0o700))
+	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, program))
+	if !strings.Contains(exit, "exit status 0") {
+		wantText(t, readFile(t, v.home.Path("logs/kv.log")), "replaced")
+		bug.Errorf("the node ends with: %s", exit)
+	}
+}
+
 // The application may have lost the work that was ordered and not settled, which only its earlier program can run.
 func TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment(t *testing.T) {
 	v := newNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).nodes[0]
 	hold := v.home.Path("hold")
 	serveKV(slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `while [ -e "$0" ]; do sleep 0.05; done; exec "$@"`, hold), v)
-	v.configure(func(c *config.Config) { c.HaltHeight = 3 })
+	v.configure(func(c *config.Config) { c.HaltHeight, c.Log.Format = 3, "json" })
 	start(v)
 	v.process.doomed.Store(true)
-	logged := func(text string) bool {
+	loggedAt := func(text string) time.Time {
 		log, _ := os.ReadFile(v.home.Path("node.log"))
-		return strings.Contains(string(log), text)
+		for line := range strings.Lines(string(log)) {
+			var entry struct{ Time time.Time }
+			if strings.Contains(line, text) && json.Unmarshal([]byte(line), &entry) == nil {
+				return entry.Time
+			}
+		}
+		return time.Time{}
 	}
+	logged := func(text string) bool { return !loggedAt(text).IsZero() }
 	await(t, "the halt", func() bool { return logged("saved the halt height") })
-	began := time.Now()
+	const linger = 5 * time.Second
+	lingersUntil := loggedAt("saved the halt height").Add(linger)
 	check(t, os.WriteFile(hold, nil, 0o600))
 	pid, err := supervise.ReadPID(v.home.Path("data/applications/kv/abci.pid"))
 	if err == nil {
 		err = syscall.Kill(pid, syscall.SIGKILL)
 	}
-	await(t, "the node to notice", func() bool { return logged("restarting an application") || logged("halt height reached") })
-	if err != nil || logged("halt height reached") || time.Since(began) > 3*time.Second {
-		t.Skip("the machine is too slow to crash it while the node lingers")
+	if gone := errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ESRCH); gone && time.Now().After(lingersUntil) {
+		t.Skip("the machine is too slow: the node had stopped the application already")
 	}
-	time.Sleep(6 * time.Second) // The node lingers for five.
+	check(t, err)
+	await(t, "the node to notice", func() bool { return logged("restarting an application") || logged("halt height reached") })
+	time.Sleep(linger + time.Second)
+	// The executor learns of a crash apart from the supervisor, so one that is logged in the last second may have come too late for it.
+	noticed := loggedAt("restarting an application")
+	if logged("halt height reached") && (noticed.IsZero() || noticed.After(lingersUntil.Add(-time.Second))) {
+		t.Skip("the machine is too slow: the node had ended its linger before it learnt of the crash")
+	}
 	check(t, os.Remove(hold))
 	wantText(t, v.process.awaitExit(t), "exit status 0")
 }

@@ -18,7 +18,7 @@ The second replaces `TestAnArchiveWaitsForAnAbsentValidatorOnlyForAWhile`, which
 **A bug in the fix.** A tester of it, with real processes, had a keeper hang beside a validator that did not list the archive. Each search then took eight minutes and counted as one for the absent validator, so the archive was still waiting after 25.
 Such a search now counts alike for both: `TestAHungPeerHoldsAnArchiveNoLongerBesideOneThatIsAway`.
 
-**Cost.** A peer that hangs holds an archive for 24 minutes, as before. One that comes and goes, or declines only at the last moment beside a dead validator, holds it for up to two hours, and several liars can take turns at that.
+**Cost.** A peer that hangs holds an archive for 24 minutes, as before. One that comes and goes, or declines only at the last moment beside a dead validator, holds it for up to two hours, and several liars can take turns at that. Four hold it for six hours in `TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne`, which is expected to fail.
 The operator [can end the wait](../docs/operations.md#archives) by keeping them away. A validator that is an archive also waits ten minutes for a listed follower that is away. No format changes.
 
 **Tried in vain: no limit for a peer that is connected.** No failure then costs a state. But one liar, or one bad sector, holds the archive until an operator acts, while the validators prune receipts that it would have saved.

@@ -21,3 +21,4 @@ A step that runs out now counts only if some peer has declined in it: `TestAnOut
 
 **Cost.** A peer that hangs delays the end of `status --wait` by ten to fifteen minutes, and an application that needs a damaged and pruned height by two. The only keeper can spin a backfill out for as long as it supplies a true piece every five minutes.
 The limits remain, since neither deletes anything and a faulty peer must not hold them for good. The further attempts of a backfill that has finished keep the 10 s. No format changes.
+`TestABackfillAwaitsAKeeperThatFailsForLong` and `TestAMendAwaitsAKeeperThatFailsForLong` show the two limits, and are expected to fail.

@@ -32,7 +32,7 @@ It then no longer looked like the last, and was refused, so the application sett
 `TestNewRulesRunTheBacklogFromTheirOwnHeightOn` and `TestAReplayWorksOnABacklogThatOnlyTheNewRulesCouldRun` guard both.
 
 **Cost of the refusal.** Such an upgrade takes that one step more. A copy that is refused stays down even if the new rules would have given the same results.
-The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that.
+The application protocol has one more status code. An application that cannot undo work, and is not behind the adapter, must make the same refusal itself, and `megablock conform` does not check that. `TestAnApplicationThatRunsItsEarlierProgramsBacklogIsFound` is expected to fail.
 With real processes, one of four validators was stopped during its backlog and came back by a snapshot, or by the earlier program, and so did two of four by the earlier program. All four got past a transaction that crashed the earlier release. None dissented.
 
 **Tests.** `TestWhatIsOrderedUpToTheHaltHeightRunsBeforeTheUpgrade`, `TestAHaltWaitsForTheBacklogOfAnApplicationThatCannotUndo`, `TestAnEarlierProgramRunsTheBacklogOfTheHaltHeightAndNoOther`,

@@ -13,6 +13,6 @@ The error itself cannot tell a refusal from a crash, since the adapter exits. A 
 **Cost.** No chunk is ever thrown away for it. The failure is not saved, so a node that restarts tries the old height once more.
 
 **Limits.** Until the peers have a snapshot under the new rules, each height fails in turn, and `status` gives the last error. An application that keeps its chunks is given the same height for as long as the peers serve it, however often it fails,
-since that is what an import looks like on a disk that is full for a while. Deleting its data now ends that.
+since that is what an import looks like on a disk that is full for a while. Deleting its data now ends that. `TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight` is expected to fail.
 
 **Tests.** `TestAnImportThatHasFailedAndLeftNoChunksGivesWayToANewerHeight`, and `TestAnImportKeepsItsChunksHoweverOftenItFails` for what must not change. `TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds`.

@@ -14,7 +14,7 @@ or if every such call was refused. A call that fails is no refusal. The retry is
 **Tests.** `TestAFollowerRemembersABundleUntilItIsOrderedOrExpires`, `TestAFollowersMemoryIsBoundedAndForgetsNothingThatWasAdmitted`, `TestAValidatorRemembersWhatWaitsOrIsHandedOff`, `TestARetryOfABundleThatNoLaneHoldsYetIsSubmittedAgain`.
 
 **Cost.** A follower remembers at most 262,144 bundles, in about 25 MB, and looks at each once a height. Beyond that it refuses new bundles as `OVERLOADED` until some are ordered or expire.
-A validator that admits that many within a window, and drops them, can bring that about. No format changes.
+A validator that admits that many within a window, and drops them, can bring that about. `TestAValidatorThatDropsWhatItAdmitsCannotShutAFollower` is expected to fail. No format changes.
 
 **Still open.** The memory does not outlive a restart: `TestAFollowerThatRestartsKnowsWhatItHasPassedOn`. That would take a sync before each answer, or no `BACKLOG` for a window after each start, and neither was tried.
 A submission that has not been answered yet counts as one that is sent again.

@@ -14,6 +14,7 @@ After it has lingered, the node waits again until each `singles_only` applicatio
 The second run is now killed without being asked to stop: `TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain`.
 
 **Cost.** Such an application is started once more at every stop of its adapter, which cannot tell a halt from any other. If it is not listening 18 s after the order to stop, or its program was replaced while it ran, the halt's status is 1 even if it has lost nothing.
+`TestAHaltPassesIfAnApplicationHasSavedAndItsProgramWasReplaced` is expected to fail.
 
 **A gap in the fix.** A tester found that a signal during those 5 s made the stop an ordinary one, so the status was 0 whatever had failed. Any stop after the line `saved the halt height` now reports how the applications ended:
 `TestASignalWhileANodeLingersHidesNoFailedSave`. Such a stop does not wait again for one that has crashed and been restarted, so only a node that ends by itself has made every check.

@@ -15,6 +15,7 @@ The alarm looks among those copies too. They go once the result has a quorum, or
 **Cost.** Only under quarantine: one pass over the tally and the finished steps for each application and height, and the memory of at most four such copies for each application.
 
 **Limits.** A node saves nothing if it had not finished the legs when their height was decided, or if the reports reach it only after its copy of them is gone. Its `status` still shows the dispute.
+`TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt` shows the first, and is expected to fail.
 
 **Still open.** The application's singles go on, and a replay starts only from the newest state, so it refuses the evidence once that has changed. The application protocol has no call that runs work on an earlier height, and none was added.
 The files still hold each validator's calls and results. `TestAQuarantinedBundleCanBeReplayedAfterLaterSingles` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Cost.** A second signer is refused after one to two seconds, and not at once. Without `signer.key`, a stranger that is waiting can take the place of a signer that fails, as one that dialed at that moment always could.
 Strangers that queue and then fall silent take that place in turn, and each doubles the time for a request, so a burst of them keeps a signer out for longer than it did. One that dialed again after each timeout could always do the same.
-None gets a turn while a signer works, or at all with `signer.key`.
+None gets a turn while a signer works, or at all with `signer.key`. Eight keep a signer out for over eight minutes in `TestSilentStrangersAtAnOpenPortKeepNoSignerOut`, which is expected to fail.
 
 **Tried in vain.** On paper: to ping the current signer for each newcomer, by which strangers could have held up its signatures.
 

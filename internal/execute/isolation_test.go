@@ -714,6 +714,37 @@ func TestAQuarantinedBundlesAlarmGivesWayToThatOfASingle(t *testing.T) {
 	})
 }
 
+func TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt(t *testing.T) {
+	bug := knownbug.Expect(t, "under quarantine a node that had not finished the disputed legs saves no evidence")
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Quarantine = true
+		c := newCluster(t, g)
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].restart("a", wrongVault(600))
+		time.Sleep(5 * time.Second)
+		slow, without := c.nodes[1], c.propose(1)
+		slow.process("a").hangOnLegs.Store(true)
+		ids := c.submit([]format.Leg{leg("a", "take", 0, 0), touching("b")[0]})
+		m := c.propose(0)
+		time.Sleep(linkDelay)
+		for _, n := range c.nodes {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			n.Verify(ctx, c.round(0), m.Encode())
+			cancel()
+		}
+		c.commit(without)
+		slow.process("a").hangOnLegs.Store(false)
+		time.Sleep(5 * time.Second)
+		c.expectAlarm(c.nodes[0], 1, ids[0])
+		if s := slow.Status().Applications[partOf("a")]; !s.Disputed {
+			t.Error("the slow node does not know of the dispute")
+		} else if s.Alarm == nil {
+			bug.Errorf("it shows the dispute, and has no evidence")
+		}
+	})
+}
+
 func TestAQuarantinedBundleCanBeReplayedAfterLaterSingles(t *testing.T) {
 	bug := knownbug.Expect(t, "the evidence of a quarantined bundle cannot be replayed once a single has changed the state")
 	synctest.Test(t, func(t *testing.T) {

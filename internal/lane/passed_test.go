@@ -111,3 +111,27 @@ func TestAFollowerThatRestartsKnowsWhatItHasPassedOn(t *testing.T) {
 		bug.Errorf("it has forgotten a bundle that the validator holds")
 	}
 }
+
+func TestAValidatorThatDropsWhatItAdmitsCannotShutAFollower(t *testing.T) {
+	bug := knownbug.Expect(t, "a validator that admits and drops 262,144 of a follower's bundles has it refuse new ones")
+	n := newNetwork(t, 1, 1, 0)
+	follower, dropped := n.nodes[1], newBundle(n.genesisHash, 9)
+	n.passOnUntilAdmitted(1, dropped)
+	follower.Ordered(1, nil)
+	if !follower.MayBeOnItsWay(dropped.ID) {
+		t.Fatal("a bundle that is admitted and not ordered takes no room")
+	}
+	// The rest are noted in the same way, since to sign and check them all would take minutes.
+	follower.mu.Lock()
+	for i := 0; len(follower.passed) < maxPassed; i++ {
+		follower.passed[format.ID{1, byte(i), byte(i >> 8), byte(i >> 16)}] = 1
+	}
+	follower.mu.Unlock()
+	fresh := newBundle(n.genesisHash, 9)
+	err := follower.Submit(t.Context(), []*format.Tx{fresh})[0]
+	if _, refused := errors.AsType[*OverloadedError](err); refused && !follower.MayBeOnItsWay(fresh.ID) {
+		bug.Errorf("a new bundle is not passed on: %v", err)
+	} else if err != nil {
+		t.Error(err)
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/conform"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 var count = appkit.NewCell[uint64]("count")
@@ -83,6 +84,8 @@ func (f flawed) Info(ctx context.Context) (protocol.Info, error) {
 		info.Durable = info.Height
 	case "never saves":
 		info.Durable = 0
+	case "runs a backlog":
+		info.Bundles, info.RulesFrom = false, 3
 	}
 	return info, err
 }
@@ -164,6 +167,18 @@ func TestAnApplicationThatNeverSavesIsFound(t *testing.T) {
 			t.Error(f)
 		}
 	})
+}
+
+// It says that it cannot undo work, and yet runs the heights before its rules, which other copies have run by the earlier ones.
+func TestAnApplicationThatRunsItsEarlierProgramsBacklogIsFound(t *testing.T) {
+	bug := knownbug.Expect(t, "conform passes a singles-only application that runs what its earlier program has left")
+	for _, f := range findings(t, "runs a backlog") {
+		if f.Verdict == conform.Failed {
+			t.Log(f)
+			return
+		}
+	}
+	bug.Errorf("it fails no check")
 }
 
 func TestEachFlawIsFound(t *testing.T) {

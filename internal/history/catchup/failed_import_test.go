@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // A spurning application fails the first height that it is given, as an ABCI one does whose
@@ -77,6 +78,40 @@ func TestAnImportKeepsItsChunksHoweverOftenItFails(t *testing.T) {
 	if info := n.expectRestored(app); info.Height != begun {
 		t.Errorf("it began at height %d, and was restored at %d", begun, info.Height)
 	}
+}
+
+// A hoarding application fails the first height that it is given at the second chunk, and keeps the first.
+type hoarding struct {
+	protocol.Application
+	height format.Height
+	chunks atomic.Int64
+}
+
+func (a *hoarding) Import(ctx context.Context, height format.Height, root format.Hash, chunk []byte) (protocol.ImportProgress, error) {
+	if a.height == 0 {
+		a.height = height
+	}
+	if height == a.height && chunk != nil && a.chunks.Add(1) > 1 {
+		return protocol.ImportProgress{}, errCrashed
+	}
+	return a.Application.Import(ctx, height, root, chunk)
+}
+
+func TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "an import that always fails is repeated at the same height if the application keeps its chunks")
+	const tries = 5
+	n := startWithApplication(t)
+	app := &hoarding{Application: n.host("", false)}
+	for range tries {
+		if _, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, 0); err == nil {
+			return
+		} else if !errors.Is(err, errCrashed) {
+			t.Fatal(err)
+		}
+		n.advance()
+	}
+	bug.Errorf("it was given height %d %d times, and the chain is at %d", app.height, tries, n.chain.Height())
 }
 
 func TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds(t *testing.T) {

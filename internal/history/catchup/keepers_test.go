@@ -165,6 +165,29 @@ func TestNoLiarHoldsAnArchiveForGood(t *testing.T) {
 	}
 }
 
+// A liar that has declined keeps what is left of its allowances, and may claim the height again when its turn comes.
+func TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne(t *testing.T) {
+	bug := knownbug.Expect(t, "liars that come and go in turn keep an archive from its snapshot for hours")
+	const turn = 540 // searches of a second each
+	all := []mesh.Peer{0, 1, 2, 3}
+	var k keepers
+	var waited time.Duration
+	for n := 0; len(k.left(all)) > 0; n++ {
+		if waited += time.Second; waited > 24*time.Hour {
+			t.Fatalf("after a day the archive still waits for %v", k.left(all))
+		}
+		now, liar := time.Unix(0, 0).Add(waited), []mesh.Peer{all[n/turn%len(all)]}
+		if n%turn == 0 {
+			k.hear(now, all, liar, nil)
+		} else {
+			k.hear(now, all, nil, liar)
+		}
+	}
+	if waited > 2*time.Hour {
+		bug.Errorf("%d liars have held it for %v", len(all), waited)
+	}
+}
+
 // A validator that does not list the archive is out of its reach for good.
 func TestAHungPeerHoldsAnArchiveNoLongerBesideOneThatIsAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -219,4 +242,41 @@ func TestAnOutageUsesUpNoPatienceOfABackfill(t *testing.T) {
 			})
 		})
 	}
+}
+
+// besideFailingKeeper returns a validator whose only keeper fails to read the older heights for half an hour.
+func besideFailingKeeper(t *testing.T) (*slowKeeper, *Source) {
+	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
+	config := old.config
+	config.Network = &scripted{w, soleKeeper, time.Now(), keeperThat(failsToRead, 30*time.Minute, serves)}
+	s := New(config)
+	t.Cleanup(s.replay.close)
+	return w, s
+}
+
+func TestABackfillAwaitsAKeeperThatFailsForLong(t *testing.T) {
+	bug := knownbug.Expect(t, "status --wait ends without the older history once its only keeper has failed for ten minutes")
+	synctest.Test(t, func(t *testing.T) {
+		_, s := besideFailingKeeper(t)
+		if backfillFor(t, s, 29*time.Minute) == 0 {
+			bug.Errorf("the backfill is done, and history starts at %d", s.history.Oldest())
+		}
+	})
+}
+
+func TestAMendAwaitsAKeeperThatFailsForLong(t *testing.T) {
+	bug := knownbug.Expect(t, "a mend gives up a damaged height once its only keeper has failed for two minutes")
+	synctest.Test(t, func(t *testing.T) {
+		w, s := besideFailingKeeper(t)
+		for _, h := range w.heights {
+			h.Write(t, s.history) // and its log has nothing
+		}
+		began := time.Now()
+		if err := s.Mend(t.Context(), 1); err != nil || time.Since(began) < mendTimeout {
+			t.Fatalf("after %v the mend ends with: %v", time.Since(began), err)
+		}
+		if s.readData(1) != nil {
+			bug.Errorf("after %v the height is left to a snapshot", time.Since(began))
+		}
+	})
 }

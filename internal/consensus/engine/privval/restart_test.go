@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/protoio"
@@ -16,6 +17,8 @@ import (
 	pb "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -89,4 +92,37 @@ func TestANewcomerNeitherDisplacesNorHoldsUpASignerThatWorks(t *testing.T) {
 	if err := answerNext(newcomer, k.chainID); !errors.Is(err, io.EOF) || k.current.Load() != current {
 		t.Fatalf("the newcomer is not turned away: %v", err)
 	}
+}
+
+// The strangers need only the public half of the consensus key. Each names it, and then says no more.
+func TestSilentStrangersAtAnOpenPortKeepNoSignerOut(t *testing.T) {
+	bug := knownbug.Expect(t, "without signer.key, silent strangers at the port keep a restarted signer out")
+	synctest.Test(t, func(t *testing.T) {
+		const strangers = 8
+		k := newKey()
+		k.config.Peer = format.Address{}
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		connect := func() net.Conn {
+			near, far := net.Pipe()
+			callers.Go(func() {
+				if l, err := k.greet(near); err == nil && k.admit(t.Context(), l) == nil {
+					_ = k.serve(t.Context(), l)
+				}
+				near.Close()
+			})
+			check(t, answerNext(far, k.chainID))
+			time.Sleep(time.Millisecond) // so that they look for their turn in this order
+			return far
+		}
+		for range strangers {
+			defer connect().Close()
+		}
+		restarted, began := connect(), time.Now()
+		defer restarted.Close()
+		check(t, answerNext(restarted, k.chainID)) // its first ping
+		if took := time.Since(began); took > time.Minute {
+			bug.Errorf("%d strangers have kept it out for %v", strangers, took.Round(time.Second))
+		}
+	})
 }
