@@ -75,6 +75,16 @@ func TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain(t *testi
 	}
 }
 
+// The application marks its files as open until it stops in good order, which it does with status 1.
+func TestTheCheckOfWhatAnApplicationHasSavedLeavesItsFilesAsItLeftThem(t *testing.T) {
+	bug := knownbug.Expect(t, "the check at a stop kills an ABCI application that has opened its files again")
+	mark := filepath.Join(t.TempDir(), "open")
+	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0"; "$@"; rm "$0"; exit 1`, mark))
+	if _, err := os.Stat(mark); err == nil {
+		bug.Errorf("its files are marked as open, and the node ends with: %.60s", exit)
+	}
+}
+
 func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) {
 	bug := knownbug.Expect(t, "a halt passes although an ABCI application has obeyed SIGTERM without saving")
 	if _, exit := haltBeside(t, abciProgram{PersistEvery: 1000}.command(t)); strings.Contains(exit, "exit status 0") {

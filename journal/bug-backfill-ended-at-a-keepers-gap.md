@@ -24,5 +24,8 @@ Other nodes still stop at such a height. Their room is estimated from the base, 
 `TestAValidatorFetchesWhatLiesBelowHeightsThatNobodyHas` is marked as a known bug.
 
 The search has limits too. Results that no peer supplied for a lower stretch are sought again only once the gap above has closed, as for any older stretch.
-A keeper that names four heights which it cannot serve, as from a damaged log, is not followed further down. A liar that alone holds some heights can use up the 256 stretches.
+A keeper that names four heights which it cannot serve, as from a damaged log, is not followed further down before the backfill is called done, nor is one with more than four gaps. A liar that alone holds some heights can use up the 256 stretches.
 In that order, `TestAnArchiveSeeksResultsAgainBelowHeightsThatNobodyHas`, `TestAnArchiveFollowsAKeeperBelowFourHeightsThatItCannotServe` and `TestALiarLeavesABackfillAStretchForAnHonestKeeper` are marked as known bugs.
+
+A tester of this fix, with real processes, zeroed one sector of the only keeper's log. Every search spent its four leads on the same heights, so nothing below was ever fetched.
+The searches that follow the first, which hold up nobody, now follow each peer 64 times: `TestALaterDescentFollowsAKeeperBelowABadSector`. A liar can thereby delay the next attempt at the gap's top by some twenty minutes, and longer damage still hides what lies below it.

@@ -22,5 +22,9 @@ The second run is now killed without being asked to stop: `TestAnApplicationThat
 **Open.** An application that exits with 0 or 143, or dies of SIGTERM, is not checked. That would add a start to every stop, and fail every halt of one that is slow to load, or that saves late and keeps its old rules, and so needs no save.
 The marked test is `TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave`.
 
+**Open, and caused by the fix.** A tester of the last change had an application that marks its files as open, starts afresh if it finds that mark, and exits with 130 once it has saved. The check's kill left the mark, and the node exited with 0.
+Both ways to end the second run have now been tried, and each spoils some application's files. A check on a copy would need the state's size in room, and time for the copy, at every such stop.
+The fix stays, since the old bug took only a full disk, and this one takes both traits. The journal has the blocks in either case. The marked test is `TestTheCheckOfWhatAnApplicationHasSavedLeavesItsFilesAsItLeftThem`.
+
 **Tests.** `TestANodeFailsAtItsHaltHeightIfAnApplicationFailsToSaveWhenItStops`, `TestAnApplicationThatHasSavedMayStopWithAnyStatus`, `TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment`,
 `TestRunToEndTakesDeathBySIGTERMForObedience`, `TestARetiredSupervisorReportsACrashAndRestartsNothing`.

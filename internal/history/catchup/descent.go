@@ -14,18 +14,20 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// leadsEach is how often one descent goes where one peer says that it has heights.
-const leadsEach = 4
+// leadsEach is how often the first descent goes where one peer says that it has heights. The backfill is not done
+// before that ends. Later ones hold up nobody, and have laterLeadsEach, which gets past a bad sector of a keeper's log.
+const leadsEach, laterLeadsEach = 4, 64
 
 // A descent is an archive's search below a height that no peer has. A peer that came back by a snapshot
 // keeps what it had below its own gap, and that may be the only copy. One follows each attempt at that height.
 //
 // It asks the peers where their history resumes, and the backfill goes on from there. Their word only says
 // where to look, and it goes to the highest that any names, so a liar hides nothing. It moves
-// only downwards, and follows each peer only [leadsEach] times, so a liar cannot make it last either.
+// only downwards, and follows each peer only so many times, so a liar cannot make it last either.
 type descent struct {
 	from     format.Height     // the highest that is left to look at
 	found    bool              // a peer has named that height, or supplied the one above
+	leads    int               // how often it follows each peer
 	followed map[mesh.Peer]int // how often each has named the highest; nil between two descents
 }
 
@@ -67,7 +69,7 @@ func (b *backfill) survey(ctx context.Context, height format.Height) []format.He
 	newest := make([]format.Height, len(b.peers.standings))
 	var calls sync.WaitGroup
 	for _, peer := range b.peers.others() {
-		if b.descent.followed[peer] >= leadsEach || !b.peers.network.Up(peer) {
+		if b.descent.followed[peer] >= b.descent.leads || !b.peers.network.Up(peer) {
 			continue
 		}
 		calls.Go(func() {

@@ -217,7 +217,7 @@ func TestAnArchiveSeeksResultsAgainBelowHeightsThatNobodyHas(t *testing.T) {
 
 func TestAnArchiveFollowsAKeeperBelowFourHeightsThatItCannotServe(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "an archive does not follow a keeper below four heights that it names and cannot serve")
+	bug := knownbug.Expect(t, "an archive's backfill is called done before it has followed a keeper below four heights that it cannot serve")
 	const sound = kept - 4
 	n := startKeeperWithGap(t)
 	n.nodes[3].face.behave(func(_ context.Context, q request, honest func(request) page) page {
@@ -228,8 +228,24 @@ func TestAnArchiveFollowsAKeeperBelowFourHeightsThatItCannotServe(t *testing.T) 
 	})
 	o := n.heldArchive()
 	n.backfillOnce(o)
-	n.backfillOnce(o) // The next descent gets no further.
+	n.backfillOnce(o) // The first descent after a restart gets no further.
 	if !o.history.Keeps(1) {
 		bug.Errorf("it lacks the heights up to %d, which the keeper serves", sound)
 	}
+}
+
+// One bad sector of the keeper's log holds the batches of several heights.
+func TestALaterDescentFollowsAKeeperBelowABadSector(t *testing.T) {
+	t.Parallel()
+	const sound = kept - 6
+	n := startKeeperWithGap(t)
+	n.nodes[3].face.behave(func(_ context.Context, q request, honest func(request) page) page {
+		if q.kind == kindBatches && sound < q.height && q.height <= kept {
+			return page{verdict: gone}
+		}
+		return honest(q)
+	})
+	o := n.restart(0, vfs.NewMem(), Config{Archive: true, BackfillRate: unpaced})
+	n.jump(o)
+	meshtest.Await(t, "the heights below the damage", func() bool { return o.history.Keeps(1) })
 }
