@@ -17,7 +17,8 @@ A damaged height was passed by a snapshot, or stopped the node. A mend in the fi
 `TestAPeerThatNeverEndsItsReplyHoldsABackfillOnlyForAWhile` and `TestAPeerThatNeverEndsItsReplyStopsNoNodeThatCanPassItsDamage` bound the cost.
 
 **A bug in the fix.** A tester of it, with real processes, paused all the peers for ten minutes. That used up the backfill's patience, and `status --wait` then ended beside a keeper whose reads failed.
-A step that runs out now counts only if some peer has declined in it: `TestAnOutageUsesUpNoPatienceOfABackfill`.
+A step that runs out now counts only if enough peers to be believed have declined in it. At first one was enough, and the next tester left one in reach.
+The tests are `TestAnOutageUsesUpNoPatienceOfABackfill` and `TestAPartialOutageUsesUpNoPatienceOfABackfill`.
 
 **Cost.** A peer that hangs delays the end of `status --wait` by ten to fifteen minutes, and an application that needs a damaged and pruned height by two. The only keeper can spin a backfill out for as long as it supplies a true piece every five minutes.
 The limits remain, since neither deletes anything and a faulty peer must not hold them for good. The further attempts of a backfill that has finished keep the 10 s. No format changes.

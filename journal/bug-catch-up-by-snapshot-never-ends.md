@@ -42,3 +42,5 @@ The rule's own test, `TestOnlyAPeerThatWithholdsAReplyIsShunned`, went with it. 
 It fails still, and did at 3afe6fc, where the follower ended 500 heights behind: `go test ./internal/simulation -run Seeds -seeds 9415720 -story`. Its honest validator also has a thin link. That carries 16.4 kB of history a second, and the chain makes 15 to 16, since certificates are not scaled.
 So even with the rule above, three of twelve other orders of events ended behind. In the one that we read, the link carried 10.2 heights a second, and the chain made 10.
 No way of fetching from that validator helps there. With twice the rate for history, as a trial, twelve of twelve passed with the rule, and six of six without either change.
+
+Seed 12221732 fails at 89d104b in the same way. A follower on links of 1 s has one honest validator and three that leave requests unanswered for 6 s. It takes no further snapshots, and after three minutes is 63 heights behind.

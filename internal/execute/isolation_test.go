@@ -18,7 +18,9 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/execute/replica"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/rules/order"
+	"tidewater.example/megablock/internal/rules/report"
 )
 
 func touching(apps ...string) (legs []format.Leg) {
@@ -741,6 +743,32 @@ func TestAQuarantinedBundleLeavesEvidenceOnANodeThatHadNotFinishedIt(t *testing.
 			t.Error("the slow node does not know of the dispute")
 		} else if s.Alarm == nil {
 			bug.Errorf("it shows the dispute, and has no evidence")
+		}
+	})
+}
+
+// With one validator out, the single is split and not disputed.
+func TestAQuarantinedBundlesAlarmGivesWayToASplit(t *testing.T) {
+	bug := knownbug.Expect(t, "the dispute of a quarantined bundle hides a later split on a single")
+	synctest.Test(t, func(t *testing.T) {
+		g := vaultGenesis(4)
+		g.Quarantine = true
+		c := newCluster(t, g)
+		c.nodes[2].restart("a", wrongVault(500))
+		c.nodes[3].restart("a", wrongVault(500))
+		time.Sleep(5 * time.Second)
+		c.submit([]format.Leg{leg("a", "take", 0, 0), touching("b")[0]})
+		c.votes(0, c.propose(0))
+		time.Sleep(time.Second)
+		c.decide(1)
+		time.Sleep(5 * time.Second)
+		c.nodes[1].unreachable.Store(true)
+		c.nodes[1].alterStandings(func(_ mesh.Peer, s *report.Standing) { s.Reports = nil })
+		single := c.submit([]format.Leg{leg("a", "take", 0, 0)})
+		c.votes(0, c.propose(0))
+		time.Sleep(time.Minute)
+		if alarm := c.nodes[0].Status().Applications[partOf("a")].Alarm; alarm == nil || alarm.Transaction != single[0] {
+			bug.Errorf("the alarm does not name the single")
 		}
 	})
 }

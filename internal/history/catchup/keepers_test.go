@@ -280,3 +280,40 @@ func TestAMendAwaitsAKeeperThatFailsForLong(t *testing.T) {
 		}
 	})
 }
+
+// One peer stays in reach, and says that it has pruned. That is too little to give a height up, so nobody has been waited for.
+func TestAPartialOutageUsesUpNoPatienceOfABackfill(t *testing.T) {
+	const from, until = time.Hour, time.Hour + 2*backfillPatience
+	synctest.Test(t, func(t *testing.T) {
+		w, old, _ := behindSlowKeeper(t, Config{Snapshots: true}, 0, false)
+		network := oneInReach{&scripted{w, soleKeeper, time.Now(), keeperThat(failsToRead, 0, failsToRead)}, from, until}
+		config := old.config
+		config.Network = network
+		s := New(config)
+		t.Cleanup(s.replay.close)
+		must.Do(s.restore(t.Context()))
+		time.Sleep(time.Until(network.began.Add(from)))
+		ctx, cancel := context.WithDeadline(t.Context(), network.began.Add(until+backfillPatience/2))
+		defer cancel()
+		if must.Do(s.backfill.run(ctx)); s.Status().Backfill == 0 {
+			t.Errorf("it is done, and history starts at %d", s.history.Oldest())
+		}
+	})
+}
+
+type oneInReach struct {
+	*scripted
+	from, until time.Duration
+}
+
+func (w oneInReach) Up(peer mesh.Peer) bool {
+	at := time.Since(w.began)
+	return peer == soleKeeper-1 || at < w.from || at >= w.until
+}
+
+func (w oneInReach) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, message []byte) ([]byte, error) {
+	if !w.Up(to) {
+		return nil, mesh.ErrDown
+	}
+	return w.scripted.Call(ctx, to, topic, message)
+}
