@@ -11,7 +11,7 @@ linters:
     - unused
   settings:
     depguard:
-      # The boundaries between the folders that docs/architecture.md lists.
+      # The boundaries between the folders that docs/design/architecture.md lists.
       rules:
         wiring:
           files: ["!**/cmd/**", "!**/e2e/**", "!**/internal/node/**", "!$test"]

@@ -1,5 +1,5 @@
 // Package apps lists Tidewater's twelve applications. They are written on appkit
-// alone, and docs/applications.md gives their exact rules.
+// alone, and docs/reference/applications.md gives their exact rules.
 package apps
 
 import (

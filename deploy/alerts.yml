@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each alert. The thresholds suit a
+# docs/run/operations.md says what to do about each alert. The thresholds suit a
 # block interval of up to a second.
 groups:
   - name: megablock

@@ -225,9 +225,9 @@ func TestALargeSegmentDoesNotEndAnABCIApplicationOverGRPC(t *testing.T) {
 	}
 }
 
-// The application and the settings are those of docs/abci.md.
+// The application and the settings are those of docs/use/abci.md.
 func TestTheDocumentedKVStoreSurvivesAnyTransaction(t *testing.T) {
-	settings := regexp.MustCompile(`echo '(.*)' > kv.json`).FindStringSubmatch(readFile(t, "../docs/abci.md"))[1]
+	settings := regexp.MustCompile(`echo '(.*)' > kv.json`).FindStringSubmatch(readFile(t, "../docs/use/abci.md"))[1]
 	n := newKVNetwork(t, settings, kvstore(t, "socket"))
 	start(n.nodes...)
 	awaitReady(n.nodes...)

@@ -43,7 +43,7 @@ func TestTheDocumentsCiteOnlyTestsThatExist(t *testing.T) {
 		}
 	}
 	for path, text := range readTree(t, ".md") {
-		if filepath.Base(filepath.Dir(path)) == "journal" {
+		if strings.HasPrefix(path, "../journal/") {
 			continue
 		}
 		for _, match := range citedTest.FindAllStringSubmatch(text, -1) {

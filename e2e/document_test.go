@@ -99,14 +99,14 @@ func follow(t *testing.T, guide string, sources ...string) {
 func TestTheApplicationGuide(t *testing.T) {
 	need(t, "bash", "jq")
 	takeSlot(t)
-	follow(t, "../docs/guide-application.md", "../examples/tips/main.go", "../examples/tips/main_test.go")
+	follow(t, "../docs/use/guide-application.md", "../examples/tips/main.go", "../examples/tips/main_test.go")
 	shell(t, "../examples/tips", "go vet") // its own go.mod is up to date
 }
 
 func TestTheClientGuide(t *testing.T) {
 	need(t, "bash", "curl", "jq", "node")
 	takeSlot(t)
-	follow(t, "../docs/guide-client.md", "../examples/bundle.mjs")
+	follow(t, "../docs/use/guide-client.md", "../examples/bundle.mjs")
 }
 
 func TestCompletionAndVersion(t *testing.T) {

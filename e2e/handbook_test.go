@@ -23,7 +23,7 @@ type handbook struct {
 }
 
 func openHandbook(t *testing.T) *handbook {
-	h := &handbook{t: t, all: snippets(t, "../docs/operations.md")}
+	h := &handbook{t: t, all: snippets(t, "../docs/run/operations.md")}
 	for _, s := range h.all {
 		if s.language == "toml" {
 			_, err := config.Parse([]byte(s.text))

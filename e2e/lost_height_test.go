@@ -14,7 +14,7 @@ import (
 
 // -long adds a height that nobody has, late neighbours and the full floods. It is off by default for the time
 // and cores that they take: run it after a change to catching up or to a bound on memory. No gain was
-// measured, but only its mixed flood shows the limit of journal/bug-sent-replies-pile-up.md.
+// measured, but only its mixed flood shows the limit of journal/bugs/api/sent-replies-pile-up.md.
 var long = flag.Bool("long", false, "run the tests that take minutes, or a machine to themselves")
 
 var namesAHeight = regexp.MustCompile(`height \d+`)

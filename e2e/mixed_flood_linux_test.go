@@ -57,7 +57,7 @@ func (c floodCall) send(conn net.Conn) {
 }
 
 // Floods of six kinds come together from a thousand addresses, at a validator that every quorum needs.
-// The bound on memory is that which docs/security.md gives for each kind alone.
+// The bound on memory is that which docs/design/security.md gives for each kind alone.
 func TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")

@@ -33,7 +33,7 @@ func dashboardQueries(t *testing.T) (queries []string) {
 
 func TestEveryAlertIsExplainedAndTested(t *testing.T) {
 	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readFile(t, "../deploy/alerts.yml"), -1) {
-		if !strings.Contains(readFile(t, "../docs/operations.md"), "`"+alert[1]+"`") {
+		if !strings.Contains(readFile(t, "../docs/run/operations.md"), "`"+alert[1]+"`") {
 			t.Errorf("operations.md does not say what to do about %s", alert[1])
 		}
 		if !strings.Contains(readFile(t, "../deploy/alerts_test.yml"), `"`+alert[1]+`"`) {

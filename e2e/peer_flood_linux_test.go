@@ -292,7 +292,7 @@ func (v *node) usage() (u usage) {
 }
 
 // stage keeps a flood up for a time, and beyond that until new heights have settled
-// payments. It fails the test if the victim takes more than docs/security.md allows.
+// payments. It fails the test if the victim takes more than docs/design/security.md allows.
 func (a *arsenal) stage(flood peerFlood, span time.Duration, victim *node, intruders []*intruder) {
 	t, counts := a.t, intruders[0].traffic
 	*counts = traffic{}

@@ -1,4 +1,4 @@
-// Signs and submits a bundle, with nothing but Node.js 18 and docs/encoding.md.
+// Signs and submits a bundle, with nothing but Node.js 18 and docs/reference/encoding.md.
 // It changes 5,000 dollars into euros and pays them to somebody.
 //
 //   node bundle.mjs GENESIS.json KEY_FILE ADDRESS

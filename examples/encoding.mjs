@@ -1,4 +1,4 @@
-// What a sender needs of docs/encoding.md, on the standard library of Node.js 18.
+// What a sender needs of docs/reference/encoding.md, on the standard library of Node.js 18.
 import { createHash } from "node:crypto";
 
 export const join = (...parts) => Buffer.concat(parts.flat().map((part) => Buffer.from(part)));

@@ -1,6 +1,6 @@
 // Package format defines everything that is signed or hashed: transactions,
 // batches, transcripts, manifests and receipts. Each has one canonical encoding,
-// which docs/encoding.md writes out and testdata/ freezes.
+// which docs/reference/encoding.md writes out and testdata/ freezes.
 //
 // Every Parse function is safe on hostile input and accepts only the canonical
 // encoding. Its result may share memory with its input, which must not change

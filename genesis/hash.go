@@ -16,7 +16,7 @@ const tagGenesis = 'G'
 
 // Hash identifies a valid genesis. Transactions, votes and lapses all sign it.
 // It covers everything but the directions: where the validators listen, and what
-// the accounts' file is called. docs/encoding.md writes out what is hashed.
+// the accounts' file is called. docs/reference/encoding.md writes out what is hashed.
 //
 // Its cost grows with the number of validators, so keep the result.
 func (g *Genesis) Hash() format.Hash {

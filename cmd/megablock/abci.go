@@ -32,7 +32,7 @@ func (c *cli) abciCommand() *cobra.Command {
 		Short: "Run an unmodified ABCI 2.0 application as one of the network's",
 		Long: `Give this as an application's command in config.toml, and mark the application singles_only in the genesis.
 It runs COMMAND, which must listen at $ABCI_ADDRESS and keep its state in $ABCI_DATA. Both are in its environment,
-and are replaced in its arguments. Its output goes to abci.log in the application's directory. See docs/abci.md.`,
+and are replaced in its arguments. Its output goes to abci.log in the application's directory. See docs/use/abci.md.`,
 		Example: `  megablock abci -- abci-cli kvstore --address '$ABCI_ADDRESS' --persist '$ABCI_DATA'`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, command []string) (err error) {

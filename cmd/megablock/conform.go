@@ -42,7 +42,7 @@ func (c *cli) conformCommand() *cobra.Command {
 		Short: "Check that a program keeps the application protocol",
 		Long: `It runs copies of COMMAND as a node would, on a genesis like that of dev, gives them the sample calls from @alice
 along different paths, kills them, and compares what must be equal. Calls and the key are written as for
-'megablock tx', without the application's name. docs/application-protocol.md lists the checks.`,
+'megablock tx', without the application's name. docs/reference/application-protocol.md lists the checks.`,
 		Example: `  megablock conform --name ledger --call 'transfer @bob USD 5' --key 'account @bob' -- megablock app ledger`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, command []string) error {

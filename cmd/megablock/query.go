@@ -38,7 +38,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	cmd := c.asks(&cobra.Command{
 		Use:   "query APPLICATION KEY [ARGUMENT...]",
 		Short: "Read an application's state, and verify a key's proof",
-		Long:  "A key is written like a leg of 'megablock tx'. docs/applications.md lists the keys and queries of the twelve.",
+		Long:  "A key is written like a leg of 'megablock tx'. docs/reference/applications.md lists the keys and queries of the twelve.",
 		Example: `  megablock query ledger account @alice
   megablock query --height 12 exchange pool 0
   megablock query --call exchange quote 0 USD 5000`,
@@ -72,7 +72,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	})
 	registerHeights(cmd, &options)
 	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one
-	// node's word will do. No gain was measured. See journal/client-trust.md.
+	// node's word will do. No gain was measured. See journal/decisions/client-trust.md.
 	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")
 	// Off by default: [client.Query.Unproven] says why, and when to turn it on.
 	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")

@@ -48,10 +48,10 @@ It says what it assumes, and changes nothing until you confirm that. It deletes 
 	}
 	// Empty by default, since a recovery is safe only while the faulty, the forgetful and those named here
 	// hold under two thirds together. Name a validator only if the recovery would otherwise wait for it for
-	// good. No gain was measured. See journal/signer.md.
+	// good. No gain was measured. See journal/decisions/signer.md.
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "validators, by `name`, that are down for good or known to lie, and are not waited for")
 	// Off by default, so the operator is shown what a recovery assumes before agreeing. Set it in a script,
-	// once that has been checked. No gain was measured; journal/signer.md has the assumptions.
+	// once that has been checked. No gain was measured; journal/decisions/signer.md has the assumptions.
 	cmd.Flags().StringVar(&answer, "confirm", "", "this validator's `name`, in place of typing it")
 	return cmd
 }

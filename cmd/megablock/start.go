@@ -116,7 +116,7 @@ func (c *cli) replayCommand() *cobra.Command {
 		Long: `A node that disagrees with the network saves evidence, and 'megablock status' says where. Stop that node first.
 This runs the application as config.toml now describes it, on the node's own state, and commits nothing.
 So it shows whether a result repeats, and whether a mended program reaches the committed root.
-An ABCI application is first taken back to its settled state, and keeps the new result. See docs/abci.md.`,
+An ABCI application is first taken back to its settled state, and keeps the new result. See docs/use/abci.md.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var evidence struct{ Application string }

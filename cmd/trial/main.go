@@ -1,5 +1,5 @@
 // Trial runs a workload against a real network, with faults, checks every
-// answer, and reports. See docs/trial.md, and start with:
+// answer, and reports. See docs/run/trial.md, and start with:
 //
 //	trial run workloads/smoke.json
 //

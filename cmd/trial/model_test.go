@@ -49,7 +49,7 @@ func TestTheModelAgreesWithTheApplications(t *testing.T) {
 
 // documentedMethods returns each method's application, name and parameters.
 func documentedMethods(t *testing.T) (methods [][]string) {
-	document, err := os.ReadFile("../../docs/applications.md")
+	document, err := os.ReadFile("../../docs/reference/applications.md")
 	if err != nil {
 		t.Fatal(err)
 	}

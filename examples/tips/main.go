@@ -1,5 +1,5 @@
 // Tips is a thirteenth application: a jar for each person, which anyone can
-// fill and only its owner can empty. docs/guide-application.md walks through it.
+// fill and only its owner can empty. docs/use/guide-application.md walks through it.
 package main
 
 import "tidewater.example/megablock/appkit"

@@ -42,12 +42,12 @@ type Config struct {
 	// HaltHeight, unless it is zero, is the last height that an application commits.
 	//
 	// It follows halt_height in config.toml, which is off by default: package config says why. See
-	// journal/upgrades.md.
+	// journal/decisions/upgrades.md.
 	HaltHeight format.Height
 	// Archive makes every height queryable, at the price of a slower replay.
 	//
 	// It follows history.archive in config.toml, which is off by default: package config says why. See
-	// journal/backfill.md.
+	// journal/decisions/backfill.md.
 	Archive     bool
 	EvidenceDir string // where disagreements are written down
 	Logger      *slog.Logger

@@ -78,7 +78,7 @@ func TestAnAdmittedTransactionDoesNotKeepTheRestOfItsMessage(t *testing.T) {
 	}
 }
 
-// docs/security.md says that a cut of 32 MB is up to 175 MB parsed.
+// docs/design/security.md says that a cut of 32 MB is up to 175 MB parsed.
 func TestAParsedCutIsNoLargerThanTheTableSays(t *testing.T) {
 	const stated = 175_000_000
 	txs := filledWith(denseBundle(format.Hash{}))

@@ -91,6 +91,6 @@ func (a *Adapter) retire(state string) error {
 	if err := os.Rename(state, filepath.Join(dir, "state")); err != nil {
 		return err
 	}
-	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served. Back it up, and see 'An archive's past' in docs/abci.md", "dir", dir)
+	a.config.Logger.Warn("the application's past before its snapshot is kept, but not served. Back it up, and see 'An archive's past' in docs/use/abci.md", "dir", dir)
 	return errors.Join(durable.SyncDir(vfs.Default, dir), durable.SyncDir(vfs.Default, a.config.Dir))
 }

@@ -1,5 +1,5 @@
 // Package conform checks that a program keeps the application protocol, as
-// docs/application-protocol.md describes it.
+// docs/reference/application-protocol.md describes it.
 //
 // It knows nothing of what the application does. It runs sample calls along
 // different paths, in different copies and across crashes, and compares what

@@ -1,5 +1,5 @@
-// Package knownbug marks a test that is expected to fail, because it shows a bug that the
-// README lists under its known issues.
+// Package knownbug marks a test that is expected to fail, because it shows a bug that
+// docs/known-issues.md lists.
 //
 // Such a test demands the right behaviour like any other, but reports the one failure that
 // it expects to a Bug. Any other failure fails the test, and so does the lack of that one.
@@ -32,7 +32,7 @@ func Expect(t testing.TB, what string) *Bug {
 		switch {
 		case t.Failed() || t.Skipped():
 		case b.shown == "":
-			t.Errorf("the known bug did not show: %s. If it is mended, remove the mark and the README's entry.", what)
+			t.Errorf("the known bug did not show: %s. If it is mended, remove the mark and its entry in docs/known-issues.md.", what)
 		default:
 			if err := announce(fmt.Sprintf("known bug: %s (%s: %s)\n", what, t.Name(), b.shown)); err != nil {
 				t.Error(err)

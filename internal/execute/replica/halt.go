@@ -19,7 +19,7 @@ func (r *Replica) drain(s *session) error {
 		}
 		if len(tasks) > 0 {
 			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks),
-				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them as 'Upgrading' in docs/operations.md says")
+				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them as 'Upgrading' in docs/run/operations.md says")
 		}
 		r.mu.Lock()
 		end := last(s.head, s.chain(s.head, tasks))

@@ -2,7 +2,7 @@
 // proposer runs, and which a node turns away so that they never wait. It is pure. Its
 // user makes the calls, reads the clock and draws the lots.
 //
-// No result depends on it, since a voter accepts any true transcript. docs/scheduling.md
+// No result depends on it, since a voter accepts any true transcript. docs/design/scheduling.md
 // gives the rules on one page.
 package schedule
 

@@ -47,7 +47,7 @@ func TestAnHonestValidatorPaysLittle(t *testing.T) {
 }
 
 func TestTheDocumentHasEveryRow(t *testing.T) {
-	lines := strings.Split(string(must.Get(os.ReadFile("../../../docs/blame.md"))), "\n")
+	lines := strings.Split(string(must.Get(os.ReadFile("../../../docs/design/blame.md"))), "\n")
 	for _, row := range table {
 		describes := func(line string) bool {
 			return strings.HasPrefix(line, "| "+row.name+" |") && strings.HasSuffix(line, fmt.Sprintf("| %.0f s |", row.term.Seconds()))

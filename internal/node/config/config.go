@@ -40,11 +40,11 @@ type Config struct {
 	Data string `toml:"data" comment:"History and the applications' state. If it is lost, the node fetches it again."`
 	// HaltHeight lets all validators change programs at one height. It is off by default, since the node exits
 	// there. Set it for an upgrade that changes results, and clear it afterwards. No gain was measured. See
-	// journal/upgrades.md and journal/processes.md.
+	// journal/decisions/upgrades.md and journal/decisions/processes.md.
 	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
 	// RulesFrom is to the built-in applications what App.RulesFrom is to others. It is off by default, since only
 	// a chain that an earlier version of them has run needs it, and an earlier build refuses the key. No gain
-	// was measured. See journal/bug-built-in-results-changed-silently.md.
+	// was measured. See journal/bugs/kit/built-in-results-changed-silently.md.
 	RulesFrom format.Height `toml:"rules_from,omitempty" comment:"After an upgrade that changed their results, the first height that this version of the built-in applications ran."`
 	Capacity  int           `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
 
@@ -70,7 +70,7 @@ type Mesh struct {
 	// Followers lets those nodes serve the API from this one, and an archive among them supply what the
 	// validators have pruned. By default there are none, since each is admitted by its key. List those that
 	// you run or agree to serve: they may pass submissions on, and one that is down holds up recover-signer.
-	// No gain was measured. See journal/backfill.md and journal/bug-recovery-past-a-follower.md.
+	// No gain was measured. See journal/decisions/backfill.md and journal/bugs/consensus/recovery-past-a-follower.md.
 	Followers []format.Address  `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
 	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the genesis gives."`
 }
@@ -81,15 +81,15 @@ type API struct {
 	// TLSCertificate and TLSKey keep whoever is on the path from reading calls, and from forging replies that
 	// have no proof. TLS is off until the operator supplies them; receipts, proven reads and lapses hold
 	// without it. Turn it on for clients beyond a network that you trust. Members need it, except for tokens
-	// on loopback. No gain was measured. See journal/client-trust.md and journal/reads.md.
+	// on loopback. No gain was measured. See journal/decisions/client-trust.md and journal/decisions/reads.md.
 	TLSCertificate string `toml:"tls_certificate" comment:"PEM files. Set both to serve TLS."`
 	TLSKey         string `toml:"tls_key"`
 
 	// Members shuts strangers out, and shares the API by member and not by address. By default there are none,
 	// and anyone is served: each member needs a credential from the operator. List them where strangers can
 	// reach the API: on an open node, costly reads from 40 new addresses a second left 36% of the honest ones
-	// served, in fake time. The gain itself was not measured. See journal/reads.md and
-	// journal/bug-new-addresses-get-past-the-budget.md.
+	// served, in fake time. The gain itself was not measured. See journal/decisions/reads.md and
+	// journal/bugs/api/new-addresses-get-past-the-budget.md.
 	Members map[string]Member `toml:"members,omitempty" comment:"If any are listed, nobody else is served, except by /livez and /readyz."`
 }
 
@@ -134,7 +134,7 @@ type History struct {
 	// Archive keeps receipts and states beyond any retention. It is off by default for its cost: the disk
 	// grows without bound, by 25 GB an hour of history at 30,000 transactions a second, and the kit's store
 	// needs one and a half cores at 40,000 writes a second. Turn it on for a follower, before the validators
-	// first prune. No gain was measured. See journal/backfill.md, journal/growth.md and journal/store.md.
+	// first prune. No gain was measured. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/store.md.
 	Archive   bool `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay. An archive does only when its peers have pruned its next height."`
 }
@@ -144,13 +144,13 @@ type Signer struct {
 	Record string `toml:"record" comment:"The directory that records what the key has signed, outside the data. Every vote syncs it. Never delete, copy or restore it."`
 	// Listen keeps the consensus key off this machine, with a guard against signing twice that no rollback of
 	// this disk reaches. It is off by default, since it needs a signer that the operator runs, and it costs a
-	// second sync for each vote. Set it if you have such a signer. No gain was measured. See journal/abci.md
-	// and journal/bug-rolled-back-disk.md.
+	// second sync for each vote. Set it if you have such a signer. No gain was measured. See journal/decisions/abci.md
+	// and journal/bugs/consensus/rolled-back-disk.md.
 	Listen string `toml:"listen" comment:"For a remote signer, such as tmkms or Horcrux, in place of keys/consensus.key: tcp://HOST:PORT or unix://PATH. Empty means none."`
 	// Key, if it is set, is the only identity accepted from a signer over TCP. Without it, whoever
 	// reaches the port first can keep the signer out, so set it if others can reach the port. It has no
 	// default: only the operator knows that identity. No gain was measured.
-	// See journal/bug-remote-signer-kept-out.md.
+	// See journal/bugs/consensus/remote-signer-kept-out.md.
 	Key format.Address `toml:"key,omitzero"`
 }
 
@@ -177,7 +177,7 @@ type Application struct {
 	// Such an application outlives a restart of the node, and may have its own machine. By default the node
 	// runs it, so that one command starts a validator. Set this if you want either. No gain was measured: with
 	// the applications on other machines the p99 was 452 ms against 430 (docs/performance.md). See
-	// journal/processes.md.
+	// journal/decisions/processes.md.
 	Address string `toml:"address,omitempty"`
 	// Key is the public key with which a tls: application proves who it is.
 	Key format.Address `toml:"key,omitzero"`

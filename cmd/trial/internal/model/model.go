@@ -1,7 +1,7 @@
 // Package model runs Tidewater's twelve applications, and bundles across them,
 // one transaction after another in the plainest way.
 //
-// It was written from docs/applications.md and shares no code with the
+// It was written from docs/reference/applications.md and shares no code with the
 // applications, the kit or the executor, so that a mistake in them is not
 // repeated here. It computes no roots: it is compared with the real thing by
 // outcomes, purses and the values of keys.

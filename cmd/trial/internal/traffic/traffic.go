@@ -56,7 +56,7 @@ func (a App) call(method string, args ...format.Value) format.Leg {
 	return format.Leg{App: appNames[a], Call: format.EncodeCall(method, args...)}
 }
 
-// From docs/applications.md.
+// From docs/reference/applications.md.
 const (
 	usd     = 0 // in assets
 	pools   = 6

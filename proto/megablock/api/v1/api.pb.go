@@ -4,8 +4,8 @@
 // 	protoc        (unknown)
 // source: megablock/api/v1/api.proto
 
-// The public interface of a node. docs/api.md is its guide, and
-// docs/encoding.md defines the fields that hold a canonical encoding.
+// The public interface of a node. docs/reference/api.md is its guide, and
+// docs/reference/encoding.md defines the fields that hold a canonical encoding.
 //
 // IDs and hashes are hexadecimal strings, except on the submit stream. Every
 // reply has a height: the one at which its content is true.
@@ -659,7 +659,7 @@ type SubmitStreamResponse struct {
 	// these take the place of the errors EXPIRED and PRUNED.
 	Lapsed [][]byte `protobuf:"bytes,5,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
 	Pruned [][]byte `protobuf:"bytes,6,rep,name=pruned,proto3" json:"pruned,omitempty"`
-	// The node key's signature over lapsed, as docs/encoding.md defines it.
+	// The node key's signature over lapsed, as docs/reference/encoding.md defines it.
 	LapseSignature []byte `protobuf:"bytes,7,opt,name=lapse_signature,json=lapseSignature,proto3" json:"lapse_signature,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -930,7 +930,7 @@ type GetReceiptsResponse struct {
 	Fates        []*Fate        `protobuf:"bytes,2,rep,name=fates,proto3" json:"fates,omitempty"`
 	Certificates []*Certificate `protobuf:"bytes,3,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// With a proof: the node key's signature over the IDs, in order, that are
-	// unknown as of their expiry or later. docs/encoding.md defines it.
+	// unknown as of their expiry or later. docs/reference/encoding.md defines it.
 	LapseSignature []byte `protobuf:"bytes,4,opt,name=lapse_signature,json=lapseSignature,proto3" json:"lapse_signature,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -951,7 +951,7 @@ func (x *Equivocation) GetKind() string {
 type Offence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	// A row of the table in docs/blame.md, such as "forgery" or "silence".
+	// A row of the table in docs/design/blame.md, such as "forgery" or "silence".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// When it is forgotten, unless it is repeated.
 	LeftMs        uint64 `protobuf:"varint,3,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`

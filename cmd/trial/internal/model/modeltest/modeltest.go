@@ -1,5 +1,5 @@
 // Package modeltest makes a genesis for the model from the figures in
-// docs/applications.md, for tests that must not import the applications.
+// docs/reference/applications.md, for tests that must not import the applications.
 package modeltest
 
 import (

@@ -2,8 +2,8 @@
 //
 // Source: megablock/api/v1/api.proto
 
-// The public interface of a node. docs/api.md is its guide, and
-// docs/encoding.md defines the fields that hold a canonical encoding.
+// The public interface of a node. docs/reference/api.md is its guide, and
+// docs/reference/encoding.md defines the fields that hold a canonical encoding.
 //
 // IDs and hashes are hexadecimal strings, except on the submit stream. Every
 // reply has a height: the one at which its content is true.

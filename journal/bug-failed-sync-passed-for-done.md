@@ -1,28 +1,0 @@
-# A sync that had failed could pass for done
-
-**How it showed.** In three ways, all in `durable.SyncPath`, which a start uses for the files that it finds, and the ABCI adapter for its application's.
-
-1. A sync that ended with `EROFS` counted as done. An adapter whose application kept its files on such a disk would have dropped blocks from its journal that those files lacked.
-2. After a failed sync a file is [written again](bug-moved-data-not-synced.md). That filled the holes of a sparse file. If this filled the disk, the rest of the file was not written again, and the next sync succeeded without it.
-3. The same follows if the process ends before it has written the file again, as when a node kills an adapter that takes too long to stop. **A part of this is open.**
-
-**Found by.** A tester of locks and syncs saw the filled file, with real processes, and suspected the rest. A developer confirmed all three with injected errors.
-
-**Cause.** The first was meant for read-only mounts. But Linux answers a sync there with success or `EINVAL`. It answers `EROFS` once a file system has given up writing after an error, as ext4 does with `errors=remount-ro`.
-
-**Fix.** `EROFS` is a failure like any other. A piece of 32 KiB is not written again if it reads as zeros and the file system calls it a hole.
-For the third, a file whose sync has failed gets the extended attribute `user.megablock.unwritten` until it is written again in full, and whoever finds that writes the file again before it syncs.
-The mark need not reach the disk, since the bug takes two starts without a reboot. It adds no file to an application's data, and changes no mode, inode number or time of birth.
-
-**Cost.** A node does not start while its configuration or its keys lie on a file system that has failed in that way, even if its data is on a sound one.
-Each file that is synced takes one more system call. A marked file that cannot be written fails every start, until it is writable or replaced by a plain copy.
-
-**What stays open.** A kill during the failing sync itself, which on a failing disk can be long, leaves no mark. Nor does a file system that has no extended attributes, or refuses this one.
-The kernel reports a failed sync once, to the process that then ends, and no call tells the next process which pages it has wrongly taken for written. These were weighed, and none was built:
-
-- A mark that is set before each sync would close the first gap. But after any kill during a start it would have sound files of gigabytes written again, so that a fault which is common would put data at risk for one that is rare.
-- To drop the file from the cache is quick, but destroys the only good copy of those pages.
-
-The node's own logs and records are not exposed, since [each start writes their ends again](bug-restart-trusts-the-page-cache.md). Files that were just moved are, and so are those that an ABCI application has not synced itself.
-
-**Tests.** `TestASyncThatIsRefusedAsReadOnlyHasFailed`, `TestAFileThatIsWrittenAgainKeepsItsHolesAndSkipsNothingElse`, `TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced`, and the marked `TestAFailedSyncThatLeftNoMarkIsNotTakenForDone`.

@@ -1,0 +1,30 @@
+# Bugs: consensus
+
+<!-- Generated by journal/index. -->
+
+- [damaged-proof-accuses-another](damaged-proof-accuses-another.md): A damaged proof of equivocation accused another validator
+- [damaged-record-passes-for-torn](damaged-record-passes-for-torn.md): A damaged record passed for a torn one, and an honest key signed twice
+- [failed-rounds-filled-the-disk](failed-rounds-filled-the-disk.md): While rounds kept failing, one faulty proposer could fill every validator's disk
+- [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
+- [halts-that-stay](halts-that-stay.md): Three halts of consensus that stay open
+- [honest-opening-called-a-lie](honest-opening-called-a-lie.md): A late recovery called an honest validator a liar
+- [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
+- [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
+- [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
+- [ran-alone](ran-alone.md): A validator that had once run alone could not join its network by the advice that it gave
+- [record-written-back](record-written-back.md): A backup that was written back in place passed for the signer's record
+- [recovery-beside-a-bare-certificate](recovery-beside-a-bare-certificate.md): A recovery halts at a height of which a follower has only the certificate
+- [recovery-in-forgotten-rounds](recovery-in-forgotten-rounds.md): After a recovery, a local key signs again in rounds that every validator has forgotten
+- [recovery-past-a-follower](recovery-past-a-follower.md): A recovery of the signers went on from an older block, although a follower had the newest
+- [remote-signer-ahead-of-a-recovery](remote-signer-ahead-of-a-recovery.md): A remote signer that was a height ahead halted a recovery without a word
+- [remote-signer-kept-out](remote-signer-kept-out.md): Idle connections kept a remote signer out
+- [remote-signer-restarted](remote-signer-restarted.md): A remote signer that was restarted promptly was turned away as another signer
+- [remote-signer-rounds-ahead](remote-signer-rounds-ahead.md): A recovery opened in a round that its remote signer had passed
+- [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
+- [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
+- [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
+- [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
+- [vote-before-the-replay-is-synced](vote-before-the-replay-is-synced.md): A returning validator voted before it had synced what it replayed
+- [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew
+- [wiped-without-vouchers](wiped-without-vouchers.md): One validator that never vouched kept a wiped one out for good
+- [witness-missed-during-a-start](witness-missed-during-a-start.md): A validator waited 15 s for witnesses that had been up while it opened its data

@@ -1,0 +1,22 @@
+# Bugs: execution
+
+<!-- Generated by journal/index. -->
+
+- [alarm-waits-for-every-segment](alarm-waits-for-every-segment.md): A dissenter's alarm, and its return to voting, waited a second for every segment of the height
+- [archive-stayed-out-without-snapshots](archive-stayed-out-without-snapshots.md): Beside one application without snapshots, an archive that was long away never came back
+- [archive-waited-for-a-dead-application](archive-waited-for-a-dead-application.md): An archive that was long away stayed out while one of its applications was down
+- [dead-application-before-the-first-height](dead-application-before-the-first-height.md): An application that was down before the first height stopped all the others
+- [dispute-filled-the-disk](dispute-filled-the-disk.md): During a dispute, one faulty proposer could fill every validator's disk
+- [dissent-not-saved](dissent-not-saved.md): A dissent that could not be saved was forgotten at a restart
+- [dissent-was-lowered](dissent-was-lowered.md): A dissent could end below the height that had begun it
+- [dissenter-wrongly-made-to-vote](dissenter-wrongly-made-to-vote.md): The simulation demanded a vote of a dissenter that could not be shown right
+- [dry-run-leaves-a-version](dry-run-leaves-a-version.md): A dry run whose reply was late or too large left a version in the application
+- [false-split](false-split.md): One faulty proposer could stage a split, to raise an alarm, keep bundles out or fill a disk
+- [floods-from-fresh-keys](floods-from-fresh-keys.md): Floods of bundles from fresh keys made honest ones expire, or be refused
+- [held-megablocks-weigh-too-little](held-megablocks-weigh-too-little.md): Megablocks that were held for a lagging application counted for a small part of what they kept
+- [hung-application-kept-batches](hung-application-kept-batches.md): A hung application kept everybody's batches in memory
+- [quarantine-halted-the-chain](quarantine-halted-the-chain.md): Quarantine did not let the other applications go on
+- [quarantined-bundle-left-no-evidence](quarantined-bundle-left-no-evidence.md): Under quarantine, a dispute over a bundle left no evidence and no line in the log
+- [query-by-later-rules](query-by-later-rules.md): After an upgrade, a named query at an earlier height was answered by the new rules
+- [slow-commit-froze-an-application](slow-commit-froze-an-application.md): An application whose Commit outlasts a height never ran another transaction
+- [split-without-an-alarm](split-without-an-alarm.md): A disagreement beside an absent validator raised no alarm

@@ -1,0 +1,47 @@
+# Bugs: history
+
+<!-- Generated by journal/index. -->
+
+- [application-never-restored](application-never-restored.md): An application never came back, although a peer had what it needed
+- [archive-retried-a-failed-read](archive-retried-a-failed-read.md): An archive's application hung while it could not read a table
+- [archive-skipped-at-a-failure](archive-skipped-at-a-failure.md): An archive that had waited ten minutes for a pruned height skipped it at the next failure
+- [backfill-and-mend-gave-up-on-a-keeper](backfill-and-mend-gave-up-on-a-keeper.md): A backfill and a mend gave up on the only keeper of a height
+- [backfill-during-pruning](backfill-during-pruning.md): A backfill could count on batches that a pruning was about to delete
+- [backfill-ended-at-a-keepers-gap](backfill-ended-at-a-keepers-gap.md): An archive never fetched what a peer kept below heights that nobody had
+- [backfill-ended-at-missing-results](backfill-ended-at-missing-results.md): One sub-block's missing results ended every backfill
+- [backfill-ended-over-a-failed-read](backfill-ended-over-a-failed-read.md): A backfill was called done while a connected validator only failed to read the older history
+- [backfill-filled-the-disk](backfill-filled-the-disk.md): A backfill for an application that was down filled the disk, and stopped the node
+- [catch-up-by-snapshot-never-ends](catch-up-by-snapshot-never-ends.md): A distant node beside silent validators gave up each replay for another snapshot
+- [catch-up-last-heights](catch-up-last-heights.md): Peers that answer just in time kept a returning node a few heights behind
+- [catch-up-patience](catch-up-patience.md): Late but true answers kept a returning node behind for good
+- [catch-up-slow-connections](catch-up-slow-connections.md): Honest peers on slow connections were all passed over
+- [clock-jump-prunes-receipts](clock-jump-prunes-receipts.md): A jump of some clocks deleted young receipts on every validator
+- [compaction-prunes-receipts](compaction-prunes-receipts.md): A compaction made history prune receipts that were within its retention
+- [copies-of-live-batches](copies-of-live-batches.md): A validator on a thin link fetched again what it was being sent, and never caught up
+- [damage-stopped-an-archive-without-snapshots](damage-stopped-an-archive-without-snapshots.md): Beside an application without snapshots, one damaged height below its gap stopped an archive at every start
+- [failed-import-repeated-for-ever](failed-import-repeated-for-ever.md): An import that the application failed was repeated at the same height for ever
+- [failed-read-called-pruned](failed-read-called-pruned.md): A failed read below a gap was answered as a pruning
+- [failed-read-told-as-pruned](failed-read-told-as-pruned.md): A failed read was told to peers as a pruning, and an archive skipped those heights for good
+- [failed-reads-held-a-follower](failed-reads-held-a-follower.md): A follower whose only source had a bad sector stayed behind without a bound
+- [history-grows-in-an-outage](history-grows-in-an-outage.md): History grew without bound while an application was down
+- [history-unsynced-without-commits](history-unsynced-without-commits.md): While no application committed, a power loss took heights
+- [hole-in-history](hole-in-history.md): A hole in history passed for proof that a payment had lapsed
+- [hung-peer-hid-the-keeper](hung-peer-hid-the-keeper.md): Beside a validator that hung, an archive stopped asking the one that had its heights
+- [import-waits-for-a-passed-height](import-waits-for-a-passed-height.md): An import waits two minutes for a height that the only running copy has passed
+- [liar-chose-the-refusal](liar-chose-the-refusal.md): One liar could choose why a read was refused
+- [liar-spoiled-every-landmark](liar-spoiled-every-landmark.md): A liar could spoil every landmark, and keep an application from being restored
+- [lookup-overtaken-by-a-sweep](lookup-overtaken-by-a-sweep.md): A lookup that a sweep overtook could call a settled transaction pending
+- [no-snapshots-cost-a-validator](no-snapshots-cost-a-validator.md): One application without snapshots kept a validator that had been away from ever voting again
+- [one-peer-on-a-slow-link](one-peer-on-a-slow-link.md): A node with one honest peer on a slow link stayed behind for good
+- [passing-read-error-taken-for-damage](passing-read-error-taken-for-damage.md): An archive took a passing read error of its own for lost data, and skipped the states below its gap
+- [remedy-for-lost-data](remedy-for-lost-data.md): After a third had lost its data, the handbook's remedy could fail, and no node named the height
+- [replay-holds-many-cuts](replay-holds-many-cuts.md): A node that caught up could hold a full cut for every height that was on its way
+- [replies-on-a-thin-link](replies-on-a-thin-link.md): Over a thin link, large chunks and pages were given up just before they arrived
+- [slow-peer-taken-to-have-pruned](slow-peer-taken-to-have-pruned.md): A peer that was still sending a height counted as having pruned it, and an archive skipped those states for good
+- [small-retention-prunes-too-much](small-retention-prunes-too-much.md): A small retention in bytes lost most of its receipts to one file of the batch log
+- [snapshot-after-snapshot](snapshot-after-snapshot.md): On a slow link a node took one snapshot after another, and never arrived
+- [snapshot-outlasts-the-retention](snapshot-outlasts-the-retention.md): A node whose snapshot takes longer than its peers keep a height never catches up
+- [snapshot-skipped-results](snapshot-skipped-results.md): An application's snapshot skipped results that only its replay could make
+- [stop-waited-for-a-sweep](stop-waited-for-a-sweep.md): A node that restarted during an application's outage might not stop cleanly
+- [stranded-node-starved-its-backfill](stranded-node-starved-its-backfill.md): The backfill of a node that was stranded below its halt height yielded for ever
+- [two-peers-hid-a-pruning](two-peers-hid-a-pruning.md): Two faulty peers kept a node from ever believing that a height was pruned

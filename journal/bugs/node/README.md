@@ -1,0 +1,26 @@
+# Bugs: node
+
+<!-- Generated by journal/index. -->
+
+- [broken-log-ended-a-node](broken-log-ended-a-node.md): A node ended when the reader of its log did
+- [cut-configuration-pruned-history](cut-configuration-pruned-history.md): A configuration that was cut between two lines lowered the retention
+- [cut-configuration-served-anyone](cut-configuration-served-anyone.md): A configuration that was cut between two lines opened a node to anyone
+- [earlier-build-advised-emptying](earlier-build-advised-emptying.md): An earlier build called this one's history damaged, and advised emptying it
+- [failed-change-of-logs-panicked](failed-change-of-logs-panicked.md): An archive's application panicked if its disk failed as it changed logs
+- [failed-start-kept-its-tables](failed-start-kept-its-tables.md): Each failed start of an archive's application took all free room and kept it
+- [failed-start-panicked](failed-start-panicked.md): A disk that failed during a start could cause a panic in place of a reason
+- [failed-sync-passed-for-done](failed-sync-passed-for-done.md): A sync that had failed could pass for done
+- [genesis-never-synced](genesis-never-synced.md): A power loss soon after init emptied the genesis
+- [halt-before-save](halt-before-save.md): A node halted before its applications had saved the halt height
+- [halt-before-sync](halt-before-sync.md): A power loss after a halt cost an ABCI application blocks that its new rules could not run again
+- [halt-hid-a-failed-save](halt-hid-a-failed-save.md): A node exited with 0 at its halt height although an ABCI application had failed to save
+- [halt-hid-a-failed-sync](halt-hid-a-failed-sync.md): A node exited with 0 at its halt height although an ABCI application was not synced
+- [halt-starved-the-backfill](halt-starved-the-backfill.md): After an upgrade, a lost application that could not import never came back
+- [halt-waits-for-an-import](halt-waits-for-an-import.md): At a chain's second upgrade, a node that had lost an application's data never halted
+- [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
+- [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
+- [restart-trusts-the-page-cache](restart-trusts-the-page-cache.md): After a failed sync, a restart trusted the page cache
+- [rules-from-beside-a-command](rules-from-beside-a-command.md): A built-in application with a `command` did not get `rules_from`
+- [stalled-log-froze-a-node](stalled-log-froze-a-node.md): A node froze when the reader of its log stalled
+- [start-deletes-sound-tables](start-deletes-sound-tables.md): A start deleted sound tables after damage to one small file
+- [stopping-node-is-not-live](stopping-node-is-not-live.md): A node that was stopping answered its liveness probe with 503

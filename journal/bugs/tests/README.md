@@ -1,0 +1,7 @@
+# Bugs: tests
+
+<!-- Generated by journal/index. -->
+
+- [pooled-channel-of-a-bubble](pooled-channel-of-a-bubble.md): A test in fake time could crash a later test of its package
+- [slow-seed-taken-to-spin](slow-seed-taken-to-spin.md): A slow seed of the simulation was taken to spin when it shared the machine with the tests
+- [trial-disk-came-back-dead](trial-disk-came-back-dead.md): After a staged power loss, trial could mount the dead file system again
