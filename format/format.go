@@ -69,7 +69,8 @@ func (a Address) String() string { return hex.EncodeToString(a[:]) }
 func (a Address) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, a[:]), nil }
 
 // UnmarshalText implements [encoding.TextUnmarshaler].
-func (a *Address) UnmarshalText(text []byte) error { return unhex(a[:], text) }
+// It takes hexadecimal, or the form of [Address.Checksummed].
+func (a *Address) UnmarshalText(text []byte) error { return a.read(string(text)) }
 
 // An ID names a transaction: its expiry height in 8 big-endian bytes, then the
 // first 24 bytes of the hash of its signed bytes. As text it is hexadecimal.

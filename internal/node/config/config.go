@@ -8,15 +8,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
 )
 
@@ -131,6 +130,10 @@ type Admin struct {
 // History configures how much of the past the node keeps.
 type History struct {
 	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts and certificates, and not the applications' state."`
+	// AwaitArchive keeps a validator from deleting the last copy of a receipt. 'megablock init' sets it unless
+	// the operator chooses a retention. Without an archive the disk then grows by 25 GB an hour at 30,000
+	// transactions a second. See journal/decisions/safe-defaults.md.
+	AwaitArchive bool `toml:"await_archive,omitempty" comment:"Prune only what an archive in mesh.followers has confirmed, whatever the retention. Without this, older receipts may be gone for good."`
 	// Archive keeps receipts and states beyond any retention. It is off by default for its cost: the disk
 	// grows without bound, by 25 GB an hour of history at 30,000 transactions a second, and the kit's store
 	// needs one and a half cores at 40,000 writes a second. Turn it on for a follower, before the validators
@@ -198,7 +201,7 @@ func Default() Config {
 
 // Load reads and checks a configuration file.
 func Load(path string) (Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := usertext.ReadFile(path)
 	if err != nil {
 		return Config{}, err
 	}
@@ -252,7 +255,28 @@ func Parse(text []byte) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return c, c.Check()
+	var keys map[string]any
+	if err := toml.Unmarshal(text, &keys); err != nil {
+		return Config{}, err
+	}
+	return c, errors.Join(checkOnce("", keys), c.Check())
+}
+
+// checkOnce refuses keys that differ only in case, since the decoder takes them for one and keeps the last.
+func checkOnce(prefix string, table map[string]any) error {
+	ofNames := slices.Contains([]string{"applications.", "api.members.", "mesh.dial."}, strings.ToLower(prefix))
+	spelt := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		if other, taken := spelt[strings.ToLower(key)]; taken && !ofNames {
+			return fmt.Errorf("%s is given twice, also as %s: remove one", prefix+key, other)
+		}
+		spelt[strings.ToLower(key)] = key
+		inner, _ := table[key].(map[string]any)
+		if err := checkOnce(prefix+key+".", inner); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Save checks the configuration and writes it, with a comment on each key.
@@ -274,6 +298,11 @@ func (c Config) Check() error {
 		checkAddress("api.listen", c.API.Listen),
 		c.API.checkMembers(),
 		c.Signer.check(),
+		checkPath("data", c.Data),
+		checkPath("signer.record", c.Signer.Record),
+		checkPath("signer.listen", strings.TrimPrefix(c.Signer.Listen, "unix://")),
+		checkPath("api.tls_certificate", c.API.TLSCertificate),
+		checkPath("api.tls_key", c.API.TLSKey),
 	}
 	require := func(ok bool, problem string) {
 		if !ok {
@@ -310,13 +339,22 @@ func (a Application) check() error {
 		return checkAddress("address", rest)
 	case a.Address != "" && (scheme != "unix" || rest == ""):
 		return errors.New("address must be unix:PATH or tls:HOST:PORT")
+	case len(a.Command) > 0 && strings.HasPrefix(a.Command[0], "~"):
+		return checkPath("command", a.Command[0])
+	}
+	return checkPath("address", rest)
+}
+
+func checkPath(key, path string) error {
+	if err := usertext.CheckPath(path); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
 	}
 	return nil
 }
 
 func checkAddress(key, address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-		return fmt.Errorf("%s must be HOST:PORT, not %q", key, address)
+	if err := usertext.CheckHostPort(address); err != nil {
+		return fmt.Errorf("%s %w", key, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -15,9 +16,14 @@ type Retention struct {
 	Age   time.Duration
 }
 
+var ambiguousNumber = regexp.MustCompile(`,|^\s*[1-9]\d{0,2}\.\d{3}\s*(?:h|\pL*B)`)
+
 // UnmarshalText accepts a size, which ends in B, or an age.
 func (r *Retention) UnmarshalText(text []byte) error {
 	s := string(text)
+	if ambiguousNumber.MatchString(s) {
+		return fmt.Errorf("retention %q has a mark that may stand for decimals or for thousands: write a whole number, such as 1500GB", s)
+	}
 	if size, err := humanize.ParseBytes(s); err == nil && strings.HasSuffix(s, "B") && size > 0 && size <= math.MaxInt64 {
 		*r = Retention{Bytes: int64(size)}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
 )
 
@@ -26,7 +27,7 @@ func Load(path string) (ed25519.PrivateKey, error) {
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("other users can read or change a private key: run chmod 600 %s", path)
 	}
-	text, err := os.ReadFile(path)
+	text, err := usertext.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
