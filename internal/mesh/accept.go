@@ -40,7 +40,8 @@ func newLobby(most int) lobby {
 // lobbyFor keeps the hosts at which peers are known apart from all others, since
 // strangers with enough addresses can crowd a lobby however it is shared.
 func (m *Mesh) lobbyFor(host string) lobby {
-	if slices.ContainsFunc(m.peers, func(p *peer) bool { return p != nil && p.isAt(host) }) {
+	isThere := func(p *peer) bool { return p != nil && p.isAt(host) }
+	if slices.ContainsFunc(m.peers, isThere) || slices.ContainsFunc(m.identity.directory.Load().followers, isThere) {
 		return m.familiar
 	}
 	return m.strangers
@@ -110,5 +111,5 @@ func (m *Mesh) welcome(ctx context.Context, c *conn, host string) error {
 	if m.isValidator(p.id) {
 		return c.link.listen(ctx, c)
 	}
-	return c.link.carry(ctx, c)
+	return m.carryWhileListed(ctx, c)
 }

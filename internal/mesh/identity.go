@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync/atomic"
 )
 
 var (
@@ -22,7 +23,7 @@ var (
 type identity struct {
 	certificate tls.Certificate
 	protocols   []string // by class
-	known       map[string]*peer
+	directory   atomic.Pointer[directory]
 }
 
 func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
@@ -34,31 +35,12 @@ func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certify the node key: %w", err)
 	}
-	id := &identity{
-		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key},
-		known:       make(map[string]*peer),
-	}
+	id := &identity{certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}
+	id.directory.Store(new(directory))
 	for _, name := range classNames {
 		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
 	}
 	return id, nil
-}
-
-// admit lets peers dial in.
-func (id *identity) admit(peers []*peer) error {
-	for _, p := range peers {
-		if p == nil {
-			continue
-		}
-		if len(p.key) != ed25519.PublicKeySize {
-			return fmt.Errorf("the key of peer %d has %d bytes, not %d", p.id, len(p.key), ed25519.PublicKeySize)
-		}
-		if other := id.known[string(p.key)]; other != nil {
-			return fmt.Errorf("peers %d and %d have the same key", other.id, p.id)
-		}
-		id.known[string(p.key)] = p
-	}
-	return nil
 }
 
 // identify returns the link to which a connection belongs.
@@ -71,7 +53,7 @@ func (id *identity) identify(state tls.ConnectionState) (*link, error) {
 		return nil, errUnknownKey
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	p := id.known[string(key)]
+	p := id.directory.Load().admitted[string(key)].peer
 	if p == nil {
 		return nil, errUnknownKey
 	}

@@ -47,7 +47,7 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Validators are in genesis order.
 	Validators []Validator
-	// Followers may dial this node. Follower i is peer len(Validators)+i.
+	// Followers may dial this node. Follower i is peer len(Validators)+i. See [Mesh.SetFollowers].
 	Followers []ed25519.PublicKey
 	// MaxGuests, unless zero, lowers the bound on connections that have yet to authenticate.
 	// Strangers may have so many, and so may the hosts of peers.
@@ -66,7 +66,8 @@ type Config struct {
 type Mesh struct {
 	self       Peer
 	validators int
-	peers      []*peer // by number; nil for this node
+	peers      []*peer    // the validators; nil for this node
+	listing    sync.Mutex // held while the followers are replaced
 	identity   *identity
 	log        *slog.Logger
 	metrics    *metrics
@@ -116,12 +117,7 @@ func New(config Config) (*Mesh, error) {
 		}
 		m.peers = append(m.peers, newPeer(m, Peer(i), validator.Key, validator.Address))
 	}
-	if m.isValidator(m.self) {
-		for _, key := range config.Followers {
-			m.peers = append(m.peers, newPeer(m, Peer(len(m.peers)), key, ""))
-		}
-	}
-	if err := m.identity.admit(m.peers); err != nil {
+	if err := m.SetFollowers(config.Followers); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -141,7 +137,7 @@ func (m *Mesh) Run(ctx context.Context, listener net.Listener) error {
 	if listener != nil {
 		m.tasks.Go(func() { m.accept(ctx, listener) })
 	}
-	for _, p := range m.peers[:m.validators] {
+	for _, p := range m.peers {
 		if p == nil {
 			continue
 		}
@@ -164,9 +160,11 @@ func (m *Mesh) Run(ctx context.Context, listener net.Listener) error {
 // advance moves the clock on by one tick.
 func (m *Mesh) advance() {
 	now, up := m.now.Add(1), 0
-	for _, p := range m.peers {
-		if p != nil && p.watch(now) {
-			up++
+	for _, peers := range [][]*peer{m.peers, m.identity.directory.Load().followers} {
+		for _, p := range peers {
+			if p != nil && p.watch(now) {
+				up++
+			}
 		}
 	}
 	m.metrics.peersUp.Set(float64(up))
@@ -176,10 +174,14 @@ func (m *Mesh) isValidator(id Peer) bool { return int(id) < m.validators }
 
 // peer returns the other node of that number, or nil.
 func (m *Mesh) peer(id Peer) *peer {
-	if id < 0 || int(id) >= len(m.peers) {
+	peers, i := m.peers, int(id)
+	if !m.isValidator(id) {
+		peers, i = m.identity.directory.Load().followers, i-m.validators
+	}
+	if i < 0 || i >= len(peers) {
 		return nil
 	}
-	return m.peers[id]
+	return peers[i]
 }
 
 // Self implements [Network].
