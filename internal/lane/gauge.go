@@ -74,7 +74,7 @@ func (g *gauge) reach(now time.Time) int {
 
 // quorumReach returns the mark up to which the links to a quorum have room. The honest validators
 // are one, so the others cannot lower it. Nor can proposers, since no gauge looks at cuts.
-func quorumReach(g *genesis.Genesis, gauges []gauge, now time.Time) int {
+func quorumReach(roster genesis.Roster, gauges []gauge, now time.Time) int {
 	type link struct {
 		reach int
 		power int64
@@ -82,14 +82,14 @@ func quorumReach(g *genesis.Genesis, gauges []gauge, now time.Time) int {
 	var bounded []link
 	for i := range gauges {
 		if reach := gauges[i].reach(now); reach < math.MaxInt {
-			bounded = append(bounded, link{reach, g.Validators[i].Power})
+			bounded = append(bounded, link{reach, roster.Power(i)})
 		}
 	}
 	if len(bounded) == 0 {
 		return math.MaxInt
 	}
 	slices.SortFunc(bounded, func(a, b link) int { return cmp.Compare(a.reach, b.reach) })
-	spare := g.TotalPower() - g.Quorum()
+	spare := roster.Total() - roster.Quorum()
 	for _, l := range bounded {
 		if spare -= l.power; spare < 0 {
 			return l.reach

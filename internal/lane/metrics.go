@@ -84,7 +84,7 @@ func (m *metrics) sampleDoubt(rs *reports, now time.Time) {
 			m.doubted.Add(samplePeriod.Seconds())
 		}
 	}
-	for i, validator := range rs.genesis.Validators {
+	for i, validator := range rs.roster {
 		if lanes := len(rs.current(i, now)); lanes > 0 {
 			m.complaints.WithLabelValues(validator.Name).Add(float64(lanes) * samplePeriod.Seconds())
 		}

@@ -38,7 +38,7 @@ func (rs *reports) hear(h *held, from int, holds bool, now time.Time) {
 	if p == nil {
 		return // it has been cleared
 	}
-	a, power := &p.answers[from], rs.genesis.Validators[from].Power
+	a, power := &p.answers[from], rs.roster.Power(from)
 	answeredBefore := p.answered
 	if !a.given {
 		p.answered += power

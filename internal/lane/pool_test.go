@@ -68,7 +68,7 @@ func newChain(lane, length int, txs []*format.Tx) (chain []*format.Batch) {
 }
 
 func testPool(validators int) (*pool, *reports) {
-	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second), 0)
+	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second).Roster(), 0)
 }
 
 func (p *pool) addValid(batches ...*format.Batch) {

@@ -42,12 +42,12 @@ func parseReport(b []byte, validators int) (report, error) {
 // reports holds every validator's latest report, this one's included. Like the
 // pool it is pure.
 type reports struct {
-	genesis *genesis.Genesis
-	quorum  int64
-	self    int
-	latest  []report
-	heard   []time.Time
-	alarm   time.Time // until when this validator complains of every lane
+	roster genesis.Roster
+	quorum int64
+	self   int
+	latest []report
+	heard  []time.Time
+	alarm  time.Time // until when this validator complains of every lane
 
 	voters []bool // by validator: it has lately voted
 	spare  int64  // the power of the voters beyond a quorum; negative if they are none
@@ -55,10 +55,10 @@ type reports struct {
 	owing []time.Time // by validator: since when it has been polled and has not replied
 }
 
-func newReports(g *genesis.Genesis, self int) *reports {
-	n := len(g.Validators)
+func newReports(roster genesis.Roster, self int) *reports {
+	n := len(roster)
 	rs := &reports{
-		genesis: g, quorum: g.Quorum(), self: self,
+		roster: roster, quorum: roster.Quorum(), self: self,
 		latest: make([]report, n), heard: make([]time.Time, n), owing: make([]time.Time, n),
 	}
 	rs.noteVoters(make([]bool, n))
@@ -76,7 +76,7 @@ func (rs *reports) needs(validators []int) bool {
 	spare := rs.spare
 	for _, validator := range validators {
 		if rs.voters[validator] {
-			spare -= rs.genesis.Validators[validator].Power
+			spare -= rs.roster.Power(validator)
 		}
 	}
 	return len(validators) > 0 && spare < 0
@@ -112,15 +112,10 @@ func (rs *reports) complainers(now time.Time) [][]int {
 
 // isMinority reports whether the lanes that are marked have under half of the power.
 func (rs *reports) isMinority(marked []bool) bool {
-	return 2*rs.power(marked) < rs.genesis.TotalPower()
+	return 2*rs.power(marked) < rs.roster.Total()
 }
 
 // power returns that of the validators that are marked.
-func (rs *reports) power(marked []bool) (power int64) {
-	for i, v := range rs.genesis.Validators {
-		if marked[i] {
-			power += v.Power
-		}
-	}
-	return power
+func (rs *reports) power(marked []bool) int64 {
+	return rs.roster.Sum(func(slot int) bool { return marked[slot] })
 }

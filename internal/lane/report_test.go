@@ -49,7 +49,7 @@ func TestALaneIsInDoubtOnlyIfTheOtherVotersAreNoQuorum(t *testing.T) {
 func TestAComplaintWeighsAsMuchAsItsPower(t *testing.T) {
 	g := testGenesis(7, time.Second)
 	g.Validators[1].Power = 4
-	rs := newReports(g, 0)
+	rs := newReports(g.Roster(), 0)
 	rs.noteVoters(votersAmong(7, 7))
 	if heavy, light := rs.needs([]int{1}), rs.needs([]int{2, 3, 4}); !heavy || light {
 		t.Errorf("it needs one with four tenths: %t; and three with a tenth each: %t", heavy, light)

@@ -202,7 +202,7 @@ func TestALaneGoesByTheLinksToAQuorumOfThePower(t *testing.T) {
 		4:           {{}, bounded(4), bounded(1), bounded(9)},
 		0:           {{}, {owing: now.Add(-lateProbe)}, {}, {}},
 	} {
-		if got := quorumReach(g, gauges, now); got != want {
+		if got := quorumReach(g.Roster(), gauges, now); got != want {
 			t.Errorf("%+v reach %d, want %d", gauges, got, want)
 		}
 	}

@@ -19,7 +19,7 @@ func newTally(powers ...int64) *report.Tally {
 	for _, power := range powers {
 		g.Validators = append(g.Validators, genesis.Validator{Power: power})
 	}
-	return report.NewTally(g)
+	return report.NewTally(g.Roster())
 }
 
 func result(root byte) report.Result { return report.Result{Root: format.Hash{root}} }

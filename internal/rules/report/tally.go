@@ -42,9 +42,9 @@ type option struct {
 }
 
 // NewTally returns an empty tally.
-func NewTally(g *genesis.Genesis) *Tally {
-	t := &Tally{quorum: g.Quorum(), senders: make([]sender, len(g.Validators)), polls: map[format.Hash]*poll{}}
-	for i, v := range g.Validators {
+func NewTally(roster genesis.Roster) *Tally {
+	t := &Tally{quorum: roster.Quorum(), senders: make([]sender, len(roster)), polls: map[format.Hash]*poll{}}
+	for i, v := range roster {
 		t.senders[i].power = v.Power
 	}
 	return t

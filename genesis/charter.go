@@ -1,0 +1,190 @@
+package genesis
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// The formats that a charter can name.
+const (
+	// FormatGenesis is that of a network which has adopted no charter.
+	FormatGenesis = 1
+	// Format is the newest that this release follows.
+	Format = 2
+)
+
+// Limits on a charter.
+const (
+	// MaxCharterBytes is room for [format.MaxValidators] validators, and for large configs.
+	MaxCharterBytes = 8 << 20
+	// RowsPerHeight is the most rows of the table that a network may have for each height of its window.
+	RowsPerHeight = 128
+)
+
+const tagCharter = 'A'
+
+// A Charter is what a network has agreed to run by, from one height on. The first is adopted
+// by the validators, and each later one is an amendment by the council. The node's root
+// covers the newest. It must not be changed once in use: amend a [Charter.Clone].
+type Charter struct {
+	// Previous is the hash of the charter before, or of the genesis.
+	Previous format.Hash   `json:"previous"`
+	Start    format.Height `json:"start"` // the first height that it governs
+	Format   uint64        `json:"format"`
+	// Council is the account that may amend it. Zero stands for the validators' operators,
+	// who decide by votes of over two thirds of the power.
+	Council format.Address `json:"council"`
+
+	BlockInterval Duration `json:"block_interval"`
+	Quarantine    bool     `json:"quarantine"`
+
+	// Roster has an empty Mesh or API where the local genesis gives the direction.
+	Roster       Roster     `json:"validators"`
+	Operators    []Operator `json:"operators"`    // by slot
+	Applications []Tenant   `json:"applications"` // by part
+
+	// The prices, in credit, of a signed byte, of a byte of an application's state, and of a row.
+	BytePrice   uint64 `json:"byte_price"`
+	GrowthPrice uint64 `json:"growth_price"`
+	RowPrice    uint64 `json:"row_price"`
+	MaxRows     uint64 `json:"max_rows"`
+	// Cashier names the application that sells credit, if any does.
+	Cashier string `json:"cashier"`
+}
+
+// An Operator is whoever answers for a validator. Its key need not be on the validator's machine.
+type Operator struct {
+	Key     format.Address `json:"key"`     // zero until the validator has named one
+	Rotated uint64         `json:"rotated"` // when it last replaced its own keys, in Unix milliseconds
+}
+
+// A Tenant is an application, with the terms on which it runs.
+type Tenant struct {
+	// Application is as it was at its first height.
+	Application
+	// Rules is the version of its program's rules, and Schema the hash of their description, or zero.
+	Rules     uint64      `json:"rules"`
+	Schema    format.Hash `json:"schema"`
+	Suspended bool        `json:"suspended"`
+	// FreeGrowth is the bytes of state that a leg may add unbought, and LegPrice the credit that a leg costs.
+	FreeGrowth uint64 `json:"free_growth"`
+	LegPrice   uint64 `json:"leg_price"`
+	// TimeShare and ByteShare weigh its claim on a height against those of the others.
+	TimeShare uint64 `json:"time_share"`
+	ByteShare uint64 `json:"byte_share"`
+	// PublicRate is the credit a height that senders without a row may spend on it together.
+	PublicRate uint64 `json:"public_rate"`
+}
+
+// Charter returns the terms of the genesis as a charter. They hold until the network adopts one.
+func (g *Genesis) Charter() *Charter {
+	c := &Charter{
+		Format: FormatGenesis, BlockInterval: g.BlockInterval, Quarantine: g.Quarantine,
+		Operators: make([]Operator, len(g.Validators)), MaxRows: RowsPerHeight * uint64(g.Window),
+	}
+	for _, v := range g.Validators {
+		v.Mesh, v.API = "", "" // They differ between copies of one genesis.
+		c.Roster = append(c.Roster, v)
+	}
+	for _, a := range g.Applications {
+		c.Applications = append(c.Applications, Tenant{Application: a, FreeGrowth: maxMaxGrowth, TimeShare: 1, ByteShare: 1})
+	}
+	return c
+}
+
+// Adopted reports whether the charter is more than the terms of the genesis.
+func (c *Charter) Adopted() bool { return c.Format > FormatGenesis }
+
+// Clone returns a copy in which fields, and those of its validators and tenants, may be replaced.
+func (c *Charter) Clone() *Charter {
+	clone := *c
+	clone.Roster, clone.Operators, clone.Applications = slices.Clone(c.Roster), slices.Clone(c.Operators), slices.Clone(c.Applications)
+	return &clone
+}
+
+// Hash identifies the charter. Its cost grows with the number of validators, so keep the result.
+func (c *Charter) Hash() format.Hash { return format.Sum(c.Encode()) }
+
+// Encode returns the charter's encoding.
+func (c *Charter) Encode() []byte {
+	b := append([]byte{tagCharter}, c.Previous[:]...)
+	b = append(appendUints(b, uint64(c.Start), c.Format), c.Council[:]...)
+	b = codec.AppendBool(appendUints(b, uint64(c.BlockInterval.Duration)), c.Quarantine)
+	b = codec.AppendUint(b, len(c.Roster))
+	for slot, v := range c.Roster {
+		b = appendUints(append(v.append(b), c.Operators[slot].Key[:]...), c.Operators[slot].Rotated)
+		b = codec.AppendBytes(codec.AppendBytes(b, v.Mesh), v.API)
+	}
+	b = codec.AppendList(b, c.Applications, Tenant.append)
+	return codec.AppendBytes(appendUints(b, c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows), c.Cashier)
+}
+
+func (t Tenant) append(b []byte) []byte {
+	b = codec.AppendBool(append(appendUints(t.Application.append(b), t.Rules), t.Schema[:]...), t.Suspended)
+	return appendUints(b, t.MaxGrowth, t.FreeGrowth, t.LegPrice, t.TimeShare, t.ByteShare, t.PublicRate)
+}
+
+func appendUints(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = codec.AppendUint(b, n)
+	}
+	return b
+}
+
+// ParseCharter decodes a charter. Nothing in it is true until a [Book] has accepted it.
+func ParseCharter(b []byte) (*Charter, error) {
+	return codec.Parse(b, func(r *codec.Reader) *Charter {
+		c := new(Charter)
+		r.Tag(tagCharter, "a charter")
+		r.Fill(c.Previous[:])
+		c.Start, c.Format = format.Height(r.Uint()), r.Uint()
+		if c.Format != Format {
+			r.Fail("a charter of format %d, where this release follows format %d", c.Format, Format)
+		}
+		r.Fill(c.Council[:])
+		c.BlockInterval.Duration, c.Quarantine = time.Duration(r.Int(math.MaxInt64, "block interval")), r.Bool()
+		for range r.Count(format.MaxValidators, 3*len(format.Address{}), "validators") {
+			v, o := Validator{Name: r.Text(MaxCharterBytes, "name"), Power: int64(r.Int(MaxTotalPower, "power"))}, Operator{}
+			r.Fill(v.ConsensusKey[:])
+			r.Fill(v.NodeKey[:])
+			r.Fill(o.Key[:])
+			o.Rotated, v.Mesh, v.API = r.Uint(), r.Text(MaxCharterBytes, "mesh"), r.Text(MaxCharterBytes, "api")
+			c.Roster, c.Operators = append(c.Roster, v), append(c.Operators, o)
+		}
+		c.Applications = codec.List(r, format.MaxApps, len(format.Hash{}), "applications", readTenant)
+		c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows = r.Uint(), r.Uint(), r.Uint(), r.Uint()
+		c.Cashier = r.Text(format.MaxNameBytes, "cashier")
+		if r.Err() == nil && !bytes.HasPrefix(b, c.Encode()) {
+			r.Fail("holdings or a config are not in their canonical form")
+		}
+		return c
+	})
+}
+
+func readTenant(r *codec.Reader) (t Tenant) {
+	name := func(r *codec.Reader) string { return r.Text(format.MaxNameBytes, "name") }
+	t.Name, t.SinglesOnly, t.Issues = name(r), r.Bool(), codec.List(r, MaxCharterBytes, 2, "assets", name)
+	for range r.Count(MaxCharterBytes, 3, "holdings") {
+		if t.Holdings == nil {
+			t.Holdings = map[string]uint64{}
+		}
+		asset := name(r)
+		t.Holdings[asset] = r.Uint()
+	}
+	if config := r.Bytes(MaxCharterBytes, "config"); json.Valid(config) {
+		t.Config = config
+	} else if len(config) > 0 {
+		r.Fail("a config is not JSON")
+	}
+	t.Rules = r.Uint()
+	r.Fill(t.Schema[:])
+	t.Suspended, t.MaxGrowth, t.FreeGrowth, t.LegPrice = r.Bool(), r.Uint(), r.Uint(), r.Uint()
+	t.TimeShare, t.ByteShare, t.PublicRate = r.Uint(), r.Uint(), r.Uint()
+	return t
+}
