@@ -10,6 +10,8 @@ linters:
     - staticcheck
     - unused
   settings:
+    staticcheck:
+      dot-import-whitelist: [tidewater.example/megablock/e2e/harness]
     depguard:
       # The boundaries between the folders that docs/design/architecture.md lists.
       rules:
@@ -19,7 +21,7 @@ linters:
             - {pkg: tidewater.example/megablock/internal/node$, desc: only commands wire a node}
             - {pkg: tidewater.example/megablock/cmd, desc: commands are not libraries}
         errors-are-handled:
-          files: ["!**/*test/**", "!$test"]
+          files: ["!**/*test/**", "!**/e2e/**", "!$test"]
           deny:
             - {pkg: tidewater.example/megablock/internal/base/must, desc: only tests may panic on an error}
         node-knows-no-application:
@@ -73,7 +75,7 @@ linters:
             - {pkg: tidewater.example/megablock/internal, desc: the checker shares no code with the node}
             - {pkg: tidewater.example/megablock/client, desc: the checker shares no code with the client}
         engine-is-hidden:
-          files: ["!**/internal/consensus/**", "!**/internal/app/abci/**", "!**/cmd/trial/**", "!$test"]
+          files: ["!**/internal/consensus/**", "!**/internal/app/abci/**", "!**/cmd/trial/**", "!**/e2e/**", "!$test"]
           deny:
             - {pkg: github.com/cometbft/cometbft/consensus, desc: only the engine knows CometBFT}
             - {pkg: github.com/cometbft/cometbft/node, desc: only the engine knows CometBFT}

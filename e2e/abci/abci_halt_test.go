@@ -1,0 +1,165 @@
+package abci
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
+)
+
+// haltBeside runs a lone validator up to its halt height, with a command for the application kv. It returns how the node ended.
+func haltBeside(t *testing.T, command []string) (v *Node, exit string) {
+	v = NewNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).Nodes[0]
+	ServeKV(command, v)
+	v.Configure(func(c *config.Config) { c.HaltHeight = 3 })
+	Start(v)
+	v.Process.Doomed.Store(true)
+	return v, v.Process.AwaitExit(t)
+}
+
+// The adapter kills such an application after ten seconds. It exits with status 0 only once it has then synced the files.
+func TestAnApplicationThatIgnoresSIGTERMIsSyncedBeforeItsAdapterIsKilled(t *testing.T) {
+	noteStatus := []string{"sh", "-c", `trap : TERM; "$@"; echo $? > status`, "sh"}
+	v, exit := haltBeside(t, append(noteStatus, abciProgram{PersistEvery: 1, IgnoresSIGTERM: true}.command(t)...))
+	WantText(t, exit, "exit status 0")
+	if status, _ := os.ReadFile(v.Home.Path("status")); strings.TrimSpace(string(status)) != "0" {
+		t.Errorf("the adapter has not ended by itself with status 0, but with %q", status)
+	}
+}
+
+func TestANodeFailsAtItsHaltHeightIfAnAdapterFailsToSync(t *testing.T) {
+	// An adapter whose sync fails exits with status 1.
+	failAtTheEnd := []string{"sh", "-c", `trap : TERM; "$@"; exit 1`, "sh"}
+	v, exit := haltBeside(t, append(failAtTheEnd, abciProgram{PersistEvery: 1}.command(t)...))
+	WantText(t, exit, "exit status 1")
+	log, err := os.ReadFile(v.Home.Path("node.log"))
+	Check(t, err)
+	WantText(t, string(log), "its files may not be synced")
+}
+
+// failsAtSIGTERM runs an application under a shell that then exits with status 1, as one does whose disk is full.
+func failsAtSIGTERM(t *testing.T, p abciProgram) []string {
+	return slices.Insert(p.command(t), 3, "sh", "-c", `trap : TERM; "$@"; exit 1`, "sh")
+}
+
+func TestANodeFailsAtItsHaltHeightIfAnApplicationFailsToSaveWhenItStops(t *testing.T) {
+	v, exit := haltBeside(t, failsAtSIGTERM(t, abciProgram{PersistEvery: 1000}))
+	WantText(t, exit, "exit status 1")
+	log, err := os.ReadFile(v.Home.Path("logs/kv.log"))
+	Check(t, err)
+	WantText(t, string(log), "it comes back at block 0")
+}
+
+func TestAnApplicationThatHasSavedMayStopWithAnyStatus(t *testing.T) {
+	_, exit := haltBeside(t, failsAtSIGTERM(t, abciProgram{PersistEvery: 1}))
+	WantText(t, exit, "exit status 0")
+}
+
+// A second save could fail or be cut off, and spoil the files that have just passed the check.
+func TestAnApplicationThatIsStartedToShowWhatItHasSavedDoesNotSaveAgain(t *testing.T) {
+	stops := filepath.Join(t.TempDir(), "stops")
+	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap 'echo asked >>"$0"' TERM; "$@"; exit 1`, stops))
+	WantText(t, exit, "exit status 0")
+	if asked := strings.Count(ReadFile(t, stops), "asked"); asked != 1 {
+		t.Errorf("it was asked to stop %d times", asked)
+	}
+}
+
+// The application marks its files as open until it stops in good order, which it does with status 1.
+func TestTheCheckOfWhatAnApplicationHasSavedLeavesItsFilesAsItLeftThem(t *testing.T) {
+	bug := knownbug.Expect(t, "the check at a stop kills an ABCI application that has opened its files again")
+	mark := filepath.Join(t.TempDir(), "open")
+	_, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `trap : TERM; touch "$0"; "$@"; rm "$0"; exit 1`, mark))
+	if _, err := os.Stat(mark); err == nil {
+		bug.Errorf("its files are marked as open, and the node ends with: %.60s", exit)
+	}
+}
+
+func TestANodeFailsAtItsHaltHeightIfAnApplicationDoesNotTryToSave(t *testing.T) {
+	bug := knownbug.Expect(t, "a halt passes although an ABCI application has obeyed SIGTERM without saving")
+	if _, exit := haltBeside(t, abciProgram{PersistEvery: 1000}.command(t)); strings.Contains(exit, "exit status 0") {
+		bug.Errorf("the node exits with status 0, and the application has saved no block")
+	}
+}
+
+func TestAHaltPassesIfAnApplicationHasSavedAndItsProgramWasReplaced(t *testing.T) {
+	bug := knownbug.Expect(t, "a node exits with 1 at its halt height although its ABCI application has saved every block")
+	// A new time on its file is how the adapter tells that a program was replaced.
+	program := filepath.Join(t.TempDir(), "program")
+	Check(t, os.WriteFile(program, []byte("#!/bin/sh\ntouch \"$0\"; trap : TERM; \"$@\"; exit 1\n"), 0o700))
+	v, exit := haltBeside(t, slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, program))
+	if !strings.Contains(exit, "exit status 0") {
+		WantText(t, ReadFile(t, v.Home.Path("logs/kv.log")), "replaced")
+		bug.Errorf("the node ends with: %s", exit)
+	}
+}
+
+// The application may have lost the work that was ordered and not settled, which only its earlier program can run.
+func TestAHaltWaitsAgainForAnApplicationThatCrashesAtTheLastMoment(t *testing.T) {
+	v := NewNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).Nodes[0]
+	hold := v.Home.Path("hold")
+	ServeKV(slices.Insert(abciProgram{PersistEvery: 1}.command(t), 3, "sh", "-c", `while [ -e "$0" ]; do sleep 0.05; done; exec "$@"`, hold), v)
+	v.Configure(func(c *config.Config) { c.HaltHeight, c.Log.Format = 3, "json" })
+	Start(v)
+	v.Process.Doomed.Store(true)
+	loggedAt := func(text string) time.Time {
+		log, _ := os.ReadFile(v.Home.Path("node.log"))
+		for line := range strings.Lines(string(log)) {
+			var entry struct{ Time time.Time }
+			if strings.Contains(line, text) && json.Unmarshal([]byte(line), &entry) == nil {
+				return entry.Time
+			}
+		}
+		return time.Time{}
+	}
+	logged := func(text string) bool { return !loggedAt(text).IsZero() }
+	Await(t, "the halt", func() bool { return logged("saved the halt height") })
+	const linger = 5 * time.Second
+	lingersUntil := loggedAt("saved the halt height").Add(linger)
+	Check(t, os.WriteFile(hold, nil, 0o600))
+	pid, err := supervise.ReadPID(v.Home.Path("data/applications/kv/abci.pid"))
+	if err == nil {
+		err = syscall.Kill(pid, syscall.SIGKILL)
+	}
+	if gone := errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ESRCH); gone && time.Now().After(lingersUntil) {
+		t.Skip("the machine is too slow: the node had stopped the application already")
+	}
+	Check(t, err)
+	Await(t, "the node to notice", func() bool { return logged("restarting an application") || logged("halt height reached") })
+	time.Sleep(linger + time.Second)
+	// The executor learns of a crash apart from the supervisor, so one that is logged in the last second may have come too late for it.
+	noticed := loggedAt("restarting an application")
+	if logged("halt height reached") && (noticed.IsZero() || noticed.After(lingersUntil.Add(-time.Second))) {
+		t.Skip("the machine is too slow: the node had ended its linger before it learnt of the crash")
+	}
+	Check(t, os.Remove(hold))
+	WantText(t, v.Process.AwaitExit(t), "exit status 0")
+}
+
+// The log has said by then that the halt height is saved, so an operator takes status 0 for leave to upgrade.
+func TestASignalWhileANodeLingersHidesNoFailedSave(t *testing.T) {
+	v := NewNetworkOf(t, []genesis.Application{{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{}`)}}, 1).Nodes[0]
+	ServeKV(failsAtSIGTERM(t, abciProgram{PersistEvery: 1000}), v)
+	v.Configure(func(c *config.Config) { c.HaltHeight = 3 })
+	Start(v)
+	v.Process.Doomed.Store(true)
+	Await(t, "the halt", func() bool {
+		log, _ := os.ReadFile(v.Home.Path("node.log"))
+		return strings.Contains(string(log), "saved the halt height")
+	})
+	if pid, err := supervise.ReadPID(v.Process.PIDFile); err == nil { // On a slow machine it may have ended by itself.
+		_ = syscall.Kill(pid, syscall.SIGTERM)
+	}
+	WantText(t, v.Process.AwaitExit(t), "exit status 1")
+}

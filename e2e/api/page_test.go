@@ -1,0 +1,282 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/client"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/node/keyfile"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
+)
+
+// A tab is the web page in a real browser. An exception in it, or anything that
+// its security policy blocks, fails the test.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func findBrowser(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome", "/Applications/Google Chrome.app/Contents/MacOS/Google Chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("there is no Chromium on PATH")
+	return ""
+}
+
+func openTab(t *testing.T, browser, address string) tab {
+	litter, err := os.MkdirTemp("", "browser") // short enough for a socket
+	Check(t, err)
+	t.Cleanup(func() { os.RemoveAll(litter) })
+	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(browser), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.StartTimeout(Patience),
+		chromedp.Env("HOME="+litter, "TMPDIR="+litter))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // or it refuses to start
+	}
+	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(closeBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	Check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 900)))
+
+	console, drained := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(drained)
+		for message, err := range console {
+			if err == nil && (message.IsException() || message.Source == "security") {
+				t.Errorf("in the browser: %s", message)
+			}
+		}
+	}()
+	t.Cleanup(func() { closeTab(); <-drained })
+	p := tab{t, ctx}
+	p.do(chromedp.Navigate(address))
+	return p
+}
+
+func (p tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, Patience)
+	defer cancel()
+	Check(p.t, chromedp.Do(ctx, steps...))
+}
+
+func (p tab) evaluate(script string, args ...any) string {
+	p.t.Helper()
+	text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(script, args...)+")"))
+	Check(p.t, err)
+	return text
+}
+
+// see waits until the elements that a selector picks hold some texts.
+func (p tab) see(selector string, wants ...string) {
+	p.t.Helper()
+	Await(p.t, fmt.Sprintf("%q in %s", wants, selector), func() bool {
+		text := p.evaluate(`[...document.querySelectorAll(%q)].map(e => e.textContent).join("\n")`, selector)
+		return !slices.ContainsFunc(wants, func(want string) bool { return !strings.Contains(text, want) })
+	})
+}
+
+func (p tab) search(text string) {
+	p.t.Helper()
+	p.evaluate(`document.querySelector("#search input").value = ""`)
+	p.do(chromedp.SendKeys("#search input", text+"\r"))
+}
+
+func (p tab) click(selector string) {
+	p.t.Helper()
+	p.evaluate(`document.querySelector(%q).dispatchEvent(new MouseEvent("click", {bubbles: true}))`, selector)
+}
+
+// fitsAPhone checks that the present view needs no scrolling sideways.
+func (p tab) fitsAPhone() {
+	p.t.Helper()
+	p.do(chromedp.EmulateViewport(360, 740))
+	if over := p.evaluate(`document.documentElement.scrollWidth - document.documentElement.clientWidth`); over != "0" {
+		p.t.Errorf("%s is %s pixels too wide for a phone", p.evaluate("location.href"), over)
+	}
+	p.do(chromedp.EmulateViewport(1280, 900))
+}
+
+func TestThePageInABrowser(t *testing.T) {
+	browser := findBrowser(t)
+	n := StartNetwork(t, 1, 1)
+	p := openTab(t, browser, "http://"+n.Nodes[0].API)
+	p.see("header", "validator0", "Live")
+	p.see("#rows", apps.Names()...)
+	p.see("#quorum", "2 of 2 validators, with 100% of the power")
+
+	// A bundle is drawn, and its receipt timed.
+	local := n.Connect(n.Nodes[0])
+	submit := func(legs ...format.Leg) *client.Receipt {
+		receipt, err := local.Submit(Patient(t), SignedBy(Alice, legs...))
+		Check(t, err)
+		return receipt
+	}
+	Await(t, "a bundle to be drawn and timed", func() bool { // both scroll away, so a slow browser may need another
+		submit(apps.BorrowSwapRepay(1000, 0)...)
+		return p.evaluate(`/across exchange, lending/.test(track.textContent) && /median \d/.test(figures.textContent)`) == "true"
+	})
+	p.fitsAPhone()
+
+	lookThingsUp(p, submit)
+
+	// The exchange pauses on both validators.
+	exchange := AwaitPID(t, n.Nodes[0].Home.Path("run/app.exchange.pid"))
+	other := AwaitPID(t, n.Nodes[1].Home.Path("run/app.exchange.pid"))
+	signalExchange := func(s syscall.Signal) { _, _ = syscall.Kill(exchange, s), syscall.Kill(other, s) }
+	signalExchange(syscall.SIGSTOP)
+	defer signalExchange(syscall.SIGCONT)
+	trade := SignedBy(Alice, client.Leg("exchange", "trade", format.Uint(0), format.Text("USD"), format.Uint(100), format.Uint(1)))
+	local.Start(t.Context(), client.Submission{Sign: func() (*format.Tx, error) { return local.Sign(trade) }, Done: func(*client.Receipt, error) {}})
+	p.click(".back")
+	p.see("#rows .warn", "exchange", "slow 1 waiting")
+	p.see("#track rect.waiting", "exchange at")
+	signalExchange(syscall.SIGCONT)
+	p.see("#rows li:not(.warn, .bad)", "exchange")
+
+	n.Nodes[1].Process.Stop()
+	p.see("#notices", "No megablock for", "connected to 0 other validators")
+	n.Nodes[0].Process.Stop()
+	p.see("#phase", "No answer")
+	Start(n.Nodes...)
+	p.see("#phase", "Live")
+}
+
+func lookThingsUp(p tab, submit func(...format.Leg) *client.Receipt) {
+	aborted := submit(apps.BorrowSwapRepay(1_000_000, 2_000_000)...)
+	p.search(fmt.Sprint(aborted.Height))
+	p.see("#detail", fmt.Sprint("Height ", aborted.Height), "1 bundle of which 1 aborted", "lending → exchange → lending")
+	p.fitsAPhone()
+	p.click(".listing a")
+	p.see(".legs li.undone", "flash USD 1000000", "1,000,000 USD", "obligation to lending", "route 1 0 USD all 0")
+	p.see(".legs li.rejected", "settle USD 2000000", aborted.Outcome.Code, aborted.Outcome.Reason)
+	p.fitsAPhone()
+
+	// The ledger quotes an unknown asset in its reason, so this is in both.
+	const hostile = `<img src=x onerror=alert(1)>`
+	rejected := submit(client.Leg("ledger", "burn", format.Text(hostile), format.Uint(1)))
+	p.search(rejected.ID.String())
+	p.see(".legs code", hostile)
+	p.see(".legs bdi", hostile)
+	if images := p.evaluate(`document.querySelectorAll("main img").length`); images != "0" {
+		p.t.Errorf("a transaction put %s images on the page", images)
+	}
+
+	p.search("@" + format.AddressOf(Alice).String())
+	p.see("#detail dl", "ledger", "100,000,000,000", "exchange", "lending")
+	p.fitsAPhone()
+	p.search("exchange pool 0")
+	p.see(".fields li", "USD\nEUR\n5\n")
+	p.search("ledger balance @" + format.AddressOf(Alice).String() + " CHF")
+	p.see("#detail dl", "Answer100,000,000,000")
+	p.search(strings.Repeat("7", 64))
+	p.see("#detail", "unknown", "A later one still may")
+	p.search("999999999")
+	p.see("#detail", "Nothing to show", "height 999999999")
+}
+
+func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
+	browser := findBrowser(t)
+	v := StartKVNetwork(t).Nodes[0]
+	Check(t, keyfile.Save(v.Home.AccountKeyFile("alice"), Alice))
+	Run(t, "tx", "--from", "alice", "kv", "name=satoshi", "--home", string(v.Home), "--timeout", Patience.String())
+
+	// The kvstore rejects nothing in a block, so a proxy stages that.
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: v.API}))
+	mux.HandleFunc("/page/transactions/{code}", func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"state": "rejected", "height": 1, "code": %q}`, r.PathValue("code"))
+	})
+	var queries atomic.Int32
+	mux.HandleFunc("/flaky"+apiv1connect.NodeServiceQueryProcedure, func(w http.ResponseWriter, _ *http.Request) {
+		if queries.Add(1)%2 == 0 { // The key is absent, and then the named query fails.
+			http.Error(w, `{"code": "unavailable", "message": "the application is down"}`, http.StatusServiceUnavailable)
+		} else {
+			_, _ = io.WriteString(w, `{"height": "1"}`)
+		}
+	})
+	mux.Handle("/flaky/", http.StripPrefix("/flaky", mux))
+	proxy := httptest.NewServer(mux)
+	t.Cleanup(proxy.Close)
+
+	p := openTab(t, browser, proxy.URL+"/#/transaction/abci_5")
+	p.see("#detail", "abci_5", "may have spent a fee or a sequence")
+	p.evaluate(`location.hash = "#/transaction/abci_screened"`)
+	p.see("#detail", "abci_screened", "Nothing that it did was kept")
+	for _, key := range []string{"name", "0x6e616d65"} {
+		p.search("kv " + key)
+		p.see("#detail dl", key, "c2F0b3NoaQ==")
+	}
+	p.search("ledger nonsense")
+	p.see("#detail dl", "nonsense", "no such key")
+	p.do(chromedp.Navigate(proxy.URL + "/flaky/#/state/ledger%20supply"))
+	p.see("#detail", "the application is down")
+}
+
+// The states that are brief or rare are staged, by a proxy that answers for the
+// node's status. It serves under a prefix, as an operator's might.
+func TestThePageShowsAlarmsAndProgress(t *testing.T) {
+	browser := findBrowser(t)
+	v := StartNetwork(t, 1).Nodes[0]
+	var staged atomic.Value
+	stage := func(change func(*apiv1.GetStatusResponse)) {
+		status := v.Status()
+		change(status)
+		staged.Store(protojson.Format(status))
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: v.API}))
+	mux.HandleFunc(apiv1connect.NodeServiceGetStatusProcedure, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, staged.Load().(string))
+	})
+	proxy := httptest.NewServer(http.StripPrefix("/node", mux))
+	t.Cleanup(proxy.Close)
+
+	replaying := func(height uint64) func(*apiv1.GetStatusResponse) {
+		return func(s *apiv1.GetStatusResponse) {
+			s.Phase, s.Height, s.NetworkHeight, s.TimeLeftMs = apiv1.Phase_PHASE_REPLAYING, height, 5000, 42_000
+		}
+	}
+	stage(replaying(1000))
+	p := openTab(t, browser, proxy.URL+"/node/")
+	p.see("#notices", "Catching up", "Height 1,000 of 5,000, about 42 s left")
+	stage(replaying(2000))
+	p.see("#notices", "Height 2,000 of 5,000")
+	if done := p.evaluate(`document.querySelector("progress").position`); done != "0.25" {
+		t.Errorf("the progress is %s, want 0.25", done)
+	}
+
+	stage(func(s *apiv1.GetStatusResponse) {
+		s.Applications[0].Connected = false
+		s.Disagreements = []*apiv1.Disagreement{
+			{Kind: apiv1.Disagreement_KIND_DISPUTE, Application: "oracle", Height: 7, Evidence: "/evidence/<b>7"},
+			{Kind: apiv1.Disagreement_KIND_DISSENT, Application: "names", Transaction: strings.Repeat("a", 64)},
+		}
+		s.Equivocations = []*apiv1.Equivocation{{Validator: "validator0", Height: 3, Kind: "prevote"}}
+	})
+	p.see("#notices", "oracle is disputed", "/evidence/<b>7", "dissents on names", "validator0 signed twice")
+	p.see("#rows .bad", "oracledisputed", "namesdissent", "ledgerdown")
+	p.fitsAPhone()
+}
