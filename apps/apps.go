@@ -56,8 +56,9 @@ func Assets() []string { return slices.Clone(asset.Names[:]) }
 // uint64 for the supply to grow.
 const MaxAccounts = 50_000_000
 
-// Genesis returns the twelve's sections of a genesis that lists 1 to
-// [MaxAccounts] distinct accounts. All are funded, and the first is the operator.
+// Genesis returns the twelve's sections of a genesis with demonstration money, on which anyone can
+// draw. It must list 1 to [MaxAccounts] distinct accounts. All are funded, and the first is the
+// operator. For real money, see [Found].
 func Genesis(accounts int) []genesis.Application {
 	var sections []genesis.Application
 	for _, name := range Names() {

@@ -37,7 +37,14 @@ var (
 	pools    = registry.New[pool]("pool")
 )
 
+// genesis opens empty pools, unless the exchange has the holdings of demonstration money.
 func genesis(g *appkit.Genesis) error {
+	if len(g.Section.Holdings) == 0 {
+		for i, p := range genesisPools(0) {
+			pools.Set(g, uint64(i), pool{assets: p.assets, fee: p.fee})
+		}
+		return nil
+	}
 	funded := account{balances: asset.Each(asset.Funding)}
 	for i, p := range genesisPools(len(g.Accounts)) {
 		pools.Set(g, uint64(i), p)
@@ -161,9 +168,15 @@ func add(leg *appkit.Leg, a stake) error {
 	if err != nil {
 		return err
 	}
+	if p.shares == 0 && (a.bound[0] != a.shares || a.bound[1] == 0) {
+		return appkit.Reject(rule.Invalid, "an empty pool takes as much %s as shares, and some %s", p.assets[0], p.assets[1])
+	}
 	provider := accounts.Get(leg, leg.Sender)
 	for side, most := range a.bound {
-		cost := appkit.MulDivUp(a.shares, p.reserves[side], p.shares)
+		cost := most // The first provider sets the price.
+		if p.shares > 0 {
+			cost = appkit.MulDivUp(a.shares, p.reserves[side], p.shares)
+		}
 		if cost > most {
 			return appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
 		}

@@ -25,6 +25,9 @@ func (p *pool) exchange(in asset.Sum) (asset.Sum, error) {
 	if from < 0 {
 		return asset.Sum{}, appkit.Reject(rule.Invalid, "the pool trades %s and %s", p.assets[0], p.assets[1])
 	}
+	if p.shares == 0 {
+		return asset.Sum{}, appkit.Reject(rule.Limit, "the pool is empty")
+	}
 	to := 1 - from
 	net := appkit.MulDiv(in.Amount, basisPoints-p.fee, basisPoints)
 	out := appkit.MulDiv(net, p.reserves[to], appkit.Add(p.reserves[from], net))
@@ -39,8 +42,7 @@ const Pools = 2 * (int(asset.Count) - 1)
 
 const (
 	genesisShares = asset.Funding / 100 // of each pool, for each genesis account
-	// lockedShares belong to nobody, so no pool is ever empty, and its shares
-	// cannot be made so dear that rounding robs the next provider.
+	// lockedShares belong to nobody, so no pool of demonstration money is ever empty.
 	lockedShares = 1_000_000_000_000
 )
 

@@ -47,12 +47,18 @@ var (
 	operator = appkit.NewCell[appkit.Address]("operator")
 )
 
+// genesis opens empty markets without prices, unless lending has the holdings of demonstration money.
 func genesis(g *appkit.Genesis) error {
 	first, err := rule.Operator(g)
 	if err != nil {
 		return err
 	}
 	operator.Set(g, first)
+	if len(g.Section.Holdings) == 0 {
+		m := market{index: indexUnit}
+		books.Set(g, book{markets: [...]market{m, m, m, m}})
+		return nil
+	}
 	m := genesisMarket(len(g.Accounts))
 	books.Set(g, book{markets: [...]market{m, m, m, m}})
 	for _, address := range g.Accounts {
@@ -84,7 +90,14 @@ func supply(b *book, a *account, id asset.ID, amount uint64) error {
 		return err
 	}
 	m := &b.markets[id]
+	if m.price == 0 { // Its debts would count as nothing.
+		return appkit.Reject(rule.Early, "the operator has not priced %s", id)
+	}
 	shares := appkit.MulDiv(amount, m.shares, m.value())
+	if m.shares == 0 {
+		m.shares = firstLockedShares
+		shares = amount - min(amount, firstLockedShares)
+	}
 	if err := rule.Positive("the shares that it buys", shares); err != nil {
 		return err
 	}

@@ -36,8 +36,10 @@ type market struct {
 
 func (m *market) owed(scaled uint64) uint64 { return appkit.MulDivUp(scaled, m.index, indexUnit) }
 func (m *market) debt() uint64              { return m.owed(m.scaled) }
-func (m *market) value() uint64             { return appkit.Add(m.cash, m.debt()) }
 func (m *market) rate() uint64              { return baseRate + appkit.MulDiv(rateSlope, m.debt(), m.value()) }
+
+// value is what all shares are worth. It is a divisor, so an empty market counts as 1.
+func (m *market) value() uint64 { return max(1, appkit.Add(m.cash, m.debt())) }
 
 func (m *market) covers(amount uint64) error {
 	if amount > m.cash {
@@ -96,7 +98,7 @@ type position struct{ collateral, debts uint64 }
 func (b *book) position(a *account) (p position) {
 	for id := range b.markets {
 		m := &b.markets[id]
-		supplied := appkit.MulDiv(a.shares[id], m.value(), m.shares)
+		supplied := appkit.MulDiv(a.shares[id], m.value(), max(1, m.shares))
 		rule.Credit(&p.collateral, appkit.MulDiv(supplied, m.price, priceUnit))
 		rule.Credit(&p.debts, appkit.MulDivUp(m.owed(a.scaled[id]), m.price, priceUnit))
 	}
@@ -121,6 +123,8 @@ const (
 	// lockedShares belong to nobody, so no market's value is ever zero, and its
 	// shares cannot be made so dear that rounding robs the next supplier.
 	lockedShares = 1_000_000_000_000
+	// firstLockedShares do the same in a market that starts empty. Its first supplier pays for them.
+	firstLockedShares = 1_000_000
 )
 
 func genesisMarket(accounts int) market {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/conform"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
@@ -89,7 +90,7 @@ func (v findingView) writeText(w io.Writer) {
 func (f conformFlags) subject(home config.Home, command []string) (subject conform.Subject, err error) {
 	app := genesis.Application{Name: f.name, SinglesOnly: f.singlesOnly}
 	if f.configFile != "" {
-		if app.Config, err = os.ReadFile(f.configFile); err != nil {
+		if app.Config, err = usertext.ReadFile(f.configFile); err != nil {
 			return subject, err
 		}
 	}

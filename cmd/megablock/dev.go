@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 	"tidewater.example/megablock/internal/node/testnet"
@@ -223,7 +224,7 @@ func devApplications(f devFlags) (added []genesis.Application, commands map[stri
 		if i < 0 {
 			return nil, nil, fmt.Errorf("--config %s: write NAME=FILE, with a name from --app or --abci", flag)
 		}
-		if added[i].Config, err = os.ReadFile(file); err != nil {
+		if added[i].Config, err = usertext.ReadFile(file); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -19,11 +19,17 @@ import (
 )
 
 type account struct {
-	Name    string         `json:"name"`
-	Address format.Address `json:"address"`
+	Name        string         `json:"name"`
+	Address     format.Address `json:"address"`
+	Checksummed string         `json:"checksummed"`
 }
 
-func (a account) writeText(w io.Writer) { fmt.Fprintf(w, "@%s\t%s\n", a.Name, a.Address) }
+func newAccount(name string, key ed25519.PrivateKey) account {
+	address := format.AddressOf(key)
+	return account{name, address, address.Checksummed()}
+}
+
+func (a account) writeText(w io.Writer) { fmt.Fprintf(w, "@%s\t%s\n", a.Name, a.Checksummed) }
 
 type accounts []account
 
@@ -76,7 +82,7 @@ func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account
 	if errors.Is(err, fs.ErrExist) {
 		err = fmt.Errorf("%s already has a key named %s: choose another name", home, name)
 	}
-	return account{name, format.AddressOf(key)}, err
+	return newAccount(name, key), err
 }
 
 func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
@@ -100,7 +106,7 @@ func loadAccounts(home config.Home) (accounts, error) {
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, account{name, format.AddressOf(key)})
+			all = append(all, newAccount(name, key))
 		}
 	}
 	return all, nil

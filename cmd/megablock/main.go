@@ -45,7 +45,7 @@ func (c *cli) finish(err error) {
 
 // exitStatus tells a transaction that may yet settle from any other failure. Go takes 2 for a crash.
 func exitStatus(err error) int {
-	if errors.Is(err, errInDoubt) {
+	if errors.Is(err, errInDoubt) || errors.Is(err, errUndecided) {
 		return 3
 	}
 	return 1
@@ -118,6 +118,7 @@ func (c *cli) command() *cobra.Command {
 	group("Run a node:", c.initCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.abciCommand(), c.replayCommand(), c.recoverCommand())
 	group("Write an application:", c.conformCommand())
 	root.AddCommand(c.versionCommand())
+	guardFlags(root)
 	return root
 }
 

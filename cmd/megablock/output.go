@@ -15,6 +15,7 @@ import (
 	"github.com/lmittmann/tint"
 	"golang.org/x/term"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/logqueue"
 	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/node/config"
@@ -31,9 +32,10 @@ func (c *cli) show(v view) error {
 	if c.json {
 		return writeJSON(c.stdout, v)
 	}
-	var text strings.Builder
+	var cells, text strings.Builder
+	v.writeText(&cells)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	v.writeText(table)
+	fmt.Fprint(table, respell(cells.String(), format.Address.Checksummed)) // A person may type them again.
 	if err := table.Flush(); err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (as accounts) readValue(word string) (format.Value, error) {
 			return a.Address.Value(), nil
 		}
 	}
-	return format.Value{}, fmt.Errorf("no key is named %s: see 'megablock keys', or write the address in hexadecimal", name)
+	return format.Value{}, fmt.Errorf("no key is named %s: see 'megablock keys', or write the address out", name)
 }
 
 // callText returns a call or a state key in readable form.
@@ -134,11 +134,26 @@ func (as accounts) valueText(encoded []byte) string {
 	return as.withNames(values.String())
 }
 
+var addressOrText = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|@[0-9a-f]{64}`)
+
+// respell rewrites each address in a text, but for those that are part of a quoted text.
+func respell(text string, spell func(format.Address) string) string {
+	return addressOrText.ReplaceAllStringFunc(text, func(word string) string {
+		var address format.Address
+		if address.UnmarshalText([]byte(word[1:])) != nil {
+			return word
+		}
+		return "@" + spell(address)
+	})
+}
+
 func (as accounts) withNames(text string) string {
-	for _, a := range as {
-		text = strings.ReplaceAll(text, "@"+a.Address.String(), "@"+a.Name)
-	}
-	return text
+	return respell(text, func(address format.Address) string {
+		if i := slices.IndexFunc(as, func(a account) bool { return a.Address == address }); i >= 0 {
+			return as[i].Name
+		}
+		return address.String()
+	})
 }
 
 // rawText returns bytes in the form that readLeg passes on as they are.

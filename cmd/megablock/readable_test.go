@@ -8,7 +8,7 @@ import (
 	"tidewater.example/megablock/genesis"
 )
 
-var testAccounts = accounts{{"alice", format.Address{1}}}
+var testAccounts = accounts{{Name: "alice", Address: format.Address{1}}}
 
 func TestAnABCIApplicationsWordsGoAsTheyAre(t *testing.T) {
 	g := &genesis.Genesis{Applications: []genesis.Application{{Name: "kv", SinglesOnly: true}}}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -59,10 +59,7 @@ func (f *dialFlags) register(cmd *cobra.Command) {
 // urls returns the nodes that were named, or else the validators of the genesis.
 func (f *dialFlags) urls(g *genesis.Genesis) (urls []string) {
 	for _, node := range f.nodes {
-		if !strings.Contains(node, "://") {
-			node = "http://" + node
-		}
-		urls = append(urls, node)
+		urls = append(urls, withScheme(strings.TrimSpace(node)))
 	}
 	if urls != nil {
 		return urls
@@ -75,10 +72,21 @@ func (f *dialFlags) urls(g *genesis.Genesis) (urls []string) {
 	return urls
 }
 
+func withScheme(node string) string {
+	if !strings.Contains(node, "://") {
+		return "http://" + node
+	}
+	return node
+}
+
 func (f *dialFlags) tls() (*tls.Config, error) {
 	config := new(tls.Config)
 	if f.cert != "" {
-		pair, err := tls.LoadX509KeyPair(f.cert, f.cert)
+		pem, err := usertext.ReadFile(f.cert)
+		if err != nil {
+			return nil, fmt.Errorf("--cert: %w", err)
+		}
+		pair, err := tls.X509KeyPair(pem, pem)
 		if err != nil {
 			return nil, fmt.Errorf("--cert: %w", err)
 		}
@@ -87,7 +95,7 @@ func (f *dialFlags) tls() (*tls.Config, error) {
 	if f.ca == "" {
 		return config, nil
 	}
-	pem, err := os.ReadFile(f.ca)
+	pem, err := usertext.ReadFile(f.ca)
 	if err != nil {
 		return nil, err
 	}
@@ -98,12 +106,12 @@ func (f *dialFlags) tls() (*tls.Config, error) {
 	return config, nil
 }
 
-// loadTokens returns the tokens by URL. They come from a file, since other users can read a command's arguments.
+// loadTokens returns the tokens by canonical URL. They come from a file, since other users can read a command's arguments.
 func (f *dialFlags) loadTokens() (map[string]string, error) {
 	if f.tokens == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(f.tokens)
+	text, err := usertext.ReadFile(f.tokens)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +120,14 @@ func (f *dialFlags) loadTokens() (map[string]string, error) {
 		switch words := strings.Fields(line); len(words) {
 		case 0:
 		case 2:
-			tokens[words[0]] = words[1]
+			url, err := usertext.CanonicalURL(withScheme(words[0]))
+			if _, taken := tokens[url]; taken {
+				err = errors.New("has a token already")
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s, line %d: the node %w", f.tokens, i+1, err)
+			}
+			tokens[url] = words[1]
 		default:
 			return nil, fmt.Errorf("%s, line %d: want a URL and a token", f.tokens, i+1)
 		}
@@ -147,7 +162,7 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	}
 	options.TLS = s.prober.tls
 	for _, url := range s.prober.urls {
-		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.tokens[url]})
+		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: url, Token: s.prober.token(url)})
 	}
 	s.Client, err = client.New(options)
 	return s, err

@@ -11,9 +11,9 @@ import (
 const (
 	// Asset is what a till holds.
 	Asset = "USD"
-	// Opening is what it holds at genesis.
+	// Opening is what it holds at a genesis with demonstration money.
 	Opening = 1_000_000_000_000_000
-	// MaxTip is the most that one leg may draw from it.
+	// MaxTip is the most that one leg may draw from it, unless its [Config] says otherwise.
 	MaxTip = 1000
 )
 
@@ -22,7 +22,15 @@ type box struct {
 	balance  uint64
 }
 
-var cell = appkit.NewCell[box]("till")
+var (
+	cell   = appkit.NewCell[box]("till")
+	maxTip = appkit.NewTable[string, uint64]("max_tip") // by asset, if it was configured
+)
+
+// A Config is the config in a genesis of an application with a till.
+type Config struct {
+	MaxTip *uint64 `json:"max_tip"`
+}
 
 // Genesis returns a genesis function that opens the till and then calls rest.
 func Genesis(rest func(g *appkit.Genesis, operator appkit.Address)) func(*appkit.Genesis) error {
@@ -31,9 +39,16 @@ func Genesis(rest func(g *appkit.Genesis, operator appkit.Address)) func(*appkit
 		if err != nil {
 			return err
 		}
-		cell.Set(g, box{operator, Opening})
+		var config Config
+		if err := g.Config(&config); err != nil {
+			return err
+		}
+		if config.MaxTip != nil {
+			maxTip.Set(g, Asset, *config.MaxTip)
+		}
+		cell.Set(g, box{operator, g.Section.Holdings[Asset]})
 		rest(g, operator)
-		return g.CheckHoldings(Asset, Opening)
+		return nil
 	}
 }
 
@@ -61,11 +76,15 @@ func Collect(leg *appkit.Leg, portion appkit.Portion) (uint64, error) {
 
 // Tip moves a tip, which may be zero, from the till into the purse.
 func Tip(leg *appkit.Leg, tip uint64) error {
-	switch {
-	case tip > MaxTip:
-		return appkit.Reject(rule.Limit, "a tip is at most %d", MaxTip)
-	case tip == 0:
+	if tip == 0 {
 		return nil
+	}
+	most, configured := maxTip.Lookup(leg, Asset)
+	if !configured {
+		most = MaxTip
+	}
+	if tip > most {
+		return appkit.Reject(rule.Limit, "a tip is at most %d", most)
 	}
 	return payOut(leg, tip)
 }

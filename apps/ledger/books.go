@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/asset"
+	"tidewater.example/megablock/apps/internal/rule"
+	"tidewater.example/megablock/format"
+)
+
+// The four currencies share records. A supply is all balances here, and all that other applications hold.
+var (
+	accounts = appkit.NewTable[appkit.Address, asset.Amounts]("account")
+	supply   = appkit.NewCell[asset.Amounts]("supply")
+	issuer   = appkit.NewCell[appkit.Address]("issuer") // of demonstration money
+)
+
+// Each asset that the genesis lists has its issuer. Any but the four currencies has records of its own.
+var (
+	issuers  = appkit.NewTable[string, appkit.Address]("asset")
+	holdings = appkit.NewTable[holder, uint64]("holding")
+	issued   = appkit.NewTable[string, uint64]("issued")
+)
+
+type holder struct {
+	account appkit.Address
+	asset   string
+}
+
+// A unit is an asset that exists, and knows where its books are.
+type unit struct {
+	name string
+	id   asset.ID // negative unless it is one of the four currencies
+}
+
+func unitOf(name string) unit { return unit{name, asset.Known(name)} }
+
+// find returns the asset called name, or rejects.
+func find(state appkit.Reader, name string) (unit, error) {
+	id, err := asset.Parse(name)
+	if err == nil {
+		return unit{name, id}, nil
+	}
+	if _, listed := issuers.Lookup(state, name[:min(len(name), format.MaxNameBytes+1)]); listed {
+		return unitOf(name), nil
+	}
+	return unit{}, err
+}
+
+func findSum(state appkit.Reader, sum asset.Sum) (unit, error) {
+	u, err := find(state, sum.Asset)
+	if err != nil {
+		return u, err
+	}
+	return u, rule.Positive("the amount", sum.Amount)
+}
+
+func (u unit) issuer(state appkit.Reader) appkit.Address {
+	if own, listed := issuers.Lookup(state, u.name); listed {
+		return own
+	}
+	return issuer.Get(state)
+}
+
+func (u unit) supply(state appkit.Reader) uint64 {
+	if u.id < 0 {
+		return issued.Get(state, u.name)
+	}
+	return supply.Get(state)[u.id]
+}
+
+func (u unit) setSupply(state appkit.Writer, amount uint64) {
+	if u.id < 0 {
+		issued.Set(state, u.name, amount)
+		return
+	}
+	all := supply.Get(state)
+	all[u.id] = amount
+	supply.Set(state, all)
+}
+
+func (u unit) balance(state appkit.Reader, account appkit.Address) uint64 {
+	if u.id < 0 {
+		return holdings.Get(state, holder{account, u.name})
+	}
+	return accounts.Get(state, account)[u.id]
+}
+
+// post takes one amount from an account's balance, or rejects, and adds another.
+func (u unit) post(state appkit.Writer, account appkit.Address, debit, credit uint64) error {
+	if u.id < 0 {
+		balance := appkit.Add(u.balance(state, account), credit)
+		if err := rule.Debit(&balance, debit); err != nil {
+			return err
+		}
+		holdings.Set(state, holder{account, u.name}, balance)
+		return nil
+	}
+	balances := accounts.Get(state, account)
+	rule.Credit(&balances[u.id], credit)
+	if err := rule.Debit(&balances[u.id], debit); err != nil {
+		return err
+	}
+	accounts.Set(state, account, balances)
+	return nil
+}
+
+func (u unit) debit(leg *appkit.Leg, amount uint64) error { return u.post(leg, leg.Sender, amount, 0) }
+
+func (u unit) credit(state appkit.Writer, to appkit.Address, amount uint64) {
+	_ = u.post(state, to, 0, amount) // only a debit can fail
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+type genesisView struct {
+	Files []string    `json:"files"`
+	Hash  format.Hash `json:"hash"`
+}
+
+func (v genesisView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Wrote genesis %s. Copy these into every node's home:\n", v.Hash)
+	for _, file := range v.Files {
+		fmt.Fprintf(w, "  %s\n", file)
+	}
+}
+
+func (c *cli) genesisCommand() *cobra.Command {
+	var (
+		spec  testnet.Spec
+		money moneyFlags
+		out   string
+		added []string
+	)
+	cmd := &cobra.Command{
+		Use:   "genesis VALIDATOR.json...",
+		Short: "Assemble a genesis from the entries that init wrote, without seeing any private key",
+		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, entries []string) (err error) {
+			if spec.Applications, spec.Accounts, err = money.applications(); err != nil {
+				return err
+			}
+			g, err := assemble(spec, entries, added)
+			if err != nil {
+				return err
+			}
+			if err := makeNewDir(out); err != nil {
+				return err
+			}
+			home := config.Home(out)
+			if err := saveGenesis(home, g, spec.Accounts); err != nil {
+				return err
+			}
+			if money.demo {
+				c.note("warning: the twelve applications start with demonstration money, which anyone can draw on")
+			}
+			return c.show(genesisView{[]string{home.GenesisFile(), home.Path(g.Accounts.File)}, g.Hash()})
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&spec.Name, "network", "", "the network's name")
+	flags.StringVar(&out, "out", "genesis", "the `directory` to create")
+	flags.DurationVar(&spec.BlockInterval, "block-interval", genesis.DefaultBlockInterval, "the least time between megablocks")
+	flags.Func("start", "the `time` of the first megablock, such as 2030-01-31T09:00:00Z, which the nodes wait for (default now)", func(text string) error {
+		return spec.Time.UnmarshalText([]byte(text))
+	})
+	flags.StringArrayVar(&added, "application", nil, "add an application of your own: its `NAME`, or a FILE.json with its section of the genesis")
+	money.register(cmd)
+	_ = cmd.MarkFlagRequired("network")
+	return cmd
+}
+
+// assemble completes a genesis with the validators' files and further applications.
+func assemble(spec testnet.Spec, entries, added []string) (*genesis.Genesis, error) {
+	g := spec.Genesis()
+	for _, name := range added {
+		var section genesis.Application
+		if !strings.ContainsAny(name, "./") {
+			section.Name = name
+		} else if err := readJSON(name, &section); err != nil {
+			return nil, err
+		}
+		g.Applications = append(g.Applications, section)
+	}
+	for _, file := range entries {
+		var entry genesis.Validator
+		if err := readJSON(file, &entry); err != nil {
+			return nil, fmt.Errorf("want a %s from 'megablock init': %w", entryFile, err)
+		}
+		g.Validators = append(g.Validators, entry)
+		if err := entry.CheckAddresses(); err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+	}
+	return g, g.Validate()
+}
+
+func readJSON(file string, into any) error {
+	text, err := usertext.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	if err := usertext.DecodeJSON(text, into); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}
