@@ -81,6 +81,15 @@ func CutValue(b []byte) (v Value, rest []byte, err error) {
 	return v, b[len(b)-r.Len():], r.Err()
 }
 
+// ParseValue decodes exactly one value.
+func ParseValue(b []byte) (Value, error) {
+	v, rest, err := CutValue(b)
+	if err == nil {
+		err = codec.NewReader(rest).Close()
+	}
+	return v, err
+}
+
 // String returns the readable form, which [ReadValue] reads back.
 func (v Value) String() string {
 	switch {

@@ -30,6 +30,10 @@ const (
 	tagTranscript = 'S'
 	tagManifest   = 'M'
 	tagLapse      = 'L'
+	tagPolicy     = 'K'
+	tagSealed     = 'P'
+	tagRoot       = 'R'
+	tagOutputs    = 'O'
 	// 'G' is the genesis, which package genesis encodes.
 )
 

@@ -34,5 +34,5 @@ func (l Lapse) Sign(key ed25519.PrivateKey) []byte {
 
 // Verify reports whether the node with that key has signed the lapse.
 func (l Lapse) Verify(key Address, signature []byte) bool {
-	return verify(key[:], l.Signed(), signature)
+	return Claim{Key: key, Message: l.Signed(), Signature: signature}.Verify()
 }

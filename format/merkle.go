@@ -1,6 +1,9 @@
 package format
 
-import "tidewater.example/megablock/internal/base/multisum"
+import (
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/multisum"
+)
 
 // A tree is a binary Merkle tree, as its levels from the leaves up. Neighbours
 // are paired from the left, and a node without a partner moves up unchanged.
@@ -58,4 +61,26 @@ func Fold(hashes []Hash) Hash { return newTree(hashes).root() }
 type Sibling struct {
 	Hash Hash
 	Left bool
+}
+
+// climb returns the root that a path leads to from a leaf.
+func climb(hash Hash, path []Sibling) Hash {
+	for _, sibling := range path {
+		if sibling.Left {
+			hash = inner(sibling.Hash, hash)
+		} else {
+			hash = inner(hash, sibling.Hash)
+		}
+	}
+	return hash
+}
+
+func appendPath(b []byte, path []Sibling) []byte {
+	return codec.AppendList(b, path, func(s Sibling, b []byte) []byte { return append(codec.AppendBool(b, s.Left), s.Hash[:]...) })
+}
+
+func readPath(r *codec.Reader, limit int) []Sibling {
+	return codec.List(r, limit, 1+len(Hash{}), "path", func(r *codec.Reader) Sibling {
+		return Sibling{Left: r.Int(1, "side") == 1, Hash: readHash(r)}
+	})
 }

@@ -39,6 +39,13 @@ const (
 	CodeForeignObligation  = "foreign_obligation"  // the leg added or removed another application's obligation
 	CodeOverdrawn          = "overdrawn"           // the leg paid out more than its application holds
 	CodeHoldingsOverflow   = "holdings_overflow"   // the leg took in more than holdings can count
+	CodeNotAdopted         = "not_adopted"         // the transaction has a form that the network does not take yet
+	CodeUnauthorized       = "unauthorized"        // the sender's key or a party's policy is not its account's lock
+	CodeDuplicate          = "duplicate"           // the reference has been used
+	CodeStaleReference     = "stale_reference"     // the reference is below those that its account remembers
+	CodeUntimely           = "untimely"            // it was ordered outside its times
+	CodeNoValue            = "no_value"            // the leg did not return a value that a feed takes
+	CodeUnfunded           = "unfunded"            // goes with Refused: the sender cannot pay
 	CodeBacklog            = "backlog"             // goes with Refused
 	CodeExpired            = "expired"             // goes with Expired
 )

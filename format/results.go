@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"tidewater.example/megablock/internal/base/codec"
@@ -17,6 +18,7 @@ const maxPath = 64
 type Result struct {
 	ID      ID
 	Outcome Outcome
+	Outputs Outputs // only if it applied
 }
 
 func (r Result) append(b []byte) []byte { return r.Outcome.Append(append(b, r.ID[:]...)) }
@@ -51,6 +53,12 @@ func (s *SegmentResults) merkle() tree {
 			queue.Add((*[len(Hash{})]byte)(&leaves[i]), result.leaf(scratch, Position{s.Ordered, i}))
 		}
 		queue.Flush()
+		for i := range s.List {
+			if outputs := s.List[i].Outputs; outputs != nil {
+				siblings := outputs.siblings()
+				leaves[i] = climb(leaves[i], siblings[:])
+			}
+		}
 		s.tree = newTree(leaves)
 	})
 	return s.tree
@@ -78,21 +86,37 @@ func (rs Results) merkle() tree {
 // that settled part at height.
 func (rs Results) Receipt(height Height, part Part, segment, index int) Receipt {
 	s := rs[segment]
-	path := s.merkle().appendPath(make([]Sibling, 0, len(s.merkle())), index)
+	var path []Sibling
+	if outputs := s.List[index].Outputs; outputs != nil {
+		siblings := outputs.siblings()
+		path = append(make([]Sibling, 0, len(siblings)+len(s.merkle())), siblings[:]...)
+	}
+	path = s.merkle().appendPath(slices.Grow(path, len(s.merkle())), index)
 	if len(rs) > 1 {
 		path = rs.merkle().appendPath(path, segment)
 	}
 	return Receipt{
-		ID: s.List[index].ID, Outcome: s.List[index].Outcome,
+		ID: s.List[index].ID, Outcome: s.List[index].Outcome, Outputs: s.List[index].Outputs,
 		Height: height, Part: part, Ordered: s.Ordered, Index: index, Path: path,
 	}
 }
 
 // Append appends the results' encoding to b.
 func (rs Results) Append(b []byte) []byte {
-	return codec.AppendList(b, rs, func(s *SegmentResults, b []byte) []byte {
+	b = codec.AppendList(b, rs, func(s *SegmentResults, b []byte) []byte {
 		return codec.AppendList(codec.AppendUint(b, s.Ordered), s.List, Result.append)
 	})
+	var tail []byte
+	count := 0
+	for segment, s := range rs {
+		for index := range s.List {
+			if outputs := s.List[index].Outputs; outputs != nil {
+				tail = outputs.Append(codec.AppendUint(codec.AppendUint(tail, segment), index))
+				count++
+			}
+		}
+	}
+	return appendTail(b, count, tail)
 }
 
 // ParseResults decodes a sub-block's results.
@@ -105,14 +129,32 @@ func ParseResults(b []byte) (Results, error) {
 func ParseResultsUpTo(b []byte, segments, results int) (Results, error) {
 	const resultBytes = len(ID{}) + 1
 	return codec.Parse(b, func(r *codec.Reader) Results {
-		return codec.List(r, segments, resultBytes, "segments", func(r *codec.Reader) *SegmentResults {
+		rs := Results(codec.List(r, segments, resultBytes, "segments", func(r *codec.Reader) *SegmentResults {
 			s := &SegmentResults{Ordered: Height(r.Uint()), List: codec.List(r, results, resultBytes, "results", readResult)}
 			results -= len(s.List)
 			if len(s.List) == 0 {
 				r.Fail("empty segment")
 			}
 			return s
-		})
+		}))
+		rs.readOutputs(r)
+		return rs
+	})
+}
+
+func (rs Results) readOutputs(r *codec.Reader) {
+	lastSegment, lastIndex := 0, -1
+	readTail(r, func() {
+		segment, index := r.Int(math.MaxInt32, "segment"), r.Int(math.MaxInt32, "index")
+		switch {
+		case segment < lastSegment || segment == lastSegment && index <= lastIndex:
+			r.Fail("outputs out of order")
+		case segment >= len(rs) || index >= len(rs[segment].List) || rs[segment].List[index].Outcome.Status != Applied:
+			r.Fail("outputs of no applied result")
+		default:
+			rs[segment].List[index].Outputs = readOutputs(r)
+		}
+		lastSegment, lastIndex = segment, index
 	})
 }
 
@@ -126,49 +168,62 @@ type Receipt struct {
 	Ordered Height    // the segment, see [Results]
 	Index   int       // its place in the segment's results
 	Path    []Sibling // the way to the sub-block's results root
+	// Outputs travel beside the receipt's encoding. See [Receipt.Attach].
+	Outputs Outputs
 }
 
-// Verify checks that the manifest includes the receipt.
+// HasOutputs reports whether the path shows that the transaction had outputs.
+func (r Receipt) HasOutputs() bool { return len(r.Path) >= 2 && r.Path[0] == Sibling{} }
+
+// Attach sets the receipt's outputs from their encoding, which is empty if it came with none.
+// It fails unless they are those that its path shows, so none can be hidden or made up.
+func (r *Receipt) Attach(encoded []byte) (err error) {
+	switch r.Outputs = nil; {
+	case len(encoded) > 0:
+		if r.Outputs, err = ParseOutputs(encoded); err != nil {
+			return err
+		}
+	case r.HasOutputs():
+		return errors.New("receipt has outputs, and came without them")
+	}
+	return r.checkOutputs()
+}
+
+func (r Receipt) checkOutputs() error {
+	if r.Outputs != nil && (!r.HasOutputs() || [2]Sibling(r.Path) != r.Outputs.siblings()) {
+		return errors.New("receipt came with outputs that are not its own")
+	}
+	return nil
+}
+
+// Verify checks that the manifest includes the receipt, and its outputs if they are attached.
 func (r Receipt) Verify(m *Manifest) error {
 	sub, ok := m.SubBlock(r.Part)
 	if !ok || m.Height != r.Height {
 		return fmt.Errorf("receipt for part %d of height %d does not match the manifest of height %d", r.Part, r.Height, m.Height)
 	}
 	var scratch [256]byte
-	hash := Sum(Result{r.ID, r.Outcome}.leaf(scratch[:], Position{r.Ordered, r.Index}))
-	for _, sibling := range r.Path {
-		if sibling.Left {
-			hash = inner(sibling.Hash, hash)
-		} else {
-			hash = inner(hash, sibling.Hash)
-		}
-	}
-	if hash != sub.Results || !r.Outcome.Valid() {
+	leaf := Sum(r.result().leaf(scratch[:], Position{r.Ordered, r.Index}))
+	if climb(leaf, r.Path) != sub.Results || !r.Outcome.Valid() {
 		return errors.New("receipt does not lead to the manifest's results root")
 	}
-	return nil
+	return r.checkOutputs()
 }
+
+func (r Receipt) result() Result { return Result{ID: r.ID, Outcome: r.Outcome} }
 
 // Append appends the receipt's encoding to b.
 func (r Receipt) Append(b []byte) []byte {
-	b = Result{r.ID, r.Outcome}.append(b)
+	b = r.result().append(b)
 	b = Position{r.Ordered, r.Index}.append(append(codec.AppendUint(b, r.Height), byte(r.Part)))
-	return codec.AppendList(b, r.Path, func(s Sibling, b []byte) []byte {
-		var side byte
-		if s.Left {
-			side = 1
-		}
-		return append(append(b, side), s.Hash[:]...)
-	})
+	return appendPath(b, r.Path)
 }
 
 // ParseReceipt decodes a receipt.
 func ParseReceipt(b []byte) (Receipt, error) {
 	return codec.Parse(b, func(r *codec.Reader) Receipt {
 		result, height, part, at := readResult(r), Height(r.Uint()), Part(r.Byte()), readPosition(r)
-		path := codec.List(r, maxPath, 1+len(Hash{}), "path", func(r *codec.Reader) Sibling {
-			return Sibling{Left: r.Int(1, "side") == 1, Hash: readHash(r)}
-		})
+		path := readPath(r, maxPath)
 		return Receipt{
 			ID: result.ID, Outcome: result.Outcome,
 			Height: height, Part: part, Ordered: at.Ordered, Index: at.Index, Path: path,

@@ -46,12 +46,24 @@ type Entry struct {
 	// the first leg on. The first leg starts with an empty purse.
 	Purses  []Purse
 	Outcome Outcome // Applied or Rejected
+	// Outputs goes with Purses, even if a later leg was rejected.
+	Outputs Outputs
 }
 
 // Encode returns the transcript's encoding.
-func (t Transcript) Encode() []byte { return codec.AppendList([]byte{tagTranscript}, t, Entry.Append) }
+func (t Transcript) Encode() []byte {
+	var tail []byte
+	count := 0
+	for i := range t {
+		if t[i].Outputs != nil {
+			tail = t[i].Outputs.Append(codec.AppendUint(tail, i))
+			count++
+		}
+	}
+	return appendTail(codec.AppendList([]byte{tagTranscript}, t, Entry.Append), count, tail)
+}
 
-// Append appends the entry's encoding to b.
+// Append appends the entry's encoding to b. Its outputs follow all the entries.
 func (e Entry) Append(b []byte) []byte {
 	return e.Outcome.Append(codec.AppendList(e.Bundle.append(b), e.Purses, Purse.Append))
 }
@@ -83,6 +95,14 @@ func ParseTranscript(b []byte) (Transcript, error) {
 		if len(t) == 0 {
 			r.Fail("empty transcript")
 		}
+		last := -1
+		readTail(r, func() {
+			i := r.Int(len(t)-1, "entry")
+			if t[i].Outputs = readOutputs(r); i <= last || len(t[i].Outputs) != len(t[i].Purses) {
+				r.Fail("the outputs of entry %d are out of order, or not one for each purse", i)
+			}
+			last = i
+		})
 		return t
 	})
 }

@@ -66,7 +66,7 @@ var (
 	errCutOff       = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
 	errDissenting   = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
 	errUnavailable  = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
-	errBadSignature = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's")
+	errBadSignature = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's, or a seal not its key's")
 	errExpired      = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
 	errTxTooLarge   = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
 	errNotAMember   = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this node serves only its members: present a member's certificate or token")
@@ -86,6 +86,9 @@ var advice = map[apiv1.ErrorCode]struct {
 	apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED:          {connect.CodeInvalidArgument, apiv1.Retry_RETRY_NEVER},
 	apiv1.ErrorCode_ERROR_CODE_EXPIRED:                 {connect.CodeFailedPrecondition, apiv1.Retry_RETRY_NEVER},
 	apiv1.ErrorCode_ERROR_CODE_EXPIRY_TOO_FAR:          {connect.CodeFailedPrecondition, apiv1.Retry_RETRY_LATER},
+	apiv1.ErrorCode_ERROR_CODE_NOT_ADOPTED:             {connect.CodeFailedPrecondition, apiv1.Retry_RETRY_LATER},
+	apiv1.ErrorCode_ERROR_CODE_UNFUNDED:                {connect.CodeFailedPrecondition, apiv1.Retry_RETRY_LATER},
+	apiv1.ErrorCode_ERROR_CODE_UNAUTHORIZED:            {connect.CodePermissionDenied, apiv1.Retry_RETRY_LATER},
 	apiv1.ErrorCode_ERROR_CODE_OVERLOADED:              {connect.CodeResourceExhausted, apiv1.Retry_RETRY_LATER},
 	apiv1.ErrorCode_ERROR_CODE_BACKLOG:                 {connect.CodeResourceExhausted, apiv1.Retry_RETRY_LATER},
 	apiv1.ErrorCode_ERROR_CODE_PRUNED:                  {connect.CodeOutOfRange, apiv1.Retry_RETRY_ELSEWHERE},
@@ -126,6 +129,9 @@ func (s *Server) refusalFor(err error) refusal {
 			r := refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)
 			r.retryAfter = turned.RetryAfter.Round(retryGrain)
 			return r
+		}
+		if turned.Outcome.Code == format.CodeNotAdopted {
+			return refuse(apiv1.ErrorCode_ERROR_CODE_NOT_ADOPTED, "%s", turned.Outcome.Reason)
 		}
 		if turned.Outcome.Code == format.CodeTooLarge {
 			return refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "%s", turned.Outcome.Reason)

@@ -81,6 +81,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
 		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks,
+		OldestRules: info.OldestRules, NewestRules: info.NewestRules,
 		StateBytes: info.Usage.Bytes, StateLimitBytes: info.Usage.Limit,
 	}, err
 }

@@ -30,7 +30,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, 4, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+	return Info{"echo", "v1", true, false, true, true, 4, 1, 3, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
 }
 
 func (e echo) Execute(ctx context.Context, request ExecuteRequest) (ExecuteResponse, error) {

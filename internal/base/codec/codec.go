@@ -103,6 +103,15 @@ func (r *Reader) Tag(want byte, what string) {
 	}
 }
 
+// At reports whether b is the next byte.
+func (r *Reader) At(b byte) bool { return len(r.rest) > 0 && r.rest[0] == b }
+
+// Skip reads the next byte if it is b, and reports whether it was.
+func (r *Reader) Skip(b byte) bool { return r.At(b) && r.Take(1) != nil }
+
+// Rest returns the bytes that are left, and does not read them.
+func (r *Reader) Rest() []byte { return r.rest }
+
 // Uint reads what [AppendUint] wrote.
 func (r *Reader) Uint() uint64 {
 	n, size := CutUint(r.rest)

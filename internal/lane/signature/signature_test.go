@@ -48,17 +48,26 @@ func flip(t testing.TB, tx *format.Tx, bit int) *format.Tx {
 	return rewrite(t, tx, tx.Sender(), sig)
 }
 
+func claimsOf(txs []*format.Tx) []format.Claim {
+	claims := make([]format.Claim, 0, len(txs))
+	for _, tx := range txs {
+		claims = slices.AppendSeq(claims, tx.Claims())
+	}
+	return claims
+}
+
 // agree checks both methods against the definition.
 func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx) {
 	t.Helper()
 	all := true
-	for i, got := range v.Each(txs) {
-		want := txs[i].Verify()
+	claims := claimsOf(txs)
+	for i, got := range v.Each(claims) {
+		want := claims[i].Verify()
 		if all = all && want; got != want {
-			t.Fatalf("Each says %v of transaction %d of %d: %x", got, i, len(txs), txs[i].Bytes)
+			t.Fatalf("Each says %v of claim %d of %d: %v", got, i, len(claims), claims[i])
 		}
 	}
-	if v.All(txs) != all {
+	if v.All(claimsOf(txs)) != all {
 		t.Fatalf("All says %v of %d transactions", !all, len(txs))
 	}
 }
@@ -101,8 +110,8 @@ func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 		}
 	}
 	v := signature.NewVerifier()
-	for i, right := range v.Each(txs) {
-		if right || txs[i].Verify() || v.All(txs[i:i+1]) {
+	for i, right := range v.Each(claimsOf(txs)) {
+		if right || txs[i].Verify() || v.All(claimsOf(txs[i:i+1])) {
 			t.Fatalf("anyone can sign for %s", txs[i].Sender())
 		}
 	}
@@ -144,13 +153,13 @@ func TestMixedOrders(t *testing.T) {
 	v := signature.NewVerifier()
 	for _, size := range []int{1, 2, 33, len(right)} { // the library changes its method at 190 points
 		for group := range slices.Chunk(right, size) {
-			if agree(t, v, group); !v.All(group) {
+			if agree(t, v, group); !v.All(claimsOf(group)) {
 				t.Fatalf("refused a group of %d that ZIP-215 accepts", size)
 			}
 		}
 	}
 	for _, tx := range wrong {
-		if agree(t, v, append(right[:9:9], tx)); v.All([]*format.Tx{tx}) {
+		if agree(t, v, append(right[:9:9], tx)); v.All(claimsOf([]*format.Tx{tx})) {
 			t.Errorf("accepted %x", tx.Bytes)
 		}
 	}
@@ -229,9 +238,9 @@ func BenchmarkVerify(b *testing.B) {
 		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
 		for _, size := range []int{16, 64, 128, 256, 1024} {
 			run("library", txs, size, viaLibrary)
-			run("ours", txs, size, func(txs []*format.Tx) { v.All(txs) })
+			run("ours", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs)) })
 		}
 		run("library-5%-bad", mixed, 256, viaLibrary)
-		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(txs) })
+		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(claimsOf(txs)) })
 	}
 }

@@ -299,7 +299,12 @@ type Receipt struct {
 	Index   uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// With proof: the canonical receipt, which leads to a root in the
 	// certificate of its height.
-	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The canonical outputs, if it applied and some leg returned a value or
+	// emitted an event. The proof shows whether there are any, and covers them.
+	Outputs []byte `protobuf:"bytes,7,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	// Without proof: the same for people, one for each leg.
+	OutputsText   []string `protobuf:"bytes,8,rep,name=outputs_text,json=outputsText,proto3" json:"outputs_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,11 +381,28 @@ func (x *Receipt) GetProof() []byte {
 	return nil
 }
 
+func (x *Receipt) GetOutputs() []byte {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Receipt) GetOutputsText() []string {
+	if x != nil {
+		return x.OutputsText
+	}
+	return nil
+}
+
 // A Certificate is a manifest with the precommits that decided it.
 type Certificate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Encoding      []byte                 `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Encoding []byte                 `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	// The hashes of the node's head and of the newest charter, 32 bytes each, of
+	// which the manifest's node root is made. Empty while there is no charter.
+	NodeHashes    []byte `protobuf:"bytes,3,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +447,13 @@ func (x *Certificate) GetHeight() uint64 {
 func (x *Certificate) GetEncoding() []byte {
 	if x != nil {
 		return x.Encoding
+	}
+	return nil
+}
+
+func (x *Certificate) GetNodeHashes() []byte {
+	if x != nil {
+		return x.NodeHashes
 	}
 	return nil
 }
@@ -806,7 +835,11 @@ type Settlement struct {
 	// height that is equal modulo 256.
 	Certificate []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Canonical receipts.
-	Receipts      [][]byte `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts [][]byte `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// Canonical outputs: one for each of those receipts that has any, in order.
+	Outputs [][]byte `protobuf:"bytes,4,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// Goes with the certificate, as in Certificate.
+	NodeHashes    []byte `protobuf:"bytes,5,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +891,20 @@ func (x *Settlement) GetCertificate() []byte {
 func (x *Settlement) GetReceipts() [][]byte {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Settlement) GetOutputs() [][]byte {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Settlement) GetNodeHashes() []byte {
+	if x != nil {
+		return x.NodeHashes
 	}
 	return nil
 }
@@ -1115,9 +1162,12 @@ type LegTrace struct {
 	Application string                 `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
 	// The canonical purse after the leg, and the same for people. It is empty
 	// after a leg that was rejected.
-	Purse         []byte   `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
-	PurseText     string   `protobuf:"bytes,3,opt,name=purse_text,json=purseText,proto3" json:"purse_text,omitempty"`
-	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Purse     []byte   `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
+	PurseText string   `protobuf:"bytes,3,opt,name=purse_text,json=purseText,proto3" json:"purse_text,omitempty"`
+	Writes    []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The canonical output of the leg, and the same for people, if it has any.
+	Output        []byte `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	OutputText    string `protobuf:"bytes,6,opt,name=output_text,json=outputText,proto3" json:"output_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1228,20 @@ func (x *LegTrace) GetWrites() []*Write {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *LegTrace) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *LegTrace) GetOutputText() string {
+	if x != nil {
+		return x.OutputText
+	}
+	return ""
 }
 
 // A Write sets a key, or deletes it if the value is empty.
@@ -1745,7 +1809,9 @@ type GetMegablockRequest struct {
 	// cannot hold is refused as TOO_LARGE.
 	Paged bool `protobuf:"varint,4,opt,name=paged,proto3" json:"paged,omitempty"`
 	// The next_part of an earlier reply, whose height must be given.
-	FirstPart     uint32 `protobuf:"varint,5,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"`
+	FirstPart uint32 `protobuf:"varint,5,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"`
+	// Asks for the batches that the height ordered.
+	WithCut       bool `protobuf:"varint,6,opt,name=with_cut,json=withCut,proto3" json:"with_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1813,6 +1879,13 @@ func (x *GetMegablockRequest) GetFirstPart() uint32 {
 		return x.FirstPart
 	}
 	return 0
+}
+
+func (x *GetMegablockRequest) GetWithCut() bool {
+	if x != nil {
+		return x.WithCut
+	}
+	return false
 }
 
 type GetMegablockResponse struct {
@@ -1993,7 +2066,11 @@ type Megablock struct {
 	Parts []*SubBlock `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Unless zero, the parts from this index on were left out, because those before
 	// came to 64 MiB. GetMegablock gives them, with this as its first_part.
-	NextPart      uint32 `protobuf:"varint,4,opt,name=next_part,json=nextPart,proto3" json:"next_part,omitempty"`
+	NextPart uint32 `protobuf:"varint,4,opt,name=next_part,json=nextPart,proto3" json:"next_part,omitempty"`
+	// Goes with the certificate, as in Certificate.
+	NodeHashes []byte `protobuf:"bytes,5,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
+	// With with_cut: the canonical batches of the height's cut, in its order.
+	Batches       [][]byte `protobuf:"bytes,6,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2054,6 +2131,20 @@ func (x *Megablock) GetNextPart() uint32 {
 		return x.NextPart
 	}
 	return 0
+}
+
+func (x *Megablock) GetNodeHashes() []byte {
+	if x != nil {
+		return x.NodeHashes
+	}
+	return nil
+}
+
+func (x *Megablock) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
 }
 
 type SubBlock struct {
@@ -2207,17 +2298,21 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\rSTATE_UNKNOWN\x10\x01\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x02\x12\x0f\n" +
 	"\vSTATE_FINAL\x10\x03\x12\x10\n" +
-	"\fSTATE_PRUNED\x10\x04\"\xbe\x01\n" +
+	"\fSTATE_PRUNED\x10\x04\"\xfb\x01\n" +
 	"\aReceipt\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.megablock.api.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12 \n" +
 	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x18\n" +
 	"\aordered\x18\x04 \x01(\x04R\aordered\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"A\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x18\n" +
+	"\aoutputs\x18\a \x01(\fR\aoutputs\x12!\n" +
+	"\foutputs_text\x18\b \x03(\tR\voutputsText\"b\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bencoding\x18\x02 \x01(\fR\bencoding\"*\n" +
+	"\bencoding\x18\x02 \x01(\fR\bencoding\x12\x1f\n" +
+	"\vnode_hashes\x18\x03 \x01(\fR\n" +
+	"nodeHashes\"*\n" +
 	"\x05Proof\x12!\n" +
 	"\fheld_heights\x18\x01 \x03(\x04R\vheldHeights\"t\n" +
 	"\rSubmitRequest\x12 \n" +
@@ -2240,12 +2335,15 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0flapse_signature\x18\a \x01(\fR\x0elapseSignature\"T\n" +
 	"\aRefusal\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.megablock.api.v1.ErrorR\x05error\x12\x1a\n" +
-	"\bordinals\x18\x02 \x03(\x04R\bordinals\"b\n" +
+	"\bordinals\x18\x02 \x03(\x04R\bordinals\"\x9d\x01\n" +
 	"\n" +
 	"Settlement\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1a\n" +
-	"\breceipts\x18\x03 \x03(\fR\breceipts\"t\n" +
+	"\breceipts\x18\x03 \x03(\fR\breceipts\x12\x18\n" +
+	"\aoutputs\x18\x04 \x03(\fR\aoutputs\x12\x1f\n" +
+	"\vnode_hashes\x18\x05 \x01(\fR\n" +
+	"nodeHashes\"t\n" +
 	"\x12GetReceiptsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
@@ -2263,13 +2361,16 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0eDryRunResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.megablock.api.v1.OutcomeR\aoutcome\x12.\n" +
-	"\x04legs\x18\x03 \x03(\v2\x1a.megablock.api.v1.LegTraceR\x04legs\"\x92\x01\n" +
+	"\x04legs\x18\x03 \x03(\v2\x1a.megablock.api.v1.LegTraceR\x04legs\"\xcb\x01\n" +
 	"\bLegTrace\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x14\n" +
 	"\x05purse\x18\x02 \x01(\fR\x05purse\x12\x1d\n" +
 	"\n" +
 	"purse_text\x18\x03 \x01(\tR\tpurseText\x12/\n" +
-	"\x06writes\x18\x04 \x03(\v2\x17.megablock.api.v1.WriteR\x06writes\"/\n" +
+	"\x06writes\x18\x04 \x03(\v2\x17.megablock.api.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06output\x18\x05 \x01(\fR\x06output\x12\x1f\n" +
+	"\voutput_text\x18\x06 \x01(\tR\n" +
+	"outputText\"/\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x88\x02\n" +
@@ -2314,7 +2415,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x1d\n" +
 	"\n" +
 	"state_root\x18\x02 \x01(\tR\tstateRoot\x12!\n" +
-	"\fresults_root\x18\x03 \x01(\tR\vresultsRoot\"\xae\x01\n" +
+	"\fresults_root\x18\x03 \x01(\tR\vresultsRoot\"\xc9\x01\n" +
 	"\x13GetMegablockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x11with_transactions\x18\x02 \x01(\bR\x10withTransactions\x12\x1d\n" +
@@ -2322,7 +2423,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x14\n" +
 	"\x05paged\x18\x04 \x01(\bR\x05paged\x12\x1d\n" +
 	"\n" +
-	"first_part\x18\x05 \x01(\rR\tfirstPart\"i\n" +
+	"first_part\x18\x05 \x01(\rR\tfirstPart\x12\x19\n" +
+	"\bwith_cut\x18\x06 \x01(\bR\awithCut\"i\n" +
 	"\x14GetMegablockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
 	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"}\n" +
@@ -2333,14 +2435,17 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x05paged\x18\x03 \x01(\bR\x05paged\"m\n" +
 	"\x18StreamMegablocksResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
-	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\x9c\x01\n" +
+	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\xd7\x01\n" +
 	"\tMegablock\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
 	"transcript\x120\n" +
 	"\x05parts\x18\x03 \x03(\v2\x1a.megablock.api.v1.SubBlockR\x05parts\x12\x1b\n" +
-	"\tnext_part\x18\x04 \x01(\rR\bnextPart\"}\n" +
+	"\tnext_part\x18\x04 \x01(\rR\bnextPart\x12\x1f\n" +
+	"\vnode_hashes\x18\x05 \x01(\fR\n" +
+	"nodeHashes\x12\x18\n" +
+	"\abatches\x18\x06 \x03(\fR\abatches\"}\n" +
 	"\bSubBlock\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
 	"\aresults\x18\x02 \x01(\fR\aresults\x125\n" +

@@ -60,6 +60,12 @@ const (
 	ErrorCode_ERROR_CODE_INTERNAL ErrorCode = 16
 	// The node serves only its members, and the call had no credential of one.
 	ErrorCode_ERROR_CODE_NOT_A_MEMBER ErrorCode = 17
+	// The sender's quota and credit do not cover the transaction's price.
+	ErrorCode_ERROR_CODE_UNFUNDED ErrorCode = 18
+	// The sender's key, or a party's policy, is not its account's lock.
+	ErrorCode_ERROR_CODE_UNAUTHORIZED ErrorCode = 19
+	// The transaction has a form that the network does not take yet.
+	ErrorCode_ERROR_CODE_NOT_ADOPTED ErrorCode = 20
 )
 
 // Enum value maps for ErrorCode.
@@ -83,6 +89,9 @@ var (
 		15: "ERROR_CODE_QUERY_REJECTED",
 		16: "ERROR_CODE_INTERNAL",
 		17: "ERROR_CODE_NOT_A_MEMBER",
+		18: "ERROR_CODE_UNFUNDED",
+		19: "ERROR_CODE_UNAUTHORIZED",
+		20: "ERROR_CODE_NOT_ADOPTED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":             0,
@@ -103,6 +112,9 @@ var (
 		"ERROR_CODE_QUERY_REJECTED":          15,
 		"ERROR_CODE_INTERNAL":                16,
 		"ERROR_CODE_NOT_A_MEMBER":            17,
+		"ERROR_CODE_UNFUNDED":                18,
+		"ERROR_CODE_UNAUTHORIZED":            19,
+		"ERROR_CODE_NOT_ADOPTED":             20,
 	}
 )
 
@@ -294,7 +306,7 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\x05retry\x18\x03 \x01(\x0e2\x17.megablock.api.v1.RetryR\x05retry\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12#\n" +
-	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight*\x93\x04\n" +
+	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight*\xe5\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14ERROR_CODE_MALFORMED\x10\x01\x12\x18\n" +
@@ -314,7 +326,10 @@ const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\"ERROR_CODE_APPLICATION_UNAVAILABLE\x10\x0e\x12\x1d\n" +
 	"\x19ERROR_CODE_QUERY_REJECTED\x10\x0f\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\x10\x12\x1b\n" +
-	"\x17ERROR_CODE_NOT_A_MEMBER\x10\x11*U\n" +
+	"\x17ERROR_CODE_NOT_A_MEMBER\x10\x11\x12\x17\n" +
+	"\x13ERROR_CODE_UNFUNDED\x10\x12\x12\x1b\n" +
+	"\x17ERROR_CODE_UNAUTHORIZED\x10\x13\x12\x1a\n" +
+	"\x16ERROR_CODE_NOT_ADOPTED\x10\x14*U\n" +
 	"\x05Retry\x12\x15\n" +
 	"\x11RETRY_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRETRY_NEVER\x10\x01\x12\x13\n" +

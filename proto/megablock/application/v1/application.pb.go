@@ -91,8 +91,12 @@ type InfoResponse struct {
 	// application rejects legs that add to it. Both are zero if it has no such limit.
 	StateBytes      uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,14,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The versions of the application's rules that this program can run. The
+	// network's charter says which holds at each height.
+	OldestRules   uint64 `protobuf:"varint,15,opt,name=oldest_rules,json=oldestRules,proto3" json:"oldest_rules,omitempty"`
+	NewestRules   uint64 `protobuf:"varint,16,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -223,6 +227,20 @@ func (x *InfoResponse) GetStateLimitBytes() uint64 {
 	return 0
 }
 
+func (x *InfoResponse) GetOldestRules() uint64 {
+	if x != nil {
+		return x.OldestRules
+	}
+	return 0
+}
+
+func (x *InfoResponse) GetNewestRules() uint64 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
 type ExecuteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version to start from.
@@ -245,7 +263,12 @@ type ExecuteRequest struct {
 	// Asks for the new version's root, which spares a call.
 	Seal bool `protobuf:"varint,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	// Asks for every leg's writes.
-	Trace         bool `protobuf:"varint,9,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace bool `protobuf:"varint,9,opt,name=trace,proto3" json:"trace,omitempty"`
+	// The rules that the items run under. Under rules 0 the node discards outputs,
+	// and sets none of max_growth, leg_growth and a leg's sender.
+	Rules uint64 `protobuf:"varint,10,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Unless zero, takes the place of max_growth in the genesis.
+	MaxGrowth     uint64 `protobuf:"varint,11,opt,name=max_growth,json=maxGrowth,proto3" json:"max_growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +366,20 @@ func (x *ExecuteRequest) GetTrace() bool {
 	return false
 }
 
+func (x *ExecuteRequest) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *ExecuteRequest) GetMaxGrowth() uint64 {
+	if x != nil {
+		return x.MaxGrowth
+	}
+	return 0
+}
+
 // An Item is one transaction's legs in this application. They run in order, up to
 // the first that is rejected, and a rejection undoes them all.
 type Item struct {
@@ -356,7 +393,9 @@ type Item struct {
 	// in the purse. Its result has no purses.
 	Single bool `protobuf:"varint,3,opt,name=single,proto3" json:"single,omitempty"`
 	// Marks a bundle that aborts elsewhere: its legs run, and are undone.
-	Undo          bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	// If set, the most bytes that each leg may add to the state.
+	LegGrowth     *uint64 `protobuf:"varint,5,opt,name=leg_growth,json=legGrowth,proto3,oneof" json:"leg_growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,11 +458,20 @@ func (x *Item) GetUndo() bool {
 	return false
 }
 
+func (x *Item) GetLegGrowth() uint64 {
+	if x != nil && x.LegGrowth != nil {
+		return *x.LegGrowth
+	}
+	return 0
+}
+
 // A Leg is a call, which the node never looks into, and the purse that it starts from.
 type Leg struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Purse         *Purse                 `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Purse *Purse                 `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
+	// The account that the leg acts for, unless it is the item's sender.
+	Sender        []byte `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +516,13 @@ func (x *Leg) GetCall() []byte {
 func (x *Leg) GetPurse() *Purse {
 	if x != nil {
 		return x.Purse
+	}
+	return nil
+}
+
+func (x *Leg) GetSender() []byte {
+	if x != nil {
+		return x.Sender
 	}
 	return nil
 }
@@ -711,7 +766,9 @@ type Result struct {
 	// find the transaction on which two validators part.
 	Effects uint32 `protobuf:"fixed32,4,opt,name=effects,proto3" json:"effects,omitempty"`
 	// For each leg that ran, if trace was set.
-	Writes        []*Writes `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Writes `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	// One for each accepted leg, or none if all are empty.
+	Outputs       []*Output `protobuf:"bytes,6,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +838,69 @@ func (x *Result) GetWrites() []*Writes {
 	return nil
 }
 
+func (x *Result) GetOutputs() []*Output {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+// An Output is what a leg returned and emitted. Both are hashed, and the receipt
+// proves them. As docs/encoding.md encodes it, it has at most 256 bytes more than
+// the leg's call: the application itself must reject a leg that would have more.
+type Output struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16.
+	Values        [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Events        [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Output) Reset() {
+	*x = Output{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Output) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Output) ProtoMessage() {}
+
+func (x *Output) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Output.ProtoReflect.Descriptor instead.
+func (*Output) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Output) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Output) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type Writes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Writes        []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
@@ -790,7 +910,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +922,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +935,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{10}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Writes) GetWrites() []*Write {
@@ -836,7 +956,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +968,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +981,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{11}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Write) GetKey() []byte {
@@ -887,7 +1007,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1019,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1032,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{12}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealRequest) GetVersion() uint64 {
@@ -931,7 +1051,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1063,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1076,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{13}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SealResponse) GetRoot() []byte {
@@ -978,7 +1098,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1110,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1123,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{14}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetVersion() uint64 {
@@ -1030,7 +1150,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1162,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1175,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetDurableHeight() uint64 {
@@ -1082,7 +1202,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1214,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1227,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QueryRequest) GetHeight() uint64 {
@@ -1157,7 +1277,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1289,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1302,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryResponse) GetValue() []byte {
@@ -1212,7 +1332,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1344,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1357,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1274,7 +1394,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1406,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1419,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportRequest) GetHeight() uint64 {
@@ -1335,7 +1455,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1467,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1480,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportResponse) GetChunk() []byte {
@@ -1391,7 +1511,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1523,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1536,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportRequest) GetHeight() uint64 {
@@ -1451,7 +1571,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1583,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1596,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportResponse) GetDone() bool {
@@ -1498,7 +1618,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xb5\x03\n" +
+	"\vInfoRequest\"\xfb\x03\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1516,7 +1636,9 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x10unchecked_chunks\x18\f \x01(\bR\x0funcheckedChunks\x12\x1f\n" +
 	"\vstate_bytes\x18\r \x01(\x04R\n" +
 	"stateBytes\x12*\n" +
-	"\x11state_limit_bytes\x18\x0e \x01(\x04R\x0fstateLimitBytes\"\x95\x02\n" +
+	"\x11state_limit_bytes\x18\x0e \x01(\x04R\x0fstateLimitBytes\x12!\n" +
+	"\foldest_rules\x18\x0f \x01(\x04R\voldestRules\x12!\n" +
+	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\"\xca\x02\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
@@ -1526,15 +1648,23 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\arelease\x18\x06 \x03(\x04R\arelease\x12-\n" +
 	"\x12budget_nanoseconds\x18\a \x01(\x03R\x11budgetNanoseconds\x12\x12\n" +
 	"\x04seal\x18\b \x01(\bR\x04seal\x12\x14\n" +
-	"\x05trace\x18\t \x01(\bR\x05trace\"}\n" +
+	"\x05trace\x18\t \x01(\bR\x05trace\x12\x14\n" +
+	"\x05rules\x18\n" +
+	" \x01(\x04R\x05rules\x12\x1d\n" +
+	"\n" +
+	"max_growth\x18\v \x01(\x04R\tmaxGrowth\"\xb0\x01\n" +
 	"\x04Item\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\fR\x06sender\x121\n" +
 	"\x04legs\x18\x02 \x03(\v2\x1d.megablock.application.v1.LegR\x04legs\x12\x16\n" +
 	"\x06single\x18\x03 \x01(\bR\x06single\x12\x12\n" +
-	"\x04undo\x18\x04 \x01(\bR\x04undo\"P\n" +
+	"\x04undo\x18\x04 \x01(\bR\x04undo\x12\"\n" +
+	"\n" +
+	"leg_growth\x18\x05 \x01(\x04H\x00R\tlegGrowth\x88\x01\x01B\r\n" +
+	"\v_leg_growth\"h\n" +
 	"\x03Leg\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x125\n" +
-	"\x05purse\x18\x02 \x01(\v2\x1f.megablock.application.v1.PurseR\x05purse\"\x85\x01\n" +
+	"\x05purse\x18\x02 \x01(\v2\x1f.megablock.application.v1.PurseR\x05purse\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\fR\x06sender\"\x85\x01\n" +
 	"\x05Purse\x124\n" +
 	"\x05coins\x18\x01 \x03(\v2\x1e.megablock.application.v1.CoinR\x05coins\x12F\n" +
 	"\vobligations\x18\x02 \x03(\v2$.megablock.application.v1.ObligationR\vobligations\"4\n" +
@@ -1548,13 +1678,17 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x0fExecuteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12:\n" +
 	"\aresults\x18\x02 \x03(\v2 .megablock.application.v1.ResultR\aresults\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xc1\x01\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xfd\x01\n" +
 	"\x06Result\x127\n" +
 	"\x06purses\x18\x01 \x03(\v2\x1f.megablock.application.v1.PurseR\x06purses\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aeffects\x18\x04 \x01(\aR\aeffects\x128\n" +
-	"\x06writes\x18\x05 \x03(\v2 .megablock.application.v1.WritesR\x06writes\"A\n" +
+	"\x06writes\x18\x05 \x03(\v2 .megablock.application.v1.WritesR\x06writes\x12:\n" +
+	"\aoutputs\x18\x06 \x03(\v2 .megablock.application.v1.OutputR\aoutputs\"8\n" +
+	"\x06Output\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
+	"\x06events\x18\x02 \x03(\fR\x06events\"A\n" +
 	"\x06Writes\x127\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1f.megablock.application.v1.WriteR\x06writes\"/\n" +
 	"\x05Write\x12\x10\n" +
@@ -1618,7 +1752,7 @@ func file_megablock_application_v1_application_proto_rawDescGZIP() []byte {
 	return file_megablock_application_v1_application_proto_rawDescData
 }
 
-var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*InfoRequest)(nil),     // 0: megablock.application.v1.InfoRequest
 	(*InfoResponse)(nil),    // 1: megablock.application.v1.InfoResponse
@@ -1630,19 +1764,20 @@ var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*Obligation)(nil),      // 7: megablock.application.v1.Obligation
 	(*ExecuteResponse)(nil), // 8: megablock.application.v1.ExecuteResponse
 	(*Result)(nil),          // 9: megablock.application.v1.Result
-	(*Writes)(nil),          // 10: megablock.application.v1.Writes
-	(*Write)(nil),           // 11: megablock.application.v1.Write
-	(*SealRequest)(nil),     // 12: megablock.application.v1.SealRequest
-	(*SealResponse)(nil),    // 13: megablock.application.v1.SealResponse
-	(*CommitRequest)(nil),   // 14: megablock.application.v1.CommitRequest
-	(*CommitResponse)(nil),  // 15: megablock.application.v1.CommitResponse
-	(*QueryRequest)(nil),    // 16: megablock.application.v1.QueryRequest
-	(*QueryResponse)(nil),   // 17: megablock.application.v1.QueryResponse
-	(*Read)(nil),            // 18: megablock.application.v1.Read
-	(*ExportRequest)(nil),   // 19: megablock.application.v1.ExportRequest
-	(*ExportResponse)(nil),  // 20: megablock.application.v1.ExportResponse
-	(*ImportRequest)(nil),   // 21: megablock.application.v1.ImportRequest
-	(*ImportResponse)(nil),  // 22: megablock.application.v1.ImportResponse
+	(*Output)(nil),          // 10: megablock.application.v1.Output
+	(*Writes)(nil),          // 11: megablock.application.v1.Writes
+	(*Write)(nil),           // 12: megablock.application.v1.Write
+	(*SealRequest)(nil),     // 13: megablock.application.v1.SealRequest
+	(*SealResponse)(nil),    // 14: megablock.application.v1.SealResponse
+	(*CommitRequest)(nil),   // 15: megablock.application.v1.CommitRequest
+	(*CommitResponse)(nil),  // 16: megablock.application.v1.CommitResponse
+	(*QueryRequest)(nil),    // 17: megablock.application.v1.QueryRequest
+	(*QueryResponse)(nil),   // 18: megablock.application.v1.QueryResponse
+	(*Read)(nil),            // 19: megablock.application.v1.Read
+	(*ExportRequest)(nil),   // 20: megablock.application.v1.ExportRequest
+	(*ExportResponse)(nil),  // 21: megablock.application.v1.ExportResponse
+	(*ImportRequest)(nil),   // 22: megablock.application.v1.ImportRequest
+	(*ImportResponse)(nil),  // 23: megablock.application.v1.ImportResponse
 }
 var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	3,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
@@ -1652,28 +1787,29 @@ var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	7,  // 4: megablock.application.v1.Purse.obligations:type_name -> megablock.application.v1.Obligation
 	9,  // 5: megablock.application.v1.ExecuteResponse.results:type_name -> megablock.application.v1.Result
 	5,  // 6: megablock.application.v1.Result.purses:type_name -> megablock.application.v1.Purse
-	10, // 7: megablock.application.v1.Result.writes:type_name -> megablock.application.v1.Writes
-	11, // 8: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
-	18, // 9: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
-	0,  // 10: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
-	2,  // 11: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
-	12, // 12: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
-	14, // 13: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
-	16, // 14: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
-	19, // 15: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
-	21, // 16: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
-	1,  // 17: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
-	8,  // 18: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
-	13, // 19: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
-	15, // 20: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
-	17, // 21: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
-	20, // 22: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
-	22, // 23: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 7: megablock.application.v1.Result.writes:type_name -> megablock.application.v1.Writes
+	10, // 8: megablock.application.v1.Result.outputs:type_name -> megablock.application.v1.Output
+	12, // 9: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
+	19, // 10: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
+	0,  // 11: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
+	2,  // 12: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
+	13, // 13: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
+	15, // 14: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
+	17, // 15: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
+	20, // 16: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
+	22, // 17: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
+	1,  // 18: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
+	8,  // 19: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
+	14, // 20: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
+	16, // 21: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
+	18, // 22: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
+	21, // 23: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
+	23, // 24: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_megablock_application_v1_application_proto_init() }
@@ -1681,14 +1817,15 @@ func file_megablock_application_v1_application_proto_init() {
 	if File_megablock_application_v1_application_proto != nil {
 		return
 	}
-	file_megablock_application_v1_application_proto_msgTypes[21].OneofWrappers = []any{}
+	file_megablock_application_v1_application_proto_msgTypes[3].OneofWrappers = []any{}
+	file_megablock_application_v1_application_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_application_v1_application_proto_rawDesc), len(file_megablock_application_v1_application_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,130 @@
+package format
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"iter"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+const (
+	maxGatheredPath = 10
+	// MaxGathered is the most messages that one signature can stand for.
+	MaxGathered = 1 << maxGatheredPath
+)
+
+// A Claim says that a key has signed a message.
+type Claim struct {
+	Key       Address
+	Message   []byte
+	Signature []byte
+
+	id *ID // of the transaction whose signed bytes the message is, or nil
+}
+
+// Verify reports whether the signature is right under the rules of ZIP-215,
+// which give the same answer for one signature as for a group, and the key is
+// not a point of small order. Anyone can sign for those, and the zero address is one.
+func (c Claim) Verify() bool {
+	rules := *voi.VerifyOptionsZIP_215
+	rules.AllowSmallOrderA = false
+	return voi.VerifyWithOptions(c.Key[:], c.Message, c.Signature, &voi.Options{Verify: &rules})
+}
+
+// Fingerprint hashes the key, the message and the signature, for remembering a verdict.
+//
+// A transaction's ID stands in for its signed bytes, which spares hashing them again. The key
+// is there in full, or a collision in the ID's 192 bits would be as good as anyone's key.
+func (c Claim) Fingerprint() Hash {
+	b := append(make([]byte, 0, 192), c.Key[:]...)
+	if c.id != nil {
+		b = append(append(b, 1), c.id[:]...)
+	} else {
+		b = append(append(b, 0), c.Message...)
+	}
+	return Sum(append(b, c.Signature...))
+}
+
+// Claims returns all that must hold for the transaction to be rightly signed: the
+// sender's claim, and then one for each seal.
+func (tx *Tx) Claims() iter.Seq[Claim] {
+	return func(yield func(Claim) bool) {
+		if tx.tail == nil {
+			yield(tx.ownClaim())
+			return
+		}
+		for _, claim := range tx.tailClaims() {
+			if !yield(claim) {
+				return
+			}
+		}
+	}
+}
+
+func (tx *Tx) ownClaim() Claim { return Claim{tx.Sender(), tx.Signed(), tx.Signature(), &tx.ID} }
+
+func (tx *Tx) tailClaims() []Claim {
+	claims := append(make([]Claim, 0, 1+len(tx.tail.seals)), tx.ownClaim().along(tx.tail.path))
+	if tx.tail.seals == nil {
+		return claims
+	}
+	digest := sealedDigest(tx.Signed(), tx.tail.Sections)
+	for i := range tx.tail.seals {
+		seal := &tx.tail.seals[i]
+		message := sealedMessage(tx.tail.Parties[seal.Party].Account, digest)
+		claims = append(claims, Claim{Key: seal.Key, Message: message, Signature: seal.Signature[:]}.along(seal.Path))
+	}
+	return claims
+}
+
+// along returns the claim about the root that a path leads to from c's message.
+func (c Claim) along(path []Sibling) Claim {
+	if len(path) > 0 {
+		c.Message, c.id = rootMessage(climb(Sum(c.Message), path)), nil
+	}
+	return c
+}
+
+func rootMessage(root Hash) []byte { return append([]byte{tagRoot}, root[:]...) }
+
+// Gather lets one signature stand for 1 to [MaxGathered] messages, each from [Draft.Unsigned]
+// or [Draft.Unsealed]. It returns the bytes to sign, and the path that goes with the signature
+// for each message.
+func Gather(messages [][]byte) (sign []byte, paths [][]Sibling, err error) {
+	if len(messages) == 0 || len(messages) > MaxGathered {
+		return nil, nil, fmt.Errorf("one signature is for 1 to %d messages, not %d", MaxGathered, len(messages))
+	}
+	if paths = make([][]Sibling, len(messages)); len(messages) == 1 {
+		return messages[0], paths, nil
+	}
+	leaves := make([]Hash, len(messages))
+	for i, message := range messages {
+		leaves[i] = Sum(message)
+	}
+	t := newTree(leaves)
+	for i := range paths {
+		paths[i] = t.appendPath(make([]Sibling, 0, len(t)-1), i)
+	}
+	return rootMessage(t.root()), paths, nil
+}
+
+// SignAll returns up to [MaxGathered] drafts as transactions with one signature, which
+// validators check once for all. Each has its own ID and receipt, and can be sent alone.
+func SignAll(key ed25519.PrivateKey, drafts []Draft) ([]*Tx, error) {
+	sender, messages := AddressOf(key), make([][]byte, len(drafts))
+	for i, d := range drafts {
+		messages[i] = d.Unsigned(sender)
+	}
+	message, paths, err := Gather(messages)
+	if err != nil {
+		return nil, err
+	}
+	signature, txs := voi.Sign(voi.PrivateKey(key), message), make([]*Tx, len(drafts))
+	for i, d := range drafts {
+		if txs[i], err = d.assemble(messages[i], paths[i], signature); err != nil {
+			return nil, fmt.Errorf("draft %d: %w", i, err)
+		}
+	}
+	return txs, nil
+}

@@ -1,0 +1,156 @@
+package format
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// MaxFeeds bounds [Sections.Feeds].
+const MaxFeeds = 64
+
+// The byte that opens each part of a transaction after its memo. They come in this order.
+const (
+	sectionParties = 1 + iota
+	sectionReference
+	sectionTimes
+	sectionGrowth
+	sectionFeeds
+
+	// These two are not signed.
+	sectionSeals = 0x80
+	sectionPath  = 0x81
+)
+
+// Sections are what a transaction may say beyond its legs and memo. All of it is signed,
+// and each part is left out of the encoding if it is zero.
+type Sections struct {
+	// Parties are the accounts that the legs act for, in which case the sender only
+	// pays. Each acts in some leg, and none is there twice.
+	Parties []Party
+	// Actors has each leg's index in Parties, if there are any.
+	Actors []uint8
+	// Reference is a number that the first party, or else the sender, can use only once.
+	Reference uint64
+	// NotBefore and NotAfter bound the time of the megablock that orders the transaction, in
+	// Unix milliseconds. They need parties and a reference. With them the seals leave the
+	// sender, salt and expiry open, and so can be made long before.
+	NotBefore, NotAfter int64
+	// Growth is the bytes of state that are bought for each leg.
+	Growth uint64
+	// Feeds are sorted by leg, and then by offset.
+	Feeds []Feed
+}
+
+// A Feed inserts a value that one leg returned into the call of a later one.
+type Feed struct {
+	Leg    uint8 // whose call takes the value
+	Offset int   // in the call as it was signed; feeds at one offset go in their order
+	From   uint8 // the leg that returns the value
+	Value  uint8 // its index among that leg's values
+}
+
+func (f Feed) append(b []byte) []byte {
+	return append(codec.AppendUint(append(b, f.Leg), f.Offset), f.From, f.Value)
+}
+
+func (f Feed) compare(other Feed) int {
+	return cmp.Or(cmp.Compare(f.Leg, other.Leg), cmp.Compare(f.Offset, other.Offset))
+}
+
+// HasTimes reports whether the transaction is bound to a span of time.
+func (s Sections) HasTimes() bool { return s.NotBefore != 0 || s.NotAfter != 0 }
+
+func (s Sections) appendSections(b []byte) []byte {
+	if len(s.Parties) > 0 {
+		b = append(codec.AppendList(append(b, sectionParties), s.Parties, Party.append), s.Actors...)
+	}
+	if s.Reference != 0 {
+		b = codec.AppendUint(append(b, sectionReference), s.Reference)
+	}
+	if s.HasTimes() {
+		b = codec.AppendUint(codec.AppendUint(append(b, sectionTimes), uint64(s.NotBefore)), uint64(s.NotAfter))
+	}
+	if s.Growth != 0 {
+		b = codec.AppendUint(append(b, sectionGrowth), s.Growth)
+	}
+	if len(s.Feeds) > 0 {
+		b = codec.AppendList(append(b, sectionFeeds), s.Feeds, Feed.append)
+	}
+	return b
+}
+
+func readSections(r *codec.Reader, legs []Leg) (s Sections) {
+	positive := func(what string) uint64 {
+		n := r.Uint()
+		if n == 0 {
+			r.Fail("a %s of zero", what)
+		}
+		return n
+	}
+	if r.Skip(sectionParties) {
+		s.Parties, s.Actors = readParties(r, len(legs))
+	}
+	if r.Skip(sectionReference) {
+		s.Reference = positive("reference")
+	}
+	if r.Skip(sectionTimes) {
+		s.NotBefore, s.NotAfter = int64(r.Int(math.MaxInt, "not_before")), int64(r.Int(math.MaxInt, "not_after"))
+		if s.NotAfter == 0 || s.NotAfter < s.NotBefore {
+			r.Fail("not_after is zero, or less than not_before")
+		}
+		if s.Parties == nil || s.Reference == 0 {
+			r.Fail("times need parties and a reference")
+		}
+	}
+	if r.Skip(sectionGrowth) {
+		s.Growth = positive("growth")
+	}
+	if r.Skip(sectionFeeds) {
+		s.Feeds = readFeeds(r, legs)
+	}
+	if legs[0].App == NodeApp && (s.Growth != 0 || s.Feeds != nil) {
+		r.Fail("node legs have neither growth nor feeds")
+	}
+	return s
+}
+
+func readParties(r *codec.Reader, legs int) (parties []Party, actors []uint8) {
+	parties, actors = codec.List(r, legs, 2*len(Address{}), "parties", readParty), r.Take(legs)
+	for leg, actor := range actors {
+		if int(actor) >= len(parties) {
+			r.Fail("leg %d acts for party %d, and there are %d", leg, actor, len(parties))
+		}
+	}
+	for i, party := range parties {
+		if !slices.Contains(actors, uint8(i)) {
+			r.Fail("party %d acts in no leg", i)
+		}
+		if slices.ContainsFunc(parties[:i], func(earlier Party) bool { return earlier.Account == party.Account }) {
+			r.Fail("party %d has the account of an earlier one", i)
+		}
+	}
+	return parties, actors
+}
+
+func readFeeds(r *codec.Reader, legs []Leg) []Feed {
+	feeds := codec.List(r, MaxFeeds, 4, "feeds", func(r *codec.Reader) Feed {
+		return Feed{Leg: r.Byte(), Offset: r.Int(MaxTxBytes, "offset"), From: r.Byte(), Value: r.Byte()}
+	})
+	for i, f := range feeds {
+		switch {
+		case int(f.Leg) >= len(legs) || f.From >= f.Leg:
+			r.Fail("feed %d does not go from one leg to a later one", i)
+		case f.Offset > len(legs[f.Leg].Call):
+			r.Fail("feed %d lies beyond the end of its call", i)
+		case f.Value >= MaxValues:
+			r.Fail("feed %d takes value %d, and a leg returns at most %d", i, f.Value, MaxValues)
+		}
+	}
+	if len(feeds) == 0 || !slices.IsSortedFunc(feeds, Feed.compare) {
+		r.Fail("the feeds are none, or not sorted by leg and offset")
+	}
+	return feeds
+}
