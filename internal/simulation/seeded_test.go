@@ -191,6 +191,9 @@ func seededBinary(t *testing.T, edits ...edit) string {
 			}
 		}
 	}
+	if len(edits) > 0 && testing.Short() {
+		t.Skip("the edits apply, and -short builds none")
+	}
 	scaleSizes(module, sources)
 
 	dir, replace := t.TempDir(), map[string]string{}

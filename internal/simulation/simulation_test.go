@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -21,10 +22,11 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 var (
-	seedsFlag  = flag.String("seeds", "1-400", "a seed, or a `range` of them")
+	seedsFlag  = flag.String("seeds", "", "a seed, or a `range` of them (default 1-400, or 1-40 with -short)")
 	worldsFlag = flag.String("worlds", "all", "which of the seeds to run: `all`, bare, whole, or the whole ones of a theme")
 	shardFlag  = flag.String("shard", "1/1", "`i/n` runs the i-th of n equal shares of the seeds")
 	storyFlag  = flag.Bool("story", false, "print every event, and the nodes' logs")
@@ -39,7 +41,7 @@ const (
 	reportPrefix  = "report: "
 	// workerSeeds is the most seeds that one process is given.
 	workerSeeds = 100
-	// seedTimeout is when a seed, which takes a fraction of a second, is taken to spin.
+	// seedTimeout is when a seed, which takes a fraction of a second, is taken to spin. See [watchdog].
 	seedTimeout = 2 * time.Minute
 	// maxFailures ends a range early.
 	maxFailures = 20
@@ -81,6 +83,7 @@ func TestSeeds(t *testing.T) {
 // The second run has other processes, and in each a seed follows other seeds. They
 // also have a goroutine that keeps waking by real time, as the runtime's own seldom do.
 func TestOneSeedGivesOneHistory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	binary, seeds := seededBinary(t), chosenSeeds(t)
 	histories := map[uint64]string{}
 	runSeeds(binary, seeds, nil, func(r report) bool {
@@ -106,9 +109,13 @@ func chosenSeeds(t *testing.T) []uint64 {
 	if _, err := fmt.Sscanf(*shardFlag, "%d/%d", &shard, &shards); err != nil || shard < 1 || shard > shards {
 		t.Fatalf("%q is no shard such as 3/8", *shardFlag)
 	}
-	seeds := slices.DeleteFunc(parseSeeds(t, *seedsFlag), func(seed uint64) bool { return !isAmong(seed, *worldsFlag) })
+	chosen := cmp.Or(*seedsFlag, "1-400")
+	if testing.Short() {
+		chosen = cmp.Or(*seedsFlag, "1-40")
+	}
+	seeds := slices.DeleteFunc(parseSeeds(t, chosen), func(seed uint64) bool { return !isAmong(seed, *worldsFlag) })
 	if len(seeds) == 0 {
-		t.Fatalf("none of the seeds %s has a world that is %q", *seedsFlag, *worldsFlag)
+		t.Fatalf("none of the seeds %s has a world that is %q", chosen, *worldsFlag)
 	}
 	return seeds[len(seeds)*(shard-1)/shards : len(seeds)*shard/shards]
 }
@@ -174,10 +181,8 @@ func runSeeds(binary string, seeds []uint64, env []string, more func(report) boo
 // runWorker runs seeds in one process, and returns how many it has reported on.
 // If the process dies, that is the failure of the seed that it was running.
 func runWorker(ctx context.Context, binary string, seeds []uint64, env []string, reports chan<- report) (done int) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(seedTimeout, cancel)
-	defer watchdog.Stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	worker := exec.CommandContext(ctx, binary, "-test.run=^TestWorker$", fmt.Sprint("-story=", *storyFlag))
 	list := strings.Trim(string(must.Get(json.Marshal(seeds))), "[]")
 	worker.Env = slices.Concat(os.Environ(), env, []string{"GOMAXPROCS=1", workerVariable + "=" + list})
@@ -189,11 +194,19 @@ func runWorker(ctx context.Context, binary string, seeds []uint64, env []string,
 	worker.Stderr = &stderr
 	lines := bufio.NewScanner(must.Get(worker.StdoutPipe()))
 	err := worker.Start()
+	var dog watchdog
+	if err == nil {
+		go func() {
+			if dog.watch(ctx, worker.Process.Pid, seedTimeout) {
+				cancel(fmt.Errorf("it has spun or hung for %v", seedTimeout))
+			}
+		}()
+	}
 	for err == nil && lines.Scan() {
 		var r report
 		if text, ok := strings.CutPrefix(lines.Text(), reportPrefix); ok && json.Unmarshal([]byte(text), &r) == nil {
 			reports <- r
-			watchdog.Reset(seedTimeout)
+			dog.reset()
 			done++
 		} else if *storyFlag {
 			fmt.Println(lines.Text())
@@ -203,7 +216,7 @@ func runWorker(ctx context.Context, binary string, seeds []uint64, env []string,
 		err = worker.Wait()
 	}
 	if done < len(seeds) {
-		reports <- report{Seed: seeds[done], Failure: fmt.Sprintf("the process died: %v\n%.4000s", err, stderr.String())}
+		reports <- report{Seed: seeds[done], Failure: fmt.Sprintf("the process died: %v\n%.4000s", cmp.Or(context.Cause(ctx), err), stderr.String())}
 		done++
 	}
 	return done
