@@ -45,10 +45,22 @@ type evidence struct {
 
 	mu     sync.Mutex
 	caught []Equivocation
+	heard  [][]signer.Statement // by validator: the first for each of its last positions, unchecked
+	proven [][]signer.Position  // by validator: of its last conflicts, so that each counts once
+}
+
+// maxHeard is for how many positions of each validator a statement is kept. That is about thirty heights,
+// and a second copy of a key that trails the chain by so many jumps to the tip.
+const maxHeard = 64
+
+// appendBounded appends an element, and drops the oldest beyond a limit.
+func appendBounded[T any](list []T, element T, limit int) []T {
+	return append(list[max(len(list)+1-limit, 0):], element)
 }
 
 func openEvidence(fs vfs.FS, dir string, roster *roster, record *blame.Record, log *slog.Logger, metrics *metrics) (*evidence, error) {
 	e := &evidence{fs: fs, dir: dir, roster: roster, blame: record, log: log, metrics: metrics}
+	e.heard, e.proven = make([][]signer.Statement, roster.size()), make([][]signer.Position, roster.size())
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -70,12 +82,30 @@ func (e *evidence) path(validator int) string {
 	return e.fs.PathJoin(e.dir, fmt.Sprintf("validator-%d.json", validator))
 }
 
+// hear notes a statement, and returns the first that was heard of its validator for that position.
+func (e *evidence) hear(validator int, s signer.Statement) signer.Statement {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	heard := e.heard[validator]
+	for i := range heard {
+		if heard[i].Position == s.Position {
+			return heard[i]
+		}
+	}
+	e.heard[validator] = appendBounded(heard, s, maxHeard)
+	return s
+}
+
 // report takes two statements for one position, both with good signatures.
 func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
-	e.metrics.equivocations.Inc()
 	e.blame.Charge(validator, blame.Equivocation)
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if slices.Contains(e.proven[validator], at) {
+		return
+	}
+	e.proven[validator] = appendBounded(e.proven[validator], at, maxHeard)
+	e.metrics.equivocations.Inc()
 	if slices.ContainsFunc(e.caught, func(c Equivocation) bool { return c.Validator == validator }) {
 		return
 	}

@@ -35,7 +35,7 @@ func (k *key) VerifySignature(message, signature []byte) bool {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.good = append(k.good[max(len(k.good)+1-remembered, 0):], Signed{slices.Clone(message), slices.Clone(signature)})
+	k.good = appendBounded(k.good, Signed{slices.Clone(message), slices.Clone(signature)}, remembered)
 	return true
 }
 
