@@ -106,15 +106,15 @@ func (m *machine) tally() (used time.Duration) {
 
 func perTx(cost time.Duration, txs int) time.Duration { return cost * time.Duration(txs**txScale) }
 
-// All implements [lane.Verifier]. A transaction without a call stands for one with a wrong signature.
-func (m *machine) All(txs []*format.Tx) bool { return !slices.Contains(m.Each(txs), false) }
+// All implements [lane.Verifier]. A signature is right if it begins with a zero.
+func (m *machine) All(claims []format.Claim) bool { return !slices.Contains(m.Each(claims), false) }
 
 // Each implements [lane.Verifier]. The rig's lanes have one worker, which does the work of three.
-func (m *machine) Each(txs []*format.Tx) (right []bool) {
-	width := min(1+len(txs)**txScale/384, 3)
-	m.spend(context.Background(), perTx(costSignature, len(txs))/time.Duration(width), width)
-	for _, tx := range txs {
-		right = append(right, len(tx.Legs[0].Call) > 0)
+func (m *machine) Each(claims []format.Claim) (right []bool) {
+	width := min(1+len(claims)**txScale/384, 3)
+	m.spend(context.Background(), perTx(costSignature, len(claims))/time.Duration(width), width)
+	for _, claim := range claims {
+		right = append(right, claim.Signature[0] == 0)
 	}
 	return right
 }
@@ -345,12 +345,12 @@ func (p *outlet) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, reque
 
 // costedTx returns a transaction without a real signature. Number zero stands for a forgery.
 func costedTx(genesis format.Hash, number int, expiry format.Height) *format.Tx {
-	var call []byte
-	if number > 0 {
-		call = binary.BigEndian.AppendUint32(nil, uint32(number))
+	call, signature := binary.BigEndian.AppendUint32(nil, uint32(number)), make([]byte, 64)
+	if number == 0 {
+		signature[0] = 1
 	}
 	draft := format.Draft{Genesis: genesis, Salt: rand.Uint64(), Expiry: expiry, Legs: []format.Leg{{App: "a", Call: call}}}
-	tx, err := format.ParseTx(append(draft.Unsigned(format.Address{1, byte(number), byte(number >> 8)}), make([]byte, 64)...))
+	tx, err := format.ParseTx(append(draft.Unsigned(format.Address{1, byte(number), byte(number >> 8)}), signature...))
 	if err != nil {
 		panic(err)
 	}
