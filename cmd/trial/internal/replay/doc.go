@@ -1,8 +1,11 @@
 // Package replay holds the benchmark of a replay: a node and its twelve
 // application processes go from the genesis through a chain of full megablocks.
 //
-//	taskset -c 0-3 go test ./cmd/trial/internal/replay -run - -bench . -benchtime 1x
+//	taskset -c 0-3 go test ./cmd/trial/internal/replay -run - -bench Replay -benchtime 1x
 //
 // It needs about 8 GB of disk. Making the chain takes longer than replaying it, so
 // -args -chain DIR keeps it for the next run.
+//
+// BenchmarkBuild times the serial path of a height, and BenchmarkFloor the parts from
+// which the floors of a transaction's cost are computed.
 package replay
