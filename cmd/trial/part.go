@@ -64,6 +64,19 @@ func (p *part) local() bool { return p.hosts == nil }
 // hosted returns the validators whose processes run here.
 func (p *part) hosted() []int { return slices.Concat(p.validators, p.applicationsOf) }
 
+// name returns what a report calls this machine.
+func (p *part) name() string {
+	switch {
+	case p.local():
+		return "this machine"
+	case p.clients:
+		return fmt.Sprint("client ", p.share)
+	case len(p.validators) > 0:
+		return fmt.Sprint("validator ", p.validators[0])
+	}
+	return fmt.Sprint("applications ", p.applicationsOf)
+}
+
 // run does the part and cleans up. Whatever goes wrong is in the record.
 func (p *part) run(ctx context.Context, progress io.Writer) *record.Record {
 	p.log = newLogger(progress)
@@ -185,6 +198,7 @@ func (p *part) watch(ctx context.Context, beside *errgroup.Group) {
 	for _, applications := range p.applications {
 		do(func() { applications.Run(ctx, p.timeline) })
 	}
+	do(func() { p.record.Machines = []record.Machine{rig.WatchMachine(ctx, p.timeline, p.name(), p.clients)} })
 	if len(p.keepers) > 0 {
 		do(func() { p.record.VerifyMicros = machine.SampleVerify(ctx) })
 	}

@@ -45,7 +45,7 @@ func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clie
 		beside.Go(func() error { return relays.Run(ctx) })
 		var c *client.Client
 		if err == nil {
-			c, err = client.New(client.Config{Genesis: g, Endpoints: endpoints, Retry: load.Retry(p.overrides.Client, workload.DefaultStream())})
+			c, err = client.New(client.Config{Genesis: g, Endpoints: endpoints, Retry: load.Retry(p.workload.Client, workload.DefaultStream())})
 		}
 		if err != nil {
 			side.close()
@@ -89,7 +89,7 @@ func (s *clientSide) close() {
 func (p *part) send(ctx context.Context, beside *errgroup.Group, side *clientSide, progress io.Writer) error {
 	generator := load.New(load.Config{
 		Workload: p.workload, Genesis: p.plan.Network.Genesis, Accounts: p.accounts, Share: p.share, Shares: p.shares,
-		Clients: side.clients, Mode: p.overrides.Client, Timeline: p.timeline, Witness: side.witness,
+		Clients: side.clients, Mode: p.workload.Client, Timeline: p.timeline, Witness: side.witness,
 	})
 	beside.Go(func() error {
 		if err := side.witness.Run(ctx); ctx.Err() == nil {

@@ -18,6 +18,9 @@ import (
 	"tidewater.example/megablock/internal/base/wait"
 )
 
+// tick is the unit of the kernel's accounts, USER_HZ.
+const tick = 10 * time.Millisecond
+
 // A Process is a process's account of itself.
 type Process struct {
 	Parent   int
@@ -33,7 +36,6 @@ func Inspect(pid int) (Process, bool) {
 	}
 	// Fields are numbered as in proc(5). The second, the name, may hold anything.
 	const state, parent, user, system, threads, resident = 3, 4, 14, 15, 20, 24
-	const tick = 10 * time.Millisecond // USER_HZ
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	if len(fields) <= resident-state {
 		return Process{}, false
@@ -48,6 +50,21 @@ func Inspect(pid int) (Process, bool) {
 		CPU:      time.Duration(number(user)+number(system)) * tick,
 		Resident: number(resident) * int64(os.Getpagesize()),
 	}, !dead
+}
+
+// CoreTime returns the time of all cores since the machine started, and the parts of it that
+// they were idle, and that the host kept from them. All are zero where that is not known.
+func CoreTime() (total, idle, stolen time.Duration) {
+	stat, _ := os.ReadFile("/proc/stat")
+	return parseCoreTime(string(stat))
+}
+
+func parseCoreTime(stat string) (total, idle, stolen time.Duration) {
+	var user, nice, system, waiting, irq, softIRQ time.Duration
+	if _, err := fmt.Sscanf(stat, "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &irq, &softIRQ, &stolen); err != nil {
+		return 0, 0, 0
+	}
+	return (user + nice + system + idle + waiting + irq + softIRQ + stolen) * tick, (idle + waiting) * tick, stolen * tick
 }
 
 // Divide gives each of so many validators cores of its own, and returns the rest.

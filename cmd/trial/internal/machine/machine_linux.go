@@ -40,10 +40,15 @@ func confineThread(thread int, cores []int) error {
 // Confine keeps this process to the given cores.
 func Confine(cores []int) error {
 	runtime.GOMAXPROCS(len(cores))
+	return Move(os.Getpid(), cores)
+}
+
+// Move keeps every thread of a process to the given cores. It is no error if the process has ended.
+func Move(pid int, cores []int) error {
 	// The second pass catches a thread that an unconfined one started meanwhile.
 	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
+		threads, err := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
+		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 		for _, entry := range threads {

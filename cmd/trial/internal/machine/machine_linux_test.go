@@ -140,3 +140,13 @@ func check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
+
+func TestCoreTimeIsReadAsTheKernelWritesIt(t *testing.T) {
+	total, idle, stolen := parseCoreTime("cpu  100 10 20 400 100 30 40 300 7 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n")
+	if total != 10*time.Second || idle != 5*time.Second || stolen != 3*time.Second {
+		t.Errorf("%v in all, %v idle and %v stolen", total, idle, stolen)
+	}
+	if total, _, _ := CoreTime(); total == 0 {
+		t.Error("this machine's cores have had no time")
+	}
+}

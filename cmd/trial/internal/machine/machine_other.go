@@ -18,6 +18,9 @@ func Cores() ([]int, error) { return nil, errNotLinux }
 // Confine needs Linux.
 func Confine([]int) error { return errNotLinux }
 
+// Move needs Linux.
+func Move(int, []int) error { return errNotLinux }
+
 // Start needs Linux.
 func Start(*exec.Cmd, []int) (<-chan error, error) { return nil, errNotLinux }
 

@@ -25,6 +25,7 @@ type Record struct {
 	Clients      []Client
 	Validators   []Validator
 	Applications []Applications
+	Machines     []Machine
 	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification
 	// wherever validators ran.
 	VerifyMicros []float64
@@ -152,6 +153,21 @@ type Applications struct {
 	Findings
 }
 
+// A Machine says how the cores of one machine spent each phase.
+type Machine struct {
+	Name   string
+	Sends  bool       // a share of the load
+	Phases []CoreTime // those that ended
+}
+
+// CoreTime is some time on all the cores of a machine together.
+type CoreTime struct {
+	Total  time.Duration
+	Idle   time.Duration
+	Stolen time.Duration // by the host of a virtual machine, while a core had work
+	Trial  time.Duration // taken by the trial's own process: generator, checker and relays
+}
+
 // Traffic is what a node's TCP connections carried in one phase.
 type Traffic struct {
 	Phase          int
@@ -230,6 +246,7 @@ func Load(paths ...string) (*Record, error) {
 		merged.Clients = append(merged.Clients, r.Clients...)
 		merged.Validators = append(merged.Validators, r.Validators...)
 		merged.Applications = append(merged.Applications, r.Applications...)
+		merged.Machines = append(merged.Machines, r.Machines...)
 		merged.VerifyMicros = append(merged.VerifyMicros, r.VerifyMicros...)
 		merged.Add(r.Findings)
 	}

@@ -53,6 +53,9 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	if c.P99 != nil {
 		results = append(results, atMost("p99_ms", float64(*c.P99), t.Quantile(0.99)))
 	}
+	if c.WorstP99 != nil {
+		results = append(results, atMost("worst_p99_ms", float64(*c.WorstP99), worstP99(cells, selects, c.Only == workload.OnlyAnswered)))
+	}
 	if c.Max != nil {
 		results = append(results, atMost("max_ms", float64(*c.Max), t.Quantile(1)))
 	}
@@ -132,6 +135,33 @@ func tally(cells []record.Cell, selects func(record.Class) bool) (t record.Tally
 		}
 	}
 	return t
+}
+
+// worstP99 returns the highest p99 of the selected requests of any ten seconds, counted in whole
+// seconds from the first cell. In a long phase a plain p99 would hide a short collapse.
+func worstP99(cells []record.Cell, selects func(record.Class) bool, onlyAnswered bool) (worst float64) {
+	const stretch = 10
+	if len(cells) == 0 {
+		return 0
+	}
+	secondOf := func(c record.Cell) int { return int((c.Slot - cells[0].Slot) / time.Second) }
+	seconds := make([]record.Tally, max(stretch, secondOf(cells[len(cells)-1])+1))
+	for _, c := range cells {
+		if selects(c.Class) {
+			seconds[secondOf(c)].Merge(c.Tally)
+		}
+	}
+	for ; len(seconds) >= stretch; seconds = seconds[1:] {
+		var t record.Tally
+		for _, second := range seconds[:stretch] {
+			t.Merge(second)
+		}
+		if onlyAnswered {
+			t.Sent = t.Answered
+		}
+		worst = max(worst, t.Quantile(0.99))
+	}
+	return worst
 }
 
 // arrivals returns, in order, the selected receipts that reach into a window.

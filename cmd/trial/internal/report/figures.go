@@ -47,6 +47,8 @@ func (r *run) phase(p int) Phase {
 	f.Attempts = ratio(float64(all.Attempts+reads.Attempts), float64(all.Sent+reads.Sent))
 	f.TxAttempts = ratio(float64(all.Attempts), float64(all.Sent))
 	f.ReadAttempts = ratio(float64(reads.Attempts), float64(reads.Sent))
+	f.WorstP99 = Number(worstP99(cells, isTransaction, false))
+	f.Machines, f.TrialCPU = r.machines(p, all.Sent)
 	f.ProbesPerSecond = r.probeRate(p)
 	f.BytesSent, f.BytesReceived, f.PacketsSent = r.traffic(p)
 	timing := func(name string, t record.Tally) {
@@ -74,6 +76,23 @@ func (r *run) phase(p int) Phase {
 		r.lapse(r.planned[p], "phase %s: the chain stopped after %d of its %d heights", f.Name, heights, r.Phases[p].MinHeights)
 	}
 	return f
+}
+
+func (r *run) machines(p int, sent uint64) (list []Machine, trialCPU Number) {
+	var trial time.Duration
+	for _, m := range r.rec.Machines {
+		if p >= len(m.Phases) {
+			continue
+		}
+		t := m.Phases[p]
+		share := func(part time.Duration) Number { return ratio(float64(part), float64(t.Total)) }
+		list = append(list, Machine{Name: m.Name, Busy: share(t.Total - t.Idle - t.Stolen), Stolen: share(t.Stolen)})
+		if m.Sends {
+			trial += t.Trial
+		}
+	}
+	slices.SortStableFunc(list, func(a, b Machine) int { return cmp.Compare(b.Stolen, a.Stolen) })
+	return list, ratio(float64(trial.Microseconds()), float64(sent))
 }
 
 func (r *run) routes(p int) (byEntry, byProposer []Timing) {

@@ -119,6 +119,10 @@ func TestEachLimitMeasuresWhatTheSchemaSays(t *testing.T) {
 		"p99 at its bound":       {scenario{pass: `"p99_ms":500`}, 500, true},
 		"1% may be slow":         {scenario{pass: `"p99_ms":500`, latency: during(20*second, 20400*time.Millisecond, 9*second)}, 500, true},
 		"but no more":            {scenario{pass: `"p99_ms":500`, latency: during(20*second, 20500*time.Millisecond, 9*second)}, 9000, false},
+		"the worst ten seconds":  {scenario{pass: `"worst_p99_ms":500`, latency: during(19800*time.Millisecond, 20200*time.Millisecond, 9*second)}, 9000, false},
+		"the last ten seconds":   {scenario{pass: `"worst_p99_ms":500`, latency: during(29700*time.Millisecond, 30*second, unanswered)}, math.Inf(1), false},
+		"1% of any ten seconds":  {scenario{pass: `"worst_p99_ms":500`, latency: during(20*second, 20200*time.Millisecond, 9*second)}, 500, true},
+		"under ten seconds":      {scenario{pass: `"skip_s":15,"worst_p99_ms":500`, latency: during(29*second, 30*second, 9*second)}, 9000, false},
 		"another application":    {scenario{pass: `"apps":["ledger"],"max_ms":500`, latency: during(0, 40*second, 9*second)}, 500, true},
 		"skipped start":          {scenario{pass: `"skip_s":5,"max_ms":500`, latency: during(0, 15*second, 9*second)}, 500, true},
 		"no answer is infinite":  {scenario{pass: `"max_ms":500`, latency: during(20*second, 21*second, unanswered)}, math.Inf(1), false},
@@ -294,5 +298,17 @@ func TestTooManyAttemptsFailARun(t *testing.T) {
 		if got := judge(limits).Verdict; got != want {
 			t.Errorf("with 1.5 attempts in phase c, the limits %s give %v", limits, got)
 		}
+	}
+}
+
+func TestTheMachinesThatLostTheMostTimeAreNamed(t *testing.T) {
+	r := scenario{change: func(rec *record.Record) {
+		for i, stolen := range []time.Duration{0, 20 * second, 0, 4 * second, 0} {
+			spent := record.CoreTime{Total: 40 * second, Idle: 10 * second, Stolen: stolen, Trial: 2 * time.Millisecond}
+			rec.Machines = append(rec.Machines, record.Machine{Name: fmt.Sprint("m", i), Sends: i == 4, Phases: []record.CoreTime{spent}})
+		}
+	}}.judge(t)
+	if a := r.Phases[0]; a.Stolen() != "median 0%, 50% (m1), 10% (m3), 0% (m0)" || a.Machines[0].Busy != 0.25 || a.TrialCPU != 10 {
+		t.Errorf("%s; %v; the trial took %v µs", a.Stolen(), a.Machines, a.TrialCPU)
 	}
 }

@@ -80,6 +80,10 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, p := range r.Phases {
 		row(p.Name, p.Attempts.fine(), p.TxAttempts.fine(), p.ReadAttempts.fine(), p.ProbesPerSecond, tail(p.ByEntry), tail(p.ByProposer))
 	}
+	table(len(r.Phases), "phase", "worst p99 of 10 s", "trial's CPU µs/tx", "time stolen from machines")
+	for _, p := range r.Phases {
+		row(p.Name, p.WorstP99, p.TrialCPU, p.Stolen())
+	}
 	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {
 		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights), f.Rejoined)
@@ -117,6 +121,18 @@ func tail(slowestFirst []Timing) string {
 	}
 	worst := slowestFirst[0]
 	return fmt.Sprintf("median %v, most %v (validator %s)", slowestFirst[len(slowestFirst)/2].P99, worst.P99, worst.Name)
+}
+
+// Stolen gives the stolen time of the median machine, and of the three that lost the most.
+func (p Phase) Stolen() string {
+	var parts []string
+	if len(p.Machines) > 1 {
+		parts = append(parts, fmt.Sprintf("median %.0f%%", 100*p.Machines[len(p.Machines)/2].Stolen))
+	}
+	for _, m := range p.Machines[:min(3, len(p.Machines))] {
+		parts = append(parts, fmt.Sprintf("%.0f%% (%s)", 100*m.Stolen, m.Name))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // Victims names the fault's validators.

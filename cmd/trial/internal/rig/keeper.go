@@ -42,6 +42,7 @@ type Keeper struct {
 	index  int
 	home   config.Home
 	stored string // holds the data and the signer's record, which every fault of a disk strikes alike
+	cores  []int  // its own, when no fault takes any; nil for any
 	log    *slog.Logger
 	faults faults
 	http   *http.Client
@@ -72,7 +73,7 @@ type cue struct {
 // Calls for one plan must not overlap.
 func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error) {
 	k := &Keeper{
-		plan: plan, index: index, home: home,
+		plan: plan, index: index, home: home, cores: cores,
 		log:    plan.Log.With("validator", index),
 		faults: faultsOf(plan.Workload),
 		http:   &http.Client{Transport: &http.Transport{}},
@@ -98,6 +99,11 @@ func (k *Keeper) setUp() (err error) {
 			return err
 		}
 	}
+	if k.cores == nil && len(k.faults.on(k.index, workload.SlowCPU)) > 0 {
+		if k.cores, err = machine.Cores(); err != nil {
+			return err
+		}
+	}
 	if k.links, err = newLinks(k.plan, k.index, k.faults, c); err != nil {
 		return err
 	}
@@ -116,6 +122,9 @@ func (k *Keeper) setUp() (err error) {
 
 	k.chooseBinaries(c)
 	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
+		return err
+	}
+	if err := dropDefaults(k.home.ConfigFile()); err != nil {
 		return err
 	}
 	if k.disk != nil {

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -125,6 +126,20 @@ func (f *family) running() bool { return f.node.pid != 0 }
 
 func (f *family) start() (err error) {
 	f.ended, err = f.node.start(f.home.LogFile(nodeLog), f.cores, f.env, f.command...)
+	return err
+}
+
+// move keeps the processes to some of the family's first cores. Those that start later inherit them.
+func (f *family) move(cores []int) (err error) {
+	if len(cores) == len(f.cores) {
+		return nil
+	}
+	f.cores = cores
+	for _, p := range f.all() {
+		if p.pid != 0 {
+			err = errors.Join(err, machine.Move(p.pid, cores))
+		}
+	}
 	return err
 }
 

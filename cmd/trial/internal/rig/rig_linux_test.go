@@ -10,6 +10,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	"golang.org/x/sys/unix"
+
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -95,6 +99,46 @@ func TestFaultsMayOverlapAndCauseNoViolation(t *testing.T) {
 	}
 	if err := k.undo(pause); err != nil || k.takeStock(record.Sample{}) != nil || len(k.record.Violations) > 0 {
 		t.Errorf("%v, %v", err, k.record.Violations)
+	}
+}
+
+func TestASlowCPUHoldsThroughARestartAndThenEnds(t *testing.T) {
+	all := len(must.Get(machine.Cores()))
+	if all < 2 {
+		t.Skip("this machine has no core to take away")
+	}
+	k := keep(t, workload.Fault{Action: workload.SlowCPU, Share: 0.5}, workload.Fault{Action: workload.Kill})
+	slow, kill, half := k.faults[0], k.faults[1], (all+1)/2
+	expect := func(want int) {
+		t.Helper()
+		awaitLedger(k)
+		for _, p := range []process{k.family.node, k.family.apps[0]} {
+			var cores unix.CPUSet
+			if check(t, unix.SchedGetaffinity(p.pid, &cores)); cores.Count() != want {
+				t.Errorf("a process has %d cores, want %d", cores.Count(), want)
+			}
+		}
+	}
+	must.Get(k.strike(slow))
+	expect(half)
+	must.Get(k.strike(kill))
+	check(t, k.undo(kill))
+	expect(half)
+	if got := k.count(slow); got != uint64(all-half) {
+		t.Errorf("it counts %d of %d cores as taken", got, all)
+	}
+	check(t, k.undo(slow))
+	expect(all)
+}
+
+// An earlier release would refuse any setting that has been added since.
+func TestAValidatorsConfigurationHoldsOnlyWhatTheTrialSets(t *testing.T) {
+	k := keep(t)
+	if text := string(must.Get(os.ReadFile(k.home.ConfigFile()))); strings.Contains(text, "halt_height") || strings.Contains(text, "[log]") {
+		t.Errorf("it states defaults:\n%s", text)
+	}
+	if diff := cmp.Diff(k.plan.Network.Nodes[0].Config, must.Get(config.Load(k.home.ConfigFile())), cmpopts.EquateEmpty()); diff != "" {
+		t.Errorf("it has lost settings:\n%s", diff)
 	}
 }
 

@@ -6,12 +6,14 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"tidewater.example/megablock/cmd/trial/internal/machine"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
@@ -180,4 +182,21 @@ func (p *Plan) WatchHeight(ctx context.Context, timeline *schedule.Timeline) {
 			})
 		}
 	}
+}
+
+// WatchMachine returns how this machine's cores spent each phase, once ctx ends.
+func WatchMachine(ctx context.Context, timeline *schedule.Timeline, name string, sends bool) record.Machine {
+	m := record.Machine{Name: name, Sends: sends}
+	var before record.CoreTime
+	for edge := 0; timeline.Reach(ctx, edge, 0) == nil; edge++ {
+		self, _ := machine.Inspect(os.Getpid())
+		now := record.CoreTime{Trial: self.CPU}
+		if now.Total, now.Idle, now.Stolen = machine.CoreTime(); edge > 0 {
+			m.Phases = append(m.Phases, record.CoreTime{
+				Total: now.Total - before.Total, Idle: now.Idle - before.Idle, Stolen: now.Stolen - before.Stolen, Trial: now.Trial - before.Trial,
+			})
+		}
+		before = now
+	}
+	return m
 }

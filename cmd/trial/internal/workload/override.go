@@ -15,6 +15,8 @@ type Overrides struct {
 	PowerZipf  *float64 `json:"power_zipf,omitempty"`
 	Regions    *int     `json:"regions,omitempty"`
 	RTT        *float64 `json:"rtt_ms,omitempty"`
+	Cores      *int     `json:"cores,omitempty"`
+	Client     *Client  `json:"client,omitempty"`
 	Shorten    *float64 `json:"shorten,omitempty"` // caps every long phase, and drops its min_heights
 	Only       []string `json:"only,omitempty"`    // keeps just these phases
 
@@ -33,6 +35,8 @@ func (w *Workload) Override(o Overrides) (reduced bool, err error) {
 	assign(&w.Rate, o.Rate)
 	assign(&w.Validators, o.Validators)
 	assign(&w.Accounts, o.Accounts)
+	assign(&w.Cores, o.Cores)
+	assign(&w.Client, o.Client)
 	assign(&w.PowerZipf, o.PowerZipf)
 	assign(&w.Network.Regions, o.Regions)
 	assign((*float64)(&w.Network.RTT), o.RTT)
