@@ -1,0 +1,6 @@
+//go:build !linux
+
+package volatile
+
+// place finds no directory for notes: only Linux is known to have one in memory.
+func place() (dir string, boot []byte) { return "", nil }
