@@ -97,11 +97,11 @@ func TestATraitorsRequestsCannotKeepARealNodeFromCatchingUp(t *testing.T) {
 	Start(victim)
 	lag := func() int { return int(other.Status().GetHeight()) - int(victim.Status().GetHeight()) }
 	Await(t, "the victim's API", func() bool { return victim.Status() != nil })
-	for began, first := time.Now(), lag(); !victim.Status().GetVoting(); time.Sleep(time.Second) {
-		if time.Since(began) > 90*time.Second {
-			t.Errorf("the validator came back %d heights behind; 90 s later it is %d behind, and does not vote", first, lag())
-			break
-		}
+	const limit = uint64(90 * time.Second / genesis.DefaultBlockInterval)
+	returned, first := other.Status().GetHeight(), lag()
+	Await(t, "the victim's vote", func() bool { return victim.Status().GetVoting() || other.Status().GetHeight() > returned+limit })
+	if !victim.Status().GetVoting() {
+		t.Errorf("the validator came back %d heights behind; %d heights later it is %d behind, and does not vote", first, limit, lag())
 	}
 	relent()
 	began := time.Now()

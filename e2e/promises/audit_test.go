@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 // The audit sees refusals and stale answers that the Go client hides. It is off by default for its two
 // minutes: run it after a change to the API or to catching up. No gain was measured, and no journal entry
 // discusses it.
-var auditing = flag.Bool("audit", false, "run the audit of the bare API, which takes two minutes")
 
 const (
 	auditWindow    = 60
@@ -55,8 +53,8 @@ func tallyApp(name string) appkit.App {
 // The Go client hides refusals, repeated endings and stale answers, and so trial cannot
 // see them. This audit records every node's own words while the nodes fail under load.
 func TestAuditOfTheBareAPI(t *testing.T) {
-	if !*auditing {
-		t.Skip("needs -audit")
+	if !*Long {
+		t.Skip("needs -long")
 	}
 	a := startAudit(t)
 	for _, stage := range []func(){a.surge, a.killApplications, a.failNodes, a.outage, a.archiveAway} {
