@@ -37,6 +37,7 @@
 - [mesh](mesh.md): The mesh: connections, and knowing who is up
 - [model](model.md): A model of the engine as it is
 - [money](money.md): Where the money is, in twelve applications
+- [no-gain](no-gain.md): Prototypes for speed that gained nothing
 - [own-less](own-less.md): What of our own earns its place?
 - [pacing](pacing.md): The block interval, and dead proposers
 - [page](page.md): A page that a busy validator can afford

@@ -107,6 +107,6 @@ The price is paid by a node whose vote is not needed while its trips grow: from 
 ## What is left
 
 - From 16 validators up, a third can own 8 of 15 heights, and so move the trip for a while: up by half for each such run, or down to its least at once.
-- On 100 validators a failed round is still too dear for a p99 of 800 ms. [docs/performance.md](../../docs/performance.md#a-bad-day) has the newest misses.
+- On 100 validators a failed round is still too dear for a p99 of 800 ms. [the record of runs](../runs/speed-until-be37683.md#a-bad-day) has the newest misses.
 - A burst of 3,500 bundles takes three heights, because the deadline ends the passes.
 - With blocks far shorter than a trip, an honest validator that is far from all others misses its deadline. That costs its turns, not its votes.

@@ -84,6 +84,8 @@ instant, so their 301 ms says little about 100 machines.
 
 ## A core of our own
 
+Its code is [a patch](consensus-engine-own-core.patch) to `c808963`.
+
 By c808963 a third of the engine did little but drive CometBFT, and all four halts in [termination.md](termination.md) had come from that seam. So option 4 was built as a trial,
 with the same messages, certificates, signer and timeouts. Its heart was a pure function of 251 lines, from what a validator knows to what it should do next. It was never on the main line.
 

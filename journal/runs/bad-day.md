@@ -3,7 +3,7 @@
 ## The problem
 
 The [roll call](../decisions/proposers.md), [polls](../decisions/polls.md) and the [quicker return](../decisions/returning.md) were each chosen by measurements in fake time. This entry is what
-changed when they first ran together on 100 four-core virtual machines, and what is still wrong. [docs/performance.md](../../docs/performance.md#a-bad-day) has the tables.
+changed when they first ran together on 100 four-core virtual machines, and what is still wrong. [the record of runs](../runs/speed-until-be37683.md#a-bad-day) has the tables.
 
 ## A paused third took 9,850 ms, where fake time had said 570
 

@@ -8,6 +8,7 @@
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
 - [halts-that-stay](halts-that-stay.md): Three halts of consensus that stay open
 - [honest-opening-called-a-lie](honest-opening-called-a-lie.md): A late recovery called an honest validator a liar
+- [late-conflicts-unreported](late-conflicts-unreported.md): Conflicting signatures reached every validator, and none reported them
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked
 - [minority-does-not-stop-a-height](minority-does-not-stop-a-height.md): A height commits although an honest minority has another result
@@ -21,6 +22,7 @@
 - [remote-signer-restarted](remote-signer-restarted.md): A remote signer that was restarted promptly was turned away as another signer
 - [remote-signer-rounds-ahead](remote-signer-rounds-ahead.md): A recovery opened in a round that its remote signer had passed
 - [rolled-back-disk](rolled-back-disk.md): A validator whose disk was rolled back signed twice before its witness had answered
+- [said-voting-and-cast-no-vote](said-voting-and-cast-no-vote.md): A validator said that it voted, and cast no vote for 15 s
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
@@ -28,3 +30,4 @@
 - [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew
 - [wiped-without-vouchers](wiped-without-vouchers.md): One validator that never vouched kept a wiped one out for good
 - [witness-missed-during-a-start](witness-missed-during-a-start.md): A validator waited 15 s for witnesses that had been up while it opened its data
+- [wrong-clocks-moved-the-time](wrong-clocks-moved-the-time.md): Wrong clocks on over a third of the power moved the chain's time for good

@@ -36,7 +36,7 @@ That takes a second process with the key, or a message of the earlier run that w
 
 ## The runs
 
-These were made with the fix, and [later ones](../../../docs/design/verdicts.md#the-runs) passed on more cores. Each was of the whole workload, on six cores of a crowded machine, and with extra lines in the log. The figure is the longest gap between receipts, in seconds, against a limit of 15.
+These were made with the fix, and [later ones](../../runs/audits-until-be37683.md#the-runs) passed on more cores. Each was of the whole workload, on six cores of a crowded machine, and with extra lines in the log. The figure is the longest gap between receipts, in seconds, against a limit of 15.
 None had a violation. Those of `returns` have no verdict, since the generator fell behind.
 
 | Workload and phase | Before | With the fix | With the stores opened side by side as well |
