@@ -277,7 +277,7 @@ func (g *guard) prospect(f *flight) prospect {
 		heights: g.Height() - f.sentAt, blockInterval: g.genesis.BlockInterval.Duration,
 	}
 	// Other refusals are about one node, and the next may have room at once.
-	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Code == apiv1.ErrorCode_ERROR_CODE_BACKLOG {
+	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {
 		p.retryAfter = refusal.RetryAfter
 	}
 	if !f.overtaken.IsZero() {

@@ -119,7 +119,8 @@ type model struct {
 	// stutters stops the chain for 600 ms in every two seconds.
 	stutters bool
 	// surges makes every other transaction a bundle, of which all nodes refuse four in five.
-	surges bool
+	surges    bool
+	surgeCode apiv1.ErrorCode
 	// doubt is how much later the honest nodes' lanes are cut, as liars can bring about.
 	doubt time.Duration
 	rand  *rand.Rand
@@ -274,7 +275,7 @@ func (m *model) refusal(c conduct, id format.ID) *apiv1.Error {
 	case c == stalling:
 		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 3_600_000}
 	case m.surges && id[len(id)-1]%2 == 1 && m.rand.IntN(5) > 0:
-		return &apiv1.Error{Code: apiv1.ErrorCode_ERROR_CODE_BACKLOG, RetryAfterMs: 5000}
+		return &apiv1.Error{Code: m.surgeCode, RetryAfterMs: 5000, Backlog: true}
 	}
 	return nil
 }
@@ -452,9 +453,17 @@ func TestLiarsCannotWinTrafficByHavingHonestLanesDoubted(t *testing.T) {
 }
 
 func TestRefusedBundlesWaitAndLeaveSinglesAlone(t *testing.T) {
+	refuseBundlesAs(t, apiv1.ErrorCode_ERROR_CODE_BACKLOG)
+}
+
+func TestBundlesWaitAlsoIfABacklogIsCalledOverload(t *testing.T) {
+	refuseBundlesAs(t, apiv1.ErrorCode_ERROR_CODE_OVERLOADED)
+}
+
+func refuseBundlesAs(t *testing.T, code apiv1.ErrorCode) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 100)
-		m.surges = true
+		m.surges, m.surgeCode = true, code
 		during := m.run(10 * time.Second)
 		offered := float64(during.bundles.attempts.Load()) / float64(during.bundles.sent)
 		m.surges = false

@@ -77,6 +77,19 @@ groups:
         annotations:
           summary: An application is so far behind that history cannot be pruned, and the disk is filling.
 
+      - alert: MegablockDiskLow
+        expr: megablock_disks_low > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A disk is nearly full. A validator admits nothing, and any node will stop.
+
+      - alert: MegablockReloadFailing
+        expr: megablock_reload_failing == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A change of the followers, the members or the certificate has not taken effect.
+
       - alert: MegablockStateFilling
         # With many accounts the first state is most of the limit, so a tenth may be all the room that there ever was.
         expr: >

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -80,6 +81,12 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 		senders.Wait()
 		return v.Process.Ended()
 	}
+	Await(t, "a disk that is nearly full", func() bool { return ends() || strings.Contains(v.Status().GetDetail(), "nearly full") })
+	if ends() {
+		t.Fatal("it went on admitting until it had to stop")
+	}
+	// Empty heights would take hours to use up the rest.
+	leaveFree(t, v.DataDir(), room/2-8<<20)
 	Await(t, "a full disk", ends)
 	WantText(t, v.Logs(), "no space left on device", "lower history.retention")
 
@@ -97,8 +104,47 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 	Start(v)
 	AwaitReady(v)
 	// How much that frees varies: the slower the machine, the more of the room Pebble had only reserved.
-	const most = 1<<30 - room + retention*5/4
+	most := 1<<30 - room + retention*5/4 + must.Get(os.Stat(filepath.Join(v.DataDir(), "rest"))).Size()
 	Await(t, "pruning", func() bool { return v.DataMiB() < min(full, most>>20) })
+}
+
+// leaveFree takes the rest of a directory's disk with a file named "rest".
+func leaveFree(t *testing.T, dir string, bytes uint64) {
+	rest := filepath.Join(dir, "rest")
+	Check(t, os.RemoveAll(rest))
+	Check(t, os.WriteFile(rest, make([]byte, must.Get(vfs.Default.GetDiskUsage(dir)).AvailBytes-bytes), 0o600))
+}
+
+// Every height needs both validators' votes.
+func TestNearAFullDiskBelowItsDataAValidatorVotesAndServesButAdmitsNothing(t *testing.T) {
+	n := NewNetwork(t, 1, 1)
+	v, other, b := n.Nodes[0], n.Nodes[1], &Books{Network: n}
+	dir := v.Home.Data(config.Default()).History()
+	v.SmallDiskAt(dir)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	b.Pay(n.Connect(v))
+
+	leaveFree(t, dir, 700<<20) // It leaves half of what it found, and is low at three quarters.
+	Await(t, "it to stop admitting", func() bool { return !v.Status().GetAdmitting() })
+	WantText(t, Run(t, "status", "--home", string(v.Home)), "disk is nearly full")
+	height := b.Pay(n.Connect(other))
+	tx, err := format.Draft{Genesis: n.Genesis.Hash(), Expiry: height + n.Genesis.Window/2, Legs: Payment().Legs}.Sign(Alice)
+	Check(t, err)
+	if _, err := Ask(v.Raw.Submit, &apiv1.SubmitRequest{Transaction: tx.Bytes}); ErrorCode(err) != apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		t.Errorf("a submission is answered with %v", err)
+	}
+	b.CheckReceipts(v)
+	b.CheckState(n.Connect(v), height)
+
+	Check(t, os.Remove(filepath.Join(dir, "rest")))
+	Await(t, "it to admit again", func() bool { return v.Status().GetAdmitting() })
+	b.Pay(n.Connect(v))
+
+	v.Process.Doomed.Store(true)
+	leaveFree(t, dir, 400<<20)
+	WantText(t, v.Process.AwaitExit(t), "exit status 1")
+	WantText(t, v.Logs(), dir+": no space left on device but for")
 }
 
 func TestADamagedBatchIsFetchedAgainForAReplay(t *testing.T) {

@@ -35,8 +35,12 @@ func (v *Node) Logs() string {
 
 // SmallDisk moves a node's data to a file system of its own, and returns the
 // functions that take all its free space and give it back.
-func (v *Node) SmallDisk() (fill, free func()) {
-	t, dir, saved := v.T, v.DataDir(), filepath.Join(v.T.TempDir(), "data")
+func (v *Node) SmallDisk() (fill, free func()) { return v.SmallDiskAt(v.DataDir()) }
+
+// SmallDiskAt is [Node.SmallDisk] for any directory.
+func (v *Node) SmallDiskAt(dir string) (fill, free func()) {
+	t, saved := v.T, filepath.Join(v.T.TempDir(), "data")
+	Check(t, os.MkdirAll(dir, 0o700))
 	Check(t, os.CopyFS(saved, os.DirFS(dir)))
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=1g,mode=700"); err != nil {
 		t.Skipf("this machine cannot stage a full disk: %v", err)

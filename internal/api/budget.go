@@ -141,7 +141,7 @@ func (s *Server) work(ctx context.Context, k kind) (done func(), err error) {
 		return nil, err
 	}
 	// Members are few, so their debts bound them.
-	if !s.members.only && !s.budget.awaitRoom(ctx, k) {
+	if s.ServesAnyone() && !s.budget.awaitRoom(ctx, k) {
 		releaseShared()
 		releaseOwn()
 		return nil, errBusy

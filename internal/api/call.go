@@ -56,6 +56,7 @@ type call struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	place  *fair.Claim
+	leave  func() bool // stops watching its pass, if it has one
 
 	// message is the request's body as Connect sees it: what has arrived whole.
 	message      message
@@ -91,6 +92,9 @@ func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // end gives back all that the call holds.
 func (c *call) end() {
 	c.cancel(nil)
+	if c.leave != nil {
+		c.leave()
+	}
 	c.dropMessage()
 	c.endPreparing()
 	if c.place != nil {

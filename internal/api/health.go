@@ -29,6 +29,7 @@ type health struct {
 	goal       format.Height // where it last found the network
 	progress   catchup.Status
 	executing  bool         // see [execute.Executor.Ready]
+	closed     error        // why a validator admits nothing, though it serves all else
 	abstention string       // why a validator does not vote
 	stall      *apiv1.Stall // nil while heights commit
 	dissenting string       // an application that does
@@ -41,6 +42,9 @@ type health struct {
 func (h health) judge() (apiv1.Phase, string) {
 	verdict := func(phase apiv1.Phase, reasons ...string) (apiv1.Phase, string) {
 		reasons = append(reasons, h.progress.Detail, h.abstention)
+		if h.closed != nil {
+			reasons = append(reasons, h.closed.Error())
+		}
 		return phase, strings.Join(slices.DeleteFunc(reasons, func(r string) bool { return r == "" }), "; ")
 	}
 	restoring := h.progress.Phase == catchup.Restoring

@@ -1,15 +1,19 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/door"
+	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
 // A Member may use the API, with any of its credentials. The node has only their
@@ -19,46 +23,123 @@ type Member struct {
 	Certificates []format.Hash // of their DER encoding
 }
 
-// A credential is the hash of a token or of a certificate, and whose it is.
+// Strangers says what becomes of callers that are no members.
+type Strangers uint8
+
+// What can become of strangers. All but the first leave them the health checks.
+const (
+	Served           Strangers = iota
+	Refused                    // by this node's own choice
+	RefusedByNetwork           // since the validators that it follows serve only members
+	Undecided                  // until it hears from a validator; meanwhile they get its status
+)
+
+// An Audience is whom the API serves. The zero value is anyone. If there are
+// members, strangers are refused whatever else it says.
+type Audience struct {
+	Members   map[string]Member // by name
+	Strangers Strangers
+}
+
+// A pass lets calls in, and ends those that are under way when it is revoked.
+type pass struct {
+	member *host // nil for strangers
+	valid  context.Context
+	revoke context.CancelFunc
+}
+
+func newPass(member *host) *pass {
+	p := &pass{member: member}
+	p.valid, p.revoke = context.WithCancel(context.Background())
+	return p
+}
+
+// A credential is the hash of a token or of a certificate, and what it is good for.
 type credential struct {
-	hash   format.Hash
-	member *host
+	hash format.Hash
+	*pass
 }
 
 // members know who may use the API. Each has the shares of one host, from whatever
-// addresses it calls. If there are none, anyone may.
+// addresses it calls. They are never changed, only replaced.
 type members struct {
-	only                 bool
+	strangers            Strangers
+	anyone               *pass // nil unless strangers are served
+	hosts                map[string]*host
 	tokens, certificates []credential
 }
 
-func newMembers(listed map[string]Member, node *quotas) members {
-	m := members{only: len(listed) > 0}
-	for name, member := range listed {
-		h := &host{name: "member " + name, member: true, quotas: node.below(nodeLimits)} // no address has a space
-		for _, hash := range member.Tokens {
-			m.tokens = append(m.tokens, credential{hash, h})
-		}
-		for _, hash := range member.Certificates {
-			m.certificates = append(m.certificates, credential{hash, h})
-		}
+// replaced returns the members of another audience. Whoever stays keeps its pass, and what it has used of its shares.
+func (m *members) replaced(a Audience, node *quotas) *members {
+	next := &members{strangers: a.Strangers, hosts: map[string]*host{}}
+	if len(a.Members) > 0 {
+		next.strangers = Refused
 	}
-	return m
+	if next.strangers == Served {
+		next.anyone = cmp.Or(m.anyone, newPass(nil))
+	}
+	for name, member := range a.Members {
+		h := cmp.Or(m.hosts[name], &host{name: "member " + name, member: true, quotas: node.below(nodeLimits)}) // no address has a space
+		next.hosts[name] = h
+		next.tokens = append(next.tokens, renew(m.tokens, member.Tokens, h)...)
+		next.certificates = append(next.certificates, renew(m.certificates, member.Certificates, h)...)
+	}
+	return next
 }
 
-// owner returns whose credential was presented, or nil. It takes as long whichever matches.
-func owner(credentials []credential, presented []byte) (member *host) {
+func renew(old []credential, hashes []format.Hash, member *host) (credentials []credential) {
+	for _, hash := range hashes {
+		if i := slices.IndexFunc(old, func(c credential) bool { return c.member == member && c.hash == hash }); i >= 0 {
+			credentials = append(credentials, old[i])
+		} else {
+			credentials = append(credentials, credential{hash, newPass(member)})
+		}
+	}
+	return credentials
+}
+
+func (m *members) passes() map[*pass]bool {
+	passes := map[*pass]bool{}
+	if m.anyone != nil {
+		passes[m.anyone] = true
+	}
+	for _, c := range slices.Concat(m.tokens, m.certificates) {
+		passes[c.pass] = true
+	}
+	return passes
+}
+
+// SetAudience changes whom the server serves, and ends the calls and streams that it would no
+// longer let in. It must not be called concurrently.
+func (s *Server) SetAudience(a Audience) {
+	next := s.members.Load().replaced(a, s.connections.node)
+	kept := next.passes()
+	for p := range s.members.Swap(next).passes() {
+		if !kept[p] {
+			p.revoke()
+		}
+	}
+}
+
+// ServesAnyone reports whether strangers are served.
+func (s *Server) ServesAnyone() bool { return s.members.Load().strangers == Served }
+
+// owner returns the pass of the credential that was presented, or nil. It takes as long whichever matches.
+func owner(credentials []credential, presented []byte) (p *pass) {
 	hash := sha256.Sum256(presented)
 	for _, c := range credentials {
 		if subtle.ConstantTimeCompare(c.hash[:], hash[:]) == 1 {
-			member = c.member
+			p = c.pass
 		}
 	}
-	return member
+	return p
 }
 
-// identify returns the member that made a request, or nil.
-func (m members) identify(r *http.Request) *host {
+// identify returns the pass under which a request is served, or nil.
+func (m *members) identify(r *http.Request) *pass {
+	if m.anyone != nil {
+		return m.anyone
+	}
 	if certificate := door.Certificate(r.Context()); certificate != nil {
 		return owner(m.certificates, certificate)
 	}
@@ -77,19 +158,26 @@ func tokenOf(r *http.Request) string {
 	return password
 }
 
-// askForCertificates returns config, changed to hear a client's certificate if any member
+// askForCertificates returns config, changed to hear a client's certificate while any member
 // has one. A connection keeps what it was shown, so it is shown nothing but a member's.
-func (m members) askForCertificates(config *tls.Config) *tls.Config {
-	if config == nil || len(m.certificates) == 0 {
-		return config
+func (s *Server) askForCertificates(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
 	}
-	config = config.Clone()
-	config.ClientAuth = tls.RequestClientCert // probes and holders of tokens have none
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if chain := state.PeerCertificates; len(chain) > 1 || len(chain) == 1 && owner(m.certificates, chain[0].Raw) == nil {
+	config, asking := config.Clone(), config.Clone()
+	asking.NextProtos = door.Protocols
+	asking.ClientAuth = tls.RequestClientCert // probes and holders of tokens have none
+	asking.VerifyConnection = func(state tls.ConnectionState) error {
+		if chain := state.PeerCertificates; len(chain) > 1 || len(chain) == 1 && owner(s.members.Load().certificates, chain[0].Raw) == nil {
 			return errors.New("want a member's certificate, without a chain")
 		}
 		return nil
+	}
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (instead *tls.Config, _ error) {
+		if len(s.members.Load().certificates) > 0 {
+			instead = asking
+		}
+		return instead, nil
 	}
 	return config
 }
@@ -97,20 +185,31 @@ func (m members) askForCertificates(config *tls.Config) *tls.Config {
 // checkMember refuses a stranger, and has a member's call count against that member.
 // It goes call by call, since a proxy sends those of many on one connection.
 func (s *Server) checkMember(c *call) error {
-	if !s.members.only {
-		return nil
-	}
-	member := s.members.identify(c.request)
-	if member == nil {
+	members := s.members.Load()
+	p := members.identify(c.request)
+	if p == nil {
 		door.Bill(c.ctx, c.holder.Host, false)
-		if c.terms.public {
-			return nil
-		}
-		c.Header().Set("WWW-Authenticate", `Basic realm="members"`) // a browser then asks for the token
-		return errNotAMember
+		return members.strangers.refusal(c)
 	}
-	door.Bill(c.ctx, member.name, true)
-	s.connections.assign(c.connection, member)
-	c.holder.Host, c.quotas = member.name, member.quotas
+	c.leave = context.AfterFunc(p.valid, func() { c.cancel(errNotAMember) })
+	if member := p.member; member != nil {
+		door.Bill(c.ctx, member.name, true)
+		s.connections.assign(c.connection, member)
+		c.holder.Host, c.quotas = member.name, member.quotas
+	}
 	return nil
+}
+
+// refusal returns why a call without a pass is refused, or nil if it needs none.
+func (s Strangers) refusal(c *call) error {
+	switch {
+	case c.terms.public, s == Undecided && c.request.URL.Path == apiv1connect.NodeServiceGetStatusProcedure:
+		return nil
+	case s == Undecided:
+		return errCatchingUp
+	case s == RefusedByNetwork:
+		return errClosedNetwork
+	}
+	c.Header().Set("WWW-Authenticate", `Basic realm="members"`) // a browser then asks for the token
+	return errNotAMember
 }

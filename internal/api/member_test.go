@@ -89,6 +89,35 @@ func TestSharesGoByMemberAndNotByAddress(t *testing.T) {
 	}
 }
 
+func TestAChangeOfAudienceEndsOnlyTheStreamsThatItWouldNotLetIn(t *testing.T) {
+	chain, node := start(t)
+	chain.Commit(apitest.Plan{})
+	type stream = connect.ServerStreamForClient[apiv1.StreamMegablocksResponse]
+	follow := func(token string) *stream {
+		service := apiv1connect.NewNodeServiceClient(must.Get(apicodec.WithToken(chain.HTTPClient(), node.URL, token)), node.URL)
+		s := must.Get(service.StreamMegablocks(t.Context(), connect.NewRequest(&apiv1.StreamMegablocksRequest{FromHeight: 1})))
+		if !s.Receive() {
+			t.Fatal(s.Err())
+		}
+		return s
+	}
+	wantEnded := func(s *stream) {
+		s.Receive()
+		wantRefusal(t, s.Err(), apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER)
+	}
+	stranger := follow("")
+	node.Server.SetAudience(api.Audience{Members: holdersOfTokens})
+	wantEnded(stranger)
+
+	bank, shop := follow("bank's token"), follow("shop's token")
+	node.Server.SetAudience(api.Audience{Members: map[string]api.Member{"shop": holdersOfTokens["shop"]}})
+	wantEnded(bank)
+	chain.Commit(apitest.Plan{})
+	if !shop.Receive() {
+		t.Errorf("the member that stays: %v", shop.Err())
+	}
+}
+
 func newCertificate(names ...string) tls.Certificate {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{DNSNames: names}

@@ -28,6 +28,7 @@ type refusal struct {
 	message    string
 	oldest     format.Height // with ERROR_CODE_PRUNED
 	retryAfter time.Duration // if known
+	backlog    bool          // is the cause, whatever the code
 }
 
 func (r refusal) Error() string { return r.message }
@@ -48,29 +49,35 @@ func prunedBelow(oldest format.Height) refusal {
 	return r
 }
 
+func forBacklog(code apiv1.ErrorCode, turned *execute.TurnedAwayError) refusal {
+	return refusal{code: code, message: turned.Outcome.Reason, retryAfter: turned.RetryAfter.Round(retryGrain), backlog: true}
+}
+
 func notReached(height format.Height) refusal {
 	return refuse(apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, "this node cannot serve height %d yet", height)
 }
 
 var (
-	errBusy         = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this node has more work than it can take")
-	errOverShare    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection, or its host, has its share of such calls under way")
-	errOverBudget   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this host has used its share of the node's time for such calls")
-	errEvicted      = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this call had to make room for a client that held less")
-	errSlowSender   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "a message must arrive within %v", maxClientWait)
-	errBrokenOff    = malformed("the request ends within a message")
-	errStopping     = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is stopping; use another")
-	errSlowReader   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
-	errOwedTooMuch  = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream is owed too many receipts, or reads them too slowly")
-	errCatchingUp   = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
-	errCutOff       = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
-	errDissenting   = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
-	errUnavailable  = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
-	errBadSignature = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's, or a seal not its key's")
-	errExpired      = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
-	errTxTooLarge   = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
-	errNotAMember   = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this node serves only its members: present a member's certificate or token")
-	errInternal     = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
+	errBusy          = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this node has more work than it can take")
+	errOverShare     = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this connection, or its host, has its share of such calls under way")
+	errOverBudget    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this host has used its share of the node's time for such calls")
+	errEvicted       = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "this call had to make room for a client that held less")
+	errSlowSender    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "a message must arrive within %v", maxClientWait)
+	errBrokenOff     = malformed("the request ends within a message")
+	errStopping      = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is stopping; use another")
+	errSlowReader    = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream's replies are not being read")
+	errOwedTooMuch   = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "the stream is owed too many receipts, or reads them too slowly")
+	errCatchingUp    = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is catching up; use another")
+	errCutOff        = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "this node is cut off from the network; use another")
+	errDissenting    = refuse(apiv1.ErrorCode_ERROR_CODE_DISSENTING, "this node disagrees with a committed result; use another")
+	errUnavailable   = refuse(apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, "the application is not answering on this node; use another")
+	errBadSignature  = refuse(apiv1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature is not the sender's, or a seal not its key's")
+	errExpired       = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
+	errTxTooLarge    = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
+	errNotAMember    = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this node serves only its members: present a member's certificate or token")
+	errInternal      = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
+	errDiskLow       = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "%v; use another", lane.ErrDiskLow)
+	errClosedNetwork = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this network serves only its members, and this follower lists none: its operator can set api.members or api.serve_anyone")
 )
 
 // advice is what follows from each code.
@@ -105,7 +112,7 @@ var advice = map[apiv1.ErrorCode]struct {
 func (s *Server) describe(r refusal) *apiv1.Error {
 	e := &apiv1.Error{
 		Code: r.code, Message: strings.ToValidUTF8(r.message, "?"), Retry: advice[r.code].retry,
-		Height: uint64(s.height()), OldestHeight: uint64(r.oldest),
+		Height: uint64(s.height()), OldestHeight: uint64(r.oldest), Backlog: r.backlog,
 	}
 	if e.Retry != apiv1.Retry_RETRY_NEVER && r.code != apiv1.ErrorCode_ERROR_CODE_PRUNED {
 		e.RetryAfterMs = uint32(cmp.Or(r.retryAfter, s.genesis.BlockInterval.Duration) / time.Millisecond)
@@ -126,9 +133,7 @@ func (s *Server) refusalFor(err error) refusal {
 	}
 	if turned, ok := errors.AsType[*execute.TurnedAwayError](err); ok {
 		if turned.Outcome.Status == format.Refused {
-			r := refuse(apiv1.ErrorCode_ERROR_CODE_BACKLOG, "%s", turned.Outcome.Reason)
-			r.retryAfter = turned.RetryAfter.Round(retryGrain)
-			return r
+			return forBacklog(apiv1.ErrorCode_ERROR_CODE_BACKLOG, turned)
 		}
 		if turned.Outcome.Code == format.CodeNotAdopted {
 			return refuse(apiv1.ErrorCode_ERROR_CODE_NOT_ADOPTED, "%s", turned.Outcome.Reason)
@@ -158,6 +163,8 @@ func (s *Server) refusalFor(err error) refusal {
 		return errBusy
 	case errors.Is(err, lane.ErrBadSignature):
 		return errBadSignature
+	case errors.Is(err, lane.ErrDiskLow):
+		return errDiskLow
 	case errors.Is(err, lane.ErrUnreachable):
 		return errCutOff
 	}

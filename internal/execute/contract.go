@@ -29,9 +29,6 @@ type Config struct {
 	Source       Source
 	Catchup      replica.Catchup
 
-	// Followed is a follower's [Lanes.Ordered], for the heights that it applies. It may be nil.
-	Followed func(height format.Height, batches []*format.Batch)
-
 	// Network, Lanes and Proposes are nil on a follower.
 	Network mesh.Network
 	Lanes   Lanes

@@ -6,11 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history"
@@ -19,58 +24,160 @@ import (
 const (
 	// reserveBytes is over two minutes of Tidewater's traffic, and five seconds of a replay.
 	reserveBytes = 1 << 30
-	diskEvery    = 250 * time.Millisecond
+	// lowBytes leaves room for hours of empty heights above the reserve.
+	lowBytes  = 3 * reserveBytes
+	diskEvery = 250 * time.Millisecond
+	// mountDepth is how far below the data another disk is looked for, which reaches into an application's directory.
+	mountDepth = 3
 )
 
-// A reserve is the room on the disk that a run leaves to the next.
+// A disk is one file system that holds some of the data.
+type disk struct {
+	dir     string // the first directory on it, from the data directory
+	reserve uint64
+}
+
+// isLow reports whether so little is left that a validator should admit nothing. Once that is
+// so it takes a little more to end it, or each pruned file would open the door for a moment.
+func (d disk) isLow(usage vfs.DiskUsage, wasLow bool) bool {
+	least := max(min(lowBytes, usage.TotalBytes/10), d.reserve*3/2)
+	if wasLow {
+		least += least / 16
+	}
+	return usage.AvailBytes < least
+}
+
+// A reserve is the room on each disk that a run leaves to the next.
 //
 // A start needs room, so on a disk that had filled to the brim, a lower retention would never
 // take effect. A run leaves reserveBytes, or half of what it found. But it never leaves less
-// than one that stopped under the same retention, or a service manager's restarts would
-// use it all up before the operator came.
+// than one that ran short while it had to keep as much, or a service manager's restarts
+// would use it all up before the operator came.
 type reserve struct {
-	Bytes     uint64
+	Bytes     uint64            // on the data directory's own disk
+	Below     map[string]uint64 `json:",omitempty"` // on the others, by directory
 	Retention history.Retention
+	Followers []format.Address `json:",omitempty"` // any of which may be an archive that holds history back
 }
 
-// reserveDisk fails if the reserve is all that is left, and otherwise has the disk watched.
-func (n *node) reserveDisk() error {
-	usage, err := vfs.Default.GetDiskUsage(string(n.data))
-	if err != nil {
-		return err
+// on returns what a run must leave on a disk at least, given what it has to keep.
+func (r reserve) on(dir string, retention history.Retention, followers []format.Address) uint64 {
+	letGo := slices.ContainsFunc(r.Followers, func(key format.Address) bool { return !slices.Contains(followers, key) })
+	switch {
+	case retention != r.Retention || letGo:
+		return 0
+	case dir == ".":
+		return r.Bytes
 	}
-	r := reserve{Bytes: min(reserveBytes, usage.AvailBytes/2), Retention: history.Retention(n.config.History.Retention)}
+	return r.Below[dir]
+}
+
+// findDisks returns a directory on each file system at or below root, whether it is mounted or linked there.
+func findDisks(root string) (dirs []string) {
+	seen, level := map[any]bool{}, []string{"."}
+	for range mountDepth + 1 {
+		var below []string
+		for _, dir := range level {
+			// What cannot be read is for the store that owns it to report.
+			info, err := os.Stat(filepath.Join(root, dir))
+			if err != nil || !info.IsDir() {
+				continue
+			}
+			if device := info.Sys().(*syscall.Stat_t).Dev; !seen[device] {
+				seen[device], dirs = true, append(dirs, dir)
+			}
+			entries, _ := os.ReadDir(filepath.Join(root, dir))
+			for _, entry := range entries {
+				if !entry.Type().IsRegular() {
+					below = append(below, filepath.Join(dir, entry.Name()))
+				}
+			}
+		}
+		level = below
+	}
+	return dirs
+}
+
+func (n *node) pathOf(d disk) string { return filepath.Join(string(n.data), d.dir) }
+
+// reserveDisk fails if the reserve is all that is left on some disk, and otherwise has the disks watched.
+func (n *node) reserveDisk() error {
 	// A mark that cannot be read is no reason to stay down.
 	var last reserve
-	if mark, err := os.ReadFile(n.data.FullMark()); err == nil && json.Unmarshal(mark, &last) == nil && last.Retention == r.Retention {
-		r.Bytes = max(r.Bytes, last.Bytes)
+	if mark, err := os.ReadFile(n.data.FullMark()); err != nil || json.Unmarshal(mark, &last) != nil {
+		last = reserve{}
 	}
-	if usage.AvailBytes < r.Bytes {
-		return diskFull(usage)
-	}
-	n.add("disk", func(ctx context.Context) error { return n.watchDisk(ctx, r) })
-	return nil
-}
-
-// watchDisk ends the node when its disk is full but for the reserve.
-func (n *node) watchDisk(ctx context.Context, r reserve) error {
-	for wait.Sleep(ctx, diskEvery) {
-		usage, err := vfs.Default.GetDiskUsage(string(n.data))
+	var disks []disk
+	for _, dir := range findDisks(string(n.data)) {
+		d := disk{dir, last.on(dir, n.chosenRetention(), n.config.Mesh.Followers)}
+		usage, err := vfs.Default.GetDiskUsage(n.pathOf(d))
 		if err != nil {
 			return err
 		}
-		if usage.AvailBytes >= r.Bytes {
-			continue
+		if usage.AvailBytes < d.reserve {
+			return n.diskFull(d, usage)
 		}
-		mark, err := json.Marshal(r)
-		if err == nil {
-			err = durable.ReplaceFile(vfs.Default, n.data.FullMark(), mark)
+		d.reserve = max(d.reserve, min(reserveBytes, usage.AvailBytes/2))
+		disks = append(disks, d)
+	}
+	n.add("disk", func(ctx context.Context) error { return n.watchDisks(ctx, disks) })
+	return nil
+}
+
+func (n *node) chosenRetention() history.Retention {
+	return history.Retention{Bytes: n.config.History.Retention.Bytes, Age: n.config.History.Retention.Age}
+}
+
+// watchDisks has a validator refuse submissions while a disk is low, and ends the node when one is full but for
+// the reserve. Validators with like disks run low together, and the chain then grows by empty heights alone.
+func (n *node) watchDisks(ctx context.Context, disks []disk) error {
+	gauge := promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "megablock_disks_low", Help: "Disks under the data that are so nearly full that a validator admits nothing.",
+	})
+	low := map[disk]bool{}
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = diskEvery {
+		for _, d := range disks {
+			usage, err := vfs.Default.GetDiskUsage(n.pathOf(d))
+			switch {
+			case err != nil:
+				return err
+			case usage.AvailBytes < d.reserve:
+				return errors.Join(fmt.Errorf("%w: history takes %d MiB", n.diskFull(d, usage), n.history.Size()>>20), n.markReserve(disks))
+			case d.isLow(usage, low[d]) == low[d]:
+			case low[d]:
+				delete(low, d)
+				n.log.Info("a disk has room again", "directory", n.pathOf(d))
+			default:
+				low[d] = true
+				n.log.Warn("a disk is nearly full, so a validator admits nothing. "+makeRoom, "directory", n.pathOf(d), "free_mib", usage.AvailBytes>>20)
+				if err := n.markReserve(disks); err != nil {
+					return err
+				}
+			}
 		}
-		return errors.Join(fmt.Errorf("%w: history takes %d MiB", diskFull(usage), n.history.Size()>>20), err)
+		n.diskLow.Store(len(low) > 0)
+		gauge.Set(float64(len(low)))
 	}
 	return nil
 }
 
-func diskFull(usage vfs.DiskUsage) error {
-	return fmt.Errorf("%w but for %d MiB, which a start will need. Enlarge the disk, or lower history.retention", syscall.ENOSPC, usage.AvailBytes>>20)
+func (n *node) markReserve(disks []disk) error {
+	r := reserve{Bytes: disks[0].reserve, Below: map[string]uint64{}, Retention: n.chosenRetention()}
+	for _, d := range disks[1:] {
+		r.Below[d.dir] = d.reserve
+	}
+	for _, follower := range n.mesh.Followers() {
+		r.Followers = append(r.Followers, format.Address(follower.Key))
+	}
+	mark, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(vfs.Default, n.data.FullMark(), mark)
+}
+
+const makeRoom = "Enlarge the disk, take an absent archive off mesh.followers, or lower history.retention"
+
+func (n *node) diskFull(d disk, usage vfs.DiskUsage) error {
+	return fmt.Errorf("%s: %w but for %d MiB, which a start will need. %s", n.pathOf(d), syscall.ENOSPC, usage.AvailBytes>>20, makeRoom)
 }

@@ -1,20 +1,31 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
+	"sync"
 
+	"tidewater.example/megablock/internal/api"
+	"tidewater.example/megablock/internal/api/openness"
 	"tidewater.example/megablock/internal/base/wholefile"
+	"tidewater.example/megablock/internal/node/config"
 )
 
 const membersMark = "This node serves only members. While this file is here, it will not start without any.\n"
 
+// networkMarks are what a follower notes of its validators' answers, by whether they serve anyone.
+var networkMarks = map[bool]string{true: "A validator serves anyone.\n", false: "The validators serve only members.\n"}
+
+func (n *node) markMembers() error { return markMembers(n.home, n.config.API) }
+
 // markMembers sees that a node which has served only members serves anyone only if its operator
 // says so. A config.toml that has lost its last lines lists none, and cannot be told from an edited one.
-func (n *node) markMembers() error {
-	listed, mark := len(n.config.API.Members) > 0, n.home.MembersMark()
+func markMembers(home config.Home, c config.API) error {
+	listed, mark := len(c.Members) > 0, home.MembersMark()
 	switch _, err := os.Stat(mark); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
@@ -25,4 +36,87 @@ func (n *node) markMembers() error {
 		return wholefile.Write(mark, []byte(membersMark), 0o644)
 	}
 	return nil
+}
+
+// terms are all that decides whom the API serves.
+type terms struct {
+	config config.API
+	// unlisted means that the node has had members, and has lost them without its operator's word.
+	unlisted bool
+	// network is what a follower has heard of the validators. It is [api.Served] on a validator.
+	network api.Strangers
+}
+
+func (t terms) audience() api.Audience {
+	a := api.Audience{Members: map[string]api.Member{}, Strangers: t.network}
+	for name, member := range t.config.Members {
+		a.Members[name] = api.Member(member)
+	}
+	switch {
+	case t.unlisted || len(a.Members) > 0:
+		a.Strangers = api.Refused
+	case t.config.ServeAnyone:
+		a.Strangers = api.Served
+	}
+	return a
+}
+
+// A doorman keeps the API's audience in line with the terms. It is safe for concurrent use.
+type doorman struct {
+	mu     sync.Mutex
+	terms  terms
+	server *api.Server
+}
+
+// amend changes the terms, and reports whether that has changed the audience.
+func (d *doorman) amend(change func(*terms)) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.terms.audience()
+	change(&d.terms)
+	after := d.terms.audience()
+	if reflect.DeepEqual(before, after) {
+		return false
+	}
+	d.server.SetAudience(after)
+	return true
+}
+
+// guard sets the API's audience before it runs, and adds the services that keep it current.
+func (n *node) guard(server *api.Server) {
+	d := &doorman{terms: terms{config: n.config.API}, server: server}
+	if n.isValidator() {
+		openness.Answer(n.network, server.ServesAnyone)
+	} else {
+		d.terms.network = n.recallNetwork()
+		n.add("openness", func(ctx context.Context) error {
+			return openness.Follow(ctx, n.network, len(n.genesis.Validators), func(open bool) error { return n.noteNetwork(d, open) })
+		})
+	}
+	server.SetAudience(d.terms.audience())
+	n.add("reload", func(ctx context.Context) error { return n.reload(ctx, d) })
+}
+
+// recallNetwork returns what a follower goes by until a validator answers. One that has history and
+// no mark ran before there were marks, and may be all that is left of its network, so it does not wait.
+func (n *node) recallNetwork() api.Strangers {
+	mark, _ := os.ReadFile(n.home.NetworkMark())
+	switch height, _ := n.history.Last(); {
+	case string(mark) == networkMarks[false]:
+		return api.RefusedByNetwork
+	case string(mark) == networkMarks[true] || height > 0:
+		return api.Served
+	}
+	return api.Undecided
+}
+
+func (n *node) noteNetwork(d *doorman, open bool) error {
+	strangers := api.RefusedByNetwork
+	if open {
+		strangers = api.Served
+	}
+	if d.amend(func(t *terms) { t.network = strangers }) && !open {
+		n.log.Warn("the validators serve only members, so this follower serves nobody: list its own in api.members, or set api.serve_anyone")
+	}
+	return wholefile.Write(n.home.NetworkMark(), []byte(networkMarks[open]), 0o644)
 }

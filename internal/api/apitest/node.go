@@ -76,6 +76,9 @@ type Health struct {
 // Set changes the node's health.
 func (n *Node) Set(h Health) { n.health.Store(&h) }
 
+// Follower stands for a node without voting power, in place of a validator's number.
+const Follower = format.MaxValidators
+
 // Serve starts a validator's node, with TLS unless that is nil.
 func (c *Chain) Serve(validator int, config *tls.Config) *Node {
 	return c.ServeMembers(validator, config, nil)
@@ -90,12 +93,17 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	}
 	n.Set(Health{})
 	n.Service = apiv1connect.NewNodeServiceClient(c.HTTPClient(), n.URL)
+	var name string
+	if validator != Follower {
+		name = c.Genesis.Validators[validator].Name
+	}
 	n.Server = api.New(api.Config{
-		Genesis: c.Genesis, History: c.History, TLS: config, Members: members,
-		Validator: c.Genesis.Validators[validator].Name, Key: certificatetest.Key(validator),
+		Genesis: c.Genesis, History: c.History, TLS: config,
+		Validator: name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 		Blame: blame.New(c.Genesis, nil, nil),
 	})
+	n.Server.SetAudience(api.Audience{Members: members})
 	n.Handler = n.Server.Handler()
 	n.Stop = Go(c.t, func(ctx context.Context) error { return n.Server.Run(ctx, listener, n.Handler) })
 	return n
@@ -173,6 +181,13 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	}
 	x.chain.Offer(admitted...)
 	return errs
+}
+
+func (x executor) Closed() error {
+	if err := x.health.Load().Lane; errors.Is(err, lane.ErrDiskLow) {
+		return err
+	}
+	return nil
 }
 
 func (x executor) Orderable(id format.ID) bool {

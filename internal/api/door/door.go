@@ -55,6 +55,9 @@ const (
 	bodyBytesPerCost, headerBytesPerCost = 128, 8
 )
 
+// Protocols are what the door offers in a TLS handshake.
+var Protocols = []string{"h2", "http/1.1"}
+
 // A listener hands out connections that share a room.
 type listener struct {
 	net.Listener
@@ -87,7 +90,7 @@ type payer struct {
 func Listen(inner net.Listener, config *tls.Config) net.Listener {
 	if config != nil {
 		config = config.Clone()
-		config.NextProtos = []string{"h2", "http/1.1"}
+		config.NextProtos = Protocols
 	}
 	return &listener{Listener: inner, tls: config, room: newRoom(), members: newRoom()}
 }

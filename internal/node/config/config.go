@@ -90,6 +90,10 @@ type API struct {
 	// served, in fake time. The gain itself was not measured. See journal/decisions/reads.md and
 	// journal/bugs/api/new-addresses-get-past-the-budget.md.
 	Members map[string]Member `toml:"members,omitempty" comment:"If any are listed, nobody else is served, except by /livez and /readyz."`
+	// ServeAnyone makes a follower the public door to validators that serve only members. It is off by default,
+	// since strangers could then read everything and submit. Set it where that is the plan. See
+	// journal/decisions/reloading.md.
+	ServeAnyone bool `toml:"serve_anyone,omitempty" comment:"On a follower without members: serve anyone, even if the validators serve only members."`
 }
 
 // A Member may use the API with any of its credentials. Only their SHA-256 is written down.
@@ -312,6 +316,7 @@ func (c Config) Check() error {
 	require(c.Data != "", "data must name a directory")
 	require(c.Capacity == 0 || c.Capacity >= minCapacity && c.Capacity <= maxCapacity,
 		fmt.Sprintf("capacity must be 0, or from %d to %d", minCapacity, maxCapacity))
+	require(!c.API.ServeAnyone || len(c.API.Members) == 0, "api.serve_anyone contradicts api.members: remove one of them")
 	require(c.Signer.Record != "", "signer.record must name a directory")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")

@@ -41,6 +41,9 @@ func (h Home) ConfigFile() string { return h.Path("config.toml") }
 // MembersMark returns the file that keeps a node from serving anyone by mistake.
 func (h Home) MembersMark() string { return h.Path("MEMBERS") }
 
+// NetworkMark returns the file in which a follower notes whether the validators serve only members.
+func (h Home) NetworkMark() string { return h.Path("NETWORK") }
+
 // GenesisFile returns the path of the genesis.
 func (h Home) GenesisFile() string { return h.Path("genesis.json") }
 

@@ -21,3 +21,9 @@ A submission that has not been answered yet counts as one that is sent again.
 
 **A bug in the fix.** A tester of it, with real processes, sent bundles to a follower and hung up at once. The calls were cancelled, so the bundles stayed remembered and were never ordered. In 20 s one client filled the memory, and everybody's bundles were `OVERLOADED`.
 A follower now lets a call run to the validator's answer, for two seconds at most, once it has noted its bundles: `TestAFollowerPassesOnEveryBundleThatItRemembers`.
+
+## The memory is gone again
+
+No memory survives an emptied disk, a validator could fill it, and whoever holds the bytes can submit them elsewhere. So no refusal promises anything now.
+A follower says `OVERLOADED`, and so does a validator for any expiry that an earlier run could have admitted. The field `backlog` tells a client to wait all the same:
+heeding the delay of every `OVERLOADED` would have held up transactions that the next validator takes at once.

@@ -218,7 +218,11 @@ type Error struct {
 	// The validator's height when it answered.
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	// With PRUNED, the oldest height that the validator still has.
-	OldestHeight  uint64 `protobuf:"varint,6,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	OldestHeight uint64 `protobuf:"varint,6,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	// The cause is a backlog, which every node has alike, so wait retry_after_ms
+	// before asking any. It goes with BACKLOG, and with the OVERLOADED that a node
+	// says in its place if it may have admitted the same bytes before.
+	Backlog       bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,18 +299,26 @@ func (x *Error) GetOldestHeight() uint64 {
 	return 0
 }
 
+func (x *Error) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
 var File_megablock_api_v1_error_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1cmegablock/api/v1/error.proto\x12\x10megablock.api.v1\"\xe4\x01\n" +
+	"\x1cmegablock/api/v1/error.proto\x12\x10megablock.api.v1\"\xfe\x01\n" +
 	"\x05Error\x12/\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1b.megablock.api.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
 	"\x05retry\x18\x03 \x01(\x0e2\x17.megablock.api.v1.RetryR\x05retry\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12#\n" +
-	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight*\xe5\x04\n" +
+	"\roldest_height\x18\x06 \x01(\x04R\foldestHeight\x12\x18\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog*\xe5\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14ERROR_CODE_MALFORMED\x10\x01\x12\x18\n" +

@@ -1,0 +1,57 @@
+package openness
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// validators answer by a letter each: o is open, and far away; c is closed; and - is down.
+type validators struct {
+	Network
+	states atomic.Value
+}
+
+func (v *validators) Call(_ context.Context, to mesh.Peer, _ mesh.Topic, _ []byte) ([]byte, error) {
+	switch v.states.Load().(string)[to] {
+	case 'o':
+		time.Sleep(time.Second)
+		return []byte{1}, nil
+	case 'c':
+		return []byte{0}, nil
+	}
+	return nil, errors.New("down")
+}
+
+func TestANetworkIsOpenIfAnyValidatorThatAnswersIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(validators)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			for _, states := range []string{"----", "ccco", "occ-", "----", "ccc-", "----", "c--o"} {
+				network.states.Store(states)
+				time.Sleep(time.Minute)
+			}
+		}()
+		began := time.Now()
+		type verdict struct {
+			minute int
+			open   bool
+		}
+		var got []verdict
+		err := Follow(ctx, network, 4, func(open bool) error {
+			got = append(got, verdict{int(time.Since(began).Minutes()), open})
+			return nil
+		})
+		if want := []verdict{{1, true}, {4, false}, {6, true}}; err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %v and %v, want %v", got, err, want)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package lane
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+)
+
+func newBundle(genesis format.Hash, expiry format.Height) *format.Tx {
+	draft := format.Draft{Genesis: genesis, Salt: salt.Add(1), Expiry: expiry, Legs: []format.Leg{{App: "a"}, {App: "b"}}}
+	return must.Get(draft.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+}
+
+func TestAValidatorRemembersWhatWaitsOrIsHandedOff(t *testing.T) {
+	onStage(t, handOffValidators, func(t *testing.T, s *stage) {
+		tx := newBundle(s.genesisHash, 9)
+		must.Do(s.Submit(t.Context(), []*format.Tx{tx})[0])
+		for _, where := range []string{"waits", "is handed off"} {
+			if !s.MayBeOnItsWay(tx.ID) || s.Holds(tx.ID) {
+				t.Errorf("while it %s: on its way %t, held %t", where, s.MayBeOnItsWay(tx.ID), s.Holds(tx.ID))
+			}
+			s.mu.Lock()
+			s.intake.divide(s.intake.allowanceAt, 0, func() int { return 1 })
+			s.mu.Unlock()
+		}
+		if len(s.intake.handed) != 1 {
+			t.Error("it was not handed off")
+		}
+	})
+}
+
+func TestAValidatorWhoseDiskIsLowTakesOnlyHandOffs(t *testing.T) {
+	onStage(t, handOffValidators, func(t *testing.T, s *stage) {
+		low := true
+		s.diskLow = func() bool { return low }
+		own, passed, handed := newBundle(s.genesisHash, 900), newBundle(s.genesisHash, 900), newBundle(s.genesisHash, 900)
+		if verdict := s.Submit(t.Context(), []*format.Tx{own})[0]; !errors.Is(verdict, ErrDiskLow) {
+			t.Errorf("a client is told %v", verdict)
+		}
+		if reply := must.Get(s.answerSubmit(t.Context(), handOffValidators, encodeTxs([]*format.Tx{passed}))); reply[0] != 0 {
+			t.Error("a follower is told that its transaction was admitted")
+		}
+		s.receiveHandOff(1, encodeTxs([]*format.Tx{handed}))
+		if got := [3]bool{s.MayBeOnItsWay(own.ID), s.MayBeOnItsWay(passed.ID), s.MayBeOnItsWay(handed.ID)}; got != [3]bool{2: true} {
+			t.Errorf("of a client's, a follower's and a validator's it has admitted %v", got)
+		}
+		low = false
+		must.Do(s.Submit(t.Context(), []*format.Tx{own})[0])
+	})
+}
