@@ -3,6 +3,8 @@ package apps_test
 import (
 	"fmt"
 	"testing"
+
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // In these tests erin, who has no money, is the thief. She sees every transaction
@@ -59,6 +61,7 @@ func TestAVerdictCannotReachALaterDeal(t *testing.T) {
 }
 
 func TestStrangersEraseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	network := start(t)
 	network.Play(t, `
 		dave: invoices issue 1 @bob 10000 60 0

@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -342,6 +343,7 @@ func (m *model) expect(name string, s *stretch, p99 time.Duration, attempts floa
 func aThird(endpoint int) bool { return endpoint < 33 }
 
 func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		validators int
 		conduct    conduct
@@ -382,6 +384,7 @@ func TestFaultyNodesCostLittleAndAreSoonTrustedAgain(t *testing.T) {
 // While rounds fail, nothing overtakes a lost transaction. The faulty nodes vouch for
 // each other, and say that they lack all that the honest ones admit.
 func TestALostTransactionIsNoticedWhileTheChainStutters(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		validators int
 		conduct    conduct

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -369,6 +370,7 @@ func TestAThirdCannotMakeTheClientPayTwice(t *testing.T) {
 // Somebody on the path to every validator hides a receipt, and has a signature of
 // each on another lapse, and the first one's key.
 func TestNobodyOnThePathCanMakeTheClientPayTwice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, 1, 1, 1, 1)
 	tx, unsent := n.Sign(0, 3, sink), n.Sign(1, 3, sink)
 	n.Offer(tx)

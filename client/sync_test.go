@@ -14,11 +14,13 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
 // One validator of four shows an old certificate, and the client cannot reach the others.
 func TestOneValidatorsHeightIsNeverSignedBy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 1, 1, 1, 1)
 	old := must.Get(n.nodes[0].Service.GetRoots(t.Context(), connect.NewRequest(&apiv1.GetRootsRequest{Height: 1, Proof: &apiv1.Proof{}}))).Msg

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/api/door"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -56,6 +57,7 @@ func serveTLS(t *testing.T) (*apitest.Node, *tls.Config) {
 
 // The door must see the frames inside TLS, and must count the requests that never come to the gate.
 func TestFloodsOfEveryKindAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const connections = 100
 	nothing := func(*http2.Framer, uint32) {}
 	reset := func(f *http2.Framer, stream uint32) { _ = f.WriteRSTStream(stream, http2.ErrCodeCancel) }

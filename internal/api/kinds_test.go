@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -19,6 +20,7 @@ func failureOf[Q, R any](t *testing.T, method func(context.Context, *connect.Req
 }
 
 func TestADebtForOneKindOfWorkStopsThatKindAlone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, owed := range []api.Kind{api.Polling, api.Following, api.Querying, api.DryRunning, api.Submitting} {
 		chain, node := start(t)
 		settled := chain.Sign(0, apitest.Window, sink)
@@ -53,6 +55,7 @@ func TestADebtForOneKindOfWorkStopsThatKindAlone(t *testing.T) {
 }
 
 func TestAStreamOfMegablocksWaitsOutItsDebt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, node := start(t)
 	const while = 3 * time.Second // longer than a call would wait
 	began := time.Now()

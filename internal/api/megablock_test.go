@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -44,6 +45,7 @@ func TestTheNewestMegablockIsNotCalledPrunedAfterASnapshot(t *testing.T) {
 }
 
 func TestALargeMegablockComesInPagesAndFewAtOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	chain, node := start(t)
 	height, _ := chain.SettleBacklog()
 	request := &apiv1.GetMegablockRequest{Height: uint64(height), WithTransactions: true}

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -154,6 +155,7 @@ func commitMegabytes(chain *apitest.Chain, megabytes int) uint64 {
 // Left to itself, net/http answers these without any handler of ours, and waits
 // for the client for ever.
 func TestNoRequestStaysOutsideTheGate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, node := start(t)
 	for name, request := range map[string][]string{
 		"options":            {http.MethodOptions, "*"},
@@ -230,6 +232,7 @@ func TestASmallReplyHoldsNoLargeBuffer(t *testing.T) {
 
 // A megablock is quickly built, from what history holds anyway. Encoding copies it.
 func TestMegablocksAreEncodedInTurn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const bursts, calls, turns = 4, 800, 4
 	// With few threads, calls would take turns for want of one, and prove nothing.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(64))
@@ -258,6 +261,7 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 
 // The lookups of all calls take turns, so all their replies grow at once.
 func TestRepliesCountWhileTheyGrow(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const connections, calls = 4, 1000
 	chain, node := start(t)
 	for i := range uint64(1024) { // for long paths

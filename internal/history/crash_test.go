@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/rules/order"
@@ -82,6 +83,7 @@ func (d *fragileDisk) arm(armed bool) {
 }
 
 func TestPowerLossAtEveryWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	g, disk := historytest.Genesis(4, 3, window), newFragileDisk()
 	chain, retention := historytest.NewChain(g), Retention{Age: time.Second}
 	var heights []*historytest.Height
@@ -170,6 +172,7 @@ func TestAFailedSyncIsNeverTakenBack(t *testing.T) {
 
 // Pebble writes most of its files in the background, where it has nobody to return an error to.
 func TestAFailedWriteOfAnyFileEndsRunWithAnError(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	writes := []errorfs.OpKind{errorfs.OpFileWrite}
 	syncs := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}
 	creations := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpReuseForWrite}

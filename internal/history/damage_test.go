@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/disktest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane/batchlog"
 )
@@ -172,6 +173,7 @@ func interruptedHistory(t *testing.T) agedHistory {
 // Each file of the store and of the batch log is damaged in turn. The store may refuse to open, fail a read, or
 // end at an earlier height if its newest log has lost its end. It may not deny a receipt, or delete what it still needs.
 func TestNoDamageToAFileMakesHistoryDenyAReceiptOrDeleteASoundFile(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ages := agedHistories(t)
 	for _, sound := range []agedHistory{ages[0], ages[2], interruptedHistory(t)} {
 		for damage, disk := range disktest.Damaged(sound.disk, "/") {

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -66,6 +67,7 @@ func (f *fixture) expectData() {
 
 // Applications go down and come back, on this node or on all, among prunings, restarts and backfills.
 func TestHolesCostNoApplicationItsWayBackAndMakeNoAnswerWrong(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const apps = 2
 	phases := rapid.IntRange(2, 5)
 	if raceDetector {
@@ -128,6 +130,7 @@ func TestHolesCostNoApplicationItsWayBackAndMakeNoAnswerWrong(t *testing.T) {
 // The application has run heights that it has not saved. A little work for it then trickles in, so
 // that some lies in every file of the log. The node restarts twice, and is not told where the application is.
 func TestADiskStaysWithinBoundsThroughAnOutage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const retention, txs, saved, down = 12 << 20, 200, 20, format.Part(1)
 	for _, name := range []string{"it is down", "it hangs"} {
 		t.Run(name, func(t *testing.T) {
@@ -198,6 +201,7 @@ func TestADiskStaysWithinBoundsThroughAnOutage(t *testing.T) {
 }
 
 func TestAPowerLossAmidTheCuttingOfAHoleCostsNoWayBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const saved, down = 20, format.Part(1)
 	g, disk, retention := historytest.Genesis(4, 2, window), newFragileDisk(), Retention{Age: time.Second}
 	chain, f := historytest.NewChain(g), openWithFiles(t, g, disk, retention, 16<<10)
@@ -458,6 +462,7 @@ func TestASweepDeletesNoBatchThatItHasFailedToRead(t *testing.T) {
 // The node is also away at times, and comes back by a snapshot. Its peers may fill such a gap, but
 // they have pruned what it has pruned itself. Applications save late, and may be away meanwhile.
 func TestHolesAndSnapshotsTogetherCostNoApplicationItsWayBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const apps = 3
 	phases, lengths := rapid.IntRange(3, 7), []int{140, 75, 6}
 	if raceDetector {

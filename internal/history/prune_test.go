@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -66,6 +67,7 @@ func TestPruningSparesWorkThatWaits(t *testing.T) {
 }
 
 func TestDiskStaysWithinItsRetention(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const retention = 48 << 20
 	g := historytest.Genesis(4, 3, window)
 	chain, f := historytest.NewChain(g), open(t, g, vfs.Default, Retention{Bytes: retention})
@@ -90,6 +92,7 @@ func TestDiskStaysWithinItsRetention(t *testing.T) {
 
 // A pruning that frees no file of the batch log is followed by another, so the files must be small beside the retention.
 func TestASmallRetentionStaysMostlyFull(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	retention := Retention{Bytes: 32 << 20}
 	g := historytest.Genesis(4, 3, window)
 	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.NewMem(), retention, retention.LogFileBytes())
@@ -115,6 +118,7 @@ func TestASmallRetentionStaysMostlyFull(t *testing.T) {
 
 // The window below the base stays on the disk, so the base must go a window past a burst.
 func TestABurstIsPrunedWithoutTheLightHeightsAfterIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const retention, burst, window = 64 << 20, 30, 40
 	g := historytest.Genesis(4, 3, window)
 	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.Default, Retention{Bytes: retention}, 1<<20)

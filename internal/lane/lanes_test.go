@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/blame"
@@ -193,6 +194,7 @@ func value(c prometheus.Counter) int {
 }
 
 func TestAdmittedTransactionsAreOrderedOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	var txs []*format.Tx
@@ -226,6 +228,7 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestIdenticalBytesAreVerifiedOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	txs := n.newTxs(1)
@@ -276,6 +279,7 @@ func TestOverloadIsRefusedUncheckedUntilACutReturnsCredit(t *testing.T) {
 }
 
 func TestReceiverBoundsALanesCredit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 100)
 	l := n.nodes[0].Lanes
@@ -375,6 +379,7 @@ func TestPeersCannotPutInvalidTransactionsInALane(t *testing.T) {
 }
 
 func TestInvalidCuts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 2, 0, 0)
 	b := newChain(1, 1, n.newTxs(100))[0]
@@ -419,6 +424,7 @@ func (n *network) awaitDoubt(i, lane int) {
 }
 
 func TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	chain := newChain(3, 6, n.newTxs(1))
@@ -448,6 +454,7 @@ func TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds(t *testing.T) {
 
 // A lane that withholds more than can be fetched in a round must not fail every round.
 func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
 	n.nodes[0].receiveBatch(3, newChain(3, 1, n.newTxs(1))[0].Bytes)
@@ -489,6 +496,7 @@ func TestLostBatchesAreSentAgain(t *testing.T) {
 }
 
 func TestAcceptedDataSurvivesARestartOfEveryone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 3, 0, 0)
 	n.awaitCut(0, len(n.submit(1, n.newTxs(10))))
@@ -593,6 +601,7 @@ func TestOldBatchThatIsNamedAgainOutlivesPruning(t *testing.T) {
 }
 
 func TestGatewayHandsOffAndTakesBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, handOffValidators, 0, 4000)
 	var swallowed atomic.Int64

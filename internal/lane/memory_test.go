@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
@@ -35,6 +36,7 @@ func filledWith(tx *format.Tx) []*format.Tx {
 // While no height commits, a lane soon has all the batches that it may, and what it admits then waits.
 // Each message here has one new transaction, which weighs 1 kB, and is otherwise copies of that.
 func TestAnAdmittedTransactionDoesNotKeepTheRestOfItsMessage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const victim, validator, follower, messages = 0, 1, 4, 100
 	for name, send := range map[string]func(*network, []byte){
 		"hand-offs": func(n *network, message []byte) { n.Mesh(validator).Send(victim, TopicHandOff, message) },

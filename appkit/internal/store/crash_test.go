@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // A crash is what a disk holds after one, and what had been promised by then.
@@ -91,6 +92,7 @@ func crashes(work func(fs vfs.FS, promised *atomic.Int64)) []crash {
 }
 
 func TestCrashAtEveryWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for archive, heights := range map[bool]int{false: 40, true: 6} { // 20 saves bring on a compaction.
 		states := []model{{"key0": "genesis", "fixed": "genesis"}}
 		optionsOn := func(fs vfs.FS) Options {
@@ -131,6 +133,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 }
 
 func TestImportResumesAfterACrashAtEveryWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const height = 9
 	old, imported := model{"old": "1", "bulk1": "old"}, bulk(5, "x")
 	source, root := open(t, optionsFor(vfs.NewMem(), imported)), imported.root()

@@ -19,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 type socketFrom struct {
@@ -193,6 +194,7 @@ func TestHostsShareTheWorkOfReading(t *testing.T) {
 
 // A call that is given up while it waits must not use up the turn of another.
 func TestAbandonedCallsDelayNobody(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		l := newDoor()
 		from := func(host byte) context.Context { return WithConn(t.Context(), l.newConn(socketFrom{host: host})) }

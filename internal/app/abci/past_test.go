@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 func (p program) startArchive(t *testing.T, dir string) rig {
@@ -177,6 +178,7 @@ func TestAnArchiveKeepsTheJournalOfAnApplicationWithoutFiles(t *testing.T) {
 }
 
 func TestAnArchiveDoesNotRebuildARareSaverFromItsSnapshot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	r := onlySnapshots(new(atomic.Bool)).startArchive(t, shortDir(t))
 	r.runTo(keptBlocks+2200, 0)

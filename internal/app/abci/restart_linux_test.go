@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // mountDisk covers a directory with a file system of 16 MiB that has the same files.
@@ -62,6 +63,7 @@ func TestAStateAtAMountPointOutlivesARestart(t *testing.T) {
 // The bulk of the state is on a disk of its own. A reboot, or a new container, mounts that where
 // it was at first, even if the directory above it has been moved.
 func TestAKillCostsNoStateThatIsOnAMountBelowItsDirectory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	p := savingEvery(1)
 	saving := p.open

@@ -14,10 +14,12 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // Each start of the application takes half a minute.
 func TestASlowApplicationIsRestartedRarelyUnlessItsBlocksAreFull(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var starts atomic.Int64
 	config := savingEvery(1).counted(&starts).config(shortDir(t))

@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // runTo settles blocks up to the one given, a hundred at a height, and returns the last height.
@@ -72,6 +73,7 @@ func (p program) behindLinks(t *testing.T, elsewhere string) program {
 }
 
 func TestASoundApplicationsJournalAndCopiesAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var starts atomic.Int64
 	r := savingEvery(1).behindLinks(t, shortDir(t)).counted(&starts).start(t, shortDir(t))
@@ -85,6 +87,7 @@ func TestASoundApplicationsJournalAndCopiesAreBounded(t *testing.T) {
 
 // The other disk has other users.
 func TestWhatOthersWriteBehindALinkIsNoSave(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	dir, elsewhere := shortDir(t), shortDir(t)
 	log := filepath.Join(elsewhere, "log")
@@ -97,6 +100,7 @@ func TestWhatOthersWriteBehindALinkIsNoSave(t *testing.T) {
 
 // A wrong command has the application save where a reboot clears up.
 func TestASaveOutsideItsDirectoryDoesNotCount(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	p, volatile := counting(), shortDir(t)
 	logging, saving := p.open, savingEvery(1).open
@@ -158,6 +162,7 @@ func onlySnapshots(spoilt *atomic.Bool) program {
 }
 
 func TestTheJournalOfAnApplicationThatOnlyTakesSnapshotsIsBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var spoilt atomic.Bool
 	p := onlySnapshots(&spoilt)
@@ -179,6 +184,7 @@ func TestTheJournalOfAnApplicationThatOnlyTakesSnapshotsIsBounded(t *testing.T) 
 
 // The Cosmos SDK takes a snapshot in the background, and a restart would end that.
 func TestARestartWaitsForTheSnapshotThatIsBeingTaken(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const begins, appears = keptBlocks + 1, keptBlocks + 50
 	var block, restartedAt atomic.Int64
@@ -196,6 +202,7 @@ func TestARestartWaitsForTheSnapshotThatIsBeingTaken(t *testing.T) {
 }
 
 func TestAReplayOutlivesTheLackOfPromisedSnapshots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	p := savingEvery(1)
 	p.settings = `{"snapshots": true}`
@@ -222,6 +229,7 @@ func (l listing) ListSnapshots(context.Context, *types.RequestListSnapshots) (*t
 }
 
 func TestAKillAmidARestartCostsNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		p     program

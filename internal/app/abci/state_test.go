@@ -24,6 +24,7 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // filesIn returns the content of every file below a directory, by its path from there.
@@ -159,6 +160,7 @@ func TestACommandThatMissesTheStateCostsNothing(t *testing.T) {
 }
 
 func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Run("the journal is missing", func(t *testing.T) {
 		p, dir := snapshotting(1), shortDir(t)
 		r := p.start(t, dir)
@@ -194,6 +196,7 @@ func TestAStateThatTheJournalCannotExplainIsLeftAlone(t *testing.T) {
 }
 
 func TestTheJournalForgetsNothingOfAnApplicationThatIsNotSeenToSave(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	noFiles := counting()
 	noFiles.open = func(string) (types.Application, error) { return &versioned{}, nil }
 	for name, p := range map[string]program{"it has no files": noFiles, "it has found nothing in its files": counting()} {
@@ -600,6 +603,7 @@ func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
 
 // The dispute is about each of the blocks around the one at which the adapter copies the files for the second time.
 func TestAReplayRunsTheBlockOfAnOldApplicationWithoutSnapshots(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	p, dir := savingEvery(1), shortDir(t)
 	r, height := startOld(t, p, dir)

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/app/conform"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 var count = appkit.NewCell[uint64]("count")
@@ -182,6 +183,7 @@ func TestAnApplicationThatRunsItsEarlierProgramsBacklogIsFound(t *testing.T) {
 }
 
 func TestEachFlawIsFound(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for flaw, check := range flaws {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()

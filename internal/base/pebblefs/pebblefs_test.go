@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/pebblefs"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 )
 
@@ -25,6 +26,7 @@ func options(disk vfs.FS, version pebble.FormatMajorVersion) *pebble.Options {
 // The checks must take no sound store for a damaged one. Here a store is made, flushes, compacts,
 // deletes ranges, changes its manifest and starts again, and the power fails before each write.
 func TestAStoreOpensAfterAPowerLossAtAnyWrite(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, version := range []pebble.FormatMajorVersion{pebble.FormatVirtualSSTables, pebble.FormatValueSeparation} {
 		var losses []*vfs.MemFS
 		random := rand.New(rand.NewPCG(1, 2))

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
@@ -41,6 +42,7 @@ func (c *cluster) awaitReason(validator int, reason string) {
 
 // The cluster's audit fails these if a key signs anything a second time.
 func TestRecoveryWhenAThirdHasLostItsDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		powers []int64
@@ -67,6 +69,7 @@ func TestRecoveryWhenAThirdHasLostItsDisks(t *testing.T) {
 }
 
 func TestRecoveryWaitsForEveryoneWhoIsNotGone(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	c := newCluster(t, 0, 3, 3, 3, 1)
 	c.start(c.all()...)
@@ -83,6 +86,7 @@ func TestRecoveryWaitsForEveryoneWhoIsNotGone(t *testing.T) {
 // locks alice on that block after she has answered the recovery, and adds its own. The block
 // is then decided, unknown to all honest validators, and the victim must not help another.
 func TestRecoveryHonoursAForgottenPrecommit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	p := startPlot(t)
 	block := p.showProposal(0, alice, bob)

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
@@ -48,6 +49,7 @@ func slowStore(fs vfs.FS, p *player) vfs.FS {
 // A height takes three trips and a verification, and each absent proposer adds one trip. The first
 // that is present builds meanwhile, and that takes a little longer than a trip.
 func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const calm, settled = 3*rigTrip + rigVerify, 2 * time.Second
 	powers, faulty := []int64{5, 1, 2, 3, 1, 4, 2, 1, 3, 3}, []int{1, 3, 6, 7, 4} // 8 of 25
 	for name, f := range map[string]fault{
@@ -387,6 +389,7 @@ func TestAPassedTurnDoesNotCountAsAFailedRound(t *testing.T) {
 // With a third paused, a quorum needs the pass of every other validator. A slow one seems present
 // in its own region, so a quorum needs the passes of those who are slow too.
 func TestInRegionsNoRoundWaitsForAnAbsentProposer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, f := range map[string]fault{
 		"paused":         {paused: true},
 		"on a slow link": {delay: 200 * time.Millisecond},

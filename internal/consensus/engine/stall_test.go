@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 )
 
@@ -39,6 +40,7 @@ func (w *town) longestHeight(span time.Duration) (longest time.Duration) {
 
 // One application stalls on every validator, at each moment of a height in turn.
 func TestAStalledApplicationCostsBystandersOneShortWait(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	inTown(t, 4, func(t *testing.T, w *town) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()

@@ -18,6 +18,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
@@ -189,6 +190,7 @@ func TestATraitorCannotChaseLocksFromRoundToRound(t *testing.T) {
 //
 // The first round that waits for over three trips is the last that it can spoil. The next two may be its own.
 func TestAChaseInLateRoundsEndsOnceTheWaitForLocksSuffices(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const calm, chased = 10, 12 // heights
 	for delay, suffices := range map[time.Duration]int{40 * time.Millisecond: 4, 150 * time.Millisecond: 6, time.Second: 19} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {

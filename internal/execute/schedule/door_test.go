@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/execute/schedule"
 	"tidewater.example/megablock/internal/rules/bundle"
 	"tidewater.example/megablock/internal/rules/order"
@@ -78,6 +79,7 @@ func (d *doorway) height(lie func(full bool) bool) int {
 func (d *doorway) waiting() int { return d.below.Settlement.Waiting().Len() }
 
 func TestTheDoorAdmitsWhatTheChainSettles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const capacity = 400
 	for _, offered := range []int{500, 1200, 4000} {
 		for lag := range 3 {

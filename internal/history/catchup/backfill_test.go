@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -88,6 +89,7 @@ func (n *network) expectReceipts(o *node, h *historytest.Height) {
 }
 
 func TestReplacingEveryDiskInTurnLosesNoReceipt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startKeepingAll(t)
 	n.growUnevenly()
@@ -106,6 +108,7 @@ func TestReplacingEveryDiskInTurnLosesNoReceipt(t *testing.T) {
 }
 
 func TestBackfillPastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	test := func(t *testing.T, m manner) {
 		n := startKeepingAll(t)
@@ -182,6 +185,7 @@ func TestAnOldDiskKeepsItsHistoryAndFetchesOnlyTheGap(t *testing.T) {
 }
 
 func TestPowerLossAtEveryWriteOfABackfill(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Not in parallel: under the race detector, other tests slow it severalfold.
 	var (
 		random = rand.New(rand.NewPCG(1, 2))
@@ -224,6 +228,7 @@ func TestPowerLossAtEveryWriteOfABackfill(t *testing.T) {
 }
 
 func TestABackfillKeepsToItsRateAndWaitsForTheTip(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const bytesPerSecond = 2 << 20
 	n := startKeepingAll(t)
@@ -331,6 +336,7 @@ func (d tightDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // An application is down on an emptied disk, so it may need every height, and the peers have them all.
 func TestABackfillBeyondTheRetentionLeavesTheNodeRoom(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startKeepingAll(t)
 	n.grow(200, 2)

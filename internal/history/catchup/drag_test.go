@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
@@ -35,6 +36,7 @@ func (d *dragging) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request
 }
 
 func TestAPeerThatAnswersEverLaterCannotKeepANodeBehind(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, signers := range map[string][]int{"it signs": {dragger, 2, 3}, "it signs nothing": {2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
@@ -38,6 +39,7 @@ func TestNoSnapshotTakesANodePastItsHaltHeight(t *testing.T) {
 }
 
 func TestNoImportByChoiceTakesAnApplicationPastTheHaltHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{Snapshots: true, HaltHeight: 5})
 	n.growTooLongToReplay(n.nodes[0])

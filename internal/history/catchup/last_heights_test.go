@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -19,6 +20,7 @@ import (
 // All eight neighbours are faulty, of 25 validators. They answer truly, just before a request is overdue,
 // so they keep their seats. The node must ask for each height, as it must if they also withhold their batches from it.
 func TestPeersThatAnswerJustInTimeCannotKeepANodeFromTheLastHeights(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const limit = 30 * time.Second
 	clocked := clockedChain{genesis: historytest.Genesis(25, 2, 480), certificates: [][]byte{nil}}
 	for chain := historytest.NewChain(clocked.genesis); chain.Height() <= clockedMissed+format.Height(2*limit/clockedInterval); {

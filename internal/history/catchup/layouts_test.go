@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -36,6 +37,7 @@ var raceDetector bool
 // No import may pass a height whose results are missing and which the copy could get to. No step may
 // pass work. And a copy is never left where it can neither replay nor import.
 func TestNoLayoutOfHistoryLetsAnImportSkipResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *layouts {
 		if raceDetector && seed%20 != 7 {

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -65,22 +66,26 @@ func (l *liveLink) held(digest format.Hash) *format.Batch {
 // The link carries 2.2 times the chain's bytes, so the node can be back in 11 s, unless it also fetches
 // what it is being sent. The certificates are small, and overtake the batches.
 func TestAValidatorOnAFullLinkDoesNotFetchTheBatchesThatAreOnTheirWay(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	returnOnAFullLink(t, liveMissed, 22*liveHeightBytes, 20*time.Second, t.Errorf)
 }
 
 // With 1.6 times the chain's bytes it could be back in 25 s, and with 1.4 times in 38 s. The lanes are then still late long after the last request.
 func TestAValidatorGainsOnALinkWithLessThanTwiceTheChainsBytes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	returnOnAFullLink(t, liveMissed, 16*liveHeightBytes, 50*time.Second, t.Errorf)
 	returnOnAFullLink(t, liveMissed, 14*liveHeightBytes, 50*time.Second, t.Errorf)
 }
 
 // It has the lanes pause until it is 16 s behind, and so could be back in 67 s. While it hovers there, it is sent some heights and not others.
 func TestAValidatorThatIsFarBehindGainsOnSuchALinkToo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	returnOnAFullLink(t, 400, 16*liveHeightBytes, 200*time.Second, t.Errorf)
 }
 
 // With 1.2 times the chain's bytes it could be back in 75 s.
 func TestAValidatorGainsOnALinkWithAFifthToSpare(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	bug := knownbug.Expect(t, "a validator whose link has only a fifth to spare fetches the batches that it is being sent, and stays behind")
 	returnOnAFullLink(t, liveMissed, 12*liveHeightBytes, 150*time.Second, bug.Errorf)
 }
@@ -226,6 +231,7 @@ func (l *farLink) Call(ctx context.Context, _ mesh.Peer, _ mesh.Topic, message [
 }
 
 func TestADistantValidatorDoesNotKeepWaitingForBatchesThatNeverCome(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, trip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond, time.Second, 2 * time.Second} {
 		// A wait lasts for a request and as long again, and then comes its own.
 		if g, worst := trailWithoutALane(t, trip); time.Duration(worst)*g.BlockInterval.Duration > 3*trip+minPatience {

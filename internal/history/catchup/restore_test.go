@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -30,6 +31,7 @@ func (n *network) outrun() {
 }
 
 func TestRestorePastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
 		n := start(t, Config{Snapshots: true})
@@ -102,6 +104,7 @@ func TestAnOldTransactionIsStillInTheWindowAfterASnapshot(t *testing.T) {
 }
 
 func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	exaggerate := func(_ context.Context, q request, honest func(request) page) page {
 		if q.kind == kindVolume {
@@ -287,6 +290,7 @@ type unable struct{ protocol.Application }
 func (unable) Info(context.Context) (protocol.Info, error) { return protocol.Info{}, nil }
 
 func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Not in parallel: under the race detector, other tests slow it severalfold.
 	var (
 		random = rand.New(rand.NewPCG(1, 2))
@@ -324,6 +328,7 @@ func TestPowerLossAtEveryWriteOfARestore(t *testing.T) {
 
 // The application started too late to say that it cannot import, or has said so. Either way the node has not waited for it.
 func TestAnApplicationThatCannotImportReplaysOnceAPeerHasWhatItsNodeSkipped(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startKeepingAll(t)
 	n.grow(100, 4)

@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
@@ -73,6 +74,7 @@ func TestReplayUsesEveryPeer(t *testing.T) {
 }
 
 func TestReplayPastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
 		n := start(t, Config{Snapshots: true})
@@ -126,6 +128,7 @@ func TestAPeerThatLiedElsewhereIsAskedLastButNotNever(t *testing.T) {
 }
 
 func TestAFollowerKeepsUpPastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
 		n := start(t, Config{Snapshots: true})
@@ -180,6 +183,7 @@ func TestResultsComeFromAPeerThatHasThem(t *testing.T) {
 }
 
 func TestALargeHeightComesInPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Not in parallel: under the race detector, other tests slow it severalfold.
 	n := newNetwork(t, historytest.Genesis(validators, 1, window))
 	for i := range n.nodes {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -108,6 +109,7 @@ func liar(_ context.Context, height int, block *apiv1.Megablock) error {
 }
 
 func TestFollowingOutlastsCrashesPruningAndLies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s, err := followFrom(t, []int{0, 1, 2}, crashesAt(3), hangsAt(5), prunedBelow(7), liar)
 	if err != nil {
 		t.Error(err)

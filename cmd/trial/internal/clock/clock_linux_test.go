@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // teller answers each line with the time, and its own age, in seconds.
@@ -25,6 +26,7 @@ func main() {
 `
 
 func TestTheWallClockJumpsAndMonotonicTimeDoesNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	dir := t.TempDir()
 	program := filepath.Join(dir, "teller")
 	check(t, os.WriteFile(program+".go", []byte(teller), 0o600))

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // A request is legs, and what they were built to do.
@@ -106,6 +107,7 @@ func mixed(m *Maker, count int, sender, target func() int) (requests []request) 
 }
 
 func TestShuffledTrafficDoesWhatItWasBuiltTo(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const accounts = 50
 	for _, skew := range []struct{ senders, targets int }{{accounts, accounts}, {10, 1}, {1, 1}} {
 		t.Run(fmt.Sprintf("%+v", skew), func(t *testing.T) {
@@ -157,6 +159,7 @@ func TestTheLongestChainsHaveMoneyLeft(t *testing.T) {
 }
 
 func TestStateStopsGrowing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, app := range []App{Names, Escrow, Auction, Invoices} {
 		t.Run(app.String(), func(t *testing.T) {
 			w, keys := newWorld(t, 2), map[string]bool{}

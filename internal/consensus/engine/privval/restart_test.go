@@ -19,6 +19,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
 
@@ -59,6 +60,7 @@ func answerNext(conn net.Conn, chainID string) error {
 }
 
 func TestASignerThatIsRestartedBetweenTwoPingsIsServed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	k, connect := awaitSigners(t)
 	old := connect()
 	check(t, answerNext(old, k.chainID)) // the request for the key
@@ -73,6 +75,7 @@ func TestASignerThatIsRestartedBetweenTwoPingsIsServed(t *testing.T) {
 }
 
 func TestANewcomerNeitherDisplacesNorHoldsUpASignerThatWorks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	k, connect := awaitSigners(t)
 	working := connect()
 	check(t, answerNext(working, k.chainID))
