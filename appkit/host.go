@@ -22,6 +22,8 @@ const (
 	saveEvery = 5 * time.Second
 	// leastKept is how many past heights stay readable by default, however old.
 	leastKept = 64
+	// newestRules differ from rules 0 only in that outputs are kept, and all of a request is heeded.
+	newestRules = 1
 )
 
 // Options say as what, and where, an application runs.
@@ -72,6 +74,8 @@ type Host struct {
 	log       *slog.Logger
 	store     *store.Store
 	limit     sizeLimit
+	room      uint64
+	schema    []byte // or nil
 	trials    trials
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
@@ -95,8 +99,15 @@ func Open(app App, options Options) (*Host, error) {
 		rulesFrom:  max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),
 		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		limit:      limitOf(&app, options),
+		room:       roomOf(&app, options),
 		executions: make(running, maxRunning),
 		queries:    make(running, maxRunning),
+	}
+	var err error
+	if described := app.Describe(); described != nil {
+		if h.schema, err = described.Encode(); err != nil {
+			return nil, fmt.Errorf("application %s: %w", app.Name, err)
+		}
 	}
 	fs, dir := vfs.Default, options.Dir
 	if dir == "" {
@@ -108,7 +119,6 @@ func Open(app App, options Options) (*Host, error) {
 		keep = store.Retention{Least: min(leastKept, most), Most: most, For: time.Duration(most) * options.Genesis.BlockInterval.Duration}
 	}
 	network := options.Genesis.Hash()
-	var err error
 	h.store, err = store.Open(store.Options{
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
@@ -149,8 +159,14 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info.Name, info.Release = h.app.Name, h.app.Version
 	info.Bundles, info.Proofs, info.Snapshots = true, true, true
 	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
+	if info.NewestRules = newestRules; h.schema != nil {
+		info.Schema = format.Sum(h.schema)
+	}
 	return info, err
 }
+
+// Describe returns the application's schema, which is the same under all its rules.
+func (h *Host) Describe(context.Context, uint64) ([]byte, error) { return h.schema, nil }
 
 // Seal returns a version's root.
 func (h *Host) Seal(_ context.Context, version protocol.Version) (format.Hash, error) {

@@ -21,10 +21,11 @@ import (
 type layout[T any] []field
 
 type field struct {
-	name   string
-	shape  shape
-	offset uintptr
-	size   int // of an address or byte array
+	name       string
+	shape      shape
+	offset     uintptr
+	size       int // of an address or byte array
+	annotation *annotation
 }
 
 type shape uint8
@@ -38,10 +39,11 @@ const (
 	shapePortion
 )
 
-func layoutOf[T any]() layout[T] { return appendFields(nil, reflect.TypeFor[T](), "", 0) }
+func layoutOf[T any]() layout[T] { return appendFields(nil, reflect.TypeFor[T](), "", 0, annotation{}) }
 
-func appendFields(fields []field, t reflect.Type, name string, offset uintptr) []field {
-	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size())}) }
+func appendFields(fields []field, t reflect.Type, name string, offset uintptr, n annotation) []field {
+	n = n.ofType(t)
+	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size()), &n}) }
 	switch kind := t.Kind(); {
 	case t == reflect.TypeFor[Address]():
 		return leaf(shapeAddress)
@@ -57,11 +59,11 @@ func appendFields(fields []field, t reflect.Type, name string, offset uintptr) [
 		return leaf(shapeArray)
 	case kind == reflect.Array:
 		for i := range uintptr(t.Len()) {
-			fields = appendFields(fields, t.Elem(), name, offset+i*t.Elem().Size())
+			fields = appendFields(fields, t.Elem(), name, offset+i*t.Elem().Size(), n.ofElement(int(i), t.Len()))
 		}
 	case kind == reflect.Struct:
 		for f := range t.Fields() {
-			fields = appendFields(fields, f.Type, f.Name, offset+f.Offset)
+			fields = appendFields(fields, f.Type, f.Name, offset+f.Offset, n.ofField(f))
 		}
 	default:
 		panic(fmt.Sprintf("appkit: a record cannot hold %s %v", cmp.Or(name, "a"), t))

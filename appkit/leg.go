@@ -15,9 +15,10 @@ type Leg struct {
 	Height format.Height
 	Now    uint64 // the megablock's time, in Unix seconds
 
-	app   string
-	args  []byte
-	purse format.Purse
+	app    string
+	args   []byte
+	purse  format.Purse
+	output output
 	state
 }
 

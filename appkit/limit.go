@@ -14,20 +14,32 @@ const RecordOverhead = trie.RecordOverhead
 // A sizeLimit bounds an application's state, which every validator keeps in memory.
 type sizeLimit uint64
 
-// limitOf returns an application's limit. It depends on nothing but the program and the genesis.
+// limitOf returns an application's limit, unless a request names another growth. It depends on
+// nothing but the program and the genesis.
 func limitOf(app *App, options Options) sizeLimit {
-	var growth, room uint64
+	var growth uint64
 	if part, ok := options.Genesis.Part(app.Name); ok {
 		growth = options.Genesis.Applications[part].MaxGrowth
 	}
-	if app.Room != nil {
-		accounts := uint64(options.Genesis.Accounts.Count)
-		if options.Accounts != nil {
-			accounts = uint64(len(options.Accounts))
-		}
-		room = app.Room(accounts)
+	return sizeLimit(roomOf(app, options) + cmp.Or(growth, genesis.DefaultMaxGrowth))
+}
+
+func roomOf(app *App, options Options) uint64 {
+	switch {
+	case app.Room == nil:
+		return 0
+	case options.Accounts != nil:
+		return app.Room(uint64(len(options.Accounts)))
 	}
-	return sizeLimit(room + cmp.Or(growth, genesis.DefaultMaxGrowth))
+	return app.Room(uint64(options.Genesis.Accounts.Count))
+}
+
+// checkGrowth judges a leg that may add so many bytes.
+func checkGrowth(before, after trie.Size, most uint64) *Rejection {
+	if after.Bytes > before.Bytes && uint64(after.Bytes-before.Bytes) > most {
+		return errNoGrowth
+	}
+	return nil
 }
 
 // check judges a leg by the size of the state before and after it.

@@ -16,6 +16,7 @@ const (
 	CodePurse         = "purse"          // the purse lacks what a leg takes, or cannot hold what it gives
 	CodeMeter         = "meter"          // the leg spent more than [MeterLimit]
 	CodeFull          = "full"           // the leg would take the state beyond its limit
+	CodeOutput        = "output"         // the leg returned and emitted over [format.OutputSlack] bytes more than its call has
 	CodePanic         = "panic"          // the application panicked
 	CodeRejected      = "rejected"       // it returned an error without a usable code
 )
@@ -43,6 +44,7 @@ var (
 
 	errNoNewRecords    = &Rejection{CodeFull, "the application's state is at its limit, and takes no new records"}
 	errNoLongerRecords = &Rejection{CodeFull, "the application's state is at twice its limit, and no record may grow"}
+	errNoGrowth        = &Rejection{CodeFull, "the leg adds more bytes to the state than its transaction has bought"}
 
 	// What was panicked with stays out of the reason: it may hold an address in
 	// memory, or a message that differs between releases of Go.

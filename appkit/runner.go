@@ -19,7 +19,8 @@ type runner struct {
 	log    *slog.Logger
 	height format.Height
 	now    uint64
-	leg    Leg // reused, with its scratch buffer
+	rules  uint64
+	leg    Leg // reused, with its buffers
 }
 
 // newRunner takes the time in Unix milliseconds. Panics go to log, unless it is nil.
@@ -30,15 +31,22 @@ func newRunner(app *App, log *slog.Logger, height format.Height, time int64) *ru
 // runLeg runs one leg and returns the purse after it, which is valid, or a
 // rejection, which makes a valid outcome. After a rejection the caller must undo
 // the writes to v. The only leg of a single must leave the purse empty.
+// [runner.output] has the rest of what an accepted leg made.
 func (r *runner) runLeg(v view, sender Address, in protocol.Leg, single bool) (format.Purse, *Rejection) {
 	method, args, err := format.CutMethod(in.Call)
 	if err != nil {
 		return format.Purse{}, errUndecodable
 	}
+	if in.Sender != nil {
+		sender = *in.Sender
+	}
 	leg := &r.leg
+	if r.rules > 0 {
+		leg.output.reset(in.Call)
+	}
 	*leg = Leg{
 		Method: method, Sender: sender, Height: r.height, Now: r.now,
-		app: r.app.Name, args: args, purse: in.Purse,
+		app: r.app.Name, args: args, purse: in.Purse, output: leg.output,
 		state: state{view: v, budget: MeterLimit, scratch: leg.scratch},
 	}
 	switch rejection := r.guard(&leg.state, func() error { return r.app.Run(leg) }); {
@@ -46,12 +54,19 @@ func (r *runner) runLeg(v view, sender Address, in protocol.Leg, single bool) (f
 		return format.Purse{}, rejection
 	case !leg.purse.Valid():
 		return format.Purse{}, errBadPurse
+	case !leg.output.fits(): // the method has recovered from that panic
+		return format.Purse{}, leg.output.overflow("its events").Rejection
 	case single && len(leg.purse.Obligations) > 0:
 		return format.Purse{}, &Rejection{format.CodeUnpaidObligation, "a single cannot leave an obligation"}
 	case single && len(leg.purse.Coins) > 0:
 		return format.Purse{}, &Rejection{format.CodePurseNotEmpty, "a single cannot leave coins in the purse"}
 	}
 	return leg.purse, nil
+}
+
+// output returns what the last leg returned and emitted.
+func (r *runner) output() format.Output {
+	return format.NewOutput(r.leg.output.values, r.leg.output.events)
 }
 
 // runQuery answers a named query with encoded values. It calls only v.Get.
@@ -103,6 +118,10 @@ func (r *runner) guard(s *state, run func() error) (rejection *Rejection) {
 		case errOverflow, errMeter, errTooLarge:
 			rejection = cause.(*Rejection)
 		default:
+			if over, ok := cause.(overflow); ok {
+				rejection = over.Rejection
+				return
+			}
 			rejection = errPanic
 			r.logPanic(cause)
 		}

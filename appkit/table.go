@@ -47,6 +47,7 @@ type state struct {
 	// application's and must never become a result.
 	inView  bool
 	scratch []byte
+	survey  survey // nil, unless the call is only to learn of types
 }
 
 func (s *state) reader() *state { return s }

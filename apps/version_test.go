@@ -19,6 +19,7 @@ import (
 
 // A node that replays an old height with other results dissents. So this pins to each application's version
 // what its scripts do not: the reasons, which are hashed, the roots, the set of methods, and the limits.
+// A second digest pins the outputs and the schema, whose hash is in the charter.
 func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 	recorded := strings.Split(script(t, "versions"), "\n")
 	for _, app := range apps.All() {
@@ -26,10 +27,11 @@ func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 		if app.Room != nil {
 			limit += app.Room(uint64(len(funded)))
 		}
-		digest := sha256.New()
+		digest, outputs := sha256.New(), sha256.New()
+		outputs.Write(must.Get(app.Describe().Encode()))
 		fmt.Fprintln(digest, limit, appkit.RecordOverhead, appkit.MeterLimit)
-		transcribe(t, digest, app.Name)
-		line := fmt.Sprintf("%s %s %.8x %s", app.Name, app.Version, digest.Sum(nil), strings.Join(methods(t, app.Name), " "))
+		transcribe(t, digest, outputs, app.Name)
+		line := fmt.Sprintf("%s %s %.8x %.8x %s", app.Name, app.Version, digest.Sum(nil), outputs.Sum(nil), strings.Join(methods(t, app.Name), " "))
 		if !slices.Contains(recorded, line) {
 			t.Errorf("testdata/versions.txt lacks this line, and says what to do:\n%s", line)
 		}
@@ -38,11 +40,12 @@ func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
 
 // transcribe writes every outcome and root of an application's script. Before each
 // transaction it tries text beyond ASCII in place of each word in turn.
-func transcribe(t *testing.T, w io.Writer, app string) {
+func transcribe(t *testing.T, w, outputs io.Writer, app string) {
 	network := start(t)
 	send := func(sender, legs string) {
 		outcome := network.Send(sender, strings.Split(legs, ";")...)
 		fmt.Fprintf(w, "%d %d %s %x %s\n", outcome.Status, outcome.Leg, outcome.Code, outcome.Reason, network.Root(app))
+		fmt.Fprintf(outputs, "%x\n", network.Outputs().Append(nil))
 	}
 	for line := range strings.Lines(script(t, app)) {
 		command, _, _ := strings.Cut(line, " => ")

@@ -113,7 +113,7 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 	case apiv1.Fate_STATE_PRUNED:
 		fate.State = Pruned
 	case apiv1.Fate_STATE_FINAL:
-		receipt, err := r.receipt(id, told.GetReceipt().GetProof(), reply.GetCertificates())
+		receipt, err := r.receipt(id, told.GetReceipt(), reply.GetCertificates())
 		if err != nil {
 			return nil, err
 		}
@@ -124,8 +124,11 @@ func (r reading) fate(id format.ID, reply *apiv1.GetReceiptsResponse) (*Fate, er
 	return fate, r.check(told.GetHeight())
 }
 
-func (r reading) receipt(id format.ID, encoded []byte, certificates []*apiv1.Certificate) (*Receipt, error) {
-	parsed, err := format.ParseReceipt(encoded)
+func (r reading) receipt(id format.ID, told *apiv1.Receipt, certificates []*apiv1.Certificate) (*Receipt, error) {
+	parsed, err := format.ParseReceipt(told.GetProof())
+	if err == nil {
+		err = parsed.Attach(told.GetOutputs())
+	}
 	if err != nil {
 		return nil, unverifiable("receipt: %w", err)
 	}

@@ -207,6 +207,7 @@ type Trace struct {
 type LegTrace struct {
 	Application string
 	Purse       format.Purse // after the leg; empty if it was rejected
+	Output      format.Output
 	Writes      []Write
 }
 
@@ -254,6 +255,11 @@ func (r reading) trace(reply *apiv1.DryRunResponse) (*Trace, error) {
 			return nil, unverifiable("purse: %w", err)
 		}
 		traced := LegTrace{Application: leg.GetApplication(), Purse: purse}
+		if len(leg.GetOutput()) > 0 {
+			if traced.Output, err = format.ParseOutput(leg.GetOutput()); err != nil {
+				return nil, unverifiable("output: %w", err)
+			}
+		}
 		for _, write := range leg.GetWrites() {
 			traced.Writes = append(traced.Writes, Write{Key: write.GetKey(), Value: nilIfEmpty(write.GetValue())})
 		}

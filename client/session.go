@@ -233,8 +233,16 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		}
 		*slot = certificate
 	}
+	outputs := settlement.GetOutputs()
 	for _, encoded := range settlement.GetReceipts() {
 		parsed, err := format.ParseReceipt(encoded)
+		if err == nil && parsed.HasOutputs() {
+			var own []byte
+			if len(outputs) > 0 {
+				own, outputs = outputs[0], outputs[1:]
+			}
+			err = parsed.Attach(own)
+		}
 		if err != nil {
 			return unverifiable("receipt: %w", err)
 		}

@@ -24,8 +24,8 @@ type Certificate struct {
 	Bytes []byte
 }
 
-// A Receipt is a verified receipt. Its evidence is its own encoding, and the
-// certificate's bytes.
+// A Receipt is a verified receipt. Its evidence is its own encoding, that of its
+// outputs, and the certificate's bytes.
 type Receipt struct {
 	format.Receipt
 	Certificate *Certificate
@@ -78,7 +78,8 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 	return verified, nil
 }
 
-// Receipt verifies an encoded receipt with the certificate of its height.
+// Receipt verifies an encoded receipt with the certificate of its height. Its outputs, if it
+// has any, are verified and added by [format.Receipt.Attach].
 func (v *Verifier) Receipt(receipt, evidence []byte) (*Receipt, error) {
 	parsed, err := format.ParseReceipt(receipt)
 	if err != nil {

@@ -2,6 +2,7 @@ package format
 
 import (
 	"encoding/hex"
+	"iter"
 	"slices"
 	"strings"
 
@@ -60,14 +61,33 @@ func (o Output) Fits(call []byte) bool {
 	return o.IsEmpty() || o.encoding[0] <= MaxValues && o.Size() <= len(call)+OutputSlack
 }
 
+// All returns each value and then each event, and which of the two it is. It copies nothing.
+func (o Output) All() iter.Seq2[string, bool] {
+	return func(yield func(item string, isEvent bool) bool) {
+		if o.IsEmpty() {
+			return
+		}
+		r := codec.NewStringReader(o.encoding)
+		for _, isEvent := range [...]bool{false, true} {
+			for range r.Uint() {
+				if !yield(r.View(len(o.encoding), "item"), isEvent) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Lists returns a copy of the values and the events.
 func (o Output) Lists() (values, events [][]byte) {
-	if o.IsEmpty() {
-		return nil, nil
+	for item, isEvent := range o.All() {
+		if isEvent {
+			events = append(events, []byte(item))
+		} else {
+			values = append(values, []byte(item))
+		}
 	}
-	r, most := codec.NewReader([]byte(o.encoding)), o.Size()
-	item := func(r *codec.Reader) []byte { return r.Bytes(most, "item") }
-	return codec.List(r, most, 1, "values", item), codec.List(r, most, 1, "events", item)
+	return values, events
 }
 
 // Decode returns the values and events of an application that is written on appkit.
@@ -154,6 +174,14 @@ func (os Outputs) OrNil() Outputs {
 		return os
 	}
 	return nil
+}
+
+// With returns the outputs of the legs before leg, and then o. Like append it may write to os.
+func (os Outputs) With(leg int, o Output) Outputs {
+	if os = os[:min(leg, len(os))]; o.IsEmpty() && os.OrNil() == nil {
+		return nil
+	}
+	return append(append(slices.Grow(os, leg+1-len(os)), make(Outputs, leg-len(os))...), o)
 }
 
 // Of returns a leg's output, which is empty if there is none.

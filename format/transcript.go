@@ -50,6 +50,14 @@ type Entry struct {
 	Outputs Outputs
 }
 
+// Result returns the result of the entry's bundle, which has that ID.
+func (e Entry) Result(id ID) Result {
+	if e.Outcome.Status != Applied {
+		return Result{ID: id, Outcome: e.Outcome}
+	}
+	return Result{ID: id, Outputs: e.Outputs}
+}
+
 // Encode returns the transcript's encoding.
 func (t Transcript) Encode() []byte {
 	var tail []byte

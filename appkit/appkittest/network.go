@@ -8,7 +8,8 @@
 //
 // A mistake in a test, such as a call that cannot be read, is a panic. So is an
 // application that is caught being non-deterministic: every transaction runs
-// twice, as it would on a proposer and a verifier.
+// twice, as it would on a proposer and a verifier. And so is one whose schema lacks a table
+// that it writes, or an event that it emits.
 package appkittest
 
 import (
@@ -21,6 +22,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/rules/bundle"
@@ -48,11 +50,14 @@ type Network struct {
 	keys     map[string]ed25519.PrivateKey
 	height   format.Height
 	now      time.Time
+	outputs  format.Outputs // of the last transaction
 }
 
 // An instance is an application with its committed state.
 type instance struct {
 	*appkit.Host
+	schema  *schema.Schema // or nil
+	rules   uint64
 	version protocol.Version
 	height  format.Height
 }
@@ -82,7 +87,8 @@ func New(config Config) (*Network, error) {
 			n.Close()
 			return nil, err
 		}
-		n.apps = append(n.apps, &instance{Host: opened, version: must(opened.Info(context.Background())).Version})
+		info := must(opened.Info(context.Background()))
+		n.apps = append(n.apps, &instance{Host: opened, schema: app.Describe(), rules: info.NewestRules, version: info.Version})
 	}
 	n.holdings = bundle.NewHoldings(n.genesis)
 	return n, nil
@@ -130,6 +136,7 @@ type Write struct {
 // transaction applied, its writes.
 func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Write) {
 	n.height++
+	n.outputs = nil
 	tx := must(format.Draft{Expiry: n.height, Legs: legs}.Sign(n.key(sender)))
 	b, outcome := bundle.New(n.genesis, format.Position{}, tx)
 	switch {
@@ -143,8 +150,12 @@ func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Writ
 	if result.Code != "" {
 		return format.Reject(0, result.Code, result.Reason), nil
 	}
+	n.outputs = result.Outputs
 	return format.Outcome{}, n.appendWrites(nil, part, result)
 }
+
+// Outputs returns those that the last transaction's receipt would have.
+func (n *Network) Outputs() format.Outputs { return n.outputs }
 
 // runBundle finds the transcript as a proposer does, and applies it as a verifier.
 func (n *Network) runBundle(b *bundle.Bundle) (format.Outcome, []Write) {
@@ -173,13 +184,14 @@ func (n *Network) runBundle(b *bundle.Bundle) (format.Outcome, []Write) {
 	if outcome := transcript[0].Outcome; outcome.Status != format.Applied {
 		return outcome, nil
 	}
+	n.outputs = transcript[0].Outputs
 	return format.Outcome{}, writes
 }
 
 func (n *Network) execute(part format.Part, items []protocol.Item) protocol.ExecuteResponse {
 	app := n.apps[part]
 	return must(app.Execute(context.Background(), protocol.ExecuteRequest{
-		Parent: app.version, Height: n.height, Time: n.now.UnixMilli(), Items: items, Trace: true,
+		Parent: app.version, Height: n.height, Time: n.now.UnixMilli(), Items: items, Rules: app.rules, Trace: true,
 	}))
 }
 
@@ -192,7 +204,28 @@ func (n *Network) commit(part format.Part, item protocol.Item) protocol.Result {
 	app := n.apps[part]
 	must(app.Commit(context.Background(), second.Version, n.height))
 	app.version, app.height = second.Version, n.height
+	app.checkSchema(second.Results[0])
 	return second.Results[0]
+}
+
+func (app *instance) checkSchema(result protocol.Result) {
+	if app.schema == nil {
+		return
+	}
+	check := func(entries schema.Entries, noun string, encoded []byte) {
+		if err := entries.Check(noun, must(format.ParseCall(encoded))); err != nil {
+			panic(fmt.Sprintf("appkittest: App.Schema is not complete: %v", err))
+		}
+	}
+	for _, w := range slices.Concat(result.Writes...) {
+		check(app.schema.Tables, "table", w.Key)
+	}
+	for _, output := range result.Outputs {
+		_, events := output.Lists()
+		for _, event := range events {
+			check(app.schema.Events, "event", event)
+		}
+	}
 }
 
 func (n *Network) appendWrites(writes []Write, part format.Part, result protocol.Result) []Write {

@@ -2,6 +2,7 @@ package appkittest
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -35,12 +36,15 @@ func (n *Network) Query(query string) (string, error) {
 }
 
 // Play runs a script, and fails the test at each line that does not do what it
-// says after its arrow. There are four kinds of line, and comments:
+// says after its arrow. There are five kinds of line, and comments:
 //
 //	# A transaction has a sender and legs. Without an arrow it must apply.
 //	alice: ledger withdraw USD 5; names extend shop @alice all
 //	alice: ledger withdraw USD 5; names extend gone @alice all => not_found at 1
 //	alice: ledger transfer @bob USD 0 => invalid
+//	alice: ledger withdraw USD 5; ledger deposit @bob USD all
+//	# What a leg of the last transaction returned and emitted.
+//	output 1 => emitted took USD 5
 //	read names name gone => absent
 //	query ledger balance @bob USD => 100
 //	wait 1h30m
@@ -66,6 +70,8 @@ func (n *Network) step(command string) (got, detail string) {
 	case verb == "wait":
 		n.Wait(must(time.ParseDuration(rest)))
 		return "", ""
+	case verb == "output":
+		return n.withNames(n.outputs.Of(must(strconv.Atoi(rest))).String()), ""
 	case verb == "read":
 		if got = n.Read(rest); got == "" {
 			return "absent", ""
@@ -122,7 +128,10 @@ func (n *Network) parse(text string) format.Leg {
 }
 
 func (n *Network) print(encoded []byte) string {
-	text := must(format.ParseValues(encoded)).String()
+	return n.withNames(must(format.ParseValues(encoded)).String())
+}
+
+func (n *Network) withNames(text string) string {
 	for name := range n.keys {
 		text = strings.ReplaceAll(text, n.Address(name).String(), name)
 	}

@@ -64,7 +64,7 @@ func (n *Network) propose(t *testing.T, o *order.Ordering, r *rand.Rand) format.
 				parent = n.apps[call.Part].version
 			}
 			response := must(n.apps[call.Part].Execute(t.Context(), protocol.ExecuteRequest{
-				Parent: parent, Rewind: call.Rewind, Height: o.Height, Time: n.now.UnixMilli(), Items: call.Items,
+				Parent: parent, Rewind: call.Rewind, Height: o.Height, Time: n.now.UnixMilli(), Items: call.Items, Rules: 1,
 			}))
 			versions[call.Part] = response.Version
 			replies = append(replies, schedule.Reply{Results: response.Results})
@@ -77,7 +77,7 @@ func (n *Network) propose(t *testing.T, o *order.Ordering, r *rand.Rand) format.
 func (n *Network) settle(t *testing.T, height format.Height, s *order.Settlement) {
 	for part, app := range n.apps {
 		share := s.Work[part].Legs
-		response := must(app.Execute(t.Context(), protocol.ExecuteRequest{Parent: app.version, Height: height, Time: n.now.UnixMilli(), Items: share.Items}))
+		response := must(app.Execute(t.Context(), protocol.ExecuteRequest{Parent: app.version, Height: height, Time: n.now.UnixMilli(), Items: share.Items, Rules: 1}))
 		if bundle.Digest(response.Results) != bundle.Digest(share.Claimed) {
 			t.Fatalf("%s does not return what the transcript claims", n.genesis.Applications[part].Name)
 		}
@@ -114,6 +114,9 @@ func TestPassesComeToTheSameAsRunningBundlesOneAtATime(t *testing.T) {
 			want, _ := alone.Run(senders[b.Tx.ID], b.Tx.Legs...)
 			if got := transcript[i].Outcome; got != want {
 				t.Fatalf("bundle %d of height %d is %v, and alone %v", i, height, got, want)
+			}
+			if got := transcript[i].Result(b.Tx.ID).Outputs; !slices.Equal(got, alone.Outputs()) {
+				t.Fatalf("bundle %d of height %d has the outputs %q, and alone %q", i, height, got, alone.Outputs())
 			}
 			if want.Status == format.Applied {
 				applied++

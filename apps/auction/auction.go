@@ -17,19 +17,28 @@ var App = appkit.App{
 	Run: till.With(appkit.Methods{
 		"list":    appkit.Method(list),
 		"bid":     owned.Method(lots, bid),
-		"collect": owned.Method(lots, collect),
+		"collect": owned.Returning(lots, collect),
 		"tidy":    appkit.Method(lots.Tidy),
 	}).Run,
+	Schema: appkit.Schema{lots.Schema(), overtook, till.Schema},
 }
 
 type lot struct {
 	seller     appkit.Address
-	end        uint64
+	end        uint64 `unit:"time"`
 	leader     appkit.Address
-	best, held uint64
+	best, held uint64 `decimals:"6" unit:"USD"`
 }
 
 var lots = owned.NewTable[lot]("lot")
+
+// overtook names the leader whom a bid has put behind it, and that leader's bid.
+var overtook = appkit.NewEvent[lead]("overtook")
+
+type lead struct {
+	leader appkit.Address
+	best   uint64 `decimals:"6" unit:"USD"`
+}
 
 func genesis(g *appkit.Genesis, operator appkit.Address) {
 	lots.Fill(g, operator, lot{seller: operator, end: registry.Far, leader: operator})
@@ -57,23 +66,24 @@ func bid(leg *appkit.Leg, o *owned.Object[lot], portion appkit.Portion) error {
 	}
 	rule.Credit(&l.held, amount)
 	if amount > l.best {
+		overtook.Emit(leg, lead{l.leader, l.best})
 		l.leader, l.best = leg.Sender, amount
 	}
 	return nil
 }
 
-func collect(leg *appkit.Leg, o *owned.Object[lot], _ struct{}) error {
+func collect(leg *appkit.Leg, o *owned.Object[lot], _ struct{}) (till.Paid, error) {
 	l := &o.Value
 	if leg.Now < l.end {
-		return appkit.Reject(rule.Early, "bidding goes on until %d", l.end)
+		return till.Paid{}, appkit.Reject(rule.Early, "bidding goes on until %d", l.end)
 	}
 	if err := rule.Only(leg, "seller", l.seller); err != nil {
-		return err
+		return till.Paid{}, err
 	}
 	if l.held == 0 {
-		return appkit.Reject(rule.Funds, "there is nothing to collect")
+		return till.Paid{}, appkit.Reject(rule.Funds, "there is nothing to collect")
 	}
-	leg.Give(till.Asset, l.held)
+	paid := till.Pay(leg, l.held)
 	l.held = 0
-	return nil
+	return paid, nil
 }

@@ -18,9 +18,10 @@ var App = appkit.App{
 		"fund":    owned.Method(deals, fund),
 		"release": owned.Method(deals, release),
 		"refund":  owned.Method(deals, refund),
-		"collect": owned.Method(deals, collect),
+		"collect": owned.Returning(deals, collect),
 		"tidy":    appkit.Method(deals.Tidy),
 	}).Run,
+	Schema: appkit.Schema{deals.Schema(), till.Schema},
 }
 
 const (
@@ -31,7 +32,8 @@ const (
 
 type deal struct {
 	payer, payee, arbiter appkit.Address
-	state, held           uint64
+	state                 uint64
+	held                  uint64 `decimals:"6" unit:"USD"`
 }
 
 // A deal that has been funded stays for good. If its ID came free, a verdict that
@@ -95,7 +97,7 @@ func refund(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 	return rule.Only(leg, "payee or the arbiter", d.payee, d.arbiter)
 }
 
-func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
+func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) (till.Paid, error) {
 	d := &o.Value
 	var err error
 	switch d.state {
@@ -107,12 +109,12 @@ func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 		err = appkit.Reject(rule.Early, "the deal is not decided")
 	}
 	if err != nil {
-		return err
+		return till.Paid{}, err
 	}
 	if d.held == 0 {
-		return appkit.Reject(rule.Funds, "there is nothing to collect")
+		return till.Paid{}, appkit.Reject(rule.Funds, "there is nothing to collect")
 	}
-	leg.Give(till.Asset, d.held)
+	paid := till.Pay(leg, d.held)
 	d.held = 0
-	return nil
+	return paid, nil
 }

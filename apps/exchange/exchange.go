@@ -15,16 +15,17 @@ import (
 var App = appkit.App{
 	Name: "exchange", Version: "2", Genesis: genesis, Room: rule.RoomForAccounts,
 	Run: appkit.Methods{
-		"trade":   appkit.Method(trade),
-		"swap":    appkit.Method(swap),
-		"sell":    appkit.Method(sell),
-		"route":   appkit.Method(route),
-		"add":     appkit.Method(add),
-		"remove":  appkit.Method(remove),
+		"trade":   appkit.Returning(trade),
+		"swap":    appkit.Returning(swap),
+		"sell":    appkit.Returning(sell),
+		"route":   appkit.Returning(route),
+		"add":     appkit.Returning(add),
+		"remove":  appkit.Returning(remove),
 		"deposit": appkit.Method(deposit),
 		"payout":  appkit.Method(payout),
 	}.Run,
-	Query: appkit.Queries{"quote": appkit.Answer(quote)}.Run,
+	Query:  appkit.Queries{"quote": appkit.Answer(quote)}.Run,
+	Schema: appkit.Schema{accounts, pools, rule.Took},
 }
 
 type account struct {
@@ -64,22 +65,22 @@ type order struct {
 func trade(leg *appkit.Leg, a struct {
 	order
 	least uint64
-}) error {
+}) (asset.Sum, error) {
 	id, err := a.Check()
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	trader := accounts.Get(leg, leg.Sender)
 	if err := rule.Debit(&trader.balances[id], a.Amount); err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	out, err := exchange(leg, a.Sum, a.least, a.pool)
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	rule.Credit(&trader.balances[asset.Known(out.Asset)], out.Amount)
 	accounts.Set(leg, leg.Sender, trader)
-	return nil
+	return out, nil
 }
 
 // An offer is what to exchange from the purse, and the least to get for it.
@@ -101,34 +102,34 @@ type poolOffer struct {
 	offer
 }
 
-func swap(leg *appkit.Leg, a poolOffer) error {
+func swap(leg *appkit.Leg, a poolOffer) (asset.Sum, error) {
 	out, err := a.through(leg, a.pool)
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	leg.Give(out.Asset, out.Amount)
-	return nil
+	return out, nil
 }
 
-func sell(leg *appkit.Leg, a poolOffer) error {
+func sell(leg *appkit.Leg, a poolOffer) (asset.Sum, error) {
 	out, err := a.through(leg, a.pool)
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	credit(leg, leg.Sender, asset.Known(out.Asset), out.Amount)
-	return nil
+	return out, nil
 }
 
 func route(leg *appkit.Leg, a struct {
 	first, second uint64
 	offer
-}) error {
+}) (asset.Sum, error) {
 	out, err := a.through(leg, a.first, a.second)
 	if err != nil {
-		return err
+		return asset.Sum{}, err
 	}
 	leg.Give(out.Asset, out.Amount)
-	return nil
+	return out, nil
 }
 
 // exchange passes a sum through each pool of path in turn.
@@ -163,13 +164,13 @@ func (s stake) find(leg *appkit.Leg) (pool, error) {
 	return p, rule.Positive("the shares", s.shares)
 }
 
-func add(leg *appkit.Leg, a stake) error {
+func add(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 	p, err := a.find(leg)
 	if err != nil {
-		return err
+		return sums, err
 	}
 	if p.shares == 0 && (a.bound[0] != a.shares || a.bound[1] == 0) {
-		return appkit.Reject(rule.Invalid, "an empty pool takes as much %s as shares, and some %s", p.assets[0], p.assets[1])
+		return sums, appkit.Reject(rule.Invalid, "an empty pool takes as much %s as shares, and some %s", p.assets[0], p.assets[1])
 	}
 	provider := accounts.Get(leg, leg.Sender)
 	for side, most := range a.bound {
@@ -178,41 +179,43 @@ func add(leg *appkit.Leg, a stake) error {
 			cost = appkit.MulDivUp(a.shares, p.reserves[side], p.shares)
 		}
 		if cost > most {
-			return appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
+			return sums, appkit.Reject(rule.Limit, "it costs %d %s, more than %d", cost, p.assets[side], most)
 		}
 		if err := rule.Debit(&provider.balances[asset.Known(p.assets[side])], cost); err != nil {
-			return err
+			return sums, err
 		}
 		rule.Credit(&p.reserves[side], cost)
+		sums[side] = asset.Sum{Asset: p.assets[side], Amount: cost}
 	}
 	rule.Credit(&p.shares, a.shares)
 	rule.Credit(&provider.shares[a.pool], a.shares)
 	pools.Set(leg, a.pool, p)
 	accounts.Set(leg, leg.Sender, provider)
-	return nil
+	return sums, nil
 }
 
-func remove(leg *appkit.Leg, a stake) error {
+func remove(leg *appkit.Leg, a stake) (sums [2]asset.Sum, _ error) {
 	p, err := a.find(leg)
 	if err != nil {
-		return err
+		return sums, err
 	}
 	provider := accounts.Get(leg, leg.Sender)
 	if err := rule.Debit(&provider.shares[a.pool], a.shares); err != nil {
-		return err
+		return sums, err
 	}
 	for side, least := range a.bound {
 		out := appkit.MulDiv(a.shares, p.reserves[side], p.shares)
 		if out < least {
-			return appkit.Reject(rule.Limit, "it yields %d %s, less than %d", out, p.assets[side], least)
+			return sums, appkit.Reject(rule.Limit, "it yields %d %s, less than %d", out, p.assets[side], least)
 		}
 		p.reserves[side] = appkit.Sub(p.reserves[side], out)
 		rule.Credit(&provider.balances[asset.Known(p.assets[side])], out)
+		sums[side] = asset.Sum{Asset: p.assets[side], Amount: out}
 	}
 	p.shares = appkit.Sub(p.shares, a.shares)
 	pools.Set(leg, a.pool, p)
 	accounts.Set(leg, leg.Sender, provider)
-	return nil
+	return sums, nil
 }
 
 func deposit(leg *appkit.Leg, a struct {

@@ -14,8 +14,8 @@ const basisPoints = 10_000
 // Every rounding favours the pool.
 type pool struct {
 	assets   [2]string
-	fee      uint64 // in basis points of the input
-	reserves [2]uint64
+	fee      uint64    `decimals:"2" unit:"%"` // in basis points of the input
+	reserves [2]uint64 `decimals:"6" unit_of:"assets"`
 	shares   uint64
 }
 

@@ -14,16 +14,17 @@ var App = appkit.App{
 	Name: "invoices", Version: "2", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"issue":   appkit.Method(issue),
-		"pay":     owned.Method(invoices, pay),
+		"pay":     owned.Returning(invoices, pay),
 		"waive":   owned.Method(invoices, waive),
-		"collect": owned.Method(invoices, collect),
+		"collect": owned.Returning(invoices, collect),
 		"tidy":    appkit.Method(invoices.Tidy),
 	}).Run,
+	Schema: appkit.Schema{invoices.Schema(), till.Schema},
 }
 
 type invoice struct {
 	seller, buyer appkit.Address
-	due, held     uint64
+	due, held     uint64 `decimals:"6" unit:"USD"`
 }
 
 var invoices = owned.NewTable[invoice]("invoice")
@@ -52,17 +53,21 @@ func issue(leg *appkit.Leg, a struct {
 	return till.Tip(leg, a.tip)
 }
 
-func pay(leg *appkit.Leg, o *owned.Object[invoice], portion appkit.Portion) error {
+type remainder struct {
+	due uint64 `decimals:"6" unit:"USD"`
+}
+
+func pay(leg *appkit.Leg, o *owned.Object[invoice], portion appkit.Portion) (remainder, error) {
 	i := &o.Value
 	amount, err := o.Take(leg, till.Asset, portion)
 	if err != nil {
-		return err
+		return remainder{}, err
 	}
 	if err := i.lower(amount); err != nil {
-		return err
+		return remainder{}, err
 	}
 	rule.Credit(&i.held, amount)
-	return nil
+	return remainder{i.due}, nil
 }
 
 func waive(leg *appkit.Leg, o *owned.Object[invoice], a struct{ amount uint64 }) error {
@@ -88,18 +93,18 @@ func (i *invoice) lower(amount uint64) error {
 	return nil
 }
 
-func collect(leg *appkit.Leg, o *owned.Object[invoice], _ struct{}) error {
+func collect(leg *appkit.Leg, o *owned.Object[invoice], _ struct{}) (till.Paid, error) {
 	i := &o.Value
 	if err := rule.Only(leg, "seller", i.seller); err != nil {
-		return err
+		return till.Paid{}, err
 	}
 	if i.held == 0 {
-		return appkit.Reject(rule.Funds, "there is nothing to collect")
+		return till.Paid{}, appkit.Reject(rule.Funds, "there is nothing to collect")
 	}
-	leg.Give(till.Asset, i.held)
+	paid := till.Pay(leg, i.held)
 	i.held = 0
 	deleteIfSettled(o)
-	return nil
+	return paid, nil
 }
 
 func deleteIfSettled(o *owned.Object[invoice]) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"reflect"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/rule"
@@ -16,10 +18,21 @@ var (
 
 // Each asset that the genesis lists has its issuer. Any but the four currencies has records of its own.
 var (
-	issuers  = appkit.NewTable[string, appkit.Address]("asset")
-	holdings = appkit.NewTable[holder, uint64]("holding")
-	issued   = appkit.NewTable[string, uint64]("issued")
+	issuers  = appkit.NewTable[assetName, appkit.Address]("asset")
+	holdings = appkit.NewTable[holder, quantity]("holding")
+	issued   = appkit.NewTable[assetName, quantity]("issued")
 )
+
+type (
+	assetName string
+	quantity  uint64
+)
+
+// SchemaTag implements [appkit.Tagged].
+func (assetName) SchemaTag() reflect.StructTag { return `name:"asset"` }
+
+// SchemaTag implements [appkit.Tagged].
+func (quantity) SchemaTag() reflect.StructTag { return `name:"amount" decimals:"6" unit_of:"asset"` }
 
 type holder struct {
 	account appkit.Address
@@ -40,7 +53,7 @@ func find(state appkit.Reader, name string) (unit, error) {
 	if err == nil {
 		return unit{name, id}, nil
 	}
-	if _, listed := issuers.Lookup(state, name[:min(len(name), format.MaxNameBytes+1)]); listed {
+	if _, listed := issuers.Lookup(state, assetName(name[:min(len(name), format.MaxNameBytes+1)])); listed {
 		return unitOf(name), nil
 	}
 	return unit{}, err
@@ -55,7 +68,7 @@ func findSum(state appkit.Reader, sum asset.Sum) (unit, error) {
 }
 
 func (u unit) issuer(state appkit.Reader) appkit.Address {
-	if own, listed := issuers.Lookup(state, u.name); listed {
+	if own, listed := issuers.Lookup(state, assetName(u.name)); listed {
 		return own
 	}
 	return issuer.Get(state)
@@ -63,14 +76,14 @@ func (u unit) issuer(state appkit.Reader) appkit.Address {
 
 func (u unit) supply(state appkit.Reader) uint64 {
 	if u.id < 0 {
-		return issued.Get(state, u.name)
+		return uint64(issued.Get(state, assetName(u.name)))
 	}
 	return supply.Get(state)[u.id]
 }
 
 func (u unit) setSupply(state appkit.Writer, amount uint64) {
 	if u.id < 0 {
-		issued.Set(state, u.name, amount)
+		issued.Set(state, assetName(u.name), quantity(amount))
 		return
 	}
 	all := supply.Get(state)
@@ -80,7 +93,7 @@ func (u unit) setSupply(state appkit.Writer, amount uint64) {
 
 func (u unit) balance(state appkit.Reader, account appkit.Address) uint64 {
 	if u.id < 0 {
-		return holdings.Get(state, holder{account, u.name})
+		return uint64(holdings.Get(state, holder{account, u.name}))
 	}
 	return accounts.Get(state, account)[u.id]
 }
@@ -92,7 +105,7 @@ func (u unit) post(state appkit.Writer, account appkit.Address, debit, credit ui
 		if err := rule.Debit(&balance, debit); err != nil {
 			return err
 		}
-		holdings.Set(state, holder{account, u.name}, balance)
+		holdings.Set(state, holder{account, u.name}, quantity(balance))
 		return nil
 	}
 	balances := accounts.Get(state, account)

@@ -17,7 +17,8 @@ var App = appkit.App{
 		"issue":    appkit.Method(issue),
 		"burn":     appkit.Method(burn),
 	}.Run,
-	Query: appkit.Queries{"balance": appkit.Answer(balance)}.Run,
+	Query:  appkit.Queries{"balance": appkit.Answer(balance)}.Run,
+	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took},
 }
 
 type payment struct {
@@ -60,7 +61,7 @@ func deposit(leg *appkit.Leg, a struct {
 	if err != nil {
 		return err
 	}
-	amount, err := leg.Take(a.Asset, a.Portion)
+	amount, err := rule.Take(leg, a.Asset, a.Portion)
 	if err != nil {
 		return err
 	}
@@ -93,10 +94,10 @@ func burn(leg *appkit.Leg, a asset.Sum) error {
 	return nil
 }
 
-func balance(q *appkit.Query, a holder) (uint64, error) {
+func balance(q *appkit.Query, a holder) (quantity, error) {
 	u, err := find(q, a.asset)
 	if err != nil {
 		return 0, err
 	}
-	return u.balance(q, a.account), nil
+	return quantity(u.balance(q, a.account)), nil
 }

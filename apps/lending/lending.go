@@ -19,14 +19,15 @@ var App = appkit.App{
 		"withdraw":  inMarket(withdraw),
 		"borrow":    inMarket(borrow),
 		"repay":     inMarket(repay),
-		"liquidate": appkit.Method(liquidate),
+		"liquidate": appkit.Returning(liquidate),
 		"price":     appkit.Method(setPrice),
 		"deposit":   appkit.Method(deposit),
 		"payout":    appkit.Method(payout),
 		"flash":     appkit.Method(flash),
-		"settle":    appkit.Method(settle),
+		"settle":    appkit.Returning(settle),
 	}.Run,
-	Query: appkit.Queries{"position": appkit.Answer(showPosition), "market": appkit.Answer(showMarket)}.Run,
+	Query:  appkit.Queries{"position": appkit.Answer(showPosition), "market": appkit.Answer(showMarket)}.Run,
+	Schema: appkit.Schema{accounts, books, operator, rule.Took},
 }
 
 const (
@@ -37,8 +38,8 @@ const (
 
 type account struct {
 	balances asset.Amounts // idle
-	shares   asset.Amounts // supplied, and serving as collateral
-	scaled   asset.Amounts // borrowed
+	shares   asset.Amounts `unit:""` // supplied, and serving as collateral
+	scaled   asset.Amounts `unit:""` // borrowed
 }
 
 var (
@@ -69,29 +70,34 @@ func genesis(g *appkit.Genesis) error {
 
 // inMarket returns a method with the arguments "asset amount", which changes the
 // sender's account and the accrued book.
-func inMarket(change func(b *book, a *account, id asset.ID, amount uint64) error) func(*appkit.Leg) error {
-	return appkit.Method(func(leg *appkit.Leg, sum asset.Sum) error {
+func inMarket[V any](change func(b *book, a *account, id asset.ID, amount uint64) (V, error)) func(*appkit.Leg) error {
+	return appkit.Returning(func(leg *appkit.Leg, sum asset.Sum) (values V, err error) {
 		id, err := sum.Check()
 		if err != nil {
-			return err
+			return values, err
 		}
 		b, a := accrued(leg, leg.Now), accounts.Get(leg, leg.Sender)
-		if err := change(&b, &a, id, sum.Amount); err != nil {
-			return err
+		if values, err = change(&b, &a, id, sum.Amount); err != nil {
+			return values, err
 		}
 		books.Set(leg, b)
 		accounts.Set(leg, leg.Sender, a)
-		return nil
+		return values, nil
 	})
 }
 
-func supply(b *book, a *account, id asset.ID, amount uint64) error {
+// A stake is the shares of a market that a leg has bought, sold or seized.
+type stake struct {
+	shares uint64 `decimals:"6"`
+}
+
+func supply(b *book, a *account, id asset.ID, amount uint64) (stake, error) {
 	if err := rule.Debit(&a.balances[id], amount); err != nil {
-		return err
+		return stake{}, err
 	}
 	m := &b.markets[id]
 	if m.price == 0 { // Its debts would count as nothing.
-		return appkit.Reject(rule.Early, "the operator has not priced %s", id)
+		return stake{}, appkit.Reject(rule.Early, "the operator has not priced %s", id)
 	}
 	shares := appkit.MulDiv(amount, m.shares, m.value())
 	if m.shares == 0 {
@@ -99,40 +105,50 @@ func supply(b *book, a *account, id asset.ID, amount uint64) error {
 		shares = amount - min(amount, firstLockedShares)
 	}
 	if err := rule.Positive("the shares that it buys", shares); err != nil {
-		return err
+		return stake{}, err
 	}
 	rule.Credit(&a.shares[id], shares)
 	rule.Credit(&m.shares, shares)
 	rule.Credit(&m.cash, amount)
-	return nil
+	return stake{shares}, nil
 }
 
-func withdraw(b *book, a *account, id asset.ID, amount uint64) error {
+func withdraw(b *book, a *account, id asset.ID, amount uint64) (stake, error) {
 	m := &b.markets[id]
 	shares := appkit.MulDivUp(amount, m.shares, m.value())
 	if err := rule.Debit(&a.shares[id], shares); err != nil {
-		return err
+		return stake{}, err
 	}
 	m.shares = appkit.Sub(m.shares, shares)
 	if err := m.release(&a.balances[id], amount); err != nil {
-		return err
+		return stake{}, err
 	}
-	return b.position(a).healthy()
+	return stake{shares}, b.position(a).healthy()
 }
 
-func borrow(b *book, a *account, id asset.ID, amount uint64) error {
+// A debt is what the sender owes in a market after a leg.
+type debt struct {
+	owed uint64 `decimals:"6" unit_of:"asset"`
+}
+
+func borrow(b *book, a *account, id asset.ID, amount uint64) (debt, error) {
 	m := &b.markets[id]
 	if err := m.release(&a.balances[id], amount); err != nil {
-		return err
+		return debt{}, err
 	}
 	scaled := appkit.MulDivUp(amount, indexUnit, m.index)
 	rule.Credit(&a.scaled[id], scaled)
 	rule.Credit(&m.scaled, scaled)
-	return b.position(a).healthy()
+	if err := b.position(a).healthy(); err != nil {
+		return debt{}, err
+	}
+	return debt{m.owed(a.scaled[id])}, nil
 }
 
-func repay(b *book, a *account, id asset.ID, amount uint64) error {
-	return b.markets[id].payOff(&a.scaled[id], &a.balances[id], amount)
+func repay(b *book, a *account, id asset.ID, amount uint64) (debt, error) {
+	m := &b.markets[id]
+	err := m.payOff(&a.scaled[id], &a.balances[id], amount)
+	return debt{m.owed(a.scaled[id])}, err
 }
 
 // liquidate pays up to half of an unhealthy borrower's debt in one asset, for
@@ -141,40 +157,40 @@ func liquidate(leg *appkit.Leg, a struct {
 	borrower appkit.Address
 	asset.Sum
 	seized string
-}) error {
+}) (stake, error) {
 	id, err := a.Check()
 	if err != nil {
-		return err
+		return stake{}, err
 	}
 	b := accrued(leg, leg.Now)
 	seizedID, err := asset.Parse(a.seized)
 	if err != nil {
-		return err
+		return stake{}, err
 	}
 	borrower, sender := accounts.Get(leg, a.borrower), accounts.Get(leg, leg.Sender)
 	m, seized := &b.markets[id], &b.markets[seizedID]
 	switch {
 	case a.borrower == leg.Sender:
-		return appkit.Reject(rule.Invalid, "the sender is the borrower")
+		return stake{}, appkit.Reject(rule.Invalid, "the sender is the borrower")
 	case b.position(&borrower).within(liquidationLimit):
-		return appkit.Reject(codeHealthy, "its debts are within %d%% of its collateral", liquidationLimit)
+		return stake{}, appkit.Reject(codeHealthy, "its debts are within %d%% of its collateral", liquidationLimit)
 	case a.Amount > appkit.MulDivUp(m.owed(borrower.scaled[id]), 1, 2):
-		return appkit.Reject(rule.Limit, "that is more than half of the debt")
+		return stake{}, appkit.Reject(rule.Limit, "that is more than half of the debt")
 	}
 	if err := m.payOff(&borrower.scaled[id], &sender.balances[id], a.Amount); err != nil {
-		return err
+		return stake{}, err
 	}
 	worth := appkit.MulDiv(appkit.MulDiv(a.Amount, m.price, seized.price), liquidationBonus, 100)
 	shares := appkit.MulDiv(worth, seized.shares, seized.value())
 	// Settling for what is left would rob a liquidator whom another has just beaten to it.
 	if err := rule.Debit(&borrower.shares[seizedID], shares); err != nil {
-		return err
+		return stake{}, err
 	}
 	rule.Credit(&sender.shares[seizedID], shares)
 	books.Set(leg, b)
 	accounts.Set(leg, a.borrower, borrower)
 	accounts.Set(leg, leg.Sender, sender)
-	return nil
+	return stake{shares}, nil
 }
 
 func setPrice(leg *appkit.Leg, a asset.Sum) error {
@@ -238,38 +254,42 @@ func flash(leg *appkit.Leg, a asset.Sum) error {
 	return nil
 }
 
+type repayment struct {
+	loan, fee uint64 `decimals:"6" unit_of:"asset"`
+}
+
 // settle repays a flash loan with all that the purse holds of its asset. The
 // sender's balance gets what is left over, or makes up what is short.
 func settle(leg *appkit.Leg, a struct {
 	asset string
 	least uint64
-}) error {
+}) (repayment, error) {
 	id, err := asset.Parse(a.asset)
 	if err != nil {
-		return err
+		return repayment{}, err
 	}
 	loan, ok := leg.Discharge(a.asset)
 	if !ok {
-		return appkit.Reject(rule.NotFound, "the purse has no flash loan of %s", a.asset)
+		return repayment{}, appkit.Reject(rule.NotFound, "the purse has no flash loan of %s", a.asset)
 	}
-	amount, err := leg.Take(a.asset, appkit.All())
+	amount, err := rule.Take(leg, a.asset, appkit.All())
 	if err != nil {
-		return err
+		return repayment{}, err
 	}
 	if amount < a.least {
-		return appkit.Reject(rule.Limit, "the purse holds %d %s, less than %d", amount, a.asset, a.least)
+		return repayment{}, appkit.Reject(rule.Limit, "the purse holds %d %s, less than %d", amount, a.asset, a.least)
 	}
 	fee := appkit.MulDivUp(loan, flashFee, basisPoints)
 	sender := accounts.Get(leg, leg.Sender)
 	rule.Credit(&sender.balances[id], amount)
 	if err := rule.Debit(&sender.balances[id], appkit.Add(loan, fee)); err != nil {
-		return err
+		return repayment{}, err
 	}
 	b := accrued(leg, leg.Now)
 	rule.Credit(&b.markets[id].cash, fee)
 	books.Set(leg, b)
 	accounts.Set(leg, leg.Sender, sender)
-	return nil
+	return repayment{loan, fee}, nil
 }
 
 func showPosition(q *appkit.Query, address appkit.Address) (position, error) {
@@ -277,7 +297,10 @@ func showPosition(q *appkit.Query, address appkit.Address) (position, error) {
 	return b.position(&a), nil
 }
 
-type summary struct{ price, cash, debt, rate uint64 }
+type summary struct {
+	price, cash, debt uint64 `decimals:"6"`
+	rate              uint64 `decimals:"2" unit:"%"`
+}
 
 func showMarket(q *appkit.Query, name string) (summary, error) {
 	id, err := asset.Parse(name)

@@ -1,6 +1,8 @@
 package lending
 
 import (
+	"reflect"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/rule"
@@ -27,11 +29,11 @@ const (
 // divided by an index that grows, and a supplier owns shares of the market's
 // value, which grows with it.
 type market struct {
-	price  uint64
-	cash   uint64 // supplied and not lent
-	shares uint64 // of all suppliers
-	scaled uint64 // of all borrowers
-	index  uint64
+	price  uint64 `decimals:"6"`
+	cash   uint64 `decimals:"6" unit:"each"` // supplied and not lent
+	shares uint64 `decimals:"6"`             // of all suppliers
+	scaled uint64 `decimals:"6"`             // of all borrowers
+	index  uint64 `decimals:"12"`
 }
 
 func (m *market) owed(scaled uint64) uint64 { return appkit.MulDivUp(scaled, m.index, indexUnit) }
@@ -75,9 +77,14 @@ func (m *market) payOff(scaled, balance *uint64, amount uint64) error {
 // A book is all the markets. It is one record because a check of an account's
 // health needs every one of them.
 type book struct {
-	time    uint64 // up to which interest has accrued; 0 before the first leg
-	markets [asset.Count]market
+	time    uint64 `unit:"time"` // up to which interest has accrued; 0 before the first leg
+	markets markets
 }
+
+type markets [asset.Count]market
+
+// SchemaTag implements [appkit.Tagged].
+func (markets) SchemaTag() reflect.StructTag { return asset.EachTag() }
 
 // accrued returns the book with interest up to now.
 func accrued(state appkit.Reader, now uint64) book {
@@ -93,7 +100,9 @@ func accrued(state appkit.Reader, now uint64) book {
 }
 
 // A position is an account's collateral and debts, at the markets' prices.
-type position struct{ collateral, debts uint64 }
+type position struct {
+	collateral, debts uint64 `decimals:"6"`
+}
 
 func (b *book) position(a *account) (p position) {
 	for id := range b.markets {

@@ -14,10 +14,11 @@ var App = appkit.App{
 	Name: "loyalty", Version: "2", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
 		"visit":    registry.Method(cards, visit),
-		"purchase": registry.Method(cards, purchase),
+		"purchase": registry.Returning(cards, purchase),
 		"redeem":   registry.Method(cards, redeem),
 		"assign":   registry.Method(cards, assign),
 	}).Run,
+	Schema: appkit.Schema{cards, till.Schema},
 }
 
 const (
@@ -27,8 +28,9 @@ const (
 )
 
 type card struct {
-	owner          appkit.Address
-	visits, points uint64
+	owner  appkit.Address
+	visits uint64
+	points uint64 `decimals:"6" unit:"USD"`
 }
 
 var cards = registry.New[card]("card")
@@ -40,10 +42,14 @@ func visit(leg *appkit.Leg, c *card, a struct{ tip uint64 }) error {
 	return till.Tip(leg, a.tip)
 }
 
-func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) error {
-	amount, err := leg.Take(till.Asset, portion)
+type reward struct {
+	points uint64 `decimals:"6" unit:"USD"`
+}
+
+func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) (reward, error) {
+	amount, err := rule.Take(leg, till.Asset, portion)
 	if err != nil {
-		return err
+		return reward{}, err
 	}
 	back := appkit.MulDiv(amount, percent, 100)
 	if c.visits >= regularAfter {
@@ -51,7 +57,7 @@ func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) error {
 	}
 	rule.Credit(&c.points, back)
 	till.Credit(leg, amount-back)
-	return nil
+	return reward{back}, nil
 }
 
 func redeem(leg *appkit.Leg, c *card, a struct{ amount uint64 }) error {

@@ -17,9 +17,10 @@ import (
 var App = appkit.App{
 	Name: "notary", Version: "2", Genesis: till.Genesis(genesis),
 	Run: till.With(appkit.Methods{
-		"stamp":   registry.Method(books, stamp),
-		"certify": registry.Method(books, certify),
+		"stamp":   registry.Returning(books, stamp),
+		"certify": registry.Returning(books, certify),
 	}).Run,
+	Schema: appkit.Schema{books, till.Schema},
 }
 
 type hash = [sha256.Size]byte
@@ -27,7 +28,7 @@ type hash = [sha256.Size]byte
 type book struct {
 	entries uint64
 	head    hash
-	fees    uint64
+	fees    uint64 `decimals:"6" unit:"USD"`
 }
 
 func (b *book) append(leg *appkit.Leg, digest hash) {
@@ -40,23 +41,26 @@ var books = registry.New[book]("book")
 
 func genesis(g *appkit.Genesis, _ appkit.Address) { books.Fill(g, book{}) }
 
+// A place is the number of an entry in its book, from 1.
+type place struct{ entry uint64 }
+
 func stamp(leg *appkit.Leg, b *book, a struct {
 	digest hash
 	tip    uint64
-}) error {
+}) (place, error) {
 	b.append(leg, a.digest)
-	return till.Tip(leg, a.tip)
+	return place{b.entries}, till.Tip(leg, a.tip)
 }
 
 func certify(leg *appkit.Leg, b *book, a struct {
 	digest  hash
 	portion appkit.Portion
-}) error {
+}) (place, error) {
 	fee, err := till.Collect(leg, a.portion)
 	if err != nil {
-		return err
+		return place{}, err
 	}
 	b.append(leg, a.digest)
 	rule.Credit(&b.fees, fee)
-	return nil
+	return place{b.entries}, nil
 }

@@ -18,11 +18,12 @@ var App = appkit.App{
 	Run: till.With(appkit.Methods{
 		"report":  registry.Method(feeds, report),
 		"fund":    registry.Method(feeds, fund),
-		"require": appkit.Method(require),
+		"require": appkit.Returning(require),
 	}).Run,
 	Query: appkit.Queries{
-		"price": appkit.Answer(func(q *appkit.Query, id uint64) (uint64, error) { return price(q, id) }),
+		"price": appkit.Answer(func(q *appkit.Query, id uint64) (median, error) { return price(q, id) }),
 	}.Run,
+	Schema: appkit.Schema{feeds, till.Schema},
 }
 
 const (
@@ -32,8 +33,8 @@ const (
 
 type feed struct {
 	reports uint64
-	samples [window]uint64
-	funded  uint64
+	samples [window]uint64 `decimals:"6"`
+	funded  uint64         `decimals:"6" unit:"USD"`
 }
 
 var feeds = registry.New[feed]("feed")
@@ -58,19 +59,23 @@ func fund(leg *appkit.Leg, f *feed, portion appkit.Portion) error {
 }
 
 // require makes the rest of a bundle conditional on a price.
-func require(leg *appkit.Leg, a struct{ id, low, high uint64 }) error {
-	median, err := price(leg, a.id)
+func require(leg *appkit.Leg, a struct{ id, low, high uint64 }) (median, error) {
+	m, err := price(leg, a.id)
 	if err != nil {
-		return err
+		return m, err
 	}
-	if median < a.low || median > a.high {
-		return appkit.Reject(rule.Limit, "the price is %d", median)
+	if m.price < a.low || m.price > a.high {
+		return m, appkit.Reject(rule.Limit, "the price is %d", m.price)
 	}
-	return nil
+	return m, nil
 }
 
-func price(state appkit.Reader, id uint64) (uint64, error) {
+type median struct {
+	price uint64 `decimals:"6"`
+}
+
+func price(state appkit.Reader, id uint64) (median, error) {
 	f, err := feeds.Find(state, id)
 	slices.Sort(f.samples[:])
-	return f.samples[window/2], err
+	return median{f.samples[window/2]}, err
 }

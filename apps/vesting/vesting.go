@@ -17,15 +17,17 @@ var App = appkit.App{
 		"grant":   appkit.Method(create),
 		"fund":    owned.Method(grants, fund),
 		"release": owned.Method(grants, release),
-		"claim":   owned.Method(grants, claim),
+		"claim":   owned.Returning(grants, claim),
 	}).Run,
-	Query: appkit.Queries{"vested": appkit.Answer(vested)}.Run,
+	Query:  appkit.Queries{"vested": appkit.Answer(vested)}.Run,
+	Schema: appkit.Schema{grants.Schema(), till.Schema},
 }
 
 type grant struct {
 	beneficiary              appkit.Address
-	start, seconds           uint64
-	total, released, claimed uint64 // each at least the next
+	start                    uint64 `unit:"time"`
+	seconds                  uint64
+	total, released, claimed uint64 `decimals:"6" unit:"USD"` // each at least the next
 	releases                 uint64
 }
 
@@ -49,7 +51,7 @@ func create(leg *appkit.Leg, a struct {
 	if err := rule.Positive("the duration", a.seconds); err != nil {
 		return err
 	}
-	amount, err := leg.Take(till.Asset, a.portion)
+	amount, err := rule.Take(leg, till.Asset, a.portion)
 	if err != nil {
 		return err
 	}
@@ -69,23 +71,27 @@ func release(leg *appkit.Leg, o *owned.Object[grant], a struct{ tip uint64 }) er
 	return till.Tip(leg, a.tip)
 }
 
-func claim(leg *appkit.Leg, o *owned.Object[grant], _ struct{}) error {
+func claim(leg *appkit.Leg, o *owned.Object[grant], _ struct{}) (till.Paid, error) {
 	g := &o.Value
 	if err := rule.Only(leg, "beneficiary", g.beneficiary); err != nil {
-		return err
+		return till.Paid{}, err
 	}
 	if g.released == g.claimed {
-		return appkit.Reject(rule.Funds, "nothing more has been released")
+		return till.Paid{}, appkit.Reject(rule.Funds, "nothing more has been released")
 	}
-	leg.Give(till.Asset, appkit.Sub(g.released, g.claimed))
+	paid := till.Pay(leg, appkit.Sub(g.released, g.claimed))
 	g.claimed = g.released
-	return nil
+	return paid, nil
 }
 
-func vested(q *appkit.Query, id owned.ID) (uint64, error) {
+type progress struct {
+	vested uint64 `decimals:"6" unit:"USD"`
+}
+
+func vested(q *appkit.Query, id owned.ID) (progress, error) {
 	g, err := grants.Find(q, q.Now, id)
 	if err != nil {
-		return 0, err
+		return progress{}, err
 	}
-	return g.vested(q.Now), nil
+	return progress{g.vested(q.Now)}, nil
 }

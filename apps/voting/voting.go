@@ -19,15 +19,18 @@ var App = appkit.App{
 		"vote":    registry.Method(polls, vote),
 		"restart": registry.Method(polls, restart),
 	}).Run,
-	Query: appkit.Queries{"winner": appkit.Answer(winner)}.Run,
+	Query:  appkit.Queries{"winner": appkit.Answer(winner)}.Run,
+	Schema: appkit.Schema{polls, till.Schema},
 }
 
 const choices = 4
 
 type poll struct {
-	chair          appkit.Address
-	round, end     uint64
-	signals, votes [choices]uint64
+	chair   appkit.Address
+	round   uint64
+	end     uint64 `unit:"time"`
+	signals [choices]uint64
+	votes   [choices]uint64 `decimals:"6" unit:"USD"`
 }
 
 func (p *poll) accepts(leg *appkit.Leg, choice uint64) error {

@@ -229,7 +229,8 @@ func (d *duel) run(t *testing.T, sender string, legs ...format.Leg) {
 		t.Fatal(err)
 	}
 	got, writes := d.real.Run(sender, legs...)
-	want, keys := d.model.Run(tx, d.now.UnixMilli()).Outcome, d.model.Written()
+	effect := d.model.Run(tx, d.now.UnixMilli())
+	want, keys := effect.Outcome, d.model.Written()
 	var calls []model.Key
 	for _, leg := range legs {
 		calls = append(calls, model.Key{App: leg.App, Bytes: leg.Call})
@@ -239,6 +240,9 @@ func (d *duel) run(t *testing.T, sender string, legs ...format.Leg) {
 	}
 	if want.Reason = got.Reason; got != want {
 		t.Fatalf("%s: %v was %v, and in the model %v", sender, calls, got, want)
+	}
+	if got.Status == format.Applied && !slices.Equal(d.real.Outputs(), effect.Outputs.OrNil()) {
+		t.Fatalf("%s: %v had the outputs %q, and in the model %q", sender, calls, d.real.Outputs(), effect.Outputs)
 	}
 	if err := d.model.Commit(); err != nil {
 		t.Fatalf("%s: after %v, %v", sender, calls, err)

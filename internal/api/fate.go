@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/history"
@@ -16,6 +17,8 @@ const (
 	maxLookups = 256
 	// fateBytes is about what a fate takes in memory, with its receipt and path.
 	fateBytes = 1 << 10
+	// maxReadableOutputBytes bounds the outputs that are sent as text too, which takes several times as much.
+	maxReadableOutputBytes = 4 << 10
 	// A watched transaction that lapses is noticed within sweepInterval, or four
 	// block intervals if sooner. Every fullSweep sweeps, so is a pending
 	// one whose result a snapshot has skipped.
@@ -156,6 +159,11 @@ func (s *Server) GetReceipts(ctx context.Context, request *connect.Request[apiv1
 		if f.State != history.Final {
 			continue
 		}
+		if f.Receipt(false).Outputs.Size() > fateBytes/8 {
+			if err := callOf(ctx).growReply(proto.Size(response.Fates[len(response.Fates)-1])); err != nil {
+				return nil, err
+			}
+		}
 		if c, err := proofs.certificate(f.Height); err != nil {
 			return nil, err
 		} else if c != nil {
@@ -184,10 +192,14 @@ func (s *Server) describeFate(id format.ID, f history.Fate, prove bool) *apiv1.F
 	r := f.Receipt(prove)
 	described.Receipt = &apiv1.Receipt{
 		Outcome: describeOutcome(r.Outcome), Height: uint64(r.Height), Application: s.application(r.Part),
-		Ordered: uint64(r.Ordered), Index: uint32(r.Index),
+		Ordered: uint64(r.Ordered), Index: uint32(r.Index), Outputs: r.Outputs.Append(nil),
 	}
 	if prove {
 		described.Receipt.Proof = r.Append(nil)
+	} else if r.Outputs.Size() <= maxReadableOutputBytes {
+		for _, output := range r.Outputs {
+			described.Receipt.OutputsText = append(described.Receipt.OutputsText, output.String())
+		}
 	}
 	return described
 }

@@ -341,6 +341,12 @@ func describeTrace(trace execute.Trace) *apiv1.DryRunResponse {
 		described := &apiv1.LegTrace{
 			Application: leg.App, Purse: leg.Out.Append(nil), PurseText: strings.ToValidUTF8(leg.Out.String(), "?"),
 		}
+		if !leg.Output.IsEmpty() {
+			described.Output = leg.Output.Append(nil)
+		}
+		if leg.Output.Size() <= maxReadableOutputBytes {
+			described.OutputText = leg.Output.String()
+		}
 		for _, write := range leg.Writes {
 			described.Writes = append(described.Writes, &apiv1.Write{Key: write.Key, Value: write.Value})
 		}

@@ -32,6 +32,7 @@ type Trace struct {
 type LegTrace struct {
 	App     string
 	In, Out format.Purse
+	Output  format.Output
 	Writes  []protocol.Write
 }
 
@@ -113,7 +114,7 @@ func traceOf(height format.Height, b *bundle.Bundle, entry format.Entry, results
 		next  = make([]int, len(results)) // by application: its next leg
 	)
 	for i, part := range b.Parts[:ran] {
-		leg := LegTrace{App: b.Tx.Legs[i].App, In: purse}
+		leg := LegTrace{App: b.Tx.Legs[i].App, In: purse, Output: entry.Outputs.Of(i)}
 		if i < len(entry.Purses) {
 			leg.Out = entry.Purses[i]
 		}

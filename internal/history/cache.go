@@ -53,8 +53,9 @@ func batchBytes(batches []*format.Batch) (bytes int) {
 }
 
 func resultBytes(results format.Results) int {
-	const resultAndTreeBytes = 72 + 64
-	return countResults(results) * resultAndTreeBytes
+	const resultAndTreeBytes = 96 + 64
+	// Outputs keep the encoding that they were parsed from.
+	return countResults(results)*resultAndTreeBytes + resultsBytes(results)
 }
 
 func countResults(results format.Results) (count int) {

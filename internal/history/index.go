@@ -140,7 +140,7 @@ func (f Fate) Receipt(prove bool) format.Receipt {
 	}
 	segment := f.results[f.segment]
 	result := segment.List[f.index]
-	return format.Receipt{ID: result.ID, Outcome: result.Outcome, Height: f.Height, Part: f.Part, Ordered: segment.Ordered, Index: f.index}
+	return format.Receipt{ID: result.ID, Outcome: result.Outcome, Outputs: result.Outputs, Height: f.Height, Part: f.Part, Ordered: segment.Ordered, Index: f.index}
 }
 
 // A lead is an index entry that may be about the ID being looked up.

@@ -109,7 +109,7 @@ func resultsBytes(results format.Results) (bytes int) {
 	for _, segment := range results {
 		for i := range segment.List {
 			r := &segment.List[i]
-			bytes += len(r.ID) + len(r.Outcome.Code) + len(r.Outcome.Reason)
+			bytes += len(r.ID) + len(r.Outcome.Code) + len(r.Outcome.Reason) + r.Outputs.Size()
 		}
 	}
 	return bytes

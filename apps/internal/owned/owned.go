@@ -27,7 +27,7 @@ type ID struct {
 const Never = 0
 
 type record[R any] struct {
-	lapses uint64
+	lapses uint64 `unit:"time"`
 	object R
 }
 
@@ -44,6 +44,9 @@ type Table[R any] struct {
 func NewTable[R any](noun string) Table[R] {
 	return Table[R]{noun, appkit.NewTable[ID, record[R]](noun), expiry.NewQueue[ID]()}
 }
+
+// Schema returns the tables of the objects and of their queue.
+func (t Table[R]) Schema() appkit.Schema { return appkit.Schema{t.records, t.lapsing.Schema()} }
 
 // Fill stores the operator's standing objects.
 func (t Table[R]) Fill(g *appkit.Genesis, operator appkit.Address, object R) {
@@ -115,7 +118,7 @@ type Object[R any] struct {
 // which then never lapses. It returns the amount.
 func (o *Object[R]) Take(leg *appkit.Leg, asset string, portion appkit.Portion) (uint64, error) {
 	o.lapses = Never
-	return leg.Take(asset, portion)
+	return rule.Take(leg, asset, portion)
 }
 
 // Delete deletes the object when the method returns.
@@ -124,24 +127,29 @@ func (o *Object[R]) Delete() { o.deleted = true }
 // Method returns a method whose first arguments are an [ID]. It finds the object,
 // lets change alter it given the other arguments, and stores it.
 func Method[R, A any](t Table[R], change func(*appkit.Leg, *Object[R], A) error) func(*appkit.Leg) error {
+	return Returning(t, func(leg *appkit.Leg, o *Object[R], args A) (struct{}, error) { return struct{}{}, change(leg, o, args) })
+}
+
+// Returning is like [Method] for a change that returns values.
+func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) (V, error)) func(*appkit.Leg) error {
 	type identified struct {
 		id   ID
 		rest A
 	}
-	return appkit.Method(func(leg *appkit.Leg, a identified) error {
+	return appkit.Returning(func(leg *appkit.Leg, a identified) (values V, err error) {
 		r, err := t.find(leg, leg.Now, a.id)
 		if err != nil {
-			return err
+			return values, err
 		}
 		o := Object[R]{Value: r.object, lapses: r.lapses}
-		if err := change(leg, &o, a.rest); err != nil {
-			return err
+		if values, err = change(leg, &o, a.rest); err != nil {
+			return values, err
 		}
 		if o.deleted {
 			t.records.Delete(leg, a.id)
 		} else {
 			t.records.Set(leg, a.id, record[R]{o.lapses, o.Value})
 		}
-		return nil
+		return values, nil
 	})
 }

@@ -44,19 +44,26 @@ func (r Registry[R]) Find(state appkit.Reader, id uint64) (R, error) {
 // Method returns a method whose first argument is the number of an object. It
 // finds the object, lets change alter it given the other arguments, and stores it.
 func Method[R, A any](r Registry[R], change func(*appkit.Leg, *R, A) error) func(*appkit.Leg) error {
+	return Returning(r, func(leg *appkit.Leg, object *R, args A) (struct{}, error) {
+		return struct{}{}, change(leg, object, args)
+	})
+}
+
+// Returning is like [Method] for a change that returns values.
+func Returning[R, A, V any](r Registry[R], change func(*appkit.Leg, *R, A) (V, error)) func(*appkit.Leg) error {
 	type numbered struct {
 		id   uint64
 		rest A
 	}
-	return appkit.Method(func(leg *appkit.Leg, a numbered) error {
+	return appkit.Returning(func(leg *appkit.Leg, a numbered) (values V, err error) {
 		object, err := r.Find(leg, a.id)
 		if err != nil {
-			return err
+			return values, err
 		}
-		if err := change(leg, &object, a.rest); err != nil {
-			return err
+		if values, err = change(leg, &object, a.rest); err != nil {
+			return values, err
 		}
 		r.Set(leg, a.id, object)
-		return nil
+		return values, nil
 	})
 }

@@ -42,6 +42,23 @@ func Debit(balance *uint64, amount uint64) error {
 // Credit raises a balance by amount.
 func Credit(balance *uint64, amount uint64) { *balance = appkit.Add(*balance, amount) }
 
+// Took says how much a leg took when its call said only "all".
+var Took = appkit.NewEvent[took]("took")
+
+type took struct {
+	asset  string
+	amount uint64 `decimals:"6" unit_of:"asset"`
+}
+
+// Take is [appkit.Leg.Take], and emits [Took].
+func Take(leg *appkit.Leg, asset string, portion appkit.Portion) (uint64, error) {
+	amount, err := leg.Take(asset, portion)
+	if err == nil && portion == appkit.All() {
+		Took.Emit(leg, took{asset, amount})
+	}
+	return amount, err
+}
+
 // Only rejects a leg unless one of allowed sent it.
 func Only(leg *appkit.Leg, role string, allowed ...appkit.Address) error {
 	if !slices.Contains(allowed, leg.Sender) {

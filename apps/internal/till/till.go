@@ -19,7 +19,7 @@ const (
 
 type box struct {
 	operator appkit.Address
-	balance  uint64
+	balance  uint64 `decimals:"6" unit:"USD"`
 }
 
 var (
@@ -30,6 +30,20 @@ var (
 // A Config is the config in a genesis of an application with a till.
 type Config struct {
 	MaxTip *uint64 `json:"max_tip"`
+}
+
+// Schema is what every application with a till has.
+var Schema = appkit.Schema{cell, maxTip, rule.Took}
+
+// Paid is what a method returns that gives an amount which its call does not name.
+type Paid struct {
+	Amount uint64 `decimals:"6" unit:"USD"`
+}
+
+// Pay gives an amount to the purse.
+func Pay(leg *appkit.Leg, amount uint64) Paid {
+	leg.Give(Asset, amount)
+	return Paid{amount}
 }
 
 // Genesis returns a genesis function that opens the till and then calls rest.
@@ -67,7 +81,7 @@ func Credit(leg *appkit.Leg, amount uint64) {
 
 // Collect moves a portion from the purse into the till, and returns the amount.
 func Collect(leg *appkit.Leg, portion appkit.Portion) (uint64, error) {
-	amount, err := leg.Take(Asset, portion)
+	amount, err := rule.Take(leg, Asset, portion)
 	if err == nil {
 		Credit(leg, amount)
 	}

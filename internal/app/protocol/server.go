@@ -37,6 +37,7 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 		ServiceName: serviceName,
 		Methods: []grpc.MethodDesc{
 			method("Info", s.info),
+			method("Describe", s.describe),
 			method("Execute", s.execute),
 			method("Seal", s.seal),
 			method("Commit", s.commit),
@@ -75,15 +76,24 @@ type server struct{ app Application }
 
 func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, error) {
 	info, err := s.app.Info(ctx)
+	var described []byte
+	if info.Schema != (format.Hash{}) {
+		described = info.Schema[:]
+	}
 	return &pb.InfoResponse{
 		Name: info.Name, Release: info.Release,
 		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
 		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks,
-		OldestRules: info.OldestRules, NewestRules: info.NewestRules,
+		OldestRules: info.OldestRules, NewestRules: info.NewestRules, Schema: described,
 		StateBytes: info.Usage.Bytes, StateLimitBytes: info.Usage.Limit,
 	}, err
+}
+
+func (s server) describe(ctx context.Context, r *pb.DescribeRequest) (*pb.DescribeResponse, error) {
+	described, err := s.app.Describe(ctx, r.Rules)
+	return &pb.DescribeResponse{Schema: string(described)}, err
 }
 
 func (s server) execute(ctx context.Context, r *ExecuteRequest) (*ExecuteResponse, error) {

@@ -30,7 +30,11 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, 4, 1, 3, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+	return Info{"echo", "v1", true, false, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+}
+
+func (e echo) Describe(_ context.Context, rules uint64) ([]byte, error) {
+	return fmt.Appendf(nil, `{"tables":[{"name":"t%d"}]}`, rules), e.err
 }
 
 func (e echo) Execute(ctx context.Context, request ExecuteRequest) (ExecuteResponse, error) {
@@ -105,6 +109,7 @@ func TestCallsCrossUnchanged(t *testing.T) {
 	calls := func(app Application) []any {
 		return []any{
 			must.Get(app.Info(ctx)),
+			must.Get(app.Describe(ctx, 3)),
 			must.Get(app.Execute(ctx, singles(100_000))),
 			must.Get(app.Seal(ctx, 5)),
 			must.Get(app.Commit(ctx, 5, 7)),
@@ -156,31 +161,53 @@ func TestASealOfZeroIsRefused(t *testing.T) {
 }
 
 func TestMalformedRepliesAreRefused(t *testing.T) {
-	request := ExecuteRequest{Parent: 1, Seal: true, Items: []Item{{Legs: make([]Leg, 1), Single: true}, {Legs: make([]Leg, 2)}}}
+	request := ExecuteRequest{Parent: 1, Seal: true, Rules: 1, Items: []Item{{Legs: make([]Leg, 1), Single: true}, {Legs: make([]Leg, 2)}}}
 	var reply ExecuteResponse
 	replies := make(chan ExecuteResponse, 1)
 	client := connect(t, echo{execute: func(context.Context) ExecuteResponse { return <-replies }})
 	for name, spoil := range map[string]func(){
-		"":                         func() {},
-		"no version":               func() { reply.Version = 0 },
-		"the parent's version":     func() { reply.Version = 1 },
-		"no root":                  func() { reply.Root = format.Hash{} },
-		"too few results":          func() { reply.Results = reply.Results[:1] },
-		"too many results":         func() { reply.Results = append(reply.Results, Result{}) },
-		"a purse after a single":   func() { reply.Results[0].Purses = make([]format.Purse, 1) },
-		"a missing purse":          func() { reply.Results[1].Purses = make([]format.Purse, 1) },
-		"a rejection past the end": func() { reply.Results[1].Code = "late" },
-		"a purse that is invalid":  func() { reply.Results[1].Purses[0].Coins = []format.Coin{{Asset: "USD"}} },
-		"a bad code":               func() { reply.Results[0].Code = "two words" },
-		"a reason without a code":  func() { reply.Results[0].Reason = "why" },
-		"a long reason":            func() { reply.Results[0] = Result{Code: "no", Reason: strings.Repeat("x", format.MaxReasonBytes+1)} },
-		"writes of too many legs":  func() { reply.Results[0].Writes = make([][]Write, 2) },
+		"":                            func() {},
+		"no version":                  func() { reply.Version = 0 },
+		"the parent's version":        func() { reply.Version = 1 },
+		"no root":                     func() { reply.Root = format.Hash{} },
+		"too few results":             func() { reply.Results = reply.Results[:1] },
+		"too many results":            func() { reply.Results = append(reply.Results, Result{}) },
+		"a purse after a single":      func() { reply.Results[0].Purses = make([]format.Purse, 1) },
+		"a missing purse":             func() { reply.Results[1].Purses = make([]format.Purse, 1) },
+		"a rejection past the end":    func() { reply.Results[1].Code = "late" },
+		"a purse that is invalid":     func() { reply.Results[1].Purses[0].Coins = []format.Coin{{Asset: "USD"}} },
+		"a bad code":                  func() { reply.Results[0].Code = "two words" },
+		"a reason without a code":     func() { reply.Results[0].Reason = "why" },
+		"a long reason":               func() { reply.Results[0] = Result{Code: "no", Reason: strings.Repeat("x", format.MaxReasonBytes+1)} },
+		"an output that is too large": func() { reply.Results[0].Outputs = eventOf(format.OutputSlack) },
+		"too few outputs":             func() { reply.Results[1].Outputs = eventOf(1) },
+		"a rejected leg's output":     func() { reply.Results[0] = Result{Code: "no", Outputs: eventOf(1)} },
+		"too many values": func() {
+			reply.Results[0].Outputs = format.Outputs{format.NewOutput(make([][]byte, format.MaxValues+1), nil)}
+		},
+		"writes of too many legs": func() { reply.Results[0].Writes = make([][]Write, 2) },
 	} {
 		reply = ExecuteResponse{Version: 2, Root: format.Hash{1}, Results: []Result{{}, {Purses: make([]format.Purse, 2)}}}
 		spoil()
 		replies <- reply
 		if _, err := client.Execute(t.Context(), request); name == "" && err != nil || name != "" && !errors.Is(err, ErrBadReply) {
 			t.Errorf("a reply with %q returns %v", name, err)
+		}
+	}
+}
+
+func eventOf(bytes int) format.Outputs {
+	return format.Outputs{format.NewOutput(nil, [][]byte{make([]byte, bytes)})}
+}
+
+func TestRulesZeroKeepNoOutputs(t *testing.T) {
+	client := connect(t, echo{execute: func(context.Context) ExecuteResponse {
+		return ExecuteResponse{Version: 2, Results: []Result{{Outputs: eventOf(1)}}}
+	}})
+	request := singles(1)
+	for request.Rules = range uint64(2) {
+		if got := must.Get(client.Execute(t.Context(), request)).Results[0].Outputs; len(got) != int(request.Rules) {
+			t.Errorf("under rules %d the outputs are %q", request.Rules, got)
 		}
 	}
 }

@@ -53,6 +53,9 @@ type Reader struct {
 // NewReader returns a Reader of b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 
+// NewStringReader returns a Reader of s, without a copy. Nothing that it returns may be changed.
+func NewStringReader(s string) *Reader { return NewReader(unsafe.Slice(unsafe.StringData(s), len(s))) }
+
 // Fail records an error, unless there already is one.
 func (r *Reader) Fail(format string, args ...any) {
 	if r.err == nil {

@@ -69,6 +69,9 @@ func describe(result protocol.Result) string {
 	for _, purse := range result.Purses {
 		words += " [" + purse.String() + "]"
 	}
+	for _, output := range result.Outputs {
+		words += " {" + output.String() + "}"
+	}
 	return fmt.Sprintf("%s; checksum of writes %08x", words, result.Effects)
 }
 

@@ -113,7 +113,7 @@ func (t *Task) output(response protocol.ExecuteResponse) Output {
 	segment := &format.SegmentResults{Ordered: t.height, List: make([]format.Result, len(response.Results))}
 	for i, result := range response.Results {
 		prefetch.At(t.segment.Txs[min(i+ahead, t.Size()-1)], len(format.ID{}))
-		segment.List[i] = format.Result{ID: t.id(i), Outcome: singleOutcome(result)}
+		segment.List[i] = format.Result{ID: t.id(i), Outcome: singleOutcome(result), Outputs: result.Outputs}
 	}
 	return Output{Result: report.Result{Root: response.Root, Outputs: segment.Root()}, segment: segment}
 }

@@ -35,6 +35,11 @@ func (t *toy) run(rewind int, items []protocol.Item) (results []protocol.Result)
 				result.Code = "unlucky"
 				break
 			}
+			var events [][]byte
+			if state%3 == 0 {
+				events = append(events, []byte{byte(state)})
+			}
+			result.Outputs = result.Outputs.With(len(result.Purses), format.NewOutput(nil, events))
 			result.Purses = append(result.Purses, format.Purse{}.WithAmount("X", state%7*uint64(leg.Call[0])))
 		}
 		if item.Undo || result.Code != "" {
@@ -119,6 +124,9 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 		}
 
 		transcript := r.Transcript()
+		if len(transcript) > 0 {
+			transcript = must.Get(format.ParseTranscript(transcript.Encode()))
+		}
 		var settled []*bundle.Bundle
 		for _, entry := range transcript {
 			settled = append(settled, bundles[entry.Bundle.Index])
@@ -137,4 +145,17 @@ func TestTranscriptIsTrueHoweverThePassesAreCutShort(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATranscriptClaimsEachOutputAtItsLeg(t *testing.T) {
+	bundles := []*bundle.Bundle{newBundle(0, 0, format.Leg{App: "a"}, format.Leg{App: "b"}, format.Leg{App: "a"})}
+	event, value := format.NewOutput(nil, [][]byte{{1}}), format.NewOutput([][]byte{{1}}, nil)
+	claims := map[format.Hash]bool{}
+	for _, outputs := range []format.Outputs{nil, {event, {}, {}}, {value, {}, {}}, {{}, {}, event}} {
+		digest := bundle.Digest(bundle.Split(3, bundles, format.Transcript{{Purses: make([]format.Purse, 3), Outputs: outputs}})[0].Claimed)
+		if claims[digest] {
+			t.Errorf("the outputs %q pass for others", outputs)
+		}
+		claims[digest] = true
+	}
 }

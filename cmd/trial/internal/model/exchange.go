@@ -57,23 +57,23 @@ func foundExchange(app *application) {
 		asset, amount := l.asset(1), l.positive(2)
 		x.charge(l.sender, asset, amount)
 		asset, out := x.exchange(l.uint(0), asset, amount)
-		x.credit(l.sender, asset, atLeast(out, l.uint(3)))
+		x.credit(l.sender, asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("swap p asset portion least", func(l *leg) {
 		asset := l.asset(1)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(2, asset))
-		l.give(asset, atLeast(out, l.uint(3)))
+		l.give(asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("sell p asset portion least", func(l *leg) {
 		asset := l.asset(1)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(2, asset))
-		x.credit(l.sender, asset, atLeast(out, l.uint(3)))
+		x.credit(l.sender, asset, l.returnsSum(asset, atLeast(out, l.uint(3))))
 	})
 	app.on("route p q asset portion least", func(l *leg) {
 		asset := l.asset(2)
 		asset, out := x.exchange(l.uint(0), asset, l.portion(3, asset))
 		asset, out = x.exchange(l.uint(1), asset, out)
-		l.give(asset, atLeast(out, l.uint(4)))
+		l.give(asset, l.returnsSum(asset, atLeast(out, l.uint(4))))
 	})
 	app.on("add p shares most0 most1", x.add)
 	app.on("remove p shares least0 least1", x.remove)
@@ -125,6 +125,7 @@ func (x exchange) add(l *leg) {
 		require(cost <= l.uint(2+side), "limit")
 		debit(&account.Balance[p.asset(side)], cost)
 		raise(&p.Reserve[side], cost)
+		l.returnsSum(p.asset(side), cost)
 	}
 	raise(&p.Shares, shares)
 	raise(&account.Shares[id], shares)
@@ -141,6 +142,7 @@ func (x exchange) remove(l *leg) {
 		require(out >= l.uint(2+side), "limit")
 		lower(&p.Reserve[side], out)
 		raise(&account.Balance[p.asset(side)], out)
+		l.returnsSum(p.asset(side), out)
 	}
 	lower(&p.Shares, shares)
 	x.pools.set(id, p)

@@ -98,6 +98,8 @@ type leg struct {
 	now    uint64
 	purse  Purse
 	args   []format.Value
+
+	values, events [][]byte
 }
 
 // A rejection is thrown by [require], so that a method reads as its steps do in
@@ -121,6 +123,7 @@ func (l *leg) run(app *application, call []byte) (code string) {
 			panic(thrown)
 		}
 	}()
+	l.values, l.events = l.values[:0], l.events[:0]
 	name, rest, err := format.CutMethod(call)
 	for l.args = l.args[:0]; err == nil && len(rest) > 0; {
 		var arg format.Value
@@ -155,9 +158,31 @@ func (l *leg) positive(i int) uint64 {
 
 func (l *leg) portion(i, asset int) uint64 {
 	if l.args[i].Kind == format.KindText {
-		return l.take(asset, l.purse.Coins[asset])
+		return l.takeAll(asset)
 	}
 	return l.take(asset, l.uint(i))
+}
+
+func (l *leg) takeAll(asset int) uint64 {
+	n := l.take(asset, l.purse.Coins[asset])
+	l.emit("took", format.Text(Assets[asset]), format.Uint(n))
+	return n
+}
+
+func (l *leg) emit(event string, fields ...format.Value) {
+	l.events = append(l.events, format.EncodeCall(event, fields...))
+}
+
+// returns adds a number to the leg's values, and passes it on.
+func (l *leg) returns(n uint64) uint64 {
+	l.values = append(l.values, format.Uint(n).Append(nil))
+	return n
+}
+
+// returnsSum does the same for an asset and an amount.
+func (l *leg) returnsSum(asset int, n uint64) uint64 {
+	l.values = append(l.values, format.Text(Assets[asset]).Append(nil))
+	return l.returns(n)
 }
 
 func (l *leg) take(asset int, n uint64) uint64 {

@@ -61,35 +61,39 @@ type visit struct {
 
 func (v *visit) market() *market { return &v.markets.Of[v.asset] }
 
-func (v *visit) supply(*leg) {
+func (v *visit) supply(l *leg) {
 	m := v.market()
 	debit(&v.account.Balance[v.asset], v.amount)
-	shares := floor(v.amount, m.Shares, m.value())
+	shares := l.returns(floor(v.amount, m.Shares, m.value()))
 	require(shares > 0, "invalid")
 	raise(&v.account.Shares[v.asset], shares)
 	raise(&m.Shares, shares)
 	raise(&m.Cash, v.amount)
 }
 
-func (v *visit) withdraw(*leg) {
+func (v *visit) withdraw(l *leg) {
 	m := v.market()
-	shares := ceil(v.amount, m.Shares, m.value())
+	shares := l.returns(ceil(v.amount, m.Shares, m.value()))
 	debit(&v.account.Shares[v.asset], shares)
 	lower(&m.Shares, shares)
 	v.drawCash()
 	require(v.markets.within(v.account, 75), "unhealthy")
 }
 
-func (v *visit) borrow(*leg) {
+func (v *visit) borrow(l *leg) {
 	m := v.market()
 	v.drawCash()
 	scaled := ceil(v.amount, indexUnit, m.Index)
 	raise(&v.account.Scaled[v.asset], scaled)
 	raise(&m.Scaled, scaled)
 	require(v.markets.within(v.account, 75), "unhealthy")
+	l.returns(m.owed(v.account.Scaled[v.asset]))
 }
 
-func (v *visit) repay(*leg) { v.payOff(&v.account) }
+func (v *visit) repay(l *leg) {
+	v.payOff(&v.account)
+	l.returns(v.market().owed(v.account.Scaled[v.asset]))
+}
 
 func (v *visit) drawCash() {
 	require(v.amount <= v.market().Cash, "liquidity")
@@ -177,7 +181,7 @@ func (x lending) liquidate(v *visit, l *leg) {
 	v.payOff(&debtor)
 	from := v.markets.Of[seized]
 	worth := floor(floor(v.amount, v.market().Price, from.Price), 105, 100)
-	shares := floor(worth, from.Shares, from.value())
+	shares := l.returns(floor(worth, from.Shares, from.value()))
 	debit(&debtor.Shares[seized], shares)
 	raise(&v.account.Shares[seized], shares)
 	x.accounts.set(address, debtor)
@@ -188,13 +192,15 @@ func (x lending) settle(l *leg) {
 	loan := l.purse.Loans[asset]
 	require(loan > 0, "not_found")
 	l.purse.Loans[asset] = 0
-	n := l.take(asset, l.purse.Coins[asset])
+	n := l.takeAll(asset)
 	require(n >= l.uint(1), "limit")
 	fee, account, ms := ceil(loan, 5, 10000), x.accounts.get(l.sender), x.markets.load()
 	raise(&account.Balance[asset], n)
 	debit(&account.Balance[asset], add(loan, fee))
 	ms.accrue(l.now)
 	raise(&ms.Of[asset].Cash, fee)
+	l.returns(loan)
+	l.returns(fee)
 	x.accounts.set(l.sender, account)
 	x.markets.store(ms)
 }

@@ -4,7 +4,7 @@
 // It was written from docs/reference/applications.md and shares no code with the
 // applications, the kit or the executor, so that a mistake in them is not
 // repeated here. It computes no roots: it is compared with the real thing by
-// outcomes, purses and the values of keys.
+// outcomes, purses, outputs and the values of keys.
 package model
 
 import (
@@ -125,14 +125,16 @@ type Effect struct {
 	Outcome format.Outcome // without a reason
 	// Purses holds the purse after each leg that its application accepted.
 	Purses []Purse
+	// Outputs holds what each of those legs returned and emitted, even if all are empty.
+	Outputs format.Outputs
 }
 
 // Run executes a single or a bundle as part of the next height, at a time in
 // Unix milliseconds. The effect is valid until the next call.
 func (m *Model) Run(tx *format.Tx, time int64) *Effect {
 	m.keep()
-	m.effect = Effect{Purses: m.effect.Purses[:0]}
-	m.leg = leg{sender: tx.Sender(), now: uint64(time / 1000), args: m.leg.args}
+	m.effect = Effect{Purses: m.effect.Purses[:0], Outputs: m.effect.Outputs[:0]}
+	m.leg = leg{sender: tx.Sender(), now: uint64(time / 1000), args: m.leg.args, values: m.leg.values, events: m.leg.events}
 	if m.effect.Outcome = m.runLegs(tx.Legs); m.effect.Outcome.Status != format.Applied {
 		for _, table := range m.dirty {
 			table.undo()
@@ -161,6 +163,7 @@ func (m *Model) runLegs(legs []format.Leg) format.Outcome {
 			return format.Reject(i, code, "")
 		}
 		m.effect.Purses = append(m.effect.Purses, *purse)
+		m.effect.Outputs = append(m.effect.Outputs, format.NewOutput(m.leg.values, m.leg.events))
 		app.holdings.move(before, purse.Coins)
 		for a, after := range purse.Coins {
 			if !app.issuer && after > before[a] && after-before[a] > held[a] {

@@ -37,6 +37,7 @@ func foundNames(app *application) {
 		name, r := x.live(l)
 		r.Expiry = max(r.Expiry, add(l.now, seconds))
 		raise(&r.Renewals, 1)
+		l.returns(r.Expiry)
 		x.names.set(name, r)
 	})
 	app.on("extend name @owner portion", func(l *leg) {
@@ -45,6 +46,7 @@ func foundNames(app *application) {
 		n := l.portion(2, usd)
 		raise(&r.Expiry, n)
 		x.till.receive(n)
+		l.returns(r.Expiry)
 		x.names.set(name, r)
 	})
 	app.on("transfer name @to", func(l *leg) {
@@ -75,7 +77,7 @@ func (x names) register(l *leg) {
 	seconds := goodTerm(l.uint(1))
 	old, recorded := x.names.lookup(name)
 	require(l.now >= old.Expiry, "taken")
-	x.names.set(name, registration{l.sender, add(l.now, seconds), 0})
+	x.names.set(name, registration{l.sender, l.returns(add(l.now, seconds)), 0})
 	if !recorded {
 		x.queue.push(name)
 		x.tidy(l)

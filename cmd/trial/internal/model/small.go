@@ -42,7 +42,7 @@ func foundEscrow(app *application) {
 		require(d.State != open, "early")
 		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
 		require(d.Held != 0, "funds")
-		l.give(usd, d.Held)
+		l.give(usd, l.returns(d.Held))
 		d.Held = 0
 		return true
 	}))
@@ -67,6 +67,7 @@ func foundAuction(app *application) {
 		require(l.now < o.End, "closed")
 		n := l.portion(2, usd)
 		if raise(&o.Held, n); n > o.Best {
+			l.emit("overtook", o.Leader.Value(), format.Uint(o.Best))
 			o.Leader, o.Best = l.sender, n
 		}
 		return true
@@ -75,7 +76,7 @@ func foundAuction(app *application) {
 		require(l.now >= o.End, "early")
 		require(l.sender == o.Seller, "denied")
 		require(o.Held != 0, "funds")
-		l.give(usd, o.Held)
+		l.give(usd, l.returns(o.Held))
 		o.Held = 0
 		return true
 	}))
@@ -98,7 +99,7 @@ func foundInvoices(app *application) {
 	app.on("pay @seller reference portion", invoices.update(func(l *leg, i *invoice) bool {
 		n := l.portion(2, usd)
 		require(n <= i.Due, "limit")
-		i.Due -= n
+		i.Due = l.returns(i.Due - n)
 		raise(&i.Held, n)
 		return true
 	}))
@@ -111,7 +112,7 @@ func foundInvoices(app *application) {
 	app.on("collect @seller reference", invoices.update(func(l *leg, i *invoice) bool {
 		require(l.sender == i.Seller, "denied")
 		require(i.Held != 0, "funds")
-		l.give(usd, i.Held)
+		l.give(usd, l.returns(i.Held))
 		i.Held = 0
 		return i.Due != 0
 	}))
@@ -141,7 +142,7 @@ func foundVesting(app *application) {
 	app.on("claim @grantor reference", grants.update(func(l *leg, g *grant) bool {
 		require(l.sender == g.Beneficiary, "denied")
 		require(g.Released > g.Claimed, "funds")
-		l.give(usd, g.Released-g.Claimed)
+		l.give(usd, l.returns(g.Released-g.Claimed))
 		g.Claimed = g.Released
 		return true
 	}))
@@ -169,6 +170,7 @@ func foundOracle(app *application) {
 		samples := feeds.find(l.uint(0)).Sample
 		slices.Sort(samples[:])
 		require(l.uint(1) <= samples[2] && samples[2] <= l.uint(2), "limit")
+		l.returns(samples[2])
 	})
 }
 
@@ -214,6 +216,7 @@ func foundNotary(app *application) {
 	enter := func(l *leg, b *book) {
 		b.Head = format.Sum(slices.Concat(b.Head[:], l.sender[:], []byte(l.text(1)), binary.BigEndian.AppendUint64(nil, l.now)))
 		raise(&b.Entries, 1)
+		l.returns(b.Entries)
 	}
 	app.on("stamp id #digest tip", update(books, func(l *leg, b *book) {
 		enter(l, b)
@@ -243,7 +246,7 @@ func foundLoyalty(app *application) {
 		if c.Visits >= 100 {
 			percent = 10
 		}
-		back := floor(n, percent, 100)
+		back := l.returns(floor(n, percent, 100))
 		raise(&c.Points, back)
 		till.receive(n - back)
 	}))

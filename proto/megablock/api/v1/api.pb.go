@@ -303,7 +303,7 @@ type Receipt struct {
 	// The canonical outputs, if it applied and some leg returned a value or
 	// emitted an event. The proof shows whether there are any, and covers them.
 	Outputs []byte `protobuf:"bytes,7,opt,name=outputs,proto3" json:"outputs,omitempty"`
-	// Without proof: the same for people, one for each leg.
+	// Without proof: the same for people, one for each leg, if they have at most 4 KiB.
 	OutputsText   []string `protobuf:"bytes,8,rep,name=outputs_text,json=outputsText,proto3" json:"outputs_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1165,7 +1165,7 @@ type LegTrace struct {
 	Purse     []byte   `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
 	PurseText string   `protobuf:"bytes,3,opt,name=purse_text,json=purseText,proto3" json:"purse_text,omitempty"`
 	Writes    []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The canonical output of the leg, and the same for people, if it has any.
+	// The canonical output of the leg, if it has any, and up to 4 KiB the same for people.
 	Output        []byte `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
 	OutputText    string `protobuf:"bytes,6,opt,name=output_text,json=outputText,proto3" json:"output_text,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -93,8 +93,10 @@ type InfoResponse struct {
 	StateLimitBytes uint64 `protobuf:"varint,14,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
 	// The versions of the application's rules that this program can run. The
 	// network's charter says which holds at each height.
-	OldestRules   uint64 `protobuf:"varint,15,opt,name=oldest_rules,json=oldestRules,proto3" json:"oldest_rules,omitempty"`
-	NewestRules   uint64 `protobuf:"varint,16,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	OldestRules uint64 `protobuf:"varint,15,opt,name=oldest_rules,json=oldestRules,proto3" json:"oldest_rules,omitempty"`
+	NewestRules uint64 `protobuf:"varint,16,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// The SHA-256 hash of the schema under newest_rules, or empty if there is none.
+	Schema        []byte `protobuf:"bytes,17,opt,name=schema,proto3" json:"schema,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,103 @@ func (x *InfoResponse) GetNewestRules() uint64 {
 	return 0
 }
 
+func (x *InfoResponse) GetSchema() []byte {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
+type DescribeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         uint64                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRequest) Reset() {
+	*x = DescribeRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRequest) ProtoMessage() {}
+
+func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DescribeRequest) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+type DescribeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256 KiB of JSON, as docs/reference/schemas.md defines it, or empty.
+	// The charter holds its hash, so it must not change while the rules stay.
+	Schema        string `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeResponse) Reset() {
+	*x = DescribeResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeResponse) ProtoMessage() {}
+
+func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
+func (*DescribeResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DescribeResponse) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
 type ExecuteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version to start from.
@@ -275,7 +374,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[2]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +386,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[2]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +399,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{2}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExecuteRequest) GetParent() uint64 {
@@ -402,7 +501,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[3]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +513,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[3]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +526,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{3}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Item) GetSender() []byte {
@@ -478,7 +577,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[4]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +589,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[4]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +602,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{4}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leg) GetCall() []byte {
@@ -541,7 +640,7 @@ type Purse struct {
 
 func (x *Purse) Reset() {
 	*x = Purse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[5]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +652,7 @@ func (x *Purse) String() string {
 func (*Purse) ProtoMessage() {}
 
 func (x *Purse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[5]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +665,7 @@ func (x *Purse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purse.ProtoReflect.Descriptor instead.
 func (*Purse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{5}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Purse) GetCoins() []*Coin {
@@ -593,7 +692,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[6]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +704,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[6]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +717,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{6}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Coin) GetAsset() string {
@@ -648,7 +747,7 @@ type Obligation struct {
 
 func (x *Obligation) Reset() {
 	*x = Obligation{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[7]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +759,7 @@ func (x *Obligation) String() string {
 func (*Obligation) ProtoMessage() {}
 
 func (x *Obligation) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[7]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +772,7 @@ func (x *Obligation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obligation.ProtoReflect.Descriptor instead.
 func (*Obligation) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{7}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Obligation) GetIssuer() string {
@@ -704,7 +803,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[8]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +815,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[8]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +828,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{8}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExecuteResponse) GetVersion() uint64 {
@@ -775,7 +874,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[9]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +886,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[9]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +899,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{9}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetPurses() []*Purse {
@@ -846,7 +945,7 @@ func (x *Result) GetOutputs() []*Output {
 }
 
 // An Output is what a leg returned and emitted. Both are hashed, and the receipt
-// proves them. As docs/encoding.md encodes it, it has at most 256 bytes more than
+// proves them. As docs/reference/encoding.md encodes it, it has at most 256 bytes more than
 // the leg's call: the application itself must reject a leg that would have more.
 type Output struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -859,7 +958,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +970,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[10]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +983,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{10}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Output) GetValues() [][]byte {
@@ -910,7 +1009,7 @@ type Writes struct {
 
 func (x *Writes) Reset() {
 	*x = Writes{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1021,7 @@ func (x *Writes) String() string {
 func (*Writes) ProtoMessage() {}
 
 func (x *Writes) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[11]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1034,7 @@ func (x *Writes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writes.ProtoReflect.Descriptor instead.
 func (*Writes) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{11}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Writes) GetWrites() []*Write {
@@ -956,7 +1055,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1067,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[12]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1080,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{12}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1007,7 +1106,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1118,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[13]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1131,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{13}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealRequest) GetVersion() uint64 {
@@ -1051,7 +1150,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1162,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[14]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1175,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{14}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealResponse) GetRoot() []byte {
@@ -1098,7 +1197,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1209,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1222,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitRequest) GetVersion() uint64 {
@@ -1150,7 +1249,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1261,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1274,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitResponse) GetDurableHeight() uint64 {
@@ -1202,7 +1301,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1313,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1326,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryRequest) GetHeight() uint64 {
@@ -1277,7 +1376,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1388,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1401,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryResponse) GetValue() []byte {
@@ -1332,7 +1431,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1443,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1456,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1394,7 +1493,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1505,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1518,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportRequest) GetHeight() uint64 {
@@ -1455,7 +1554,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1566,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1579,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportResponse) GetChunk() []byte {
@@ -1511,7 +1610,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1622,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1635,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportRequest) GetHeight() uint64 {
@@ -1571,7 +1670,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1682,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1695,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{23}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportResponse) GetDone() bool {
@@ -1618,7 +1717,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xfb\x03\n" +
+	"\vInfoRequest\"\x93\x04\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1638,7 +1737,12 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"stateBytes\x12*\n" +
 	"\x11state_limit_bytes\x18\x0e \x01(\x04R\x0fstateLimitBytes\x12!\n" +
 	"\foldest_rules\x18\x0f \x01(\x04R\voldestRules\x12!\n" +
-	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\"\xca\x02\n" +
+	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\x12\x16\n" +
+	"\x06schema\x18\x11 \x01(\fR\x06schema\"'\n" +
+	"\x0fDescribeRequest\x12\x14\n" +
+	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
+	"\x10DescribeResponse\x12\x16\n" +
+	"\x06schema\x18\x01 \x01(\tR\x06schema\"\xca\x02\n" +
 	"\x0eExecuteRequest\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06rewind\x18\x02 \x01(\rR\x06rewind\x12\x16\n" +
@@ -1730,9 +1834,10 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06_chunk\">\n" +
 	"\x0eImportResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\rR\amissing2\x93\x05\n" +
+	"\amissing\x18\x02 \x03(\rR\amissing2\xf6\x05\n" +
 	"\x12ApplicationService\x12U\n" +
-	"\x04Info\x12%.megablock.application.v1.InfoRequest\x1a&.megablock.application.v1.InfoResponse\x12^\n" +
+	"\x04Info\x12%.megablock.application.v1.InfoRequest\x1a&.megablock.application.v1.InfoResponse\x12a\n" +
+	"\bDescribe\x12).megablock.application.v1.DescribeRequest\x1a*.megablock.application.v1.DescribeResponse\x12^\n" +
 	"\aExecute\x12(.megablock.application.v1.ExecuteRequest\x1a).megablock.application.v1.ExecuteResponse\x12U\n" +
 	"\x04Seal\x12%.megablock.application.v1.SealRequest\x1a&.megablock.application.v1.SealResponse\x12[\n" +
 	"\x06Commit\x12'.megablock.application.v1.CommitRequest\x1a(.megablock.application.v1.CommitResponse\x12X\n" +
@@ -1752,61 +1857,65 @@ func file_megablock_application_v1_application_proto_rawDescGZIP() []byte {
 	return file_megablock_application_v1_application_proto_rawDescData
 }
 
-var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_megablock_application_v1_application_proto_goTypes = []any{
-	(*InfoRequest)(nil),     // 0: megablock.application.v1.InfoRequest
-	(*InfoResponse)(nil),    // 1: megablock.application.v1.InfoResponse
-	(*ExecuteRequest)(nil),  // 2: megablock.application.v1.ExecuteRequest
-	(*Item)(nil),            // 3: megablock.application.v1.Item
-	(*Leg)(nil),             // 4: megablock.application.v1.Leg
-	(*Purse)(nil),           // 5: megablock.application.v1.Purse
-	(*Coin)(nil),            // 6: megablock.application.v1.Coin
-	(*Obligation)(nil),      // 7: megablock.application.v1.Obligation
-	(*ExecuteResponse)(nil), // 8: megablock.application.v1.ExecuteResponse
-	(*Result)(nil),          // 9: megablock.application.v1.Result
-	(*Output)(nil),          // 10: megablock.application.v1.Output
-	(*Writes)(nil),          // 11: megablock.application.v1.Writes
-	(*Write)(nil),           // 12: megablock.application.v1.Write
-	(*SealRequest)(nil),     // 13: megablock.application.v1.SealRequest
-	(*SealResponse)(nil),    // 14: megablock.application.v1.SealResponse
-	(*CommitRequest)(nil),   // 15: megablock.application.v1.CommitRequest
-	(*CommitResponse)(nil),  // 16: megablock.application.v1.CommitResponse
-	(*QueryRequest)(nil),    // 17: megablock.application.v1.QueryRequest
-	(*QueryResponse)(nil),   // 18: megablock.application.v1.QueryResponse
-	(*Read)(nil),            // 19: megablock.application.v1.Read
-	(*ExportRequest)(nil),   // 20: megablock.application.v1.ExportRequest
-	(*ExportResponse)(nil),  // 21: megablock.application.v1.ExportResponse
-	(*ImportRequest)(nil),   // 22: megablock.application.v1.ImportRequest
-	(*ImportResponse)(nil),  // 23: megablock.application.v1.ImportResponse
+	(*InfoRequest)(nil),      // 0: megablock.application.v1.InfoRequest
+	(*InfoResponse)(nil),     // 1: megablock.application.v1.InfoResponse
+	(*DescribeRequest)(nil),  // 2: megablock.application.v1.DescribeRequest
+	(*DescribeResponse)(nil), // 3: megablock.application.v1.DescribeResponse
+	(*ExecuteRequest)(nil),   // 4: megablock.application.v1.ExecuteRequest
+	(*Item)(nil),             // 5: megablock.application.v1.Item
+	(*Leg)(nil),              // 6: megablock.application.v1.Leg
+	(*Purse)(nil),            // 7: megablock.application.v1.Purse
+	(*Coin)(nil),             // 8: megablock.application.v1.Coin
+	(*Obligation)(nil),       // 9: megablock.application.v1.Obligation
+	(*ExecuteResponse)(nil),  // 10: megablock.application.v1.ExecuteResponse
+	(*Result)(nil),           // 11: megablock.application.v1.Result
+	(*Output)(nil),           // 12: megablock.application.v1.Output
+	(*Writes)(nil),           // 13: megablock.application.v1.Writes
+	(*Write)(nil),            // 14: megablock.application.v1.Write
+	(*SealRequest)(nil),      // 15: megablock.application.v1.SealRequest
+	(*SealResponse)(nil),     // 16: megablock.application.v1.SealResponse
+	(*CommitRequest)(nil),    // 17: megablock.application.v1.CommitRequest
+	(*CommitResponse)(nil),   // 18: megablock.application.v1.CommitResponse
+	(*QueryRequest)(nil),     // 19: megablock.application.v1.QueryRequest
+	(*QueryResponse)(nil),    // 20: megablock.application.v1.QueryResponse
+	(*Read)(nil),             // 21: megablock.application.v1.Read
+	(*ExportRequest)(nil),    // 22: megablock.application.v1.ExportRequest
+	(*ExportResponse)(nil),   // 23: megablock.application.v1.ExportResponse
+	(*ImportRequest)(nil),    // 24: megablock.application.v1.ImportRequest
+	(*ImportResponse)(nil),   // 25: megablock.application.v1.ImportResponse
 }
 var file_megablock_application_v1_application_proto_depIdxs = []int32{
-	3,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
-	4,  // 1: megablock.application.v1.Item.legs:type_name -> megablock.application.v1.Leg
-	5,  // 2: megablock.application.v1.Leg.purse:type_name -> megablock.application.v1.Purse
-	6,  // 3: megablock.application.v1.Purse.coins:type_name -> megablock.application.v1.Coin
-	7,  // 4: megablock.application.v1.Purse.obligations:type_name -> megablock.application.v1.Obligation
-	9,  // 5: megablock.application.v1.ExecuteResponse.results:type_name -> megablock.application.v1.Result
-	5,  // 6: megablock.application.v1.Result.purses:type_name -> megablock.application.v1.Purse
-	11, // 7: megablock.application.v1.Result.writes:type_name -> megablock.application.v1.Writes
-	10, // 8: megablock.application.v1.Result.outputs:type_name -> megablock.application.v1.Output
-	12, // 9: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
-	19, // 10: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
+	5,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
+	6,  // 1: megablock.application.v1.Item.legs:type_name -> megablock.application.v1.Leg
+	7,  // 2: megablock.application.v1.Leg.purse:type_name -> megablock.application.v1.Purse
+	8,  // 3: megablock.application.v1.Purse.coins:type_name -> megablock.application.v1.Coin
+	9,  // 4: megablock.application.v1.Purse.obligations:type_name -> megablock.application.v1.Obligation
+	11, // 5: megablock.application.v1.ExecuteResponse.results:type_name -> megablock.application.v1.Result
+	7,  // 6: megablock.application.v1.Result.purses:type_name -> megablock.application.v1.Purse
+	13, // 7: megablock.application.v1.Result.writes:type_name -> megablock.application.v1.Writes
+	12, // 8: megablock.application.v1.Result.outputs:type_name -> megablock.application.v1.Output
+	14, // 9: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
+	21, // 10: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
 	0,  // 11: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
-	2,  // 12: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
-	13, // 13: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
-	15, // 14: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
-	17, // 15: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
-	20, // 16: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
-	22, // 17: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
-	1,  // 18: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
-	8,  // 19: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
-	14, // 20: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
-	16, // 21: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
-	18, // 22: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
-	21, // 23: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
-	23, // 24: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
+	2,  // 12: megablock.application.v1.ApplicationService.Describe:input_type -> megablock.application.v1.DescribeRequest
+	4,  // 13: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
+	15, // 14: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
+	17, // 15: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
+	19, // 16: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
+	22, // 17: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
+	24, // 18: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
+	1,  // 19: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
+	3,  // 20: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
+	10, // 21: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
+	16, // 22: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
+	18, // 23: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
+	20, // 24: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
+	23, // 25: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
+	25, // 26: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1817,15 +1926,15 @@ func file_megablock_application_v1_application_proto_init() {
 	if File_megablock_application_v1_application_proto != nil {
 		return
 	}
-	file_megablock_application_v1_application_proto_msgTypes[3].OneofWrappers = []any{}
-	file_megablock_application_v1_application_proto_msgTypes[22].OneofWrappers = []any{}
+	file_megablock_application_v1_application_proto_msgTypes[5].OneofWrappers = []any{}
+	file_megablock_application_v1_application_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_application_v1_application_proto_rawDesc), len(file_megablock_application_v1_application_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,97 @@
+package appkit
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tidewater.example/megablock/format"
+)
+
+// An output collects what a leg returns and emits. Its buffers serve one leg after another.
+type output struct {
+	call           []byte // the leg's, which sets the limit; nil if the rules keep no outputs
+	data           []byte
+	values, events [][]byte // in data
+	framed         int      // their bytes, each with its length
+}
+
+func (o *output) reset(call []byte) {
+	*o = output{call, o.data[:0], o.values[:0], o.events[:0], 0}
+}
+
+// keep adds to list what extended has beyond o.data, and reports whether the output still fits.
+func (o *output) keep(list *[][]byte, extended []byte) bool {
+	item := extended[len(o.data):]
+	*list, o.data = append(*list, item), extended
+	o.framed += uintBytes(len(item)) + len(item)
+	return o.fits()
+}
+
+func (o *output) fits() bool {
+	return len(o.values) <= format.MaxValues && uintBytes(len(o.values))+uintBytes(len(o.events))+o.framed <= o.limit()
+}
+
+func uintBytes(n int) int { return protowire.SizeVarint(uint64(n)) }
+
+func (o *output) limit() int { return len(o.call) + format.OutputSlack }
+
+// An overflow is the panic that ends a leg with [CodeOutput].
+type overflow struct{ *Rejection }
+
+func (o *output) overflow(place string) overflow {
+	return overflow{&Rejection{CodeOutput, fmt.Sprintf("with %s the output has over the %d bytes that this call allows", place, o.limit())}}
+}
+
+// Returning is like [Method] for a function that returns values, which are the fields of R.
+// The receipt proves them. It panics if R has over [format.MaxValues] fields.
+func Returning[A, R any](run func(*Leg, A) (R, error)) func(*Leg) error {
+	takes, gives := layoutOf[A](), layoutOf[R]()
+	if len(gives) > format.MaxValues {
+		panic(fmt.Sprintf("appkit: a method returns at most %d values, not%s", format.MaxValues, gives))
+	}
+	return func(leg *Leg) error {
+		if leg.survey != nil {
+			return leg.survey.found(leg.Method, takes, gives)
+		}
+		args, ok := takes.decode(leg.args)
+		if !ok {
+			return Reject(CodeMalformed, "want %s%s", leg.Method, takes)
+		}
+		result, err := run(leg, args)
+		if o := &leg.output; err == nil && o.call != nil {
+			for i := range gives {
+				if !o.keep(&o.values, gives[i:i+1].append(o.data, &result)) {
+					return o.overflow(fmt.Sprint("value ", i)).Rejection
+				}
+			}
+		}
+		return err
+	}
+}
+
+// An Event is a kind of fact that legs report, with the fields of E. Like a [Table] it is
+// declared once, as a package variable. It is encoded as a [format.Call].
+type Event[E any] struct {
+	name   string
+	prefix []byte
+	fields layout[E]
+}
+
+// NewEvent returns the event called name. It panics unless name is a [format.ValidName]
+// and E a record type.
+func NewEvent[E any](name string) *Event[E] {
+	if !format.ValidName(name) {
+		panic(fmt.Sprintf("appkit: %q cannot name an event", name))
+	}
+	return &Event[E]{name, format.EncodeCall(name), layoutOf[E]()}
+}
+
+// Emit adds an event to the leg's output, which the receipt proves if the transaction applies.
+// It ends the method with [CodeOutput] if the output gets too large.
+func (e *Event[E]) Emit(leg *Leg, event E) {
+	o := &leg.output
+	if o.call != nil && !o.keep(&o.events, e.fields.append(append(o.data, e.prefix...), &event)) {
+		panic(o.overflow(fmt.Sprintf("event %d, %s,", len(o.events)-1, e.name)))
+	}
+}

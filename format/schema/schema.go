@@ -1,0 +1,213 @@
+// Package schema describes an application's methods, queries, tables and events, so that
+// tools can name their fields and show amounts with their decimals and units.
+//
+// A schema is JSON, which docs/reference/schemas.md defines. No result depends on it.
+package schema
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tidewater.example/megablock/format"
+)
+
+// Limits on a schema.
+const (
+	MaxBytes    = 256 << 10
+	MaxDecimals = 19
+	// maxLabelBytes bounds a field's name, type and unit.
+	maxLabelBytes = 128
+)
+
+// A Schema is what an application publishes about itself.
+type Schema struct {
+	Methods Entries `json:"methods,omitempty"`
+	Queries Entries `json:"queries,omitempty"`
+	Tables  Entries `json:"tables,omitempty"`
+	Events  Entries `json:"events,omitempty"`
+}
+
+// Entries are sorted by name.
+type Entries []Entry
+
+// An Entry is a method, query, table or event.
+type Entry struct {
+	Name string `json:"name"`
+	// Arguments follow the name in a call, a key or an event.
+	Arguments Fields `json:"arguments,omitempty"`
+	// Values are what a method returns, a query answers or a record holds.
+	Values Fields `json:"values,omitempty"`
+	// Untyped marks a method or query whose arguments and values are not known.
+	Untyped bool `json:"untyped,omitempty"`
+}
+
+// Fields describe a list of values.
+type Fields []Field
+
+// A Field describes one [format.Value].
+type Field struct {
+	Name string `json:"name"` // unique in its list
+	Type Type   `json:"type"`
+	// Size, unless zero, is the length that [Bytes] must have.
+	Size int `json:"size,omitempty"`
+	// Decimals is how many of a number's last digits lie behind the point.
+	Decimals int `json:"decimals,omitempty"`
+	// Unit is what a number counts, such as "USD", or [UnitTime].
+	Unit string `json:"unit,omitempty"`
+	// UnitOf names the text field that holds the unit: one of the same list, or else of the arguments.
+	UnitOf string `json:"unit_of,omitempty"`
+}
+
+// A Type says which values a field takes. A later release may add more.
+type Type string
+
+// The types.
+const (
+	Number  Type = "number"
+	Text    Type = "text"
+	Address Type = "address"
+	Bytes   Type = "bytes"
+	Portion Type = "portion" // a number, or the text "all"
+)
+
+// UnitTime is the unit of a time in Unix seconds.
+const UnitTime = "time"
+
+// Encode returns the schema's JSON, or fails if [Parse] would.
+func (s *Schema) Encode() ([]byte, error) {
+	b, err := json.Marshal(s)
+	if err == nil {
+		_, err = Parse(b)
+	}
+	return b, err
+}
+
+// Parse decodes a schema, which may be hostile. All its text is then fit for a terminal.
+func Parse(b []byte) (*Schema, error) {
+	if len(b) > MaxBytes {
+		return nil, fmt.Errorf("%w: a schema has at most %d bytes, not %d", format.ErrMalformed, MaxBytes, len(b))
+	}
+	s := new(Schema)
+	err := json.Unmarshal(b, s)
+	if err == nil {
+		err = errors.Join(s.Methods.check("method"), s.Queries.check("query"), s.Tables.check("table"), s.Events.check("event"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: schema: %w", format.ErrMalformed, err)
+	}
+	return s, nil
+}
+
+func (es Entries) check(noun string) error {
+	for i, e := range es {
+		if !format.ValidName(e.Name) || i > 0 && es[i-1].Name >= e.Name {
+			return fmt.Errorf("%s %+.40q has no valid name, is there twice, or is out of order", noun, e.Name)
+		}
+		if err := errors.Join(e.Arguments.check(nil), e.Values.check(e.Arguments)); err != nil {
+			return fmt.Errorf("%s %s: %w", noun, e.Name, err)
+		}
+	}
+	return nil
+}
+
+func (fs Fields) check(arguments Fields) error {
+	types := make(map[string]Type)
+	for _, f := range fs {
+		switch {
+		case f.Name == "" || f.Type == "" || slices.ContainsFunc([]string{f.Name, string(f.Type), f.Unit, f.UnitOf}, isBadLabel):
+			return fmt.Errorf("field %+.40q: a name, type or unit is one printable word of at most %d bytes", f.Name, maxLabelBytes)
+		case types[f.Name] != "":
+			return fmt.Errorf("two fields are called %s", f.Name)
+		case f.Decimals < 0 || f.Decimals > MaxDecimals || f.Size < 0:
+			return fmt.Errorf("field %s: decimals are a number from 0 to %d, and a size is not negative", f.Name, MaxDecimals)
+		}
+		types[f.Name] = f.Type
+	}
+	for _, f := range arguments {
+		types[f.Name] = cmp.Or(types[f.Name], f.Type)
+	}
+	for _, f := range fs {
+		if f.UnitOf != "" && types[f.UnitOf] != Text {
+			return fmt.Errorf("field %s: there is no text field %s to give its unit", f.Name, f.UnitOf)
+		}
+	}
+	return nil
+}
+
+func isBadLabel(s string) bool {
+	return len(s) > maxLabelBytes || strings.ContainsFunc(s, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
+}
+
+// Find returns the entry called name, and whether there is one.
+func (es Entries) Find(name string) (Entry, bool) {
+	if i := slices.IndexFunc(es, func(e Entry) bool { return e.Name == name }); i >= 0 {
+		return es[i], true
+	}
+	return Entry{}, false
+}
+
+// Names returns the entries' names.
+func (es Entries) Names() []string {
+	names := make([]string, len(es))
+	for i, e := range es {
+		names[i] = e.Name
+	}
+	return names
+}
+
+// Check fails unless a call names an entry, and has its arguments. The noun is for the error.
+func (es Entries) Check(noun string, call format.Call) error {
+	switch e, ok := es.Find(call.Method); {
+	case len(es) == 0:
+		return fmt.Errorf("there is no %s %s, nor any other", noun, call.Method)
+	case !ok:
+		return fmt.Errorf("there is no %s %s, only %s", noun, call.Method, strings.Join(es.Names(), ", "))
+	case !e.Untyped && !e.Arguments.Match(call.Args):
+		return fmt.Errorf("the %s is written: %s", noun, e.Usage())
+	}
+	return nil
+}
+
+// Usage returns the name and the arguments, as in "transfer to:address amount:number".
+func (e Entry) Usage() string {
+	if e.Untyped {
+		return e.Name + " ..."
+	}
+	return strings.TrimSpace(e.Name + " " + e.Arguments.String())
+}
+
+func (fs Fields) String() string {
+	words := make([]string, len(fs))
+	for i, f := range fs {
+		words[i] = f.String()
+	}
+	return strings.Join(words, " ")
+}
+
+func (f Field) String() string {
+	if f.Size > 0 {
+		return fmt.Sprintf("%s:%d%s", f.Name, f.Size, f.Type)
+	}
+	return f.Name + ":" + string(f.Type)
+}
+
+// Match reports whether there is a value of the right type for each field, and no more.
+func (fs Fields) Match(values format.Values) bool { return slices.EqualFunc(fs, values, Field.takes) }
+
+func (f Field) takes(v format.Value) bool {
+	switch v.Kind {
+	case format.KindUint:
+		return f.Type == Number || f.Type == Portion
+	case format.KindText:
+		return f.Type == Text || f.Type == Portion && v.Data == "all"
+	case format.KindAddress:
+		return f.Type == Address
+	default:
+		return f.Type == Bytes && (f.Size == 0 || f.Size == len(v.Data))
+	}
+}
