@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: An application is so far behind that history cannot be pruned, and the disk is filling.
 
+      - alert: MegablockHistoryGrowing
+        expr: megablock_history_claimed_heights > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: 'History cannot be pruned until an archive has it, and the disk is filling. The archive: {{ $labels.archive }}.'
+
       - alert: MegablockDiskLow
         expr: megablock_disks_low > 0
         labels: { severity: critical }

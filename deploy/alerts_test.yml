@@ -56,6 +56,7 @@ tests:
       - { series: 'megablock_history_sync_seconds_bucket{instance="history", le="+Inf"}', values: 0+20x60 }
       - { series: 'megablock_batchlog_damaged_total{instance="i"}', values: 0x10 1x50 }
       - { series: 'megablock_history_overdue_heights{instance="j"}', values: 0x10 40+40x50 }
+      - { series: 'megablock_history_claimed_heights{instance="claimed", archive="ab12"}', values: 0x10 40+40x50 }
       - { series: 'megablock_execute_split{instance="k"}', values: 0x10 1x50 }
       - { series: 'megablock_execute_state_bytes{instance="nearly"}', values: 9500x60 }
       - { series: 'megablock_execute_state_limit_bytes{instance="nearly"}', values: 10000x60 }
@@ -71,6 +72,7 @@ tests:
         exp_samples:
           - { value: 1, labels: '{alertname="MegablockDispute", instance="a"}' }
           - { value: 1, labels: '{alertname="MegablockHistoryGrowing", instance="j"}' }
+          - { value: 1, labels: '{alertname="MegablockHistoryGrowing", instance="claimed"}' }
           - { value: 1, labels: '{alertname="MegablockSplit", instance="k"}' }
           - { value: 1, labels: '{alertname="MegablockStateFilling", instance="nearly"}' }
           - { value: 1, labels: '{alertname="MegablockStateFilling", instance="soon"}' }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -41,6 +42,40 @@ func TestANodeWithoutSnapshotsComesBackFromAnArchive(t *testing.T) {
 	}
 }
 
+func TestAListedArchiveComesBackFromALongOutageWithoutAGap(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 0)
+	n.SetPace(40)
+	validator, archive := n.Nodes[0], n.Nodes[1]
+	var key string
+	validator.Configure(func(c *config.Config) {
+		c.History.Retention, c.History.AwaitArchive, key = config.Retention{Age: time.Second}, true, c.Mesh.Followers[0].String()
+	})
+	archive.Configure(func(c *config.Config) { c.History.Archive = true })
+	says := func(words string) func() bool {
+		return func() bool { return strings.Contains(validator.Status().GetDetail(), words) }
+	}
+	Start(validator)
+	Await(t, "the alarm that there is no archive", says("no archive has"))
+	Start(archive)
+	AwaitReady(n.Nodes...)
+	Kill(archive, validator)
+	Start(validator)
+	AwaitReady(validator)
+	b := &Books{Network: n}
+	missed := b.Pay(n.Connect(validator))
+	validator.AwaitHeight(missed + 300)
+	Await(t, "the alarm that names the archive", says(key))
+
+	Start(archive)
+	Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(missed) })
+	AwaitReady(archive)
+	b.CheckReceipts(archive)
+	b.CheckState(n.Connect(archive), missed)
+	if oldest := archive.Status().GetOldestHeight(); oldest != 1 {
+		t.Errorf("the archive has a gap below height %d", oldest)
+	}
+}
+
 // The handbook's way to keep receipts beyond any retention is a follower with history.archive.
 func TestAnArchiveThatWasAwayForLongComesBackWithItsReceipts(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 0)
@@ -57,7 +92,9 @@ func TestAnArchiveThatWasAwayForLongComesBackWithItsReceipts(t *testing.T) {
 	paid := b.Pay(n.Client)
 	b.CheckReceipts(archive)
 	archive.Process.Stop()
-	Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(paid+200) })
+	validator.WithoutFollowers(func() {
+		Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(paid+200) })
+	})
 
 	Start(archive)
 	if !Within(20*time.Second, func() bool { return archive.Status().GetReady() }) {
@@ -143,7 +180,9 @@ func TestAnArchiveReturnsWithoutAnApplicationWhichLaterRunsAllThatItHolds(t *tes
 	validator.Process.Stop()
 	validator.Configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
 	Start(validator)
-	Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > held+200 })
+	validator.WithoutFollowers(func() {
+		Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > held+200 })
+	})
 
 	Start(archive)
 	Await(t, "the archive's return", func() bool { return archive.Status().GetHeight() > held+200 })

@@ -171,14 +171,16 @@ func (a *audit) outage() {
 	Check(a.T, os.WriteFile(a.gate, nil, 0o600))
 }
 
-// archiveAway keeps the archive down until no validator has the next height that it needs.
+// archiveAway keeps the archive down, and off the lists, until no validator has the next height that it needs.
 // A validator serves its peers some heights below those that it shows to clients.
 func (a *audit) archiveAway() {
 	archive := a.Nodes[auditedArchive]
 	Kill(archive)
 	left := uint64(a.Highest())
 	for _, v := range a.Nodes[:4] {
-		Await(a.T, v.Name+" to prune", func() bool { return v.Status().GetOldestHeight() > left+3*auditWindow })
+		v.WithoutFollowers(func() {
+			Await(a.T, v.Name+" to prune", func() bool { return v.Status().GetOldestHeight() > left+3*auditWindow })
+		})
 	}
 	Start(archive)
 	AwaitReady(archive)

@@ -145,7 +145,9 @@ func TestANodeThatCannotReachItsHaltHeightStopsBelowIt(t *testing.T) {
 	validator.Process.Stop()
 	validator.Configure(func(c *config.Config) { c.History.Retention = config.Retention{Age: time.Second} })
 	Start(validator) // It may pass the halt height with either release, since nothing is added meanwhile.
-	Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(u.halt+2*n.Genesis.Window) })
+	validator.WithoutFollowers(func() {
+		Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(u.halt+2*n.Genesis.Window) })
+	})
 	validator.Process.Stop()
 	u.startUpgraded(validator)
 	u.add(107)

@@ -63,6 +63,8 @@ func (h health) judge() (apiv1.Phase, string) {
 		return verdict(apiv1.Phase_PHASE_STALLED, append([]string{describeStall(h.stall)}, h.absent...)...)
 	case restoring && len(h.absent) > 0:
 		return verdict(apiv1.Phase_PHASE_RESTORING)
+	case h.progress.Unclaimed:
+		return verdict(apiv1.Phase_PHASE_STARTING)
 	case !h.executing:
 		return verdict(apiv1.Phase_PHASE_STARTING, "waiting for the applications")
 	case h.progress.Height <= h.goal:

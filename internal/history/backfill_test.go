@@ -219,7 +219,7 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 
 		for f.backfill(m.heights, 7) {
 		}
-		for gap := f.Abandoned(); gap.Left > 0; gap = f.Abandoned() {
+		for gap := f.Abandoned(growing); gap.Top > f.Base(); gap = f.Abandoned(growing) {
 			f.check(f.prepare(m.heights, gap, 7)())
 		}
 		m.compare(f)

@@ -22,7 +22,7 @@ const growing = format.Height(math.MaxUint64)
 
 // A layout says which heights a store holds, up to its last. Every snapshot starts a
 // stretch, and leaves a gap below it that a backfill closes from above. Below heights
-// that no peer has, an archive's backfill starts a stretch too.
+// that no peer has, a backfill starts a stretch too.
 //
 // A layout is a value: its stretches are never changed in place.
 type layout struct {
@@ -58,6 +58,8 @@ func (l layout) unbroken() int {
 
 // base returns the height above which there is no gap.
 func (l layout) base() format.Height { return l.stretches[l.unbroken()].base }
+
+func (l layout) first() format.Height { return l.stretches[0].base + 1 }
 
 func (l layout) oldest() format.Height { return max(l.base(), l.abandoned) + 1 }
 

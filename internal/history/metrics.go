@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	syncSeconds prometheus.Histogram
 	overdue     prometheus.Gauge
+	claimed     *prometheus.GaugeVec
 	lookups     [Final + 1]prometheus.Counter
 }
 
@@ -29,6 +30,10 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 		Name: "megablock_history_overdue_heights",
 		Help: "Heights beyond the retention that cannot be pruned, because an application is behind.",
 	})
+	m.claimed = factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "megablock_history_claimed_heights",
+		Help: "Heights beyond the retention that cannot be pruned, because a listed archive lacks them.",
+	}, []string{"archive"})
 	lookups := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "megablock_history_lookups_total",
 		Help: "Lookups of a transaction's ID, by their answer.",

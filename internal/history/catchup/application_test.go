@@ -287,7 +287,7 @@ func TestAnApplicationIsRestoredFromAFollower(t *testing.T) {
 			n.noLanes = true
 			state := n.host("", true)
 			n.chain.Roots[0] = must.Get(state.Info(n.ctx)).Root
-			o := n.open(0, vfs.NewMem(), Config{Snapshots: true, Followers: 1})
+			o := n.open(0, vfs.NewMem(), Config{Snapshots: true, Followers: listOf(1)})
 			for i := 1; i < validators; i++ {
 				n.open(i, vfs.NewMem(), Config{})
 			}

@@ -219,7 +219,7 @@ func TestDamageBelowAnArchivesGapSkipsNoHeightOfAnApplicationThatIsBeyondIt(t *t
 func TestAValidatorGetsAHeightThatOnlyAFollowerHas(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, historytest.Genesis(validators, 1, window))
-	o := n.open(0, vfs.NewMem(), Config{Followers: 1})
+	o := n.open(0, vfs.NewMem(), Config{Followers: listOf(1)})
 	for i := 1; i < validators; i++ {
 		n.open(i, vfs.NewMem(), Config{})
 	}

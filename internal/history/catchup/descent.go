@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -14,20 +15,19 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// leadsEach is how often the first descent goes where one peer says that it has heights. The backfill is not done
-// before that ends. Later ones hold up nobody, and have laterLeadsEach, which gets past a bad sector of a keeper's log.
-const leadsEach, laterLeadsEach = 4, 64
+// leadsEach is how often a descent goes where one peer says that it has heights. That gets past a bad sector of a keeper's log.
+const leadsEach = 64
 
-// A descent is an archive's search below a height that no peer has. A peer that came back by a snapshot
+// A descent is a search below a height that no peer has. A peer that came back by a snapshot
 // keeps what it had below its own gap, and that may be the only copy. One follows each attempt at that height.
 //
 // It asks the peers where their history resumes, and the backfill goes on from there. Their word only says
 // where to look, and it goes to the highest that any names, so a liar hides nothing. It moves
 // only downwards, and follows each peer only so many times, so a liar cannot make it last either.
+// One that has not heard a peer out leaves the backfill unfinished, and names that peer.
 type descent struct {
 	from     format.Height     // the highest that is left to look at
 	found    bool              // a peer has named that height, or supplied the one above
-	leads    int               // how often it follows each peer
 	followed map[mesh.Peer]int // how often each has named the highest; nil between two descents
 }
 
@@ -37,7 +37,11 @@ func (b *backfill) descend(ctx context.Context) history.Gap {
 	for ctx.Err() == nil && !b.mustYield() {
 		gap := b.history.GapBelow(d.from)
 		if gap.Left == 0 {
+			if b.history.Crowded() {
+				b.unfetched.raise("this node's history has too many gaps to begin another stretch")
+			}
 			*d = descent{}
+			b.unfetched.endPass()
 			b.lower.Store(0)
 			b.older.until = time.Now().Add(b.older.pause)
 			break
@@ -62,14 +66,20 @@ func (b *backfill) descend(ctx context.Context) history.Gap {
 }
 
 // survey returns, by peer, the newest height up to a given one that it claims to hold. That is
-// zero for one that does not answer in time, is of an earlier release, or is no longer followed.
+// zero for one that does not answer in time, or is no longer followed.
 func (b *backfill) survey(ctx context.Context, height format.Height) []format.Height {
 	ctx, cancel := context.WithTimeout(ctx, lastChance)
 	defer cancel()
-	newest := make([]format.Height, len(b.peers.standings))
+	others := b.peers.others()
+	newest := make([]format.Height, slices.Max(append(others, 0))+1)
 	var calls sync.WaitGroup
-	for _, peer := range b.peers.others() {
-		if b.descent.followed[peer] >= b.descent.leads || !b.peers.network.Up(peer) {
+	for _, peer := range others {
+		if !b.peers.network.Up(peer) {
+			continue
+		}
+		name := b.peers.names([]mesh.Peer{peer})
+		if b.descent.followed[peer] >= leadsEach {
+			b.unfetched.raise(fmt.Sprintf("the search has followed %s to %d places, and no further than height %d", name, leadsEach, height))
 			continue
 		}
 		calls.Go(func() {
@@ -78,6 +88,8 @@ func (b *backfill) survey(ctx context.Context, height format.Height) []format.He
 				r := codec.NewReader(reply.payload)
 				r.Int(math.MaxInt, "volume")
 				newest[peer] = min(format.Height(r.Uint()), height)
+			} else if !errors.Is(err, errNotYet) {
+				b.unfetched.raise(name + " fails to say which heights it has")
 			}
 		})
 	}

@@ -13,12 +13,12 @@ import (
 const (
 	// mendTimeout bounds the search for a damaged height, for which applications wait.
 	mendTimeout = 2 * attemptTimeout
-	// mendPatience is how long a height is sought again while its loss may yet pass.
+	// mendPatience is how long a height is sought again while its loss may yet pass. It also separates the later attempts.
 	mendPatience = 30 * time.Second
 )
 
 // Mend implements [replica.Catchup]. If the peers have pruned the height, and the
-// applications can import a snapshot, then they are left to pass it by one.
+// applications can import a snapshot, then they are left to pass it by one, and [Source.keepMending] goes on.
 func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	// Every application meets the same damage. The first mends it, and the rest find it done.
 	select {
@@ -27,17 +27,45 @@ func (s *Source) Mend(ctx context.Context, height format.Height) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if uint64(height) <= s.lost.Load() || s.readData(height) == nil {
+	if s.readData(height) == nil {
 		return nil
+	} else if uint64(height) <= s.lost.Load() {
+		return s.history.SetDamaged(height, true)
 	}
 	s.logger.Warn("the disk has lost data of a height, so it is fetched again: have the disk checked", "height", height)
 	err := s.seekDamaged(ctx, height)
 	if errors.Is(err, errGone) && ctx.Err() == nil && s.mayPass(ctx, height) {
-		s.logger.Warn("no peer has the damaged height any more, so an application that needs it takes a snapshot", "height", height)
+		s.logger.Warn("no peer supplies the damaged height, so an application that needs it takes a snapshot", "height", height)
 		s.lost.Store(uint64(height))
-		return nil
+		s.unmended.raiseIfUnanswered(err)
+		return s.history.SetDamaged(height, true)
 	}
 	return err
+}
+
+// keepMending seeks the damaged heights that applications have had to pass, until each reads again or is pruned.
+func (s *Source) keepMending(ctx context.Context) error {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = mendPatience {
+		heights, err := s.history.Damaged()
+		for _, height := range heights {
+			if !s.history.Keeps(height) || s.mendAgain(ctx, height) {
+				err = errors.Join(err, s.history.SetDamaged(height, false))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		s.unmended.endPass()
+	}
+	return nil
+}
+
+func (s *Source) mendAgain(ctx context.Context, height format.Height) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*replyTimeout)
+	defer cancel()
+	err := s.fetchAgain(ctx, height, true)
+	s.unmended.raiseIfUnanswered(err)
+	return err == nil
 }
 
 // seekDamaged fetches a height again. Once a third have said that it is gone, a peer in reach that has not

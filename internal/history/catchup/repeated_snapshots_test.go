@@ -73,7 +73,7 @@ func TestAReplayThatStartsSlowlyIsNotGivenUpForOneSnapshotAfterAnother(t *testin
 
 		follow := func(allowed bool) (arrived bool, snapshots int) {
 			d.began = time.Now()
-			config := Config{Genesis: g, Engine: d, Network: d, Snapshots: allowed, Followers: 1}
+			config := Config{Genesis: g, Engine: d, Network: d, Snapshots: allowed, Followers: listOf(1)}
 			config.History, config.Log = openInMemory(t, g)
 			s := New(config)
 			defer s.replay.close()

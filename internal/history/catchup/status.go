@@ -31,7 +31,11 @@ type Status struct {
 	Detail   string        // in words: what is being restored, or what is in the way
 	// Backfill estimates the heights that the node has skipped, and has yet to fetch.
 	// It is zero once history reaches as far back as the retention or the peers allow.
+	// It is never zero while a peer in reach may have more, however long that peer fails.
 	Backfill format.Height
+	// Unclaimed says that the node is an archive for which no honest validator is yet known to keep
+	// heights. It must not be called ready, since an outage could still leave it a gap.
+	Unclaimed bool
 }
 
 // Lag returns how many decided heights the node lacks.
@@ -42,9 +46,19 @@ func (s *Source) Status() Status {
 	height, _ := s.config.History.Last()
 	status := s.progress.status(time.Now(), height, s.Newest())
 	var obstacle string
-	if status.Backfill, obstacle = s.backfill.left(); obstacle != "" {
-		status.Detail = strings.TrimPrefix(status.Detail+"; "+obstacle, "; ")
+	status.Backfill, obstacle = s.backfill.left()
+	details := []string{status.Detail, obstacle}
+	if why := s.unmended.reason(); why != "" {
+		status.Backfill++
+		details = append(details, why)
 	}
+	if status.Unclaimed = s.unclaimed.Load(); status.Unclaimed {
+		details = append(details, "too few validators have saved this archive's claim to the heights that it lacks")
+	}
+	for _, laggard := range s.history.Laggards() {
+		details = append(details, laggard.String())
+	}
+	status.Detail = strings.Join(slices.DeleteFunc(details, func(detail string) bool { return detail == "" }), "; ")
 	return status
 }
 

@@ -42,7 +42,7 @@ func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					chain.began = time.Now()
 					script := func(request) (time.Duration, []byte) { return trip, codec.AppendUint(nil, 0) }
-					config := Config{Genesis: chain.genesis, Engine: chain, Followers: 1}
+					config := Config{Genesis: chain.genesis, Engine: chain, Followers: listOf(1)}
 					config.Network = withholdingNetwork{scriptedNetwork{crowdMember{self: self}, script}, oneIn}
 					config.History, config.Log = openInMemory(t, config.Genesis)
 					s := New(config)

@@ -26,3 +26,5 @@ That failed `TestAPeerThatNeverEndsItsReplyKeepsNoNodeFromItsSnapshot`, `TestTwo
 
 **Still open, and no fix is possible.** An honest keeper can be away or fail for longer than any limit, and until it serves it looks just like a dead validator or a liar. So the archive must either skip a height that it could have had, or wait while newer ones are pruned.
 A peer that needs over eight minutes for a page, which is under 10 kB/s, looks like one that hangs. `TestAnArchiveAwaitsAKeeperThatFailsForLong` and `TestAnArchiveGetsAPageThatTakesOverEightMinutes` are expected to fail.
+
+**Later.** The dilemma was false, since validators need not prune while the archive waits: see [archives' claims](../../decisions/archive-claims.md).
