@@ -24,6 +24,7 @@ func spentServer() *Server {
 		pools: newPools(), budget: newBudget(budgetShare),
 		connections: connectionTable{node: newQuotas(nodeLimits, 0), open: map[net.Conn]*connection{}, hosts: map[string]*host{}},
 	}
+	s.members.Store(new(members))
 	s.budget.Charge(debtor{}, int(budgetSavings))
 	return s
 }

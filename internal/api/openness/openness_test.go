@@ -32,12 +32,13 @@ func (v *validators) Call(_ context.Context, to mesh.Peer, _ mesh.Topic, _ []byt
 func TestANetworkIsOpenIfAnyValidatorThatAnswersIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := new(validators)
+		network.states.Store("----")
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
 			defer cancel()
 			for _, states := range []string{"----", "ccco", "occ-", "----", "ccc-", "----", "c--o"} {
 				network.states.Store(states)
-				time.Sleep(time.Minute)
+				time.Sleep(time.Minute + time.Millisecond) // so that no survey sees two states
 			}
 		}()
 		began := time.Now()
