@@ -19,6 +19,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
 )
@@ -29,6 +30,7 @@ var BuildKVStore = sync.OnceValues(func() (string, error) {
 })
 
 func KVStore(t *testing.T, transport string) []string {
+	slowtest.SkipIfShort(t)
 	program, err := BuildKVStore()
 	Check(t, err)
 	return []string{Megablock(), "abci", fmt.Sprint("--grpc=", transport == "grpc"), "--",

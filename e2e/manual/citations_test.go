@@ -1,10 +1,12 @@
 package manual
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +16,9 @@ import (
 var (
 	declaredTest = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz|Benchmark)\w+)\(`)
 	citedTest    = regexp.MustCompile("`((?:Test|Fuzz|Benchmark)[A-Z]\\w+)`")
-	localLink    = regexp.MustCompile(`\]\(([^)#:"]+)(?:#[^)]*)?\)`)
+	localLink    = regexp.MustCompile(`\]\(([^)#:"]*)(?:#([^)]*))?\)`)
+	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation  = regexp.MustCompile(`[^\w -]`)
 )
 
 // readTree returns the project's files that end in suffix, by path.
@@ -45,7 +49,7 @@ func TestTheDocumentsCiteOnlyTestsThatExist(t *testing.T) {
 		}
 	}
 	for path, text := range readTree(t, ".md") {
-		if strings.HasPrefix(path, "../../journal/") {
+		if inJournal(path) {
 			continue
 		}
 		for _, match := range citedTest.FindAllStringSubmatch(text, -1) {
@@ -56,12 +60,30 @@ func TestTheDocumentsCiteOnlyTestsThatExist(t *testing.T) {
 	}
 }
 
-func TestTheDocumentsLinkOnlyToFilesThatExist(t *testing.T) {
-	for path, text := range readTree(t, ".md") {
+func TestTheDocumentsLinkOnlyToFilesAndHeadingsThatExist(t *testing.T) {
+	pages := readTree(t, ".md")
+	for path, text := range pages {
 		for _, match := range localLink.FindAllStringSubmatch(text, -1) {
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+			target := filepath.Join(filepath.Dir(path), cmp.Or(match[1], filepath.Base(path)))
+			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s links to %s, which does not exist", path, match[1])
+			} else if match[2] != "" && !inJournal(path) && !hasAnchor(pages[target], match[2]) {
+				t.Errorf("%s links to %s#%s, which is no heading", path, match[1], match[2])
 			}
 		}
+	}
+}
+
+func inJournal(path string) bool { return strings.HasPrefix(path, "../../journal/") }
+
+func hasAnchor(page, anchor string) bool {
+	return slices.ContainsFunc(heading.FindAllStringSubmatch(page, -1), func(match []string) bool {
+		return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-") == anchor
+	})
+}
+
+func TestTheReadmeStaysShort(t *testing.T) {
+	if size := len(ReadFile(t, "../../README.md")); size > 8000 {
+		t.Errorf("README.md has %d bytes, and may have 8,000: move details into docs/", size)
 	}
 }

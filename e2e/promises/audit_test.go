@@ -16,10 +16,6 @@ import (
 	"tidewater.example/megablock/internal/node/config"
 )
 
-// The audit sees refusals and stale answers that the Go client hides. It is off by default for its two
-// minutes: run it after a change to the API or to catching up. No gain was measured, and no journal entry
-// discusses it.
-
 const (
 	auditWindow    = 60
 	auditRetention = 8 * time.Second
