@@ -50,7 +50,7 @@ type Options struct {
 	//
 	// It is off by default for its cost: saving a height of 40,000 writes took 1,468 ms of CPU against 31.
 	// Turn it on beside a node that is an archive, which does so itself for the applications that it starts.
-	// No gain was measured. See journal/decisions/store.md.
+	// See journal/decisions/store.md.
 	Archive bool
 
 	// Listen is where [Serve] awaits the node: unix:PATH, or tls:HOST:PORT. With

@@ -72,7 +72,7 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
 	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` can be read (default: 64, or 30 seconds' worth if more)")
 	// Off by default, since only a release that changes results needs it: set it then, to spare a wiped node a
-	// false dissent. No gain was measured. See journal/bugs/kit/built-in-results-changed-silently.md.
+	// false dissent. See journal/bugs/kit/built-in-results-changed-silently.md.
 	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")
 	// Off by default: [Options.Archive] says why, and when to turn it on.
 	flags.BoolVar(&options.Archive, "archive", false, "keep every height readable, on disk")

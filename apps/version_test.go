@@ -15,12 +15,14 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // A node that replays an old height with other results dissents. So this pins to each application's version
 // what its scripts do not: the reasons, which are hashed, the roots, the set of methods, and the limits.
 // A second digest pins the outputs and the schema, whose hash is in the charter.
 func TestResultsChangeOnlyWithTheVersion(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	recorded := strings.Split(script(t, "versions"), "\n")
 	for _, app := range apps.All() {
 		limit := uint64(genesis.DefaultMaxGrowth)

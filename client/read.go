@@ -119,7 +119,7 @@ type Query struct {
 	// proofs.
 	//
 	// It is off by default, since one liar can then give any value. Turn it on only for such an application,
-	// as those on ABCI are. No gain was measured. See journal/decisions/client-trust.md for what a client believes.
+	// as those on ABCI are. See journal/decisions/client-trust.md for what a client believes.
 	Unproven bool
 }
 

@@ -63,14 +63,14 @@ unless you have put a key or a genesis there.`,
 	}
 	flags := cmd.Flags()
 	// Off by default, so the network stays up to be used. Turn it on in a script that only checks that a
-	// bundle settles, which took 1.8 s with four validators (journal/decisions/processes.md). No gain was measured.
+	// bundle settles, which took 1.8 s with four validators (journal/decisions/processes.md).
 	flags.BoolVar(&f.once, "once", false, "exit after the bundle's receipt")
 	flags.IntVar(&f.validators, "validators", 4, fmt.Sprintf("how many validators, up to %d", maxDevValidators))
 	flags.DurationVar(&f.interval, "block-interval", time.Second, "the least time between megablocks")
 	flags.StringArrayVar(&f.apps, "app", nil, "add an application, or replace one of the twelve: `NAME=COMMAND`")
 	flags.StringArrayVar(&f.abci, "abci", nil, "add an ABCI application, run as 'megablock abci' describes: `NAME=COMMAND`")
 	flags.StringArrayVar(&f.configs, "config", nil, "give an added application this JSON as its config in the genesis: `NAME=FILE`")
-	// Off by default, so dev removes what it has made. Set it to keep the homes. No gain was measured. See
+	// Off by default, so dev removes what it has made. Set it to keep the homes. See
 	// journal/bugs/command/dev-deleted-keys.md.
 	flags.StringVar(&f.dir, "dir", "", "put the homes in this new `directory`, and keep them afterwards")
 	// Off by default, so the network is idle after its one bundle. Turn it on to have traffic to watch. No

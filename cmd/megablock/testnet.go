@@ -61,7 +61,7 @@ func (c *cli) testnetCommand() *cobra.Command {
 	flags.Int64SliceVar(&powers, "powers", nil, "each validator's voting power (default equal)")
 	flags.StringVar(&spec.Name, "network", "testnet", "the network's name")
 	// Off by default, so keys are random; with it, whoever knows the text has them all. Set it only for a test
-	// network that several machines must make alike. No gain was measured, and no journal entry discusses it.
+	// network that several machines must make alike. No journal entry discusses it.
 	flags.StringVar(&spec.Seed, "seed", "", "derive every key from this text, so that any machine can repeat the command")
 	flags.DurationVar(&spec.BlockInterval, "block-interval", genesis.DefaultBlockInterval, "the least time between megablocks")
 	// Off by default: [genesis.Genesis.Quarantine] says why, and when to turn it on.

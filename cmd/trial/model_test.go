@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/traffic"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // TestTheModelAgreesWithTheApplications sends both the same random calls, made
@@ -28,6 +29,7 @@ import (
 // and this the rest: every method must apply at least once. It lives here because
 // the model's own package must not import the applications.
 func TestTheModelAgreesWithTheApplications(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const seeds, transactions = 3, 20_000
 	methods, applied := documentedMethods(t), map[string]bool{}
 	for seed := range uint64(seeds) {

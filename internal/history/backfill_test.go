@@ -14,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane/batchlog"
@@ -236,6 +237,7 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 // Were late batches to lie among new ones, pruning would free no file until it had
 // taken all that the backfill brought.
 func TestABackfillFillsItsRetentionAndIsPrunedInItsTurn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const retention = 96 << 20
 	g := historytest.Genesis(4, 3, window)
 	chain, f := historytest.NewChain(g), openWithFiles(t, g, vfs.Default, Retention{Bytes: retention}, 4<<20)

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/meshtest"
@@ -67,6 +68,7 @@ func (n *network) expectRestored(app protocol.Application) protocol.Info {
 }
 
 func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
 		n := startWithApplication(t)
@@ -320,6 +322,7 @@ func (r replaced) Info(ctx context.Context) (protocol.Info, error) {
 }
 
 func TestAnImportEndsWhenTheApplicationComesBackWithAnotherState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startWithApplication(t)
 	var sought atomic.Bool

@@ -12,12 +12,14 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
 func TestAnArchiveSkipsNothingThatAnAbsentValidatorMayHave(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{Snapshots: true, Archive: true})
 	n.grow(100, 4)
