@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
@@ -90,11 +92,22 @@ func assemble(spec testnet.Spec, entries, added []string) (*genesis.Genesis, err
 			return nil, fmt.Errorf("want a %s from 'megablock init': %w", entryFile, err)
 		}
 		g.Validators = append(g.Validators, entry)
-		if err := entry.CheckAddresses(); err != nil {
+		if err := checkEntry(entry); err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 	}
 	return g, g.Validate()
+}
+
+// checkEntry refuses a validator that others could not name or reach.
+func checkEntry(v genesis.Validator) error {
+	if strings.TrimSpace(printable.Line(v.Name)) != v.Name {
+		return fmt.Errorf("name %q has a space at its end or start, or a character that cannot be printed", v.Name)
+	}
+	if err := v.CheckAddresses(); err != nil || v.Power > 0 {
+		return err
+	}
+	return errors.New("power must be positive")
 }
 
 func readJSON(file string, into any) error {

@@ -66,7 +66,7 @@ func TestADoubtfulBalanceIsRefusedWithItsLine(t *testing.T) {
 	row := bank.String() + ",USD,"
 	for sheet, want := range map[string]string{
 		"":                                      "it lists no balance",
-		"account;asset;millionths\n":            "line 1: the first row must name",
+		"account;asset;amount\n":                "line 1: the first row must name",
 		header + row + "12.50":                  `line 2: "12.50" is not a whole number`,
 		header + row + "12,50":                  "line 2: it has 4 fields",
 		header + row + "1E+15":                  "line 2",

@@ -112,7 +112,10 @@ var balanceColumns = []string{"account", "asset", "millionths"}
 // readBalances adds the rows of a CSV file to the assets' balances.
 func readBalances(text []byte, assets []ledger.Asset) error {
 	reader := csv.NewReader(bytes.NewReader(text))
-	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, true
+	reader.FieldsPerRecord = -1
+	if i := bytes.IndexAny(text, ",;\t"); i >= 0 { // the one after the first column's name
+		reader.Comma = rune(text[i])
+	}
 	var header []string
 	for rows := 0; ; {
 		row, err := reader.Read()
@@ -144,7 +147,7 @@ func readHeader(row []string) (header []string, err error) {
 	}
 	for _, name := range balanceColumns {
 		if i := slices.Index(header, name); i < 0 || slices.Contains(header[i+1:], name) {
-			return nil, fmt.Errorf("the first row must name each of the columns %s once, with commas between them, and is %.80q",
+			return nil, fmt.Errorf("the first row must name each of the columns %s once, and is %.80q",
 				strings.Join(balanceColumns, ","), strings.Join(row, ","))
 		}
 	}

@@ -21,6 +21,7 @@ type fateView struct {
 	Status   string        `json:"status"`
 	Height   format.Height `json:"height"`
 	Certain  bool          `json:"certain"`
+	Proven   bool          `json:"proven"` // by all the cuts of its window
 	Advice   string        `json:"advice"`
 	Verified *proofView    `json:"verified"` // always nil
 }
@@ -34,6 +35,10 @@ func (v fateView) writeText(w io.Writer) {
 		witnesses = "the nodes that could be reached"
 	}
 	fmt.Fprintf(w, "id\t%s\nstatus\t%s as of height %d\n", v.ID, v.Status, v.Height)
+	if v.Proven {
+		fmt.Fprintf(w, "verified\tevery height that could have ordered it, against its certificate\nadvice\t%s\n", v.Advice)
+		return
+	}
 	fmt.Fprintf(w, "verified\tno: this is the word of %s\nadvice\t%s\n", witnesses, v.Advice)
 }
 
@@ -49,16 +54,24 @@ func (c *cli) receiptCommand() *cobra.Command {
 		if err := id.UnmarshalText([]byte(args[0])); err != nil {
 			return nil, fmt.Errorf("%q is not a transaction's ID: %w", args[0], err)
 		}
+		proven := false
 		fate, err := s.Lookup(ctx, id, client.ReadOptions{})
 		if err != nil {
 			return nil, err
+		}
+		if !fate.Certain && fate.State == client.Unknown && fate.Height >= id.Expiry() {
+			c.note("too few validators can vouch for its fate: searching every height that could have ordered it")
+			if proven, err = s.ProveLapse(ctx, id, client.Route{}); err != nil {
+				return nil, err
+			}
+			fate.Certain = proven
 		}
 		decided = fate.State == client.Final || fate.Lapsed(id)
 		if fate.State == client.Final {
 			receipt := s.receipt(fate.Receipt, nil)
 			return receipt, receipt.failure()
 		}
-		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain}
+		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain, Proven: proven}
 		switch {
 		case fate.State == client.Pruned:
 			v.Advice = "ask a node that keeps an archive, with --node"

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -36,6 +37,7 @@ type session struct {
 
 	// The question and its diagnosis, which run at once, share these.
 	wanted     atomic.Uint64 // the height that a read names, or zero
+	sending    atomic.Bool   // the command sends a transaction
 	belowFloor atomic.Bool   // no node says that it has reached the floor
 }
 
@@ -247,7 +249,7 @@ func (s *session) checkReachable(ctx context.Context, height uint64) error {
 }
 
 // diagnose returns an error if no node answers, if all that do have another genesis,
-// or if the question is about a height too far ahead of them.
+// if the question is about a height too far ahead of them, or if a proxy lacks HTTP/2.
 func (s *session) diagnose(ctx context.Context) error {
 	all, ours := s.prober.probe(ctx), s.genesis.Hash().String()
 	if all.count(func(n nodeStatus) bool { return n.GetGenesisHash() == ours }) > 0 {
@@ -258,10 +260,17 @@ func (s *session) diagnose(ctx context.Context) error {
 			}
 		}
 		s.belowFloor.Store(newest < uint64(s.floor))
-		return s.checkReachable(ctx, newest)
+		if err := s.checkReachable(ctx, newest); err != nil {
+			return err
+		}
+		// A node that has only stopped meanwhile fails by either protocol.
+		if err := s.prober.checkHTTP2(ctx, s.sending.Load()); err != nil && s.prober.probe(ctx).silence() == nil {
+			return err
+		}
+		return nil
 	}
 	if err := all.silence(); err != nil {
-		return err
+		return cmp.Or(s.prober.checkScheme(ctx), err)
 	}
 	return fmt.Errorf("the nodes do not have the genesis %.12s of %s: set --home to a directory with theirs", ours, s.home)
 }

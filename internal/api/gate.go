@@ -2,15 +2,19 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apicodec"
 	"tidewater.example/megablock/internal/api/door"
 	"tidewater.example/megablock/internal/base/fair"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
 
@@ -87,6 +91,9 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		if len(r.Trailer) > 0 {
 			panic(http.ErrAbortHandler)
 		}
+		if r.ProtoMajor < 2 {
+			w.Header().Set(apicodec.HTTP1Header, "true")
+		}
 		why := s.serve(w, r, next)
 		if why == nil {
 			return
@@ -115,6 +122,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler
 	if err := s.checkMember(c); err != nil {
 		return s.connectError(c.ctx, err)
 	}
+	// The body of a stream never ends, so do not wait for that of an unknown one.
+	if r.Method == http.MethodPost && r.ContentLength < 0 && !isProcedure(r.URL.Path) {
+		return connect.NewError(connect.CodeUnimplemented, errors.New("this node has no such method"))
+	}
 	if err := c.enter(); err != nil {
 		return s.connectError(c.ctx, err)
 	}
@@ -123,6 +134,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler
 	next.ServeHTTP(c, r)
 	c.finish()
 	return nil
+}
+
+func isProcedure(path string) bool {
+	method, ours := strings.CutPrefix(path, "/"+apiv1connect.NodeServiceName+"/")
+	return ours && apiv1.File_megablock_api_v1_api_proto.Services().Get(0).Methods().ByName(protoreflect.Name(method)) != nil
 }
 
 func (c *call) enter() error {

@@ -32,6 +32,7 @@ type wish struct {
 	exact               bool
 	transactions, paged bool
 	firstPart           int
+	cut                 bool
 }
 
 // GetMegablock implements the service.
@@ -44,7 +45,7 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 	if first > uint32(len(s.genesis.Applications)) || first > 0 && (!exact || !request.Msg.GetPaged()) {
 		return nil, malformed("first_part is at most %d, and needs height and paged", len(s.genesis.Applications))
 	}
-	w := &wish{height, exact, request.Msg.GetWithTransactions(), request.Msg.GetPaged(), int(first)}
+	w := &wish{height, exact, request.Msg.GetWithTransactions(), request.Msg.GetPaged(), int(first), request.Msg.GetWithCut()}
 	block, err := s.awaitMegablock(ctx, w)
 	return connect.NewResponse(&apiv1.GetMegablockResponse{Height: uint64(w.height), Megablock: block}), err
 }
@@ -143,5 +144,21 @@ func (s *Server) megablock(ctx context.Context, w *wish) (_ *apiv1.Megablock, er
 		}
 		described.Parts = append(described.Parts, part)
 	}
-	return described, nil
+	if w.cut {
+		described.Batches, err = s.cut(w.height, page.Grown)
+	}
+	return described, err
+}
+
+// cut returns the batches that a height ordered, once grown has allowed their size.
+func (s *Server) cut(height format.Height, grown func(bytes int) error) (encoded [][]byte, err error) {
+	batches, err := s.history.Batches(height)
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for _, batch := range batches {
+		encoded, size = append(encoded, batch.Bytes), size+len(batch.Bytes)
+	}
+	return encoded, grown(size)
 }

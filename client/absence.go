@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// searchWidth is how many cuts, of at most 32 MiB each, a search has under way.
+const searchWidth = 4
+
+var errOrdered = errors.New("a cut has the transaction")
+
+// ProveLapse reports whether a transaction has expired without being in any cut, so that it
+// is safe to sign anew. It takes nobody's word, and so decides what [Client.Lookup] cannot:
+// when the validators have pruned the heights, or only followers can be reached.
+//
+// It fetches every batch that the transaction's window ordered, which is 370 MB for a minute
+// at 30,000 transactions a second. Some endpoint, such as an archive, must still have them.
+func (c *Client) ProveLapse(ctx context.Context, id format.ID, route Route) (bool, error) {
+	last := id.Expiry()
+	if c.Height() < last {
+		if height, err := c.Sync(ctx); err != nil || height < last {
+			return false, err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(searchWidth)
+	for height := max(1, last-min(last, c.genesis.Window)); height <= last; height++ {
+		group.Go(func() error {
+			batches, err := c.cut(ctx, ReadOptions{Height: height, Route: route})
+			for _, batch := range batches {
+				if slices.ContainsFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == id }) {
+					return errOrdered
+				}
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	if errors.Is(err, errOrdered) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// cut returns the verified batches that a height ordered.
+func (c *Client) cut(ctx context.Context, o ReadOptions) ([]*format.Batch, error) {
+	r := c.newReading(o)
+	o.large = true
+	return ask(ctx, c, o, func(ctx context.Context, l *link) ([]*format.Batch, error) {
+		response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(&apiv1.GetMegablockRequest{
+			Height: uint64(o.Height), WithCut: true, Paged: true, FirstPart: uint32(len(c.genesis.Applications)),
+		}))
+		if err != nil {
+			return nil, err
+		}
+		block := response.Msg.GetMegablock()
+		certificate, err := r.certificate(response.Msg.GetHeight(), block.GetCertificate())
+		if err != nil {
+			return nil, err
+		}
+		if certificate.Manifest.Height != o.Height {
+			return nil, unverifiable("the cut of another height")
+		}
+		batches, err := certificate.Manifest.Cut.ParseBatches(block.GetBatches())
+		if err != nil {
+			return nil, unverifiable("cut: %w", err)
+		}
+		return batches, nil
+	})
+}
