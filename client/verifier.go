@@ -41,11 +41,14 @@ type Verifier struct {
 	// verifying makes the hundred streams that bring a new height at the same
 	// moment share one verification.
 	verifying sync.Mutex
+
+	book    *genesis.Book
+	linking sync.Mutex // held while links are added to it
 }
 
 // NewVerifier returns a verifier for a network.
 func NewVerifier(g *genesis.Genesis) *Verifier {
-	return &Verifier{signatures: certificate.NewVerifier(g)}
+	return &Verifier{signatures: certificate.NewVerifier(g), book: genesis.NewBook(g)}
 }
 
 // Height returns the highest height whose certificate has been verified.

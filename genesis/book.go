@@ -52,6 +52,19 @@ func (b *Book) Newest() *Charter { return b.At(^format.Height(0)) }
 // Charters returns the charters announced, oldest first. The terms of the genesis are not among them.
 func (b *Book) Charters() []*Charter { return slices.Clip((*b.charters.Load())[1:]) }
 
+// Find returns the charter with a hash, or nil. The zero hash stands for the terms of the genesis.
+func (b *Book) Find(hash format.Hash) *Charter {
+	if hash == (format.Hash{}) {
+		return b.At(0)
+	}
+	for _, c := range slices.Backward(b.Charters()) {
+		if c.Hash() == hash {
+			return c
+		}
+	}
+	return nil
+}
+
 // Add adds a charter that the network is known to have announced. It does nothing if the book has
 // it, and fails unless it follows the newest.
 func (b *Book) Add(c *Charter) error {

@@ -217,7 +217,7 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 // receipt can be written.
 func (c *cli) showResult(cmd *cobra.Command, result view) error {
 	err := c.show(result)
-	if receipt, ok := result.(receiptView); ok && err != nil && cmd.Name() == "tx" {
+	if receipt, ok := result.(receiptView); ok && err != nil && cmd.Name() != "receipt" {
 		c.warn("the receipt could not be written (%v): transaction %s, at height %d: %s", err, receipt.ID, receipt.Height, receipt.outcomeText())
 		return nil
 	}
@@ -294,10 +294,10 @@ func (s *session) proof(certificate *client.Certificate) *proofView {
 	if certificate == nil {
 		return nil
 	}
-	proof := &proofView{Root: certificate.Manifest.Root, TotalPower: s.genesis.TotalPower()}
+	proof := &proofView{Root: certificate.Manifest.Root, TotalPower: s.genesis.Roster().Total()}
 	for _, i := range certificate.Signers {
 		proof.Signers = append(proof.Signers, s.genesis.Validators[i].Name)
-		proof.Power += s.genesis.Validators[i].Power
+		proof.Power += s.genesis.Roster().Power(i)
 	}
 	return proof
 }

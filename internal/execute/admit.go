@@ -58,7 +58,7 @@ func (x *Executor) findRoom(tx *format.Tx) error {
 	if outcome := x.state.Admit(tx); outcome.Status != format.Applied {
 		return &TurnedAwayError{Outcome: outcome}
 	}
-	if !tx.IsBundle() {
+	if !tx.IsBundle() || tx.IsNode() {
 		return nil
 	}
 	b, _ := bundle.New(x.genesis, format.Position{}, tx)

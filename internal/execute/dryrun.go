@@ -39,6 +39,9 @@ type LegTrace struct {
 // DryRun returns what a transaction would do if it came first after the newest
 // height. It changes nothing, and checks neither signature nor expiry.
 func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err error) {
+	if tried := x.try(tx); tx.IsNode() || tried.Outcome.Status != format.Applied {
+		return tried, nil
+	}
 	b, outcome := bundle.New(x.genesis, format.Position{}, tx)
 	if b == nil {
 		return Trace{Height: x.Height(), Outcome: outcome}, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/rules/order"
@@ -43,6 +44,8 @@ func (s staged) Record(height format.Height) (*order.Record, error) {
 	}
 	return s.snapshot[height].Record, nil
 }
+
+func (s staged) Book() *genesis.Book { return s.store.book }
 
 func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
 	return loadBatches(s.store.logs, s.snapshot[height].Batches)

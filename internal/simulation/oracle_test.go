@@ -176,6 +176,7 @@ func (o *oracle) decide(p *proposal) {
 		o.fail("promise 4: height %d is decided, against %v", p.Height, p.flaw)
 		return
 	}
+	o.countAffairs(o.now().affairs, p.after.affairs)
 	o.chain = append(o.chain, p)
 	o.count("heights")
 	if weigh(p.batches) > format.MaxCutBytes/2 {
@@ -217,6 +218,8 @@ func (o *oracle) checkSettled(l *life, s history.Settled) {
 	o.note(nil, int(l.peer), int(s.Part), int(height))
 	if height > o.now().height || s.Certificate.Manifest.Root != o.chain[height].Root {
 		o.fail("promise 1: %v announces a height %d that was not decided", l.node, height)
+	} else if s.Part == format.NodePart {
+		o.checkLinks(l, height)
 	}
 	for _, segment := range s.Results {
 		for _, result := range segment.List {

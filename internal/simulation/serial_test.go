@@ -22,6 +22,7 @@ type serial struct {
 	waiting  map[format.Position]*format.Tx
 	fates    map[format.ID]fate   // of every transaction ever ordered
 	named    [format.MaxApps]bool // by application: some manifest has given its root
+	affairs  serialAffairs
 }
 
 type segment struct {
@@ -54,13 +55,14 @@ func newSerial(g *genesis.Genesis) *serial {
 func (s *serial) begin(time int64, batches []*format.Batch) *serial {
 	s = &serial{
 		s.genesis, s.height + 1, slices.Clone(s.vaults), slices.Clone(s.holdings), slices.Clone(s.queues),
-		maps.Clone(s.waiting), maps.Clone(s.fates), s.named,
+		maps.Clone(s.waiting), maps.Clone(s.fates), s.named, s.affairs,
 	}
 	var txs []*format.Tx
 	for _, b := range batches {
 		txs = append(txs, b.Txs...)
 	}
 	s.order(time, txs)
+	s.announce()
 	return s
 }
 
@@ -109,7 +111,9 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 			continue
 		}
 		s.fates[tx.ID] = fate{ordered: s.height}
-		if outcome := s.route(tx); outcome.Status != format.Applied {
+		if tx.IsNode() {
+			s.settle(tx, s.runNodeLegs(tx))
+		} else if outcome := s.route(tx); outcome.Status != format.Applied {
 			s.settle(tx, outcome)
 		} else if part, _ := s.genesis.Part(tx.Legs[0].App); len(tx.Legs) == 1 {
 			singles[part] = append(singles[part], tx)

@@ -17,6 +17,8 @@ import (
 //	genesis.json        the network's, with accounts.bin if it funds accounts
 //	keys/node.key       authenticates the node's connections
 //	keys/consensus.key  signs its votes; a follower has none
+//	keys/operator.key   votes in the council; the node makes it, and never needs it again
+//	keys/operator.address  its address, or that of a key which was made elsewhere
 //	keys/accounts/      keys that sign transactions, by name
 //	signer/             what that key has signed; never delete, copy or restore it
 //	data/               all that can be fetched again; config.toml may move it
@@ -52,6 +54,12 @@ func (h Home) NodeKeyFile() string { return h.Path("keys/node.key") }
 
 // ConsensusKeyFile returns the path of the validator's voting key.
 func (h Home) ConsensusKeyFile() string { return h.Path("keys/consensus.key") }
+
+// OperatorKeyFile returns the path of the key that a validator makes for its operator, unless it is given an address.
+func (h Home) OperatorKeyFile() string { return h.Path("keys/operator.key") }
+
+// OperatorAddressFile returns the path of the address that a validator names as its operator's.
+func (h Home) OperatorAddressFile() string { return h.Path("keys/operator.address") }
 
 // SignerDir returns the directory of the record of what the voting key has signed.
 func (h Home) SignerDir(c Config) string { return h.Path(c.Signer.Record) }

@@ -64,6 +64,7 @@ func succeed(bundles ...*bundle.Bundle) (transcript format.Transcript) {
 // A chain is a state with its archive, which holds records as bytes.
 type chain struct {
 	*order.State
+	book    *genesis.Book
 	records [][]byte
 	batches [][]*format.Batch
 	last    *format.Manifest
@@ -78,6 +79,13 @@ func (c *chain) Record(h format.Height) (*order.Record, error) {
 		return nil, fmt.Errorf("no height %d", h)
 	}
 	return order.ParseRecord(c.records[h-1])
+}
+
+func (c *chain) Book() *genesis.Book {
+	if c.book == nil {
+		c.book = genesis.NewBook(network)
+	}
+	return c.book
 }
 
 func (c *chain) Batches(h format.Height) ([]*format.Batch, error) { return c.batches[h-1], nil }
@@ -104,7 +112,11 @@ func (c *chain) commit(o *order.Ordering, batches []*format.Batch, segments []in
 	}
 	c.last = &format.Manifest{Height: o.Height, Time: o.Time, Node: s.Node}
 	c.last.Root = c.last.CombinedRoot()
-	c.records, c.batches = append(c.records, s.Record(c.last, window).Encode()), append(c.batches, batches)
+	record := s.Record(c.last, window)
+	if charter := record.Announced(); charter != nil {
+		must.Do(c.Book().Add(must.Get(genesis.ParseCharter(charter.Encode()))))
+	}
+	c.records, c.batches = append(c.records, record.Encode()), append(c.batches, batches)
 	if c.beforeAdvance != nil {
 		c.beforeAdvance(s)
 	}

@@ -103,7 +103,7 @@ func Recall(g *genesis.Genesis, archive Archive, height format.Height, transcrip
 	}
 	work := make([]Work, len(g.Applications))
 	for part, share := range bundle.Split(len(work), bundles, transcript) {
-		work[part].Legs = share
+		work[part].Legs, work[part].Rules = share, r.earlier.rules(height, format.Part(part))
 		for _, ordered := range r.settled[part] {
 			segment, err := r.Segment(ordered, format.Part(part))
 			if err != nil {
@@ -121,12 +121,16 @@ type leftovers struct {
 	archive Archive
 }
 
+func (l leftovers) rules(height format.Height, part format.Part) uint64 {
+	return l.archive.Book().At(height).Applications[part].Rules
+}
+
 func (l leftovers) segment(ordered format.Height, part format.Part) (*Segment, error) {
 	left, err := ReadLeftover(l.archive, ordered, Slot{Part: part})
 	if err != nil {
 		return nil, err
 	}
-	return newSegment(ordered, left.Time, left.Txs), nil
+	return newSegment(ordered, left.Time, l.rules(ordered, part), left.Txs), nil
 }
 
 func (l leftovers) bundle(at format.Position) (*bundle.Bundle, error) {
@@ -165,7 +169,7 @@ func (r Recollection) Segment(ordered format.Height, part format.Part) (*Segment
 	if err != nil {
 		return nil, err
 	}
-	return newSegment(ordered, r.manifest.Time, cut.singles[part]), nil
+	return newSegment(ordered, r.manifest.Time, r.earlier.rules(ordered, part), cut.singles[part]), nil
 }
 
 // Bundle returns a bundle that the megablock settled.

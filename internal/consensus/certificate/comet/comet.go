@@ -37,9 +37,12 @@ type Network struct {
 }
 
 // NewNetwork translates a valid genesis.
-func NewNetwork(g *genesis.Genesis) *Network {
-	validators := make([]*types.Validator, len(g.Validators))
-	for i, v := range g.Validators {
+func NewNetwork(g *genesis.Genesis) *Network { return NetworkOf(g, g.Roster()) }
+
+// NetworkOf translates one of a network's rosters.
+func NetworkOf(g *genesis.Genesis, roster genesis.Roster) *Network {
+	validators := make([]*types.Validator, len(roster))
+	for i, v := range roster {
 		validators[i] = types.NewValidator(ed25519.PubKey(v.ConsensusKey[:]), v.Power)
 	}
 	n := &Network{

@@ -397,12 +397,9 @@ func (x *Receipt) GetOutputsText() []string {
 
 // A Certificate is a manifest with the precommits that decided it.
 type Certificate struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Encoding []byte                 `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	// The hashes of the node's head and of the newest charter, 32 bytes each, of
-	// which the manifest's node root is made. Empty while there is no charter.
-	NodeHashes    []byte `protobuf:"bytes,3,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Encoding      []byte                 `protobuf:"bytes,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,13 +444,6 @@ func (x *Certificate) GetHeight() uint64 {
 func (x *Certificate) GetEncoding() []byte {
 	if x != nil {
 		return x.Encoding
-	}
-	return nil
-}
-
-func (x *Certificate) GetNodeHashes() []byte {
-	if x != nil {
-		return x.NodeHashes
 	}
 	return nil
 }
@@ -837,9 +827,7 @@ type Settlement struct {
 	// Canonical receipts.
 	Receipts [][]byte `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Canonical outputs: one for each of those receipts that has any, in order.
-	Outputs [][]byte `protobuf:"bytes,4,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	// Goes with the certificate, as in Certificate.
-	NodeHashes    []byte `protobuf:"bytes,5,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
+	Outputs       [][]byte `protobuf:"bytes,4,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,13 +886,6 @@ func (x *Settlement) GetReceipts() [][]byte {
 func (x *Settlement) GetOutputs() [][]byte {
 	if x != nil {
 		return x.Outputs
-	}
-	return nil
-}
-
-func (x *Settlement) GetNodeHashes() []byte {
-	if x != nil {
-		return x.NodeHashes
 	}
 	return nil
 }
@@ -2067,8 +2048,6 @@ type Megablock struct {
 	// Unless zero, the parts from this index on were left out, because those before
 	// came to 64 MiB. GetMegablock gives them, with this as its first_part.
 	NextPart uint32 `protobuf:"varint,4,opt,name=next_part,json=nextPart,proto3" json:"next_part,omitempty"`
-	// Goes with the certificate, as in Certificate.
-	NodeHashes []byte `protobuf:"bytes,5,opt,name=node_hashes,json=nodeHashes,proto3" json:"node_hashes,omitempty"`
 	// With with_cut: the canonical batches of the height's cut, in its order.
 	Batches       [][]byte `protobuf:"bytes,6,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2131,13 +2110,6 @@ func (x *Megablock) GetNextPart() uint32 {
 		return x.NextPart
 	}
 	return 0
-}
-
-func (x *Megablock) GetNodeHashes() []byte {
-	if x != nil {
-		return x.NodeHashes
-	}
-	return nil
 }
 
 func (x *Megablock) GetBatches() [][]byte {
@@ -2276,7 +2248,7 @@ var File_megablock_api_v1_api_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1amegablock/api/v1/api.proto\x12\x10megablock.api.v1\x1a\x1cmegablock/api/v1/error.proto\x1a\x1dmegablock/api/v1/status.proto\"\xf4\x01\n" +
+	"\x1amegablock/api/v1/api.proto\x12\x10megablock.api.v1\x1a\x1emegablock/api/v1/charter.proto\x1a\x1cmegablock/api/v1/error.proto\x1a\x1dmegablock/api/v1/status.proto\"\xf4\x01\n" +
 	"\aOutcome\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .megablock.api.v1.Outcome.StatusR\x06status\x12\x10\n" +
 	"\x03leg\x18\x02 \x01(\rR\x03leg\x12\x12\n" +
@@ -2307,12 +2279,10 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x18\n" +
 	"\aoutputs\x18\a \x01(\fR\aoutputs\x12!\n" +
-	"\foutputs_text\x18\b \x03(\tR\voutputsText\"b\n" +
+	"\foutputs_text\x18\b \x03(\tR\voutputsText\"A\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bencoding\x18\x02 \x01(\fR\bencoding\x12\x1f\n" +
-	"\vnode_hashes\x18\x03 \x01(\fR\n" +
-	"nodeHashes\"*\n" +
+	"\bencoding\x18\x02 \x01(\fR\bencoding\"*\n" +
 	"\x05Proof\x12!\n" +
 	"\fheld_heights\x18\x01 \x03(\x04R\vheldHeights\"t\n" +
 	"\rSubmitRequest\x12 \n" +
@@ -2335,15 +2305,13 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x0flapse_signature\x18\a \x01(\fR\x0elapseSignature\"T\n" +
 	"\aRefusal\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.megablock.api.v1.ErrorR\x05error\x12\x1a\n" +
-	"\bordinals\x18\x02 \x03(\x04R\bordinals\"\x9d\x01\n" +
+	"\bordinals\x18\x02 \x03(\x04R\bordinals\"|\n" +
 	"\n" +
 	"Settlement\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1a\n" +
 	"\breceipts\x18\x03 \x03(\fR\breceipts\x12\x18\n" +
-	"\aoutputs\x18\x04 \x03(\fR\aoutputs\x12\x1f\n" +
-	"\vnode_hashes\x18\x05 \x01(\fR\n" +
-	"nodeHashes\"t\n" +
+	"\aoutputs\x18\x04 \x03(\fR\aoutputs\"t\n" +
 	"\x12GetReceiptsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
@@ -2435,16 +2403,14 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x05paged\x18\x03 \x01(\bR\x05paged\"m\n" +
 	"\x18StreamMegablocksResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
-	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\xd7\x01\n" +
+	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\xb6\x01\n" +
 	"\tMegablock\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
 	"transcript\x120\n" +
 	"\x05parts\x18\x03 \x03(\v2\x1a.megablock.api.v1.SubBlockR\x05parts\x12\x1b\n" +
-	"\tnext_part\x18\x04 \x01(\rR\bnextPart\x12\x1f\n" +
-	"\vnode_hashes\x18\x05 \x01(\fR\n" +
-	"nodeHashes\x12\x18\n" +
+	"\tnext_part\x18\x04 \x01(\rR\bnextPart\x12\x18\n" +
 	"\abatches\x18\x06 \x03(\fR\abatches\"}\n" +
 	"\bSubBlock\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x18\n" +
@@ -2454,7 +2420,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions2\xc8\x06\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions2\xd6\b\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
@@ -2463,7 +2429,11 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x05Query\x12\x1e.megablock.api.v1.QueryRequest\x1a\x1f.megablock.api.v1.QueryResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetRoots\x12!.megablock.api.v1.GetRootsRequest\x1a\".megablock.api.v1.GetRootsResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\fGetMegablock\x12%.megablock.api.v1.GetMegablockRequest\x1a&.megablock.api.v1.GetMegablockResponse\"\x03\x90\x02\x01\x12k\n" +
-	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12Y\n" +
+	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12V\n" +
+	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12\\\n" +
+	"\n" +
+	"GetAccount\x12#.megablock.api.v1.GetAccountRequest\x1a$.megablock.api.v1.GetAccountResponse\"\x03\x90\x02\x01\x12V\n" +
+	"\bGetVotes\x12!.megablock.api.v1.GetVotesRequest\x1a\".megablock.api.v1.GetVotesResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\tGetStatus\x12\".megablock.api.v1.GetStatusRequest\x1a#.megablock.api.v1.GetStatusResponse\"\x03\x90\x02\x01B:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
 
 var (
@@ -2514,8 +2484,14 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*SubBlock)(nil),                 // 30: megablock.api.v1.SubBlock
 	(*Segment)(nil),                  // 31: megablock.api.v1.Segment
 	(*Error)(nil),                    // 32: megablock.api.v1.Error
-	(*GetStatusRequest)(nil),         // 33: megablock.api.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 34: megablock.api.v1.GetStatusResponse
+	(*GetLinksRequest)(nil),          // 33: megablock.api.v1.GetLinksRequest
+	(*GetAccountRequest)(nil),        // 34: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 35: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 36: megablock.api.v1.GetStatusRequest
+	(*GetLinksResponse)(nil),         // 37: megablock.api.v1.GetLinksResponse
+	(*GetAccountResponse)(nil),       // 38: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 39: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 40: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2552,18 +2528,24 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	22, // 31: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
 	25, // 32: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
 	27, // 33: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	33, // 34: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 35: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 36: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 37: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 38: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 39: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	23, // 40: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 41: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 42: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	34, // 43: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
+	33, // 34: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	34, // 35: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	35, // 36: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	36, // 37: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 38: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 39: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 40: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 41: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 42: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	23, // 43: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 44: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 45: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	37, // 46: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	38, // 47: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	39, // 48: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	40, // 49: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	38, // [38:50] is the sub-list for method output_type
+	26, // [26:38] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -2574,6 +2556,7 @@ func file_megablock_api_v1_api_proto_init() {
 	if File_megablock_api_v1_api_proto != nil {
 		return
 	}
+	file_megablock_api_v1_charter_proto_init()
 	file_megablock_api_v1_error_proto_init()
 	file_megablock_api_v1_status_proto_init()
 	file_megablock_api_v1_api_proto_msgTypes[17].OneofWrappers = []any{

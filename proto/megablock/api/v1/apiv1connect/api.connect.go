@@ -57,6 +57,12 @@ const (
 	// NodeServiceStreamMegablocksProcedure is the fully-qualified name of the NodeService's
 	// StreamMegablocks RPC.
 	NodeServiceStreamMegablocksProcedure = "/megablock.api.v1.NodeService/StreamMegablocks"
+	// NodeServiceGetLinksProcedure is the fully-qualified name of the NodeService's GetLinks RPC.
+	NodeServiceGetLinksProcedure = "/megablock.api.v1.NodeService/GetLinks"
+	// NodeServiceGetAccountProcedure is the fully-qualified name of the NodeService's GetAccount RPC.
+	NodeServiceGetAccountProcedure = "/megablock.api.v1.NodeService/GetAccount"
+	// NodeServiceGetVotesProcedure is the fully-qualified name of the NodeService's GetVotes RPC.
+	NodeServiceGetVotesProcedure = "/megablock.api.v1.NodeService/GetVotes"
 	// NodeServiceGetStatusProcedure is the fully-qualified name of the NodeService's GetStatus RPC.
 	NodeServiceGetStatusProcedure = "/megablock.api.v1.NodeService/GetStatus"
 )
@@ -84,6 +90,12 @@ type NodeServiceClient interface {
 	// StreamMegablocks returns every megablock from a height on, in order and
 	// without gaps. To resume, ask any node for the height after the last.
 	StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest]) (*connect.ServerStreamForClient[v1.StreamMegablocksResponse], error)
+	// GetLinks returns the links that lead from the genesis to the newest charter.
+	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
+	// GetAccount returns an account's row, without proof.
+	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// GetVotes returns the votes for motions that have not passed, without proof.
+	GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error)
 	// GetStatus describes the node. It answers in every phase.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 }
@@ -153,6 +165,27 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("StreamMegablocks")),
 			connect.WithClientOptions(opts...),
 		),
+		getLinks: connect.NewClient[v1.GetLinksRequest, v1.GetLinksResponse](
+			httpClient,
+			baseURL+NodeServiceGetLinksProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetLinks")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getAccount: connect.NewClient[v1.GetAccountRequest, v1.GetAccountResponse](
+			httpClient,
+			baseURL+NodeServiceGetAccountProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getVotes: connect.NewClient[v1.GetVotesRequest, v1.GetVotesResponse](
+			httpClient,
+			baseURL+NodeServiceGetVotesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetVotes")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+NodeServiceGetStatusProcedure,
@@ -173,6 +206,9 @@ type nodeServiceClient struct {
 	getRoots         *connect.Client[v1.GetRootsRequest, v1.GetRootsResponse]
 	getMegablock     *connect.Client[v1.GetMegablockRequest, v1.GetMegablockResponse]
 	streamMegablocks *connect.Client[v1.StreamMegablocksRequest, v1.StreamMegablocksResponse]
+	getLinks         *connect.Client[v1.GetLinksRequest, v1.GetLinksResponse]
+	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
+	getVotes         *connect.Client[v1.GetVotesRequest, v1.GetVotesResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
@@ -216,6 +252,21 @@ func (c *nodeServiceClient) StreamMegablocks(ctx context.Context, req *connect.R
 	return c.streamMegablocks.CallServerStream(ctx, req)
 }
 
+// GetLinks calls megablock.api.v1.NodeService.GetLinks.
+func (c *nodeServiceClient) GetLinks(ctx context.Context, req *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {
+	return c.getLinks.CallUnary(ctx, req)
+}
+
+// GetAccount calls megablock.api.v1.NodeService.GetAccount.
+func (c *nodeServiceClient) GetAccount(ctx context.Context, req *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
+	return c.getAccount.CallUnary(ctx, req)
+}
+
+// GetVotes calls megablock.api.v1.NodeService.GetVotes.
+func (c *nodeServiceClient) GetVotes(ctx context.Context, req *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error) {
+	return c.getVotes.CallUnary(ctx, req)
+}
+
 // GetStatus calls megablock.api.v1.NodeService.GetStatus.
 func (c *nodeServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
@@ -244,6 +295,12 @@ type NodeServiceHandler interface {
 	// StreamMegablocks returns every megablock from a height on, in order and
 	// without gaps. To resume, ask any node for the height after the last.
 	StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest], *connect.ServerStream[v1.StreamMegablocksResponse]) error
+	// GetLinks returns the links that lead from the genesis to the newest charter.
+	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
+	// GetAccount returns an account's row, without proof.
+	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
+	// GetVotes returns the votes for motions that have not passed, without proof.
+	GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error)
 	// GetStatus describes the node. It answers in every phase.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 }
@@ -309,6 +366,27 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("StreamMegablocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceGetLinksHandler := connect.NewUnaryHandler(
+		NodeServiceGetLinksProcedure,
+		svc.GetLinks,
+		connect.WithSchema(nodeServiceMethods.ByName("GetLinks")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetAccountHandler := connect.NewUnaryHandler(
+		NodeServiceGetAccountProcedure,
+		svc.GetAccount,
+		connect.WithSchema(nodeServiceMethods.ByName("GetAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetVotesHandler := connect.NewUnaryHandler(
+		NodeServiceGetVotesProcedure,
+		svc.GetVotes,
+		connect.WithSchema(nodeServiceMethods.ByName("GetVotes")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetStatusHandler := connect.NewUnaryHandler(
 		NodeServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -334,6 +412,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetMegablockHandler.ServeHTTP(w, r)
 		case NodeServiceStreamMegablocksProcedure:
 			nodeServiceStreamMegablocksHandler.ServeHTTP(w, r)
+		case NodeServiceGetLinksProcedure:
+			nodeServiceGetLinksHandler.ServeHTTP(w, r)
+		case NodeServiceGetAccountProcedure:
+			nodeServiceGetAccountHandler.ServeHTTP(w, r)
+		case NodeServiceGetVotesProcedure:
+			nodeServiceGetVotesHandler.ServeHTTP(w, r)
 		case NodeServiceGetStatusProcedure:
 			nodeServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -375,6 +459,18 @@ func (UnimplementedNodeServiceHandler) GetMegablock(context.Context, *connect.Re
 
 func (UnimplementedNodeServiceHandler) StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest], *connect.ServerStream[v1.StreamMegablocksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.StreamMegablocks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetLinks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetAccount is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetVotes is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {

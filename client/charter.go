@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// Charters returns those whose links have been verified, oldest first. They must not be changed.
+func (v *Verifier) Charters() []*genesis.Charter { return v.book.Charters() }
+
+// Links verifies consecutive encoded links, and keeps their charters. Links are counted from 0,
+// and it skips those that it has.
+func (v *Verifier) Links(first int, links ...[]byte) error {
+	v.linking.Lock()
+	defer v.linking.Unlock()
+	for i, link := range links {
+		if first+i < len(v.book.Charters()) {
+			continue
+		}
+		charter, err := certificate.VerifyLink(v.book, link)
+		if err == nil {
+			err = v.book.Add(charter)
+		}
+		if err != nil {
+			return unverifiable("link %d: %w", first+i, err)
+		}
+	}
+	return nil
+}
+
+// Terms are what a network runs by, proven from its genesis. They are shared, and must not be changed.
+type Terms struct {
+	Certificate *Certificate
+	// InForce governs the height after the certificate's. See [genesis.Charter.Adopted].
+	InForce *genesis.Charter
+	// Pending has been announced and starts later. It is usually nil.
+	Pending *genesis.Charter
+}
+
+// Terms returns the newest terms. It ignores [ReadOptions.Height].
+func (c *Client) Terms(ctx context.Context, o ReadOptions) (*Terms, error) {
+	o.Height = 0
+	r := c.newReading(o)
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Terms, error) {
+		for {
+			first := len(c.verifier.Charters())
+			response, err := l.bulk.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{First: uint32(first), MinHeight: uint64(r.least)}))
+			if err != nil {
+				return nil, err
+			}
+			links := response.Msg.GetLinks()
+			if err := c.verifier.Links(first, links...); err != nil {
+				return nil, err
+			}
+			if terms, err := r.terms(response.Msg); len(links) == 0 || !errors.Is(err, errLinkMissing) {
+				return terms, err
+			}
+		}
+	})
+}
+
+var errLinkMissing = unverifiable("the links stop short of the newest charter")
+
+func (r reading) terms(reply *apiv1.GetLinksResponse) (*Terms, error) {
+	verified, err := r.verify(reply.GetHeight(), reply.GetCertificate())
+	if err != nil {
+		return nil, err
+	}
+	const both = 2 * len(format.Hash{})
+	var head, charter format.Hash
+	if hashes := reply.GetNodeHashes(); len(hashes) == both {
+		head, charter = format.Hash(hashes), format.Hash(hashes[len(head):])
+	}
+	// Only the head itself shows that there is no charter. It is longer than a tag and two hashes.
+	plain := charter == format.Hash{}
+	if plain {
+		head = format.Sum(reply.GetHead())
+	}
+	if format.NodeRoot(head, charter) != verified.Manifest.Node.Root || plain && len(reply.GetHead()) <= 1+both {
+		return nil, unverifiable("the charter of height %d is not the certified one", reply.GetHeight())
+	}
+	book := r.verifier.book
+	newest := book.Find(charter)
+	if newest == nil {
+		return nil, errLinkMissing
+	}
+	terms := &Terms{Certificate: verified, InForce: book.At(verified.Manifest.Height + 1)}
+	if newest != terms.InForce {
+		terms.Pending = newest
+	}
+	return terms, nil
+}
+
+// Row returns an account's row, or nil if it has none, and the height after which that was so. It is
+// one node's word. It ignores [ReadOptions.Height].
+func (c *Client) Row(ctx context.Context, account format.Address, o ReadOptions) (*format.Row, format.Height, error) {
+	type answer struct {
+		row    *format.Row
+		height format.Height
+	}
+	o.Height = 0
+	r := c.newReading(o)
+	a, err := ask(ctx, c, o, func(ctx context.Context, l *link) (a answer, _ error) {
+		response, err := l.service.GetAccount(ctx, connect.NewRequest(&apiv1.GetAccountRequest{Account: account.String(), MinHeight: uint64(r.least)}))
+		if err != nil {
+			return a, err
+		}
+		if encoded := response.Msg.GetRow(); len(encoded) > 0 {
+			row, err := format.ParseRow(encoded)
+			if err != nil || row.Account != account {
+				return a, unverifiable("a row that is malformed, or another account's")
+			}
+			a.row = &row
+		}
+		a.height = format.Height(response.Msg.GetHeight())
+		return a, c.confirmUnproven(ctx, l, r, a.height)
+	})
+	return a.row, a.height, err
+}
+
+func (c *Client) confirmUnproven(ctx context.Context, l *link, r reading, height format.Height) error {
+	if err := r.check(uint64(height)); err != nil {
+		return err
+	}
+	return c.confirm(ctx, l, height)
+}
+
+// Votes are those that the validators' operators have cast for motions that have not passed.
+type Votes struct {
+	Height format.Height
+	Number uint64                // of the next motion to pass
+	For    map[format.Hash][]int // the validators' slots, by [format.Motion]
+}
+
+// Votes returns the votes that stand, by one node's word. It ignores [ReadOptions.Height].
+func (c *Client) Votes(ctx context.Context, o ReadOptions) (*Votes, error) {
+	o.Height = 0
+	r := c.newReading(o)
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Votes, error) {
+		response, err := l.service.GetVotes(ctx, connect.NewRequest(&apiv1.GetVotesRequest{MinHeight: uint64(r.least)}))
+		if err != nil {
+			return nil, err
+		}
+		votes := &Votes{format.Height(response.Msg.GetHeight()), response.Msg.GetNumber(), map[format.Hash][]int{}}
+		for _, vote := range response.Msg.GetVotes() {
+			var motion format.Hash
+			if motion.UnmarshalText([]byte(vote.GetMotion())) != nil {
+				return nil, unverifiable("a malformed vote")
+			}
+			votes.For[motion] = append(votes.For[motion], int(vote.GetSlot()))
+		}
+		return votes, c.confirmUnproven(ctx, l, r, votes.Height)
+	})
+}
+
+// NodeLeg returns a call to the node itself, such as "give". It mixes with no application's legs.
+func NodeLeg(method string, args ...format.Value) format.Leg {
+	return Leg(format.NodeApp, method, args...)
+}
+
+// Vote returns the legs by which an operator supports a motion, which is some node legs for the council to run.
+func Vote(number uint64, motion ...format.Leg) []format.Leg {
+	return slices.Concat([]format.Leg{NodeLeg("vote", format.Uint(number))}, motion)
+}
+
+// Charters returns every charter that [Client.Terms] has verified, oldest first. They must not be changed.
+func (c *Client) Charters() []*genesis.Charter { return c.verifier.Charters() }

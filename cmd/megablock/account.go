@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+)
+
+func (c *cli) accountCommand() *cobra.Command {
+	cmd := c.asks(&cobra.Command{
+		Use:   "account @ACCOUNT",
+		Short: "Show an account's credit with the network, open a row, or give credit",
+		Long: `The network keeps a row for an account that has credit or a quota. Balances are the applications' own: see 'megablock query'.
+The council grants the first rows and all credit: see 'megablock charter vote'.`,
+		Example: `  megablock account @alice
+  megablock account open --from alice @bob
+  megablock account give --from alice @bob 100`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		account, err := s.readAccount(args[0])
+		if err != nil {
+			return nil, err
+		}
+		row, height, err := s.Row(ctx, account.Address(), client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		return rowView{Account: account.Address(), Row: row, Height: height}, nil
+	})
+	cmd.AddCommand(
+		c.rowCommand("open --from NAME @ACCOUNT", "Open a row for another account, at the charter's row_price", 1),
+		c.rowCommand("give --from NAME @ACCOUNT CREDIT", "Give credit to another account that has a row", 2),
+	)
+	return cmd
+}
+
+// rowCommand sends the node leg of the command's name, which takes an account and perhaps some credit.
+func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
+	var from string
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments)}
+	c.asks(cmd, func(ctx context.Context, s *session, args []string) (view, error) {
+		if from == "" {
+			return nil, errors.New("name the sender with --from: 'megablock keys' lists the names")
+		}
+		key, err := loadAccountKey(s.home, from)
+		if err != nil {
+			return nil, err
+		}
+		account, err := s.readAccount(args[0])
+		if err != nil {
+			return nil, err
+		}
+		values := format.Values{account}
+		for _, word := range args[1:] {
+			credit, err := strconv.ParseUint(word, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("credit is a whole number below 2^64, not %q", word)
+			}
+			values = append(values, format.Uint(credit))
+		}
+		return c.send(ctx, s, client.Transaction{Key: key, Legs: []format.Leg{client.NodeLeg(cmd.Name(), values...)}})
+	})
+	cmd.Flags().StringVar(&from, "from", "", "the `name` of the key that signs")
+	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
+	return cmd
+}
+
+// readAccount reads a key's name or an address, with or without its @.
+func (s *session) readAccount(word string) (format.Value, error) {
+	return s.accounts.readValue("@" + strings.TrimPrefix(strings.TrimSpace(word), "@"))
+}
+
+type rowView struct {
+	Account  format.Address `json:"account"`
+	Row      *format.Row    `json:"row"`
+	Height   format.Height  `json:"height"`
+	Verified *proofView     `json:"verified"` // always nil
+}
+
+func (v rowView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "account\t%s\n", v.Account.Checksummed())
+	if v.Row == nil {
+		fmt.Fprintf(w, "row\tnone\n")
+	} else {
+		fmt.Fprintf(w, "row\t%d\ncredit\t%d\nquota\t%d, refilled by %d a height\n", v.Row.Slot, v.Row.Credit, v.Row.Quota, v.Row.Rate)
+	}
+	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
+}

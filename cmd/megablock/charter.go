@@ -1,0 +1,165 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/node/keyfile"
+)
+
+func (c *cli) charterCommand() *cobra.Command {
+	cmd := c.asks(&cobra.Command{
+		Use:   "charter",
+		Short: "Show the network's council, operators and rules, or vote to change them",
+		Long:  "The charter is proven from the genesis. The votes are one node's word.",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s *session, _ []string) (view, error) {
+		terms, err := s.Terms(ctx, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		votes, err := s.Votes(ctx, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		return charterView{
+			terms.InForce, terms.Pending, votes.Number, viewMotions(terms.InForce.Roster, votes),
+			terms.Certificate.Manifest.Height, s.proof(terms.Certificate),
+		}, nil
+	})
+	cmd.AddCommand(c.voteCommand())
+	return cmd
+}
+
+func (c *cli) voteCommand() *cobra.Command {
+	var (
+		keyFile string
+		number  uint64
+	)
+	cmd := c.asks(&cobra.Command{
+		Use:   "vote --motion NUMBER [CALL [, CALL ...]]",
+		Short: "Vote, as a validator's operator, for what the council should do",
+		Long: `The calls run together once operators with over two thirds of the power have voted for exactly those calls.
+A vote replaces the operator's last, so one without calls withdraws it. It lapses after a week, or when any motion passes.
+
+  grant @ACCOUNT RATE CREDIT MAX_RANGES   opens a row if need be, sets its rate and ranges (16 or more), and adds credit
+  application NAME rules 1                has an application's receipts carry its outputs
+  application NAME schema 0xHASH          records the hash of its schema
+  set row_price NUMBER
+  set max_rows NUMBER
+  set council @ACCOUNT                    hands all of this to that account, which alone can hand it back`,
+		Example: "  megablock charter vote --motion 1 grant @alice 0 1000 16",
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		key, err := keyfile.Load(cmp.Or(keyFile, s.home.OperatorKeyFile()))
+		if err != nil {
+			return nil, fmt.Errorf("%w: name an operator's key with --key", err)
+		}
+		motion, err := s.readMotion(words(args))
+		if err != nil {
+			return nil, err
+		}
+		return c.send(ctx, s, client.Transaction{Key: key, Legs: client.Vote(number, motion...)})
+	})
+	cmd.Flags().StringVar(&keyFile, "key", "", "the `file` of the operator's key (default the home's keys/operator.key)")
+	// Were the number looked up, a vote that came too late would count towards doing the same again.
+	cmd.Flags().Uint64Var(&number, "motion", 0, "the motion's `number`, which 'megablock charter' shows")
+	_ = cmd.MarkFlagRequired("motion")
+	return cmd
+}
+
+// readMotion reads calls that commas separate.
+func (s *session) readMotion(words []string) ([]format.Leg, error) {
+	if len(words) == 0 {
+		return nil, nil
+	}
+	legs := []string{format.NodeApp}
+	for _, word := range words {
+		if legs = append(legs, word); word == "," {
+			legs = append(legs, format.NodeApp)
+		}
+	}
+	return s.accounts.readLegs(legs)
+}
+
+type motionView struct {
+	Motion format.Hash `json:"motion"`
+	Voters []string    `json:"voters"`
+	Power  int64       `json:"power"`
+}
+
+func viewMotions(roster genesis.Roster, votes *client.Votes) (motions []motionView) {
+	for motion, slots := range votes.For {
+		m := motionView{Motion: motion}
+		for slot, v := range roster {
+			if slices.Contains(slots, slot) {
+				m.Voters, m.Power = append(m.Voters, v.Name), m.Power+v.Power
+			}
+		}
+		motions = append(motions, m)
+	}
+	slices.SortFunc(motions, func(a, b motionView) int { return bytes.Compare(a.Motion[:], b.Motion[:]) })
+	return motions
+}
+
+type charterView struct {
+	InForce    *genesis.Charter `json:"in_force"`
+	Pending    *genesis.Charter `json:"pending"`
+	NextMotion uint64           `json:"next_motion"`
+	Motions    []motionView     `json:"motions"`
+	Height     format.Height    `json:"height"`
+	Verified   *proofView       `json:"verified"`
+}
+
+func (v charterView) writeText(w io.Writer) {
+	lines := charterLines(v.InForce)
+	if v.InForce.Adopted() {
+		fmt.Fprintf(w, "charter\t%.12s, since height %d\n%s", v.InForce.Hash(), v.InForce.Start, strings.Join(lines, ""))
+	} else {
+		fmt.Fprintf(w, "charter\tnone yet\n")
+	}
+	if v.Pending != nil {
+		fmt.Fprintf(w, "pending\t%.12s, from height %d\n", v.Pending.Hash(), v.Pending.Start)
+		for _, line := range charterLines(v.Pending) {
+			if !slices.Contains(lines, line) {
+				fmt.Fprint(w, "  ", line)
+			}
+		}
+	}
+	fmt.Fprintf(w, "next motion\t%d\n", v.NextMotion)
+	for _, m := range v.Motions {
+		fmt.Fprintf(w, "  %.12s\t%d of the %d voting power that it needs: %s\n", m.Motion, m.Power, v.InForce.Roster.Quorum(), strings.Join(m.Voters, ", "))
+	}
+	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
+}
+
+// charterLines has a line for each thing that can differ between charters.
+func charterLines(c *genesis.Charter) []string {
+	addressOr := func(a format.Address, zero string) string {
+		if a == (format.Address{}) {
+			return zero
+		}
+		return a.Checksummed()
+	}
+	lines := []string{fmt.Sprintf("council\t%s\n", addressOr(c.Council, "the operators, by over two thirds of the voting power"))}
+	for slot, v := range c.Roster {
+		lines = append(lines, fmt.Sprintf("validator %s\tpower %d, operator %s\n", v.Name, v.Power, addressOr(c.Operators[slot].Key, "not named")))
+	}
+	for _, t := range c.Applications {
+		line := fmt.Sprintf("application %s\trules %d", t.Name, t.Rules)
+		if t.Schema != (format.Hash{}) {
+			line += fmt.Sprintf(", schema %.12s", t.Schema)
+		}
+		lines = append(lines, line+"\n")
+	}
+	return append(lines, fmt.Sprintf("rows\tat most %d, for %d credit each\n", c.MaxRows, c.RowPrice))
+}

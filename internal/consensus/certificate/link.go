@@ -1,0 +1,37 @@
+package certificate
+
+import (
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+)
+
+// MaxLinkBytes bounds a link.
+const MaxLinkBytes = MaxBytes + genesis.MaxCharterBytes + 64
+
+// VerifyLink checks that an encoded link leads from the newest charter of a book to the next, and returns that.
+func VerifyLink(book *genesis.Book, encoded []byte) (*genesis.Charter, error) {
+	link, err := format.ParseLink(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: link: %w", ErrInvalid, err)
+	}
+	// No charter is announced before the last has started, so the last one's validators must have signed.
+	last := book.Newest()
+	c, err := (&Verifier{comet.NetworkOf(book.Genesis(), last.Roster)}).Verify(link.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	if c.Height < last.Start || format.NodeRoot(link.Head, format.Sum(link.Charter)) != c.Manifest.Node.Root {
+		return nil, fmt.Errorf("%w: height %d did not announce the link's charter", ErrInvalid, c.Height)
+	}
+	charter, err := genesis.ParseCharter(link.Charter)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the charter of height %d: %w", ErrInvalid, c.Height, err)
+	}
+	if charter.Previous != book.HashOf(last) {
+		return nil, fmt.Errorf("%w: the charter of height %d is not the next", ErrInvalid, c.Height)
+	}
+	return charter, nil
+}

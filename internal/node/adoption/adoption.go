@@ -1,0 +1,106 @@
+// Package adoption casts a validator's vote for the network's first charter, and names its operator.
+package adoption
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+const (
+	// foundingHeights is how long a new network's validators hold out for their programs' newest
+	// rules. After that they all vote for rules 0, and so agree even if their programs differ or are down.
+	foundingHeights = 1000
+	infoTimeout     = time.Second
+)
+
+// An Executor follows the chain. See execute.Executor.
+type Executor interface {
+	Height() format.Height
+	Await(ctx context.Context, height format.Height) error
+	Admit(txs []*format.Tx) []error
+}
+
+// Config is what [Run] works with.
+type Config struct {
+	Book     *genesis.Book // grows as the executor goes on
+	Executor Executor
+	Submit   func(ctx context.Context, txs []*format.Tx) []error
+	NodeKey  ed25519.PrivateKey // a validator's
+	// Operator returns the address to name. It is called only if the validator has none.
+	Operator func() (format.Address, error)
+	// Programs are the applications, by part, on a new network. On one that an earlier release
+	// has run it is nil: that keeps its rules until its council raises them.
+	Programs []protocol.Application
+	Logger   *slog.Logger
+}
+
+// Run votes until a charter has the validator's operator, or ctx ends. It fails if it has no operator to name.
+func Run(ctx context.Context, c Config) error {
+	self := format.AddressOf(c.NodeKey)
+	slot := slices.IndexFunc(c.Book.Newest().Roster, func(v genesis.Validator) bool { return v.NodeKey == self })
+	named := func() bool { return c.Book.Newest().Operators[slot].Key != format.Address{} }
+	if named() {
+		return nil
+	}
+	operator, err := c.Operator()
+	if err != nil {
+		return err
+	}
+	var expiry format.Height // of the last vote that was admitted
+	for c.Executor.Await(ctx, c.Executor.Height()+1) == nil {
+		switch height := c.Executor.Height(); {
+		case named():
+			newest := c.Book.Newest()
+			c.Logger.Info("the charter names this validator's operator", "operator", newest.Operators[slot].Key, "from", newest.Start)
+			return nil
+		case height >= expiry:
+			if expiry, err = c.vote(ctx, operator, height); err != nil {
+				c.Logger.Debug("the vote for a charter must wait", "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c Config) vote(ctx context.Context, operator format.Address, height format.Height) (expiry format.Height, err error) {
+	var programs []order.Program
+	if height <= foundingHeights && !c.Book.Newest().Adopted() {
+		if programs, err = c.newestPrograms(ctx); err != nil {
+			return 0, err
+		}
+	}
+	g := c.Book.Genesis()
+	draft := format.Draft{Genesis: g.Hash(), Expiry: height + g.Window/2 + 1, Legs: []format.Leg{order.AdoptLeg(operator, programs)}}
+	tx, err := draft.Sign(c.NodeKey)
+	if err == nil {
+		err = c.Executor.Admit([]*format.Tx{tx})[0]
+	}
+	if err == nil {
+		err = c.Submit(ctx, []*format.Tx{tx})[0]
+	}
+	if err != nil {
+		return 0, err
+	}
+	return draft.Expiry, nil
+}
+
+func (c Config) newestPrograms(ctx context.Context) (programs []order.Program, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, infoTimeout)
+	defer cancel()
+	for _, application := range c.Programs {
+		info, err := application.Info(ctx)
+		if err != nil {
+			return nil, err
+		}
+		programs = append(programs, order.Program{Rules: info.NewestRules, Schema: info.Schema})
+	}
+	return programs, nil
+}

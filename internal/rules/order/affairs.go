@@ -1,0 +1,173 @@
+package order
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// VoteLife is how long a vote stands, by the chain's time, if its motion does not pass.
+const VoteLife = 7 * 24 * time.Hour
+
+// A Vote is one validator's support for a motion. It has one at a time.
+type Vote struct {
+	Slot   int
+	Motion format.Hash
+	Time   int64 // of the megablock that ordered it
+}
+
+// A naming is a validator's choice of its operator, which waits for the next charter.
+type naming struct {
+	slot     int
+	operator format.Address
+}
+
+// affairs is the part of the state that node legs change. A value never changes.
+type affairs struct {
+	// newest is the last charter announced, and former the one before it. Another is
+	// announced only once the newest has started.
+	former, newest *genesis.Charter
+	newestHash     format.Hash      // zero until one is announced
+	announced      *genesis.Charter // the newest, if the last height announced it
+
+	motions uint64   // how many the operators have passed
+	votes   []Vote   // by slot
+	namings []naming // by slot
+	table   table
+}
+
+// charter returns the one that governs a height which is not in the past.
+func (a *affairs) charter(height format.Height) *genesis.Charter {
+	if height < a.newest.Start {
+		return a.former
+	}
+	return a.newest
+}
+
+// Charter returns the charter that governs the next height.
+func (s *State) Charter() *genesis.Charter { return s.affairs.charter(s.height + 1) }
+
+// An Agenda is what the operators are voting on.
+type Agenda struct {
+	Height format.Height // after which it stood so
+	Number uint64        // of the next motion to pass
+	Votes  []Vote
+}
+
+// Agenda returns the votes that stand.
+func (s *State) Agenda() Agenda { return Agenda{s.height, s.affairs.motions + 1, s.affairs.votes} }
+
+// appendTail appends to a head what a network without votes or a charter does not have.
+func (a *affairs) appendTail(b []byte, p Progress) []byte {
+	if !a.newest.Adopted() && len(a.namings) == 0 {
+		return b
+	}
+	b = codec.AppendList(codec.AppendUint(b, a.motions), a.votes, func(v Vote, b []byte) []byte {
+		return codec.AppendUint(append(codec.AppendUint(b, v.Slot), v.Motion[:]...), uint64(v.Time))
+	})
+	b = codec.AppendList(b, a.namings, func(n naming, b []byte) []byte { return append(codec.AppendUint(b, n.slot), n.operator[:]...) })
+	if !a.newest.Adopted() {
+		return b
+	}
+	return p.append(b)
+}
+
+// readTail reads what [affairs.appendTail] wrote, which has neither the charters nor the table.
+func readTail(r *codec.Reader) (a affairs, p Progress) {
+	if r.Len() == 0 {
+		return a, p
+	}
+	a.motions = r.Uint()
+	a.votes = codec.List(r, format.MaxValidators, len(format.Hash{}), "votes", func(r *codec.Reader) (v Vote) {
+		v.Slot = r.Int(format.MaxValidators, "slot")
+		r.Fill(v.Motion[:])
+		v.Time = int64(r.Uint())
+		return v
+	})
+	a.namings = codec.List(r, format.MaxValidators, len(format.Address{}), "namings", func(r *codec.Reader) (n naming) {
+		n.slot = r.Int(format.MaxValidators, "slot")
+		r.Fill(n.operator[:])
+		return n
+	})
+	if r.Len() > 0 {
+		p = readProgress(r)
+	}
+	return a, p
+}
+
+// A sitting runs the node legs of one cut, in its order.
+type sitting struct {
+	affairs
+	genesis *genesis.Genesis
+	height  format.Height
+	time    int64
+
+	draft   *genesis.Charter              // what this height will announce, or nil
+	changed map[format.Address]format.Row // by the transactions that have applied
+	pending []format.Row                  // by the one that is running, oldest first
+	opened  int                           // the rows of both that the table lacks
+}
+
+func (s *State) sit(time int64) *sitting {
+	t := &sitting{affairs: s.affairs, genesis: s.genesis, height: s.height + 1, time: time, changed: map[format.Address]format.Row{}}
+	t.announced = nil
+	t.votes = slices.DeleteFunc(slices.Clone(t.votes), func(v Vote) bool { return time-v.Time > VoteLife.Milliseconds() })
+	return t
+}
+
+// run runs a transaction's node legs, all or none.
+func (t *sitting) run(tx *format.Tx) format.Outcome {
+	attempt := *t
+	if outcome := attempt.runLegs(tx); outcome.Status != format.Applied {
+		return outcome
+	}
+	*t = attempt
+	for _, row := range t.pending {
+		t.changed[row.Account] = row
+	}
+	t.pending = nil
+	return format.Outcome{}
+}
+
+// Try returns what the next height would say of a transaction's form and node legs, if that came first.
+func (s *State) Try(time int64, tx *format.Tx) format.Outcome {
+	if outcome := gate(s.Charter(), tx); outcome.Status != format.Applied || !tx.IsNode() {
+		return outcome
+	}
+	return s.sit(time).run(tx)
+}
+
+// close announces the height's charter, if it has one. It returns the affairs after the cut, and the rows that changed.
+func (t *sitting) close() (affairs, []format.Row) {
+	if t.draft == nil && len(t.namings) > 0 && t.newest.Adopted() && t.height >= t.newest.Start {
+		t.draft = t.newest.Clone()
+	}
+	if c := t.draft; c != nil {
+		for _, n := range t.namings {
+			c.Operators[n.slot].Key = n.operator
+		}
+		c.Previous, c.Start = t.newestHash, t.height+genesis.Notice
+		if !t.newest.Adopted() {
+			c.Previous, c.Start = t.genesis.Hash(), t.height+genesis.FirstNotice
+		}
+		t.former, t.newest, t.newestHash = t.newest, c, c.Hash()
+		t.announced, t.namings = c, nil
+	}
+	changed := slices.SortedFunc(maps.Values(t.changed), bySlot)
+	t.table = t.table.with(changed)
+	return t.affairs, changed
+}
+
+// placed returns a copy of a list that is sorted by slot, with an element in place of any other of that slot.
+func placed[T any](list []T, element T, slot func(T) int) []T {
+	i, found := slices.BinarySearchFunc(list, element, func(a, b T) int { return slot(a) - slot(b) })
+	rest := list[i:]
+	if found {
+		rest = rest[1:]
+	}
+	return slices.Concat(list[:i], []T{element}, rest)
+}

@@ -1,0 +1,176 @@
+package order
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// A Program is the rules that the first charter should give an application.
+type Program struct {
+	Rules  uint64
+	Schema format.Hash
+}
+
+// AdoptLeg returns the leg by which a validator's node key names its operator, and votes for the
+// first charter. That has a program for each application, or with none leaves them all at rules 0.
+func AdoptLeg(operator format.Address, programs []Program) format.Leg {
+	if !slices.ContainsFunc(programs, func(p Program) bool { return p != Program{} }) {
+		programs = nil
+	}
+	encoded := codec.AppendList(nil, programs, func(p Program, b []byte) []byte { return append(codec.AppendUint(b, p.Rules), p.Schema[:]...) })
+	return format.Leg{App: format.NodeApp, Call: format.EncodeCall(methodAdopt, operator.Value(), format.Bytes(encoded))}
+}
+
+func parsePrograms(encoded []byte) ([]Program, error) {
+	return codec.Parse(encoded, func(r *codec.Reader) []Program {
+		return codec.List(r, format.MaxApps, len(format.Hash{}), "programs", func(r *codec.Reader) (p Program) {
+			p.Rules = r.Uint()
+			r.Fill(p.Schema[:])
+			return p
+		})
+	})
+}
+
+// adopt names a validator's operator, which a node key may do only until a charter has one.
+// While there is no charter it also votes for the first.
+func (t *sitting) adopt(actor format.Address, args format.Values) fault {
+	slot := slices.IndexFunc(t.newest.Roster, func(v genesis.Validator) bool { return v.NodeKey == actor })
+	if slot < 0 {
+		return reject(format.CodeUnauthorized, "only a validator's node key may call adopt")
+	}
+	operator, encoded := args[0].Address(), []byte(args[1].Data)
+	programs, err := parsePrograms(encoded)
+	switch {
+	case operator == format.Address{} || err != nil || len(programs) != 0 && len(programs) != len(t.newest.Applications):
+		return reject(format.CodeBadCall, "adopt takes an operator that is not zero, and a program for each application or for none")
+	case t.newest.Operators[slot].Key != format.Address{}:
+		return reject(format.CodeExists, "the validator has an operator already")
+	}
+	t.namings = placed(t.namings, naming{slot, operator}, func(n naming) int { return n.slot })
+	if t.newest.Adopted() || t.draft != nil || !t.cast(format.Sum(encoded), slot) {
+		return nil
+	}
+	t.draft, t.votes = t.newest.Clone(), nil
+	t.draft.Format = genesis.Format
+	for part, p := range programs {
+		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
+	}
+	_, f := t.provide(format.Address{})
+	return f
+}
+
+// cast notes some validators' votes, and reports whether the motion has passed. That takes over
+// two thirds of the power, and more than one validator unless there is no other.
+func (t *sitting) cast(motion format.Hash, slots ...int) (passed bool) {
+	for _, slot := range slots {
+		t.votes = placed(t.votes, Vote{slot, motion, t.time}, func(v Vote) int { return v.Slot })
+	}
+	roster := t.charter(t.height).Roster
+	power, voters := int64(0), 0
+	for _, v := range t.votes {
+		if v.Motion == motion {
+			power += roster.Power(v.Slot)
+			voters++
+		}
+	}
+	return power >= roster.Quorum() && voters >= min(2, len(roster))
+}
+
+// vote counts an operator's vote for the legs after the first, and if it is the last that they need,
+// runs them as the council. A vote for legs that would fail now fails as they would.
+func (t *sitting) vote(tx *format.Tx) format.Outcome {
+	slots, f := t.voters(tx)
+	if f != nil {
+		return at(0, f)
+	}
+	passed := *t
+	for i, leg := range tx.Legs[1:] {
+		if f := passed.call(format.Address{}, true, leg.Call); f != nil {
+			return at(i+1, f)
+		}
+	}
+	if t.cast(format.Motion(tx.Legs[1:]), slots...) {
+		*t = passed
+		t.motions, t.votes = t.motions+1, nil
+	}
+	return format.Outcome{}
+}
+
+// voters returns the slots that a vote speaks for.
+func (t *sitting) voters(tx *format.Tx) (slots []int, _ fault) {
+	c := t.charter(t.height)
+	for slot, operator := range c.Operators {
+		if operator.Key == tx.Actor(0) && operator.Key != (format.Address{}) {
+			slots = append(slots, slot)
+		}
+	}
+	_, rest, _ := format.CutMethod(tx.Legs[0].Call)
+	switch args, ok := arguments(rest, []format.Kind{number}); {
+	case !ok:
+		return nil, reject(format.CodeBadCall, "vote takes the motion's number")
+	case c.Council != format.Address{}:
+		return nil, reject(format.CodeUnauthorized, "the council is an account, and not the operators")
+	case len(slots) == 0:
+		return nil, reject(format.CodeUnauthorized, "only a validator's operator may vote")
+	case args[0].Uint != t.motions+1:
+		return nil, reject(format.CodeStaleMotion, "the next motion is number %d, not %d", t.motions+1, args[0].Uint)
+	}
+	return slots, nil
+}
+
+// amend returns the charter that this height will announce, for the caller to change.
+func (t *sitting) amend() (*genesis.Charter, fault) {
+	switch {
+	case t.height < t.newest.Start:
+		return nil, new(refusal("another charter has been announced, and has yet to start"))
+	case t.draft == nil:
+		t.draft = t.newest
+	}
+	t.draft = t.draft.Clone()
+	return t.draft, nil
+}
+
+// set changes one of the charter's parameters.
+func (t *sitting) set(_ format.Address, args format.Values) fault {
+	c, f := t.amend()
+	if f != nil {
+		return f
+	}
+	name, value, mostRows := args[0].Data, args[1], genesis.RowsPerHeight*uint64(t.genesis.Window)
+	switch {
+	case name == "council" && value.Kind == address:
+		c.Council = value.Address()
+		_, f = t.provide(c.Council)
+	case name == "row_price" && value.Kind == number:
+		c.RowPrice = value.Uint
+	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
+		c.MaxRows = value.Uint
+	default:
+		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, and max_rows to at most %d", mostRows)
+	}
+	return f
+}
+
+// application changes one of an application's terms.
+func (t *sitting) application(_ format.Address, args format.Values) fault {
+	part, ok := t.genesis.Part(args[0].Data)
+	if !ok {
+		return reject(format.CodeUnknownApplication, "the network has no such application")
+	}
+	c, f := t.amend()
+	if f != nil {
+		return f
+	}
+	switch tenant, field, value := &c.Applications[part], args[1].Data, args[2]; {
+	case field == "rules" && value == format.Uint(1) && tenant.Rules == 0 && !tenant.SinglesOnly:
+		tenant.Rules = value.Uint
+	case field == "schema" && value.Kind == format.KindBytes && len(value.Data) == len(tenant.Schema):
+		copy(tenant.Schema[:], value.Data)
+	default:
+		f = reject(format.CodeUnsupported, "the council can raise rules from 0 to 1, unless the application is singles_only, and set schema to 32 bytes")
+	}
+	return f
+}

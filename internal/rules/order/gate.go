@@ -1,0 +1,37 @@
+package order
+
+import (
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// gate rejects a transaction that is not plain, unless its form has a meaning under the charter.
+// Whatever ran it would otherwise ignore a part that its signers rely on.
+func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
+	if tx.IsPlain() {
+		return format.Outcome{}
+	}
+	sections, what := tx.Sections(), ""
+	switch {
+	case sections.Reference != 0: // Times need a reference.
+		what = "references and times"
+	case sections.Growth != 0:
+		what = "bought growth"
+	case sections.Feeds != nil:
+		what = "feeds"
+	case sections.Parties != nil && !tx.IsNode():
+		what = "parties in an application's legs"
+	}
+	switch {
+	case !c.Adopted() && (what != "" || !isAdoption(tx)):
+		return format.Reject(0, format.CodeNotAdopted, "this network takes no sections, seals, paths or node legs until its first charter starts")
+	case what != "":
+		return format.Reject(0, format.CodeUnsupported, "this network does not support "+what)
+	}
+	return format.Outcome{}
+}
+
+func isAdoption(tx *format.Tx) bool {
+	method, _, _ := format.CutMethod(tx.Legs[0].Call)
+	return tx.IsNode() && len(tx.Legs) == 1 && method == methodAdopt && tx.Sections().Parties == nil && !tx.HasPath()
+}

@@ -1,0 +1,92 @@
+package order
+
+import (
+	"fmt"
+
+	"tidewater.example/megablock/format"
+)
+
+// A fault is why a node leg does not apply. Nil is none.
+type fault = *format.Outcome
+
+func reject(code, reason string, args ...any) fault {
+	return new(format.Reject(0, code, fmt.Sprintf(reason, args...)))
+}
+
+// A method is what a node leg can call.
+type method struct {
+	usage   string
+	kinds   []format.Kind // of its arguments; zero is any kind
+	council bool          // only the council may call it
+	run     func(t *sitting, actor format.Address, args format.Values) fault
+}
+
+const (
+	methodAdopt = "adopt"
+	methodVote  = "vote"
+
+	anyKind, address, number, text = 0, format.KindAddress, format.KindUint, format.KindText
+)
+
+var methods = map[string]method{
+	methodAdopt:   {"operator, programs", []format.Kind{address, format.KindBytes}, false, (*sitting).adopt},
+	"open":        {"account", []format.Kind{address}, false, (*sitting).open},
+	"give":        {"account, credit", []format.Kind{address, number}, false, (*sitting).give},
+	"grant":       {"account, rate, credit, max_ranges", []format.Kind{address, number, number, number}, true, (*sitting).grant},
+	"set":         {"parameter, value", []format.Kind{text, anyKind}, true, (*sitting).set},
+	"application": {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).application},
+}
+
+// runLegs may leave the sitting half changed, unless the transaction applies.
+func (t *sitting) runLegs(tx *format.Tx) format.Outcome {
+	sections := tx.Sections()
+	for leg, actor := range sections.Actors {
+		if party := sections.Parties[actor]; party.Policy.Lock() != t.lock(party.Account) {
+			return format.Reject(leg, format.CodeUnauthorized, "the party's keys are not those of its account")
+		}
+	}
+	if name, _, _ := format.CutMethod(tx.Legs[0].Call); name == methodVote {
+		return t.vote(tx)
+	}
+	council := t.charter(t.height).Council
+	for i, leg := range tx.Legs {
+		// Nobody acts for the zero address, which stands for the operators.
+		if f := t.call(tx.Actor(i), tx.Actor(i) == council && council != format.Address{}, leg.Call); f != nil {
+			return at(i, f)
+		}
+	}
+	return format.Outcome{}
+}
+
+func at(leg int, f fault) format.Outcome {
+	f.Leg = uint8(leg)
+	return *f
+}
+
+func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fault {
+	name, rest, _ := format.CutMethod(encoded)
+	m, known := methods[name]
+	if !known {
+		return reject(format.CodeBadCall, "a node leg calls adopt, open, give, grant, set or application, or as the first leg vote")
+	}
+	args, ok := arguments(rest, m.kinds)
+	switch {
+	case !ok:
+		return reject(format.CodeBadCall, "%s takes %s", name, m.usage)
+	case m.council && !isCouncil:
+		return reject(format.CodeUnauthorized, "only the council may call %s", name)
+	}
+	return m.run(t, actor, args)
+}
+
+// arguments decodes values of exactly those kinds.
+func arguments(encoded []byte, kinds []format.Kind) (args format.Values, ok bool) {
+	for _, kind := range kinds {
+		value, rest, err := format.CutValue(encoded)
+		if err != nil || kind != anyKind && kind != value.Kind {
+			return nil, false
+		}
+		args, encoded = append(args, value), rest
+	}
+	return args, len(encoded) == 0
+}

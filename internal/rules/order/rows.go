@@ -1,0 +1,113 @@
+package order
+
+import (
+	"math"
+	"slices"
+
+	"tidewater.example/megablock/format"
+)
+
+// row returns an account's row as the legs so far have left it, and whether it has one.
+func (t *sitting) row(account format.Address) (format.Row, bool) {
+	for _, row := range slices.Backward(t.pending) {
+		if row.Account == account {
+			return row, true
+		}
+	}
+	if row, ok := t.changed[account]; ok {
+		return row, true
+	}
+	row, ok := t.table.find(account)
+	return row.Refilled(t.height, t.genesis.Window), ok
+}
+
+func (t *sitting) put(row format.Row) { t.pending = append(slices.Clip(t.pending), row) }
+
+// lock returns what may act for an account.
+func (t *sitting) lock(account format.Address) format.Address {
+	if row, ok := t.row(account); ok {
+		return row.Lock
+	}
+	return account
+}
+
+// provide returns an account's row, which it opens if need be.
+func (t *sitting) provide(account format.Address) (format.Row, fault) {
+	row, ok := t.row(account)
+	if ok {
+		return row, nil
+	}
+	slot := t.table.count + t.opened
+	if limit := t.charter(t.height).MaxRows; uint64(slot) >= limit {
+		return row, reject(format.CodeTableFull, "the charter allows %d rows", limit)
+	}
+	row = format.Row{Slot: slot, Account: account, Lock: account, AsOf: t.height, MaxRanges: format.DefaultRanges}
+	t.put(row)
+	t.opened++
+	return row, nil
+}
+
+var noOwnRow = format.Reject(0, format.CodeNoRow, "the account that acts has no row")
+
+// open gives an account a row, at the actor's cost: first from its quota, and then from its credit.
+func (t *sitting) open(actor format.Address, args format.Values) fault {
+	payer, ok := t.row(actor)
+	if !ok {
+		return new(noOwnRow)
+	}
+	if _, exists := t.row(args[0].Address()); exists {
+		return reject(format.CodeExists, "the account has a row already")
+	}
+	price := t.charter(t.height).RowPrice
+	quota := min(price, payer.Quota)
+	if price-quota > payer.Credit {
+		return reject(format.CodeNoCredit, "a row costs %d, and the payer has %d", price, quota+payer.Credit)
+	}
+	payer.Quota -= quota
+	payer.Credit -= price - quota
+	t.put(payer)
+	_, f := t.provide(args[0].Address())
+	return f
+}
+
+// give moves credit from the actor's row to another.
+func (t *sitting) give(actor format.Address, args format.Values) fault {
+	amount := args[1].Uint
+	from, ok := t.row(actor)
+	if !ok {
+		return new(noOwnRow)
+	}
+	if amount > from.Credit {
+		return reject(format.CodeNoCredit, "the giver has %d, not %d", from.Credit, amount)
+	}
+	from.Credit -= amount
+	t.put(from)
+	to, ok := t.row(args[0].Address())
+	if !ok {
+		return reject(format.CodeNoRow, "the account that is to receive has no row")
+	}
+	return t.credit(to, amount)
+}
+
+// grant sets an account's rate and ranges, and adds new credit. It opens the row if need be.
+func (t *sitting) grant(_ format.Address, args format.Values) fault {
+	row, f := t.provide(args[0].Address())
+	if f != nil {
+		return f
+	}
+	rate, ranges := args[1].Uint, args[3].Uint
+	if rate > format.MaxRate || ranges < uint64(row.MaxRanges) || ranges > format.MaxRanges {
+		return reject(format.CodeBadCall, "the rate is at most %d, and max_ranges %d to %d", format.MaxRate, row.MaxRanges, format.MaxRanges)
+	}
+	row.Rate, row.MaxRanges = rate, int(ranges)
+	return t.credit(row.Refilled(t.height, t.genesis.Window), args[2].Uint)
+}
+
+func (t *sitting) credit(row format.Row, amount uint64) fault {
+	if amount > math.MaxUint64-row.Credit {
+		return reject(format.CodeBadCall, "the account would have more credit than a row can count")
+	}
+	row.Credit += amount
+	t.put(row)
+	return nil
+}

@@ -1,0 +1,97 @@
+package order
+
+import (
+	"hash/maphash"
+	"maps"
+	"slices"
+
+	"tidewater.example/megablock/format"
+)
+
+// A change to a table copies the pages of the rows that it changes, and the shards of those that it opens.
+const (
+	pageRows    = 256
+	tableShards = 256
+)
+
+// shardSeed keeps anyone from choosing accounts that share a shard. No result depends on it.
+var shardSeed = maphash.MakeSeed()
+
+// A table is the rows of all accounts that have one. It never changes, and the zero value is empty.
+//
+// It shares all that it can with the table that it was made from, so a megablock that is built
+// early and then dropped leaves nothing to undo.
+type table struct {
+	pages  []*[pageRows]*format.Row // by slot
+	shards []map[format.Address]int // the slots
+	count  int
+}
+
+func shardOf(account format.Address) int {
+	return int(maphash.Comparable(shardSeed, account) % tableShards)
+}
+
+func (t table) at(slot int) format.Row { return *t.pages[slot/pageRows][slot%pageRows] }
+
+func (t table) find(account format.Address) (format.Row, bool) {
+	if t.count > 0 {
+		if slot, ok := t.shards[shardOf(account)][account]; ok {
+			return t.at(slot), true
+		}
+	}
+	return format.Row{}, false
+}
+
+// with returns the table with some rows put in their slots, in turn. No slot may be left empty.
+func (t table) with(rows []format.Row) table {
+	if len(rows) == 0 {
+		return t
+	}
+	next := table{pages: slices.Clone(t.pages), shards: make([]map[format.Address]int, tableShards), count: t.count}
+	copy(next.shards, t.shards)
+	var copied [tableShards]bool
+	for _, row := range rows {
+		page := row.Slot / pageRows
+		for len(next.pages) <= page {
+			next.pages = append(next.pages, new([pageRows]*format.Row))
+		}
+		if page < len(t.pages) && next.pages[page] == t.pages[page] {
+			next.pages[page] = new(*t.pages[page])
+		}
+		place := &next.pages[page][row.Slot%pageRows]
+		if *place == nil {
+			shard := shardOf(row.Account)
+			if !copied[shard] {
+				own := map[format.Address]int{}
+				maps.Copy(own, next.shards[shard])
+				next.shards[shard], copied[shard] = own, true
+			}
+			next.shards[shard][row.Account] = row.Slot
+			next.count++
+		}
+		*place = &row
+	}
+	return next
+}
+
+// recorded returns the rows that a height's record holds, by slot: those that it changed, and those
+// whose turn it is. Each has a turn in every window, so the records of one window rebuild the table.
+func (t table) recorded(changed []format.Row, height, window format.Height) []format.Row {
+	rows := slices.Grow(slices.Clip(changed), t.count/int(window))
+	for slot := int(height % window); slot < t.count; slot += int(window) {
+		rows = append(rows, t.at(slot))
+	}
+	slices.SortFunc(rows, bySlot)
+	return slices.CompactFunc(rows, func(a, b format.Row) bool { return a.Slot == b.Slot })
+}
+
+func bySlot(a, b format.Row) int { return a.Slot - b.Slot }
+
+// Row returns an account's row, with its quota as of the state's height, or nil if it has none.
+func (s *State) Row(account format.Address) *format.Row {
+	row, ok := s.affairs.table.find(account)
+	if !ok {
+		return nil
+	}
+	return new(row.Refilled(s.height, s.genesis.Window))
+}

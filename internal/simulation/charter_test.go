@@ -1,0 +1,200 @@
+package simulation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/node/adoption"
+)
+
+func operatorKey(slot int) ed25519.PrivateKey { return clientKey(byte(100 + slot)) }
+
+// adopt is the product's own vote for the first charter.
+func (l *life) adopt() {
+	must.Do(adoption.Run(l.ctx, adoption.Config{
+		Book: l.store.Book(), Executor: l.executor, NodeKey: certificatetest.Key(int(l.peer)), Logger: slog.New(storyHandler{life: l}),
+		Operator: func() (format.Address, error) { return format.AddressOf(operatorKey(int(l.peer))), nil },
+		Submit: func(ctx context.Context, txs []*format.Tx) []error {
+			l.clients.genuine[string(txs[0].Bytes)] = true
+			return l.lanes.Submit(ctx, txs)
+		},
+	}))
+}
+
+func nodeLeg(method string, args ...format.Value) format.Leg {
+	return format.Leg{App: format.NodeApp, Call: format.EncodeCall(method, args...)}
+}
+
+// govern has the operators vote for grants and amendments in turn, and the payers open rows and give credit.
+func (c *clients) govern() {
+	for sleep(c.ctx, c.upTo(16*c.genesis.BlockInterval.Duration)) && !c.idle {
+		now, txs := c.oracle.now(), []*format.Tx(nil)
+		sign := func(key ed25519.PrivateKey, legs ...format.Leg) {
+			draft := format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.sent)), Expiry: now.height + c.genesis.Window - 1, Legs: legs}
+			tx := must.Get(draft.Sign(key))
+			txs, c.sent, c.genuine[string(tx.Bytes)] = append(txs, tx), append(c.sent, tx), true
+		}
+		motion := nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))
+		if now.affairs.motions%3 == 2 {
+			motion = nodeLeg("set", format.Text("max_rows"), format.Uint(100))
+		}
+		for slot := range c.genesis.Validators {
+			if c.oneIn(2) {
+				sign(operatorKey(slot), nodeLeg("vote", format.Uint(now.affairs.motions+1)), motion)
+			}
+		}
+		to := format.AddressOf(clientKey(byte(c.IntN(6)))).Value()
+		sign(pick(c.dice, clientKeys...), []format.Leg{nodeLeg("open", to), nodeLeg("give", to, format.Uint(7))}[c.IntN(2):]...)
+		c.submit(pick(c.dice, c.nodes...), txs...)
+	}
+}
+
+// serialAffairs is the part of a [serial] that those legs change.
+type serialAffairs struct {
+	starts    []format.Height       // of the charters announced
+	operators map[int]format.Height // by slot: the start of the first charter that has it, or zero if that is yet to come
+	amended   bool                  // by the height that is being ordered
+	motions   uint64
+	votes     map[int]string // by slot: the call
+	credit    map[format.Address]uint64
+}
+
+func (a serialAffairs) clone() serialAffairs {
+	a.operators, a.votes, a.credit = maps.Collect(maps.All(a.operators)), maps.Collect(maps.All(a.votes)), maps.Collect(maps.All(a.credit))
+	return a
+}
+
+func (s *serial) charterPending() bool {
+	return slices.ContainsFunc(s.affairs.starts, func(start format.Height) bool { return start > s.height })
+}
+
+func (s *serial) runNodeLegs(tx *format.Tx) format.Outcome {
+	before := s.affairs
+	s.affairs = before.clone()
+	for i := range tx.Legs {
+		if code := s.runNodeLeg(tx, i); code != "" {
+			outcome := format.Reject(i, code, "")
+			if s.affairs = before; code == format.CodeBacklog {
+				outcome.Status = format.Refused
+			}
+			return outcome
+		}
+	}
+	return format.Outcome{}
+}
+
+func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
+	a, call, sender := &s.affairs, must.Get(format.ParseCall(tx.Legs[leg].Call)), tx.Sender()
+	var slot int
+	for i, v := range s.genesis.Validators {
+		if v.NodeKey == sender || format.AddressOf(operatorKey(i)) == sender {
+			slot = i
+		}
+	}
+	switch method := call.Method; {
+	case method == "adopt" && a.operators[slot] != 0:
+		return format.CodeExists
+	case method == "adopt":
+		a.operators[slot] = 0
+		a.amended = a.amended || len(a.starts) == 0 && s.passes(slot, method)
+	case len(a.starts) == 0 || s.height < a.starts[0]:
+		return format.CodeNotAdopted
+	case method == "open", method == "give":
+		return a.useRow(sender, call)
+	case a.operators[slot] == 0 || s.height < a.operators[slot]:
+		return format.CodeUnauthorized
+	case method == "vote" && call.Args[0].Uint != a.motions+1:
+		return format.CodeStaleMotion
+	case method == "set" && s.charterPending():
+		return format.CodeBacklog
+	case method != "vote" && s.passes(slot, method):
+		if a.motions++; method == "set" {
+			a.amended = true
+		} else {
+			a.credit[call.Args[0].Address()] += call.Args[2].Uint
+		}
+	}
+	return ""
+}
+
+func (s *serial) passes(slot int, motion string) bool {
+	s.affairs.votes[slot] = motion
+	if 3*s.genesis.Roster().Sum(func(slot int) bool { return s.affairs.votes[slot] == motion }) <= 2*s.genesis.TotalPower() {
+		return false
+	}
+	for other, theirs := range s.affairs.votes {
+		if theirs == motion && (other != slot || len(s.genesis.Validators) == 1) {
+			clear(s.affairs.votes)
+			return true
+		}
+	}
+	return false
+}
+
+func (a *serialAffairs) useRow(sender format.Address, call format.Call) (code string) {
+	to := call.Args[0].Address()
+	own, hasRow := a.credit[sender]
+	_, exists := a.credit[to]
+	switch opens := call.Method == "open"; {
+	case !hasRow:
+		return format.CodeNoRow
+	case opens && exists:
+		return format.CodeExists
+	case opens:
+		a.credit[to] = 0
+	case own < call.Args[1].Uint:
+		return format.CodeNoCredit
+	case !exists:
+		return format.CodeNoRow
+	default:
+		a.credit[sender] -= call.Args[1].Uint
+		a.credit[to] += call.Args[1].Uint
+	}
+	return ""
+}
+
+// announce ends the ordering of a height.
+func (s *serial) announce() {
+	a := s.affairs.clone()
+	if !a.amended && (len(a.starts) == 0 || s.charterPending() || !slices.Contains(slices.Collect(maps.Values(a.operators)), 0)) {
+		return
+	}
+	start := s.height + genesis.Notice
+	if len(a.starts) == 0 {
+		start = s.height + genesis.FirstNotice
+	}
+	for slot, since := range a.operators {
+		if since == 0 {
+			a.operators[slot] = start
+		}
+	}
+	a.starts, a.amended = append(slices.Clip(a.starts), start), false
+	s.affairs = a
+}
+
+// checkLinks sees that a node which has applied a height has a link to every charter so far, even if it came by a snapshot.
+func (o *oracle) checkLinks(l *life, height format.Height) {
+	for index, start := range o.chain[height].after.affairs.starts {
+		if _, err := l.store.Link(index); err != nil || l.store.Book().Charters()[index].Start != start {
+			o.fail("links: at height %d, %v lacks the charter that starts at %d: %v", height, l.node, start, err)
+		}
+	}
+}
+
+// countAffairs counts what a decided height has changed.
+func (o *oracle) countAffairs(before, after serialAffairs) {
+	if len(after.starts) > len(before.starts) {
+		o.count(fmt.Sprint("charters, number ", min(len(after.starts), 3)))
+	}
+	if len(after.credit) > len(before.credit) {
+		o.count("heights that open rows")
+	}
+}
