@@ -8,6 +8,10 @@
  * A traitor can do whatever a second lost key does, except be waited for. So TWO_LOST is
  * there for the last of those checks, and leaves out what the votes are for.
  *
+ * With SILENT it is the recovery that a key makes by itself after a reboot, in case its disk was
+ * rolled back. Then 3 is honest and votes, but never answers. Of 7 units of power, 0 and a traitor
+ * hold two each. So a seventh is silent, and the traitor and 2 hold just under half.
+ *
  * Only signers are modelled. A key may sign whatever its record and its lock permit, in any
  * round that the pacer could enter. The traitor has no process, as in the other models.
  */
@@ -20,12 +24,33 @@
 #define LOSSES 2
 #endif
 
+#ifdef SILENT
+#define HONEST 4
+#define TRAITOR 2
+#define power(j) ((j) == 0 -> 2 : 1)
+#undef QUORUM
+#undef BLOCKING
+#define QUORUM 5
+#define BLOCKING 3
+#else
 #ifdef TWO_LOST
 #define HONEST 4
 #else
 #define HONEST 3
 #endif
-#define traitor (HONEST == 3 && !calm) /* 1 if there is a traitor, and it votes */
+#define TRAITOR (4 - HONEST)
+#define power(j) 1
+#endif
+#define traitor (calm -> 0 : TRAITOR) /* its power, while it votes */
+
+/* Bit j is set if a recovery does without the answers of validator j. */
+#ifdef NO_FIVE_SIXTHS
+#define UNHEARD (1 << 1 | 1 << 3)
+#elif defined(SILENT)
+#define UNHEARD (1 << 3)
+#else
+#define UNHEARD 0
+#endif
 
 typedef Validator {
 	/* The signer's directory. */
@@ -52,14 +77,19 @@ hidden byte i, j, k, moved; /* scratch: `hidden` keeps it out of the state */
 
 #define polka(r) (prevotes[r] + traitor >= QUORUM)
 #define passed(position) (traitor + \
-	(v[0].everReached >= (position)) + (v[1].everReached >= (position)) + \
+	power(0) * (v[0].everReached >= (position)) + (v[1].everReached >= (position)) + \
 	(v[2].everReached >= (position)) + (v[3].everReached >= (position)))
 
 /* ---- Voting ---- */
 
 #define mayEnter(me, r) ((r) == 1 || (r) == v[me].firstRound || \
 	passed(at((r) - 1, PRECOMMIT)) >= QUORUM || passed(at(r, PREVOTE)) >= BLOCKING)
-#define maySign(me, r, step) ((r) <= ROUNDS && !v[me].recovering && \
+#ifdef SILENT /* That search is large, so it leaves out the runs that have no room for a recovery and a round after it. */
+#define leavesRoom(me, r) (losses > 0 || (me) == 2 || UNHEARD >> (me) & 1 || (r) <= ROUNDS - 3)
+#else
+#define leavesRoom(me, r) true
+#endif
+#define maySign(me, r, step) ((r) <= ROUNDS && leavesRoom(me, r) && !v[me].recovering && \
 	(r) >= v[me].firstRound && at(r, step) > v[me].furthest && mayEnter(me, r))
 
 #define overrules(me, k, r) \
@@ -72,9 +102,9 @@ hidden byte i, j, k, moved; /* scratch: `hidden` keeps it out of the state */
 /* Forgets votes that can no longer count, so that states that differ only there are one. */
 inline forget() {
 	for (k : 1 .. ROUNDS) {
-		j = 0; /* how many may yet prevote in round k */
+		j = 0; /* the power that may yet prevote in round k */
 		for (i : 0 .. HONEST - 1) {
-			when(v[i].everVoted < at(k, PREVOTE), j++)
+			when(v[i].everVoted < at(k, PREVOTE), j = j + power(i))
 		}
 		when(prevotes[k] + j + traitor < QUORUM, prevotes[k] = 0; candidate[k] = NOTHING);
 		when(certified != NOTHING && certified == candidate[k], precommits[k] = 0)
@@ -93,7 +123,7 @@ inline sign(me, position) {
 inline prevote(me, r, value) {
 	printf("%d prevotes %c in round %d\n", me, letter(value), r);
 	candidate[r] = value;
-	prevotes[r]++;
+	prevotes[r] = prevotes[r] + power(me);
 	sign(me, at(r, PREVOTE))
 }
 
@@ -107,7 +137,7 @@ inline precommitBlock(me, r) {
 	when(v[me].firstRound > 0 && v[me].lockRound > 0 && v[me].lockRound < v[me].firstRound, reached("a key votes under the lock of its recovery"));
 	when(v[me].firstRound > 0 && certified != NOTHING, reached("a recovered key precommits the block that was decided"));
 	v[me].lockRound = r;
-	precommits[r]++;
+	precommits[r] = precommits[r] + power(me);
 	if
 	:: precommits[r] + traitor >= QUORUM ->
 		require(certified == NOTHING || certified == candidate[r], "fork");
@@ -127,10 +157,16 @@ inline voteIn(me, r) {
 #else
 	:: d_step { mayPrevote(me, r, X) -> prevote(me, r, X) }
 	:: d_step { mayPrevote(me, r, Y) && (named(X) || named(Y)) -> prevote(me, r, Y) }
+#ifndef SILENT /* A polka for the other block releases the same locks, and that search is large. */
 	:: d_step { mayPrevote(me, r, NIL) -> prevote(me, r, NIL) }
+#endif
 	:: d_step { maySign(me, r, PRECOMMIT) && polka(r) && isBlock(candidate[r]) -> precommitBlock(me, r) }
 #endif
+#ifdef SILENT /* A nil precommit serves only to end a round, or to let the recovery hear its sender. */
+	:: d_step { maySign(me, r, PRECOMMIT) && r < ROUNDS && (passed(at(r, PRECOMMIT)) < QUORUM || me < 2 && r + 1 == v[2].firstRound) -> precommitNil(me, r) }
+#else
 	:: d_step { maySign(me, r, PRECOMMIT) -> precommitNil(me, r) }
+#endif
 	fi
 }
 
@@ -143,14 +179,17 @@ inline voteIn(me, r) {
  * That includes one to which a remote signer's refusals raise the bar: the key sends nothing,
  * and takes no lock, before its opening is signed.
  */
-#define mayResumeAt(r) (losses < LOSSES && (r) >= max(1, roundOf(max(v[0].furthest, v[1].furthest))) + 2)
+#define shown(j) (UNHEARD >> (j) & 1 -> 0 : v[j].furthest)
+#define mayResumeAt(r) (losses < LOSSES && (r) >= max(1, roundOf(max(shown(0), shown(1)))) + 2)
 
 inline loseAndResume(me, r) {
 	printf("%d loses its record, and bars the rounds below %d\n", me, r);
+#if LOSSES > 1
 	when(v[me].firstRound > 0, reached("a key is recovered twice"));
+#endif
 	losses++;
 	v[me].firstRound = r;
-	v[me].heard = 1 << me;
+	v[me].heard = 1 << me | UNHEARD;
 #ifdef NO_OPENING
 	/* It takes its lock from the first answers, and signs at once. */
 	v[me].furthest = 0;
@@ -199,8 +238,20 @@ inline recoverAbout(me, r) {
 	fi
 }
 
+/* A key whose disk was rolled back goes on from that, since no answer has shown one of its later votes. */
+inline rollBack(me) {
+	printf("%d is rolled back, and signs on\n", me);
+	losses++;
+	v[me].furthest = 0;
+	v[me].lockRound = 0;
+	v[me].everVoted = 0 /* A double signature is then plain. The search goes on to a fork. */
+}
+
 inline recoveryStep(me) {
 	if
+#ifdef NO_RESUME
+	:: d_step { losses < LOSSES -> rollBack(me) }
+#endif
 	:: recoverAbout(me, 1)
 	:: recoverAbout(me, 2)
 	:: recoverAbout(me, 3)
@@ -275,10 +326,14 @@ end: /* a run may stop here, when it has used up its rounds */
 	:: anyVote(1)
 	:: anyVote(2)
 	:: recoveryStep(2)
-#ifdef TWO_LOST
+#if HONEST == 4
 	:: anyVote(3)
+#endif
+#ifdef TWO_LOST
 	:: recoveryStep(3)
 #endif
+#ifndef SILENT /* There a silent traitor leaves too few, and the operator must name it. */
 	:: d_step { !recovered -> probe(calmSteps()) }
+#endif
 	od
 }

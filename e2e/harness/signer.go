@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,6 +27,7 @@ import (
 
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/keyfile"
 )
@@ -43,6 +46,28 @@ func (v *Node) RecoverSigner(flags ...string) {
 	v.Process.Stop()
 	Run(v.T, append([]string{"recover-signer", "--home", string(v.Home), "--confirm", v.Name}, flags...)...)
 	Start(v)
+}
+
+// FollowAdvice waits until megablock status gives a recover-signer command with a flag, and runs just that.
+func (v *Node) FollowAdvice(flag string) {
+	v.T.Helper()
+	var command []string
+	Await(v.T, v.Name+" to ask for "+flag, func() bool {
+		status, _, _ := Try(v.T, "status", "--home", string(v.Home))
+		command = regexp.MustCompile(`'megablock (recover-signer [^']*` + flag + `[^']*)'`).FindStringSubmatch(status)
+		return command != nil
+	})
+	v.Process.Stop()
+	Run(v.T, append(strings.Fields(strings.ReplaceAll(command[1], `"`, "")), "--confirm", v.Name)...)
+	Start(v)
+}
+
+// Reboot kills nodes, and takes what they have noted in the machine's memory. It does not start them.
+func Reboot(nodes ...*Node) {
+	Kill(slices.DeleteFunc(slices.Clone(nodes), func(v *Node) bool { return v.Process.Ended() })...)
+	for _, v := range nodes {
+		Check(v.T, engine.MemoFor(v.SignerDir()).Erase())
+	}
 }
 
 func (v *Node) AwaitDetail(text string) {

@@ -89,5 +89,6 @@ func TestANetworkOfOneIsRecoveredOnlyWhenStoppedAndConfirmed(t *testing.T) {
 	Start(v)
 	v.AwaitDetail("the signer's record is missing")
 	v.RecoverSigner()
+	v.FollowAdvice("--void-above")
 	b.CheckRecovered(v)
 }

@@ -40,7 +40,7 @@ func TestARecoveryGoesOnBesideAFollowerThatHasOnlyACertificate(t *testing.T) {
 
 	recoverFromNothing := func() {
 		Wipe(v)
-		Run(t, "recover-signer", "--home", string(v.Home), "--confirm", v.Name)
+		Run(t, "recover-signer", "--home", string(v.Home), "--confirm", v.Name, "--void-above", "0")
 		Start(n.Nodes...)
 	}
 	recoverFromNothing()

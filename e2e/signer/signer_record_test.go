@@ -37,7 +37,7 @@ func TestAValidatorThatRanAloneCanJoinItsNetwork(t *testing.T) {
 	Check(t, os.Rename(v.SignerDir(), v.SignerDir()+".alone"))
 	Start(v)
 	v.AwaitDetail("recover-signer") // since it is the whole network here
-	v.RecoverSigner()
+	v.RecoverSigner("--void-above", "0")
 	v.AwaitHeight(3)
 }
 
@@ -63,6 +63,10 @@ func TestARecoveryVoidsNoReceiptThatAFollowerHolds(t *testing.T) {
 	}
 	validators[0].AwaitDetail("entry 1 of mesh.followers")
 	Start(follower)
+	validators[1].AwaitDetail("--void-above")
+	for _, v := range validators {
+		v.FollowAdvice("--void-above")
+	}
 	b.CheckRecovered(n.Nodes...)
 }
 

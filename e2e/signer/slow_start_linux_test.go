@@ -56,6 +56,7 @@ func TestAValidatorHearsItsWitnessWhileHistoryWaitsForTheDisk(t *testing.T) {
 	Start(v, witness)
 	AwaitReady(v, witness)
 	v.Process.Stop()
+	Reboot(v)
 
 	relay, err := net.Listen("tcp", "127.0.0.1:0")
 	Check(t, err)

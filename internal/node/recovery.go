@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/node/config"
@@ -27,8 +28,8 @@ type Recovery struct {
 
 // RecoverSigner lets a stopped validator whose signer's record is lost vote again,
 // although the chain cannot go on without it: see [signer.Recover]. It changes nothing
-// unless confirm returns nil, and keeps the node from starting meanwhile.
-func RecoverSigner(ctx context.Context, home config.Home, gone []string, confirm func(Recovery) error) (err error) {
+// unless confirm returns nil, and keeps the node from starting meanwhile. For voidAbove, which is mostly nil, see [signer.Void].
+func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbove *format.Height, confirm func(Recovery) error) (err error) {
 	s, err := loadSettings(home)
 	if err != nil {
 		return err
@@ -49,7 +50,10 @@ func RecoverSigner(ctx context.Context, home config.Home, gone []string, confirm
 	if err := confirm(recovery); err != nil {
 		return err
 	}
-	return signer.Recover(nil, s.signerDir, recovery.gone)
+	if err := signer.Recover(nil, s.signerDir, recovery.gone); err != nil || voidAbove == nil {
+		return err
+	}
+	return signer.Void(nil, s.signerDir, *voidAbove)
 }
 
 func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, error) {

@@ -120,6 +120,7 @@ func TestARecoveryPassesTheRoundsThatOnlyRemoteSignersRemember(t *testing.T) {
 					check(t, signer.Recover(a.seats[i].fs, "signer", nil))
 				}
 				a.start(all...)
+				a.voidAbove(0, all...)
 				time.Sleep(20 * time.Second)
 				for _, r := range remotes {
 					r.away.Store(false)

@@ -32,6 +32,13 @@ type Record struct {
 	// outlasts Lost: until [Signer.Relock] the key may have a lock that the record lacks.
 	Recovering bool
 	Gone       []int
+	// Unattended says that the recovery is not the operator's: see [Signer.ResumeUnattended].
+	Unattended bool
+	// Intact says that the last recovery began although nothing had shown the record to be out of date.
+	Intact bool
+	// Voids says that the operator has given up all that was decided above the height VoidAbove: see [Void].
+	Voids     bool
+	VoidAbove format.Height
 
 	// Abstain is the height up to which every position is barred.
 	Abstain format.Height
@@ -54,6 +61,23 @@ func (r *Record) Last() (last Position) {
 		}
 	}
 	return last
+}
+
+// Forgot reports whether the record is missing, copied or known to be out of date.
+func (r *Record) Forgot() bool { return r.Lost && !r.Intact }
+
+// remembers is false from the loss of the record until the key has voted again.
+func (r *Record) remembers() bool {
+	restored := r.Abstain > 0 || r.BarredRounds[0] > 0
+	return r.Intact || !r.Lost && (!restored || r.Signed[Prevote].Height > 0)
+}
+
+// lose makes a record one that [Record.Forgot]. A recovery that no operator has asked for ends with that.
+func (r *Record) lose() {
+	r.Lost, r.Intact = true, false
+	if r.Unattended {
+		r.Recovering, r.Unattended = false, false
+	}
 }
 
 // FirstRound returns the earliest round of a height in which the key can still sign.
@@ -151,7 +175,7 @@ func (r *Record) resumed(height format.Height, barredRounds [2]int) (Record, err
 		}
 		barredRounds[i] |= 1 // see Reserves
 	}
-	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock}, nil
+	return Record{Recovering: true, Gone: r.Gone, Abstain: height - 1, BarredRounds: barredRounds, Lock: r.Lock, Intact: r.remembers()}, nil
 }
 
 const tagRecord = 'V'
@@ -168,7 +192,11 @@ func (r *Record) encode() []byte {
 	for _, s := range r.Signed {
 		b = s.Append(b)
 	}
-	return r.Lock.Append(b)
+	b = r.Lock.Append(b)
+	if r.Unattended || r.Intact || r.Voids {
+		b = codec.AppendUint(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.Unattended), r.Intact), r.Voids), r.VoidAbove)
+	}
+	return b
 }
 
 func readRecord(r *codec.Reader) (record Record) {
@@ -187,5 +215,9 @@ func readRecord(r *codec.Reader) (record Record) {
 		record.Signed[i] = ReadStatement(r)
 	}
 	record.Lock = ReadStatement(r)
+	if r.Len() > 0 {
+		record.Unattended, record.Intact, record.Voids = r.Bool(), r.Bool(), r.Bool()
+		record.VoidAbove = format.Height(r.Uint())
+	}
 	return record
 }

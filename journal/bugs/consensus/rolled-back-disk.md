@@ -32,6 +32,8 @@ That check now comes before them (`TestAnArchiveThatIsRefusedItsStartRunsNoAppli
 
 ## What no fix can reach
 
+The first two of these were [mended later](../../decisions/rolled-back-disk.md), by dropping two assumptions of this argument.
+
 **A witness that stays out of reach.** After a power loss in which the witness has died, the validator has the same bytes and hears the same messages, and must vote in the end.
 Only a counter outside the image closes that, such as a remote signer on another machine. `TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` is expected to fail.
 

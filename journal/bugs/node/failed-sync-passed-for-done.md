@@ -26,3 +26,6 @@ The kernel reports a failed sync once, to the process that then ends, and no cal
 The node's own logs and records are not exposed, since [each start writes their ends again](restart-trusts-the-page-cache.md). Files that were just moved are, and so are those that an ABCI application has not synced itself.
 
 **Tests.** `TestASyncThatIsRefusedAsReadOnlyHasFailed`, `TestAFileThatIsWrittenAgainKeepsItsHolesAndSkipsNothingElse`, `TestACopyWhoseRewriteWasCutOffIsNotTakenForSynced`, and the marked `TestAFailedSyncThatLeftNoMarkIsNotTakenForDone`.
+
+**Closed later.** Each sync is now noted in the machine's memory before it begins, and a file whose note is still there is written again. A kill costs the rewrite of at most 64 files, and no extended attribute is needed.
+The marked test passes, and so does `TestAKillDuringAFailingSyncIsNoticed`. Another program that syncs the file can still take the error.

@@ -294,7 +294,9 @@ type GetStatusResponse struct {
 	// The places, among the request's samples, of those that it has not seen ordered
 	// or expire, and holds in no lane that it trusts. It is empty while the node is
 	// not current. A follower holds no lanes.
-	Missing       []uint32 `protobuf:"varint,25,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	Missing []uint32 `protobuf:"varint,25,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	// What its operator should know before the next restart or reboot, in words.
+	Warnings      []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *GetStatusResponse) GetStall() *Stall {
 func (x *GetStatusResponse) GetMissing() []uint32 {
 	if x != nil {
 		return x.Missing
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -1016,7 +1025,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xc9\x06\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xe5\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1041,7 +1050,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\boffences\x18\x17 \x03(\v2\x19.megablock.api.v1.OffenceR\boffences\x12\x1c\n" +
 	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
 	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\x12\x18\n" +
-	"\amissing\x18\x19 \x03(\rR\amissing\"\x83\x01\n" +
+	"\amissing\x18\x19 \x03(\rR\amissing\x12\x1a\n" +
+	"\bwarnings\x18\x1e \x03(\tR\bwarnings\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +

@@ -1,0 +1,143 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// This file is about a start without a [Memo], as after a reboot. The whole disk may then have been rolled
+// back, so the key signs only where the [greeting] is settled: all have answered, or the chain has left
+// behind every height at which it may have signed. If the chain needs the key while some are silent, the key
+// recovers by itself. If those hold over a sixth of the power, it waits for them or for its operator.
+
+// unattendedLead is how far beyond a third of the power a validator's round is believed by a recovery that
+// no operator watches. An honest key's opening lies three rounds beyond.
+const unattendedLead = 3
+
+// hidesNoQuorum reports whether those who have not been heard are no quorum, even together with half of
+// all the power, which may be lying or rolled back. That takes about five sixths.
+func (r *roster) hidesNoQuorum(heard func(validator int) bool) bool {
+	total := r.members.Total()
+	return total-r.weigh(heard)+total/2 < r.quorum
+}
+
+// lastQuorumRound returns a round beyond which no quorum can have voted, by the claims of those who have been heard.
+func (r *roster) lastQuorumRound(claims []int, heard func(validator int) bool) (round int, known bool) {
+	shared := r.sharedRound(func(validator int) int { return claims[validator] })
+	for round := shared; round <= shared+unattendedLead; round++ {
+		if r.hidesNoQuorum(func(validator int) bool { return heard(validator) && claims[validator] <= round }) {
+			return round, true
+		}
+	}
+	return 0, false
+}
+
+// namesBut returns the names of the validators that do not meet a condition.
+func (r *roster) namesBut(condition func(validator int) bool) (names []string) {
+	for validator, about := range r.members {
+		if !condition(validator) {
+			names = append(names, about.Name)
+		}
+	}
+	return names
+}
+
+// doubts reports whether the record may have been rolled back, for all that is known, and that matters at the open height.
+func (v *voter) doubts() bool { return !v.engine.greeting.settled(v.engine.Newest() + 1) }
+
+// heardSince returns whether a validator is this one, or has answered since it voted up to a position.
+func (v *voter) heardSince(since signer.Position) func(validator int) bool {
+	return func(validator int) bool {
+		return validator == v.self || v.engine.greeting.answeredSince(validator, since)
+	}
+}
+
+// dispel ends the doubt, if enough has been heard. It begins a recovery only after [witnessPatience],
+// since that costs some rounds, and the silent may yet answer.
+func (v *voter) dispel() error {
+	e := v.engine
+	// A validator that helps the chain along and never answers must not keep this one out.
+	if v.builtSinceStart() {
+		e.greeting.limitWitnesses(e.Newest() + blindHeights)
+	}
+	height := e.Newest() + 1
+	// Whoever counts as heard must have been so before its votes are read.
+	heard, hasAnswered := make([]bool, e.roster.size()), v.heardSince(signer.Position{Height: height})
+	for validator := range heard {
+		heard[validator] = hasAnswered(validator)
+	}
+	round, known := e.roster.lastQuorumRound(claimedRounds(e.inbox.voters(height), nil), func(validator int) bool { return heard[validator] })
+	// An answer with a certificate shows no votes, and may have come just now.
+	if e.Newest() >= height {
+		return nil
+	}
+	// The first answers count. Later ones show the openings of those who have rebooted
+	// with this one, and each key would open two rounds beyond the last.
+	if known && v.reach.Height != height {
+		v.reach = signer.Position{Height: height, Round: round}
+	}
+	if v.reach.Height != height || !e.greeting.waitedOut() {
+		return nil
+	}
+	if err := v.saveNewest(); err != nil {
+		return err
+	}
+	err := v.signer.ResumeUnattended(height, barsAfter(v.reach.Round))
+	if errors.Is(err, signer.ErrPast) || errors.Is(err, signer.ErrAbstaining) {
+		return nil // A later certificate is missing, or the record has been lost.
+	}
+	if err == nil {
+		e.greeting.forgoWitnesses()
+		e.log.Info("the chain needs this validator while others are silent, so it skips the rounds in which it may have signed before the reboot", "height", height)
+	}
+	return err
+}
+
+// passedOrForgot returns whether the second half of an unattended recovery is done with a validator.
+// One without a record cannot vote, and counts toward the half that lies or has forgotten.
+func (v *voter) passedOrForgot(record *signer.Record) func(validator int) bool {
+	passed := v.heardSince(lastBarred(record))
+	return func(validator int) bool { return passed(validator) || v.engine.greeting.hasForgotten(validator) }
+}
+
+// awaitedAfterReboot names the validators for which the key waits, if only they or the operator can end that.
+func (v *voter) awaitedAfterReboot() []string {
+	e, record := v.engine, v.signer.Record()
+	heard := v.heardSince(signer.Position{Height: e.Newest() + 1})
+	switch {
+	case record.Unattended && !record.Lost:
+		heard = v.passedOrForgot(record)
+	case record.Lost || record.Recovering || !v.doubts():
+		return nil
+	}
+	if e.roster.hidesNoQuorum(heard) || e.roster.weigh(heard) < e.roster.quorum {
+		return nil
+	}
+	return e.roster.namesBut(heard)
+}
+
+func whyRebooted(awaited []string) string {
+	return fmt.Sprintf("the machine has restarted, and without %s nothing rules out that its disk was rolled back. "+
+		"The key votes again once they are back, or the chain has gone on without it. If neither can happen, and this disk was not restored from an image, "+
+		"stop the node, run 'megablock recover-signer --gone %s' and start it", strings.Join(awaited, ", "), strings.Join(awaited, ","))
+}
+
+// warnings says what would make the next start need an operator.
+func (v *voter) warnings() (warnings []string) {
+	e, event := v.engine, "reboot this machine"
+	if v.memoless.Load() {
+		event = "restart this node"
+		warnings = append(warnings, "it has no place in memory for its last signature, so every start counts as a reboot: "+
+			"give it a /dev/shm, or a RUNTIME_DIRECTORY on a tmpfs")
+	}
+	up := func(validator int) bool { return validator == v.self || e.network.Up(mesh.Peer(validator)) }
+	if power := e.roster.weigh(up); e.roster.hidesNoQuorum(up) || power < e.roster.quorum || power-e.roster.power(v.self) >= e.roster.quorum {
+		return warnings
+	}
+	return append(warnings, fmt.Sprintf("do not %s while it cannot reach %s: the chain would halt until they are back, or an operator acts",
+		event, strings.Join(e.roster.namesBut(up), ", ")))
+}

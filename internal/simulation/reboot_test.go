@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// operatorDelay is for how long a node must have asked for its operator, with nothing decided, before that acts.
+const operatorDelay = time.Second
+
+// attendReboots plays the operators of keys that wait after a reboot, since over a sixth of the power stays silent.
+// They act only in a calm, only on what the node's status says, and only if the faulty alone are cause enough.
+func (w *world) attendReboots() {
+	asking, decided := map[*life]time.Time{}, w.auditor.decided
+	for sleep(w.ctx, 100*ms) {
+		if w.auditor.decided > decided {
+			decided = w.auditor.decided
+			clear(asking)
+		}
+		for _, n := range w.validators() {
+			switch since := asking[n.life]; {
+			case !w.calm || n.adversary != nil || !n.rebooted || !n.running() || !n.awaitsTheFaulty():
+				delete(asking, n.life)
+			case since.IsZero():
+				asking[n.life] = time.Now()
+			case time.Since(since) >= operatorDelay:
+				w.count("operators' recoveries after a reboot")
+				n.forgetful, n.forgotten = true, max(n.forgotten, n.lastSigned)
+				w.recover(n, w.faulty())
+			}
+		}
+	}
+}
+
+// awaitsTheFaulty reports whether a node waits for faulty validators that would be a quorum together with half of the power.
+func (n *node) awaitsTheFaulty() bool {
+	awaited := n.life.engine.Status().Awaited
+	return n.couldHideAQuorum(n.world.power(func(other *node) bool {
+		return other.power > 0 && !other.honest() && slices.Contains(awaited, n.genesis.Validators[other.peer].Name)
+	}))
+}
+
+func (w *world) couldHideAQuorum(silent int64) bool {
+	return silent+w.power(func(*node) bool { return true })/2 >= w.quorum()
+}
+
+// mayRecoverUnattended reports whether a key may have barred some rounds by itself, as it does after
+// a reboot beside a silent validator that is small enough. Its record is never lost by that.
+func (n *node) mayRecoverUnattended(record *signer.Record) bool {
+	small := func(other *node) bool { return other != n && !n.couldHideAQuorum(other.power) }
+	return n.rebooted && !record.Lost && record.Recovering == record.Unattended && slices.ContainsFunc(n.validators(), small)
+}
+
+func (w *world) listedFollowers() (listed []mesh.Follower) {
+	for _, n := range w.nodes[len(w.validators()):] {
+		listed = append(listed, mesh.Follower{Peer: n.peer})
+	}
+	return listed
+}

@@ -1,0 +1,44 @@
+# A rolled-back disk: a memo, five sixths, and a recovery that needs no operator
+
+**The problem.** After a start a key waited 15 s for witnesses of its later votes, and then signed. So a disk that was rolled back
+[signed twice](../bugs/consensus/rolled-back-disk.md) if its witnesses were out of reach, and with one of four dead every restart of another stopped the chain for 15.6 s.
+The argument that nothing could be done assumed that a node has only its disk and its messages, and must go on by itself. Neither is needed.
+
+## The rules
+
+1. **The memo.** The last signed position goes to a file on a tmpfs, after the record is saved and before the signature leaves. If the record explains the memo, it is whole. Otherwise it is lost.
+   The memo also names the position about to be signed, and one that the record has outrun is discarded: the key has run where that memo was out of sight, as by hand in place of systemd.
+   No memo is written while the record is in doubt, or a kill would turn the doubt into proof.
+2. **Without a memo,** the key goes by its record once all have answered, or above the heights at which it can have signed.
+3. **Five sixths.** Otherwise the silent, together with half of all the power, must be no quorum. Then every quorum has a member that answered, is honest and remembers,
+   while liars hold under a third, and liars and rolled-back keys at most half. So no decided height is hidden, and the node vouches.
+4. **It then recovers by itself,** since its votes at the open heights may have reached only the silent. It bars those rounds, opens beyond them and takes its lock from five sixths, as `recover-signer` does from all.
+   The bar rests on the first answers: by later ones, each of a hundred keys would open two rounds beyond the last. A claim over three rounds beyond a third of the power counts as silence, so no liar sends it far.
+5. **Two thirds that have forgotten** say so in their answers. A recovery then signs nothing until `--void-above`. A record that is lost only because of `recover-signer` does not count, so one command ends a blackout.
+
+The 15 s remain as a delay before 3 and 4, and permit nothing.
+
+## What each gains and costs
+
+| Change | Before | After | Method |
+|---|---|---|---|
+| The memo: a kill and a start beside a dead quarter, until two more heights | 15.6 s | 0.32 to 0.57 s | Real processes on a busy machine, five tries |
+| Five sixths | Signs twice after 15 s | Waits | `TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` |
+| Recovering by itself: three heights after a blackout, with 6 of 7 or 16 of 19 | 15 s and three intervals of 0.1 | 15.4 s | Fake time |
+
+`spec/check recovery -DSILENT -DLOSSES=1` searches rule 4. Without it there is a fork, and with answers from under five sixths a double signature.
+
+The cost is that a quorum which needs a rebooted key waits while over a sixth is silent, or silent and not voting. The simulation's operator acts only in a calm, on what the status says, and only if the faulty alone hold that much.
+In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all seeds passed.
+
+## What lost
+
+- **A mark of clean shutdown, or a boot ID on the disk.** The first is in the image, and the second survives the rollback of a volume.
+- **Signing at once after five sixths have answered.** That was the prototype. It leaves the fork that the model finds.
+- **Recovering even when all have answered** ([the patch](rolled-back-disk-always-recover.patch)). It would also cover votes that only liars remember.
+  But a rebooted key then needs five sixths to *vote*, so one of four that answers and cannot vote halts the chain. 20 of the first 397 bare seeds failed for want of progress, with the same operator.
+
+## What is left
+
+A key counts toward the faulty third if all answer and none shows its later votes, after a snapshot of memory, or if it has run on another machine since its memo.
+When many operators run `recover-signer --gone` one after another, each key still opens two rounds beyond the last.
