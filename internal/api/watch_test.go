@@ -151,7 +151,7 @@ func TestUntoldReceiptsAreBoundedInSum(t *testing.T) {
 		next  int
 	)
 	open := func(host string) *watcher { return l.open(host, func() { ended[host]++ }) }
-	old := due{settled: &history.Settled{Certificate: &certificate.Certificate{Bytes: make([]byte, certificateBytes)}}}
+	old := due{settled: &history.Settled{Certificate: &certificate.Certificate{Bytes: make([]byte, certificateBytes)}}, made: new(format.Receipt)}
 	recall := func(w *watcher, count int) {
 		txs := txsWithIDs(next, count)
 		next += count
