@@ -22,9 +22,11 @@ import (
 
 	"tidewater.example/megablock/internal/base/logqueue"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 )
 
 func main() {
+	supervise.ReapOrphans()
 	c := &cli{stdout: os.Stdout, stderr: os.Stderr}
 	err := c.command().ExecuteContext(untilSignal())
 	if c.finish(err); err != nil {

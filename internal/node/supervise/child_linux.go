@@ -1,7 +1,80 @@
 package supervise
 
-import "syscall"
+import (
+	"os"
+	"os/exec"
+	"os/signal"
+	"sync"
+	"syscall"
+	"unsafe"
 
-func childAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	"golang.org/x/sys/unix"
+)
+
+// children are the processes whose ends an [exec.Cmd] awaits, and which the reaper must leave alone.
+var children = struct {
+	sync.Mutex
+	awaited map[int]bool
+	ended   chan os.Signal
+}{awaited: map[int]bool{}, ended: make(chan os.Signal, 1)}
+
+// ReapOrphans does the duty of process 1 from now on, if this is that process, as in a container. It inherits
+// every orphan, which would stay a zombie. The program must start all its children through this package.
+func ReapOrphans() {
+	if os.Getpid() != 1 {
+		return
+	}
+	signal.Notify(children.ended, syscall.SIGCHLD)
+	go func() {
+		for range children.ended {
+			reap()
+		}
+	}()
+}
+
+// start starts a command, and returns a channel that yields its end.
+func start(cmd *exec.Cmd) (<-chan error, error) {
+	children.Lock()
+	defer children.Unlock()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	pid, exited := cmd.Process.Pid, make(chan error, 1)
+	children.awaited[pid] = true
+	go func() {
+		exited <- cmd.Wait()
+		children.Lock()
+		defer children.Unlock()
+		delete(children.awaited, pid)
+		select {
+		case children.ended <- syscall.SIGCHLD: // an orphan may have been next in line
+		default:
+		}
+	}()
+	return exited, nil
+}
+
+// reap reaps the children that have ended, up to the first that is awaited.
+func reap() {
+	children.Lock()
+	defer children.Unlock()
+	for {
+		var info unix.Siginfo
+		if unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) != nil {
+			return
+		}
+		// Package unix does not name si_pid. It begins a union that is aligned as a pointer.
+		pid := int((*struct {
+			_   [3]int32
+			_   [0]uintptr
+			pid int32
+		})(unsafe.Pointer(&info)).pid)
+		if pid == 0 || children.awaited[pid] {
+			return
+		}
+		if _, err := unix.Wait4(pid, nil, unix.WNOHANG, nil); err != nil {
+			return
+		}
+	}
 }

@@ -105,15 +105,13 @@ func (p Process) run(ctx context.Context, output *lumberjack.Logger) (stopped bo
 	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Dir = p.Dir
 	cmd.Stdout, cmd.Stderr = lossy{output}, lossy{output}
-	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = minBackoff // a grandchild may hold the output open
-	if err := cmd.Start(); err != nil {
+	exited, err := start(cmd)
+	if err != nil {
 		return false, fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	signalGroup := func(s syscall.Signal) { _ = syscall.Kill(-cmd.Process.Pid, s) }
 	defer signalGroup(syscall.SIGKILL) // whatever the child started
-	exited := make(chan error, 1)
-	go func() { exited <- cmd.Wait() }()
 
 	if p.PIDFile != "" {
 		if err := WritePID(p.PIDFile, cmd.Process.Pid); err != nil {
