@@ -18,9 +18,12 @@ func (n *node) openKey() (crypto.Signer, error) {
 	if c.Listen == "" {
 		return n.consensusKey, nil
 	}
+	hosts, err := c.Networks()
+	if err != nil {
+		return nil, err
+	}
 	var port net.Listener
 	if address, ok := strings.CutPrefix(c.Listen, "tcp://"); ok {
-		var err error
 		if port, err = n.listen("signer.listen", address); err != nil {
 			return nil, err
 		}
@@ -33,7 +36,8 @@ func (n *node) openKey() (crypto.Signer, error) {
 		n.onClose(func() error { socket.Close(); return nil })
 	}
 	key := privval.New(privval.Config{
-		Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peer: c.Key, MaxGuests: descriptors(signerShare), Logger: n.log,
+		Genesis: n.genesis, ConsensusKey: n.validator.ConsensusKey, Identity: n.nodeKey, Peers: c.Identities(), Hosts: hosts,
+		MaxGuests: descriptors(signerShare), Logger: n.log,
 	})
 	n.add("remote signer", func(ctx context.Context) error { return key.Run(ctx, port) })
 	return key, nil

@@ -154,21 +154,51 @@ type Signer struct {
 	// second sync for each vote. Set it if you have such a signer. No gain was measured. See journal/decisions/abci.md
 	// and journal/bugs/consensus/rolled-back-disk.md.
 	Listen string `toml:"listen" comment:"For a remote signer, such as tmkms or Horcrux, in place of keys/consensus.key: tcp://HOST:PORT or unix://PATH. Empty means none."`
-	// Key, if it is set, is the only identity accepted from a signer over TCP. Without it, whoever
-	// reaches the port first can keep the signer out, so set it if others can reach the port. It has no
-	// default: only the operator knows that identity. No gain was measured.
+	// Key and Keys, if any is set, are the only identities accepted from a signer over TCP, and Hosts the only
+	// addresses, for a signer whose identity changes. Without one of them a stranger at the port can prolong
+	// a recovery, so set one if others can reach it. Only the operator knows them. No gain was measured.
 	// See journal/bugs/consensus/remote-signer-kept-out.md.
-	Key format.Address `toml:"key,omitzero"`
+	Key   format.Address   `toml:"key,omitzero"`
+	Keys  []format.Address `toml:"keys,omitempty"`
+	Hosts []string         `toml:"hosts,omitempty"`
+}
+
+// Identities returns Key and Keys together.
+func (s Signer) Identities() []format.Address {
+	if s.Key == (format.Address{}) {
+		return s.Keys
+	}
+	return append([]format.Address{s.Key}, s.Keys...)
+}
+
+// Networks parses Hosts.
+func (s Signer) Networks() (networks []netip.Prefix, _ error) {
+	for _, host := range s.Hosts {
+		network, err := netip.ParsePrefix(host)
+		if address, notOne := netip.ParseAddr(host); notOne == nil {
+			network, err = address.Unmap().Prefix(address.Unmap().BitLen())
+		}
+		if err != nil {
+			return nil, fmt.Errorf("signer.hosts: %q is neither an IP address nor a network such as 10.0.1.0/24", host)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }
 
 func (s Signer) check() error {
+	if _, err := s.Networks(); err != nil {
+		return err
+	}
 	switch scheme, rest, _ := strings.Cut(s.Listen, "://"); {
 	case scheme == "tcp":
 		return checkAddress("signer.listen", rest)
 	case s.Listen != "" && (scheme != "unix" || rest == ""):
 		return errors.New("signer.listen must be tcp://HOST:PORT or unix://PATH")
-	case s.Key != format.Address{}:
-		return errors.New("signer.key goes only with a tcp:// address")
+	case len(s.Identities()) > 0:
+		return errors.New("signer.key goes only with a tcp:// address, and so does signer.keys")
+	case len(s.Hosts) > 0:
+		return errors.New("signer.hosts goes only with a tcp:// address")
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ import (
 
 const patience = time.Minute
 
-var consensusKey, identity, stranger = cmted25519.GenPrivKey(), cmted25519.GenPrivKey(), cmted25519.GenPrivKey()
+var consensusKey, identity, standby, stranger = cmted25519.GenPrivKey(), cmted25519.GenPrivKey(), cmted25519.GenPrivKey(), cmted25519.GenPrivKey()
 
 func addressOf(key cmted25519.PrivKey) format.Address { return format.Address(key.PubKey().Bytes()) }
 
@@ -42,7 +42,7 @@ func check(t *testing.T, err error) {
 func newKey() *Key {
 	return New(Config{
 		Genesis:      &genesis.Genesis{Validators: []genesis.Validator{{Power: 1, ConsensusKey: addressOf(consensusKey)}}},
-		ConsensusKey: addressOf(consensusKey), Identity: ed25519.NewKeyFromSeed(make([]byte, 32)), Peer: addressOf(identity),
+		ConsensusKey: addressOf(consensusKey), Identity: ed25519.NewKeyFromSeed(make([]byte, 32)), Peers: []format.Address{addressOf(standby), addressOf(identity)},
 		Logger: slog.New(slog.DiscardHandler),
 	})
 }
@@ -167,7 +167,7 @@ func (impostor) SignVote(string, *cmtproto.Vote) error { return errors.New("roun
 func TestAStrangerAtAnOpenSignersPortBarsNoRound(t *testing.T) {
 	bug := knownbug.Expect(t, "without signer.key, a stranger at the signer's port can raise a recovery's bar")
 	k, listener := newKey(), listen(t)
-	k.config.Peer = format.Address{}
+	k.config.Peers = nil
 	k.patience.Store(int64(patience))
 	endpoint := cmtprivval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), cmtprivval.DialTCPFn(listener.Addr().String(), patience, stranger),
 		cmtprivval.SignerDialerEndpointTimeoutReadWrite(patience))
@@ -179,7 +179,7 @@ func TestAStrangerAtAnOpenSignersPortBarsNoRound(t *testing.T) {
 	defer conn.Close()
 	l, err := k.greet(conn)
 	check(t, err)
-	k.current.Store(l)
+	k.join(l)
 
 	s, err := signer.Open(vfs.NewMem(), "signer", k, nil)
 	check(t, err)

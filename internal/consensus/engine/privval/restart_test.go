@@ -2,8 +2,6 @@ package privval
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,8 +15,7 @@ import (
 	pb "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -26,6 +23,7 @@ import (
 // awaitSigners runs a key, and returns a function that dials it once, as a signer that never dials again.
 func awaitSigners(t *testing.T) (*Key, func() net.Conn) {
 	k := newKey()
+	k.config.Peers = nil
 	k.patience.Store(int64(patience))
 	dir, err := os.MkdirTemp("", "signer") // A test's own has too long a name for a socket.
 	check(t, err)
@@ -74,58 +72,72 @@ func TestASignerThatIsRestartedBetweenTwoPingsIsServed(t *testing.T) {
 	}
 }
 
-func TestANewcomerNeitherDisplacesNorHoldsUpASignerThatWorks(t *testing.T) {
-	slowtest.SkipIfShort(t)
-	k, connect := awaitSigners(t)
-	working := connect()
-	check(t, answerNext(working, k.chainID))
-	check(t, answerNext(working, k.chainID))
-	current := k.current.Load()
-
-	newcomer := connect()
-	check(t, answerNext(newcomer, k.chainID))
-	go func() {
-		for err := error(nil); err == nil; {
-			err = answerNext(working, k.chainID)
-		}
-	}()
-	_, err := k.SignStatement(signer.Statement{Position: signer.Position{Height: 1, Step: signer.Prevote}, Time: 1})
-	check(t, err)
-	k.patience.Store(int64(patience))
-	if err := answerNext(newcomer, k.chainID); !errors.Is(err, io.EOF) || k.current.Load() != current {
-		t.Fatalf("the newcomer is not turned away: %v", err)
+// inPipes returns a key without pins, and a function that connects a caller who has named the consensus key.
+func inPipes(t *testing.T) (*Key, func() net.Conn) {
+	k := newKey()
+	k.config.Peers = nil
+	var callers sync.WaitGroup
+	t.Cleanup(callers.Wait)
+	return k, func() net.Conn {
+		near, far := net.Pipe()
+		t.Cleanup(func() { far.Close() })
+		callers.Go(func() {
+			if l, err := k.greet(near); err == nil {
+				k.join(l)
+			}
+		})
+		check(t, answerNext(far, k.chainID))
+		synctest.Wait()
+		return far
 	}
+}
+
+func answerAll(conn net.Conn, chainID string) {
+	for err := error(nil); err == nil; {
+		err = answerNext(conn, chainID)
+	}
+}
+
+func prevote(round int) signer.Statement {
+	return signer.Statement{Position: signer.Position{Height: 1, Round: round, Step: signer.Prevote}, Time: 1}
+}
+
+func TestANewcomerNeitherDisplacesNorHoldsUpASignerThatWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, connect := inPipes(t)
+		go answerAll(connect(), k.chainID)
+		must.Get(k.SignStatement(prevote(0)))
+		newcomer, began := connect(), time.Now()
+		go func() {
+			if answerNext(newcomer, k.chainID) == nil {
+				t.Error("the newcomer is asked to sign")
+			}
+		}()
+		must.Get(k.SignStatement(prevote(1)))
+		if synctest.Wait(); time.Since(began) > 0 {
+			t.Errorf("the signature took %v", time.Since(began))
+		}
+	})
 }
 
 // The strangers need only the public half of the consensus key. Each names it, and then says no more.
 func TestSilentStrangersAtAnOpenPortKeepNoSignerOut(t *testing.T) {
-	bug := knownbug.Expect(t, "without signer.key, silent strangers at the port keep a restarted signer out")
 	synctest.Test(t, func(t *testing.T) {
-		const strangers = 8
-		k := newKey()
-		k.config.Peer = format.Address{}
-		var callers sync.WaitGroup
-		defer callers.Wait()
-		connect := func() net.Conn {
-			near, far := net.Pipe()
-			callers.Go(func() {
-				if l, err := k.greet(near); err == nil && k.admit(t.Context(), l) == nil {
-					_ = k.serve(t.Context(), l)
-				}
-				near.Close()
-			})
-			check(t, answerNext(far, k.chainID))
-			time.Sleep(time.Millisecond) // so that they look for their turn in this order
-			return far
+		k, connect := inPipes(t)
+		k.patience.Store(int64(time.Hour)) // as they can make it
+		for range 8 {
+			connect()
 		}
-		for range strangers {
-			defer connect().Close()
-		}
-		restarted, began := connect(), time.Now()
-		defer restarted.Close()
-		check(t, answerNext(restarted, k.chainID)) // its first ping
-		if took := time.Since(began); took > time.Minute {
-			bug.Errorf("%d strangers have kept it out for %v", strangers, took.Round(time.Second))
+		signed := make(chan error)
+		go func() {
+			_, err := k.SignStatement(prevote(0))
+			signed <- err
+		}()
+		time.Sleep(time.Minute)
+		go answerAll(connect(), k.chainID)
+		began := time.Now()
+		if err := <-signed; err != nil || time.Since(began) > 0 {
+			t.Errorf("%v after the signer's return: %v", time.Since(began), err)
 		}
 	})
 }

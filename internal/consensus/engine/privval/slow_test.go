@@ -41,7 +41,7 @@ func TestASignerThatIsAlwaysSlowSignsInTheEnd(t *testing.T) {
 			var answering sync.WaitGroup
 			answering.Go(func() { answer(far) })
 			l := must.Get(k.greet(near))
-			k.current.Store(l)
+			k.join(l)
 			for ; round < 3; round++ {
 				must.Get(k.call(l, &pb.Message{Sum: &pb.Message_PingRequest{PingRequest: &pb.PingRequest{}}}))
 				vote := signer.Statement{Position: signer.Position{Height: 1, Round: round, Step: signer.Prevote}, Time: 1}
