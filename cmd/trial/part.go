@@ -31,8 +31,6 @@ const (
 	// runUp is the time from a network that is ready to its first phase, in which
 	// the generator signs ahead.
 	runUp = 1500 * time.Millisecond
-	// gcPercent trades memory for a generator that is seldom held up.
-	gcPercent = 200
 )
 
 // A part is what one machine does in a run: some validators, the applications of
@@ -80,7 +78,7 @@ func (p *part) name() string {
 // run does the part and cleans up. Whatever goes wrong is in the record.
 func (p *part) run(ctx context.Context, progress io.Writer) *record.Record {
 	p.log = newLogger(progress)
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(load.GCPercent)
 	err := p.perform(ctx, progress)
 	if ctx.Err() != nil {
 		err = errors.New("interrupted")
