@@ -116,8 +116,7 @@ func TestTheOperatorsHandbook(t *testing.T) {
 	}
 	treasury := newMachine("treasury")
 	assemble := strings.Replace(h.block("megablock genesis"), "--network", fmt.Sprint("--block-interval ", BlockInterval, " --network"), 1)
-	WantText(t, treasury.run(assemble), "demonstration money")
-	treasury.run(h.block(".applications +="))
+	WantText(t, treasury.run(assemble), "Wrote genesis")
 	together(machines, h.block("cp genesis/"))
 	pay := fmt.Sprintf("megablock tx --timeout %v --from treasurer ledger burn USD 1, tips add 1", Patience)
 	treasury.run(`cp genesis/* "$MEGABLOCK_HOME"; ` + pay)
