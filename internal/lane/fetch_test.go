@@ -40,6 +40,7 @@ type stage struct {
 
 	connections, sent atomic.Uint64 // to validator 1
 	tip               atomic.Uint64 // the newest height that is known to be decided
+	voter             atomic.Bool   // its node is not about to propose
 }
 
 type manner int
@@ -60,7 +61,8 @@ func onStage(t *testing.T, validators int, test func(t *testing.T, s *stage)) {
 			log := must.Get(batchlog.Open(t.TempDir(), batchlog.Options{}))
 			t.Cleanup(func() { _ = log.Close() })
 			newest := func() format.Height { return format.Height(s.tip.Load()) }
-			return New(Config{Genesis: testGenesis(validators, time.Second), Network: s, Log: log, Newest: newest})
+			upcoming := func(validator mesh.Peer, _ int) bool { return validator != 0 || !s.voter.Load() }
+			return New(Config{Genesis: testGenesis(validators, time.Second), Network: s, Log: log, Newest: newest, Upcoming: upcoming})
 		}
 		s.Lanes = open()
 		s.source = open()

@@ -18,7 +18,8 @@ type metrics struct {
 	fetchedBytes, servedBytes     prometheus.Counter
 	polled, doubted               prometheus.Counter
 	complaints                    *prometheus.CounterVec
-	unordered                     prometheus.Gauge
+	vouched                       prometheus.Counter
+	unordered, owed               prometheus.Gauge
 	verifySeconds                 prometheus.Histogram
 
 	sampled time.Time // guarded by the lanes' lock
@@ -46,6 +47,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		doubted:      counter("doubted_seconds_total", "Time that lanes have been in doubt, summed over the lanes."),
 		fetchedBytes: counter("fetched_bytes_total", "Bytes fetched from peers."),
 		servedBytes:  counter("served_bytes_total", "Bytes that peers fetched from us."),
+		vouched:      counter("vouched_total", "Transactions whose signatures were taken on others' word."),
+		owed: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "owed_weight", Help: "Weight, about bytes, that was taken on others' word and is not checked yet.",
+		}),
 		complaints: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "complaint_seconds_total", Help: "Time that a validator has complained of lanes, summed over the lanes.",
 		}, []string{"validator"}),

@@ -27,6 +27,9 @@ type walk struct {
 	found map[*held]origin
 
 	bytes, maxBytes int
+
+	vouched <-chan struct{} // see [Lanes.VouchedBatches]
+	defers  bool            // it does not have what it finds verified yet
 }
 
 // An origin is where a walk has found a batch.
@@ -152,7 +155,11 @@ func (w *walk) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held
 	if h := l.pool.all[digest]; h != nil && h.isStray() && from == fromMemory {
 		from = fromCache
 	}
-	h := l.pool.pin(b, w.source)
+	pin := l.pool.pin
+	if w.defers {
+		pin = l.pool.pinUnchecked
+	}
+	h := pin(b, w.source)
 	// What is in the log was verified or decided before it got there.
 	if until > 0 {
 		h.status, h.until = valid, max(h.until, until)
@@ -254,8 +261,10 @@ func (l *Lanes) recentTranscript(digest format.Hash) (batchlog.Entry, bool) {
 		return l.logged, true
 	}
 	for _, published := range l.transcripts {
-		if published.Digest == digest {
-			return published, true
+		for _, entry := range published {
+			if entry.Digest == digest {
+				return entry, true
+			}
 		}
 	}
 	return batchlog.Entry{}, false

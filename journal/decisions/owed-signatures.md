@@ -1,0 +1,35 @@
+# Signatures that a starved voter owes
+
+A validator that has lost half its cores votes nil, and loses every round that needs it. So it may take signatures on the word of over a third of the power.
+This entry has the lanes' side: who may skip, and how the check is made up for. The code is `internal/lane/vouch.go` and `debt.go`.
+
+## Who is behind
+
+| Test | Verdict |
+|---|---|
+| The backlog's size or age | One lane of large batches would put every honest validator behind, and none would propose. |
+| The age of the batch whose turn it is (the prototype) | The same, whenever the honest lanes happen to be empty. |
+| Lanes of over a third of the power have a batch unchecked for 100 ms | Chosen. Lanes take turns by weight, so the faulty make only their own late. |
+
+It lasts 3 s, and the node then has 400 ms to show that it keeps up. If its own check of a proposal ends before anybody has vouched, all may be waiting for each other, so that ends it too.
+A node whose traffic is all in a few lanes is never behind by this test. It still takes the others' word once a vote has waited 100 ms for its own checks.
+
+## Remembering the debt
+
+A batch in the log counts as verified, so a restart would forget what is owed.
+
+| Option | Verdict |
+|---|---|
+| A flag in the log's record | It changes a stored format, and finding the flags needs a scan of the log. |
+| A file of its own | One more sync before each vote, on the very machine that is late. |
+| A mark on each file of the log | A start would check up to 64 MB again for one batch. |
+| A chain of notes in the log, headed under the zero digest | Chosen. The batches' own sync covers it, and an earlier release ignores it. |
+
+The log spares owed files from pruning, and does not count them, or history would prune more of itself to make up for them.
+The debt is paid once the node has kept up for a second, or when it is a minute old. At 4 GiB the node checks before it votes, as it used to.
+
+## Limits
+
+- A node that never has spare time reaches that bound after about nine minutes at 30,000 a second, and is then as late as before.
+- Heights that come by catching up are still never checked.
+- After a restart the node may vote for the moment that it takes to find the forgery again.
