@@ -3,16 +3,25 @@
 package lane
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -117,4 +126,117 @@ func (n *network) decideAtOnce(height int) (txs int, took time.Duration) {
 		txs += len(b.Txs)
 	}
 	return txs, took
+}
+
+// recorded is the network of a lane's owner, which keeps what that broadcasts.
+type recorded struct {
+	*stage
+	self     mesh.Peer
+	messages chan recording
+}
+
+type recording struct {
+	topic   mesh.Topic
+	message []byte
+}
+
+func (r recorded) Self() mesh.Peer { return r.self }
+
+func (r recorded) Broadcast(topic mesh.Topic, message []byte) {
+	r.messages <- recording{topic, message}
+}
+
+// listening is a network that keeps its node's handlers.
+type listening struct {
+	*stage
+	handlers map[mesh.Topic]func(mesh.Peer, []byte)
+}
+
+func (l listening) Handle(topic mesh.Topic, handle func(mesh.Peer, []byte)) {
+	l.handlers[topic] = handle
+}
+
+// BenchmarkOneOf100 sends one validator the lanes of 99 others, and reports its CPU for each transaction: parsing,
+// verification and the log. Each height's cut names all that has arrived. Run it with -benchtime 300000x.
+func BenchmarkOneOf100(b *testing.B) {
+	for _, rate := range []int{30_000, 100_000} {
+		b.Run(fmt.Sprint("voter/", rate), func(b *testing.B) { benchmarkOneOf100(b, rate, false) })
+		b.Run(fmt.Sprint("proposer/", rate), func(b *testing.B) { benchmarkOneOf100(b, rate, true) })
+	}
+}
+
+// recordLane returns the messages of so many batches, batch by batch.
+func recordLane(b *testing.B, g *genesis.Genesis, owner mesh.Peer, batches, size int) (lane [][]recording) {
+	network := recorded{new(stage), owner, make(chan recording, 2)}
+	l := New(Config{Genesis: g, Network: network, Log: must.Get(batchlog.Open("log", batchlog.Options{FS: vfs.NewMem()})), Capacity: 100 * DefaultCapacity})
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	go func() { _ = l.send(ctx) }()
+	for range batches {
+		txs := make([]*format.Tx, size)
+		for i := range txs {
+			txs[i] = signAs(l.genesisHash, int(math.Pow(2e6, rand.Float64())/2+0.5))
+		}
+		must.Do(errors.Join(l.Submit(ctx, txs)...))
+		messages := []recording{<-network.messages}
+		if messages[0].topic != TopicBatch {
+			messages = append(messages, <-network.messages)
+		}
+		lane = append(lane, messages)
+	}
+	return lane
+}
+
+func benchmarkOneOf100(b *testing.B, rate int, proposes bool) {
+	const others, period, periodsPerHeight = 99, 50 * time.Millisecond, 3
+	g, size := testGenesis(others+1, 125*time.Millisecond), rate/others/int(time.Second/period)
+	periods := (b.N/others/size/periodsPerHeight + 1) * periodsPerHeight
+	var lanes [others][][]recording
+	var running sync.WaitGroup
+	for i := range lanes {
+		running.Go(func() { lanes[i] = recordLane(b, g, mesh.Peer(i+1), periods, size) })
+	}
+	running.Wait()
+
+	network := listening{new(stage), map[mesh.Topic]func(mesh.Peer, []byte){}}
+	upcoming := func(_ mesh.Peer, heights int) bool { return proposes && heights < pollHeights }
+	l := New(Config{Genesis: g, Network: network, Log: must.Get(batchlog.Open(b.TempDir(), batchlog.Options{})), Upcoming: upcoming})
+	ctx, cancel := context.WithCancel(b.Context())
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { must.Do(l.Run(ctx)) })
+	runtime.GC()
+
+	began, cpu := time.Now(), cpuTime()
+	cuts := make(chan format.Cut, periods)
+	go func() {
+		defer close(cuts)
+		for at := range periods {
+			var cut format.Cut
+			for i, lane := range lanes {
+				time.Sleep(time.Until(began.Add(period * time.Duration(at*others+i) / others)))
+				for _, m := range lane[at] {
+					if network.handlers[m.topic](mesh.Peer(i+1), m.message); m.topic == TopicBatch && (at+1)%periodsPerHeight == 0 {
+						cut = append(cut, format.Run{Lane: i + 1, Tip: format.Sum(m.message), Count: periodsPerHeight})
+					}
+				}
+			}
+			if cut != nil {
+				cuts <- cut
+			}
+		}
+	}()
+	var (
+		height format.Height
+		waited time.Duration
+	)
+	for cut := range cuts {
+		asked := time.Now()
+		batches := must.Get(l.Batches(ctx, cut, 1))
+		height, waited = height+1, waited+time.Since(asked)
+		l.Ordered(height, batches)
+	}
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(periods*others*size), "cpu-µs/tx")
+	b.ReportMetric(waited.Seconds()*1000/float64(height), "ms-cut-to-synced")
+	b.ReportMetric(float64(timeStandardVerify(newTxs(1)[0]).Microseconds()), "stdlib-verify-µs")
 }
