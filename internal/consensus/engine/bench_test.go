@@ -29,7 +29,7 @@ type port struct {
 	down     atomic.Bool
 	paused   atomic.Bool // its links look up, and carry nothing
 	handlers sync.Map    // by topic
-	answer   atomic.Pointer[func(context.Context, mesh.Peer, []byte) ([]byte, error)]
+	answers  sync.Map    // by topic
 }
 
 func (p *port) Self() mesh.Peer { return p.self }
@@ -37,7 +37,7 @@ func (p *port) Self() mesh.Peer { return p.self }
 func (*port) Connections(mesh.Peer, mesh.Class) uint64 { return 0 }
 
 func (p *port) Up(peer mesh.Peer) bool {
-	return !p.down.Load() && !p.ports[peer].down.Load() && p.ports[peer].answer.Load() != nil
+	return !p.down.Load() && !p.ports[peer].down.Load()
 }
 
 func (p *port) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
@@ -62,7 +62,7 @@ func (p *port) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
 	p.handlers.Store(topic, handler)
 }
 
-func (p *port) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
+func (p *port) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
 	if !p.Up(to) {
 		return nil, errors.New("the link is down")
 	}
@@ -73,11 +73,12 @@ func (p *port) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []b
 	p.messages.Add(2)
 	<-time.After(p.delay)
 	defer func() { <-time.After(p.delay) }()
-	return (*p.ports[to].answer.Load())(ctx, p.self, request)
+	answer, _ := p.ports[to].answers.Load(topic)
+	return answer.(func(context.Context, mesh.Peer, []byte) ([]byte, error))(ctx, p.self, request)
 }
 
-func (p *port) Serve(_ mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
-	p.answer.Store(&answer)
+func (p *port) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	p.answers.Store(topic, answer)
 }
 
 // BenchmarkHeights runs many engines in one process, 80 ms apart, with chains that take
@@ -118,6 +119,8 @@ func benchmarkHeights(b *testing.B, validators int, interval time.Duration, down
 	defer cancel()
 	for i, n := range c.nodes {
 		n.Engine, n.chain.work = must.Get(New(c.configOn(f.ports[i]))), 30*time.Millisecond
+	}
+	for _, n := range c.nodes {
 		running.Go(func() {
 			if err := n.Run(ctx, n.chain); err != nil {
 				b.Error(err)
