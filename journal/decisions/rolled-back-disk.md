@@ -26,7 +26,7 @@ The 15 s remain as a delay before 3 and 4, and permit nothing.
 | Five sixths | Signs twice after 15 s | Waits | `TestARestoredDiskDoesNotSignTwiceWhileItsWitnessIsOutOfReach` |
 | Recovering by itself: three heights after a blackout, with 6 of 7 or 16 of 19 | 15 s and three intervals of 0.1 | 15.4 s | Fake time |
 
-`spec/check recovery -DSILENT -DLOSSES=1` searches rule 4. Without it there is a fork, and with answers from under five sixths a double signature.
+`MEGABYTES=4000 spec/check recovery -DSILENT -DLOSSES=1` searches rule 4, which holds in all 42.7 million states. It has four rounds, no nil polkas and only the nil precommits that matter: with all of them it outgrew 4 GB. Without the rule there is a fork, and with answers from under five sixths a double signature.
 
 The cost is that a quorum which needs a rebooted key waits while over a sixth is silent, or silent and not voting. The simulation's operator acts only in a calm, on what the status says, and only if the faulty alone hold that much.
 In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all seeds passed.
