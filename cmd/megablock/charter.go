@@ -8,12 +8,14 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/keyfile"
 )
 
@@ -75,6 +77,17 @@ A vote replaces the operator's last, so one without calls withdraws it. It lapse
 	cmd.Flags().Uint64Var(&number, "motion", 0, "the motion's `number`, which 'megablock charter' shows")
 	_ = cmd.MarkFlagRequired("motion")
 	return cmd
+}
+
+// awaitCharter gives a new network's first charter a few seconds to start, since no receipt has outputs before that.
+func (s *session) awaitCharter(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for wait.Sleep(ctx, genesis.MinBlockInterval) {
+		if terms, err := s.Terms(ctx, client.ReadOptions{}); err == nil && terms.InForce.Adopted() {
+			return
+		}
+	}
 }
 
 // readMotion reads calls that commas separate.

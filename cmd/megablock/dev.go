@@ -273,6 +273,7 @@ func (c *cli) settleDemo(ctx context.Context, s *session, network networkView) (
 	if err := c.awaitReady(ctx, nodes); err != nil {
 		return receiptView{}, err
 	}
+	s.awaitCharter(ctx)
 	key, err := loadAccountKey(s.home, fundedNames[0])
 	if err != nil {
 		return receiptView{}, err

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"net/http"
@@ -48,6 +49,7 @@ type Node struct {
 	Home    config.Home
 	Raw     apiv1connect.NodeServiceClient // believes whatever the node says
 	Process *Process
+	Program string // empty for [Megablock]
 }
 
 // NewNetwork lays out one node for each power, and starts none.
@@ -158,12 +160,16 @@ type Process struct {
 }
 
 func Spawn(t *testing.T, log string, env []string, args ...string) *Process {
+	return spawn(t, Megablock(), log, env, args...)
+}
+
+func spawn(t *testing.T, program, log string, env []string, args ...string) *Process {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Process{PIDFile: filepath.Join(t.TempDir(), "pid"), cancel: cancel, Done: make(chan struct{})}
 	go func() {
 		defer close(p.Done)
 		p.Err = supervise.Process{
-			Name: log, Command: append([]string{Megablock()}, args...), Env: append(env, "GOMAXPROCS=2"),
+			Name: log, Command: append([]string{program}, args...), Env: append(env, "GOMAXPROCS=2"),
 			Log: log, PIDFile: p.PIDFile, Grace: Patience,
 		}.Run(ctx)
 		if p.Err != nil && !p.Doomed.Load() {
@@ -201,7 +207,7 @@ func AwaitPID(t *testing.T, file string) (pid int) {
 
 func Start(nodes ...*Node) {
 	for _, v := range nodes {
-		v.Process = Spawn(v.T, v.Home.Path("node.log"), nil, "start", "--home", string(v.Home))
+		v.Process = spawn(v.T, cmp.Or(v.Program, Megablock()), v.Home.Path("node.log"), nil, "start", "--home", string(v.Home))
 		v.T.Cleanup(func() {
 			if v.T.Failed() {
 				v.T.Logf("%s: %v", v.Name, v.Status())

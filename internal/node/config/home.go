@@ -17,7 +17,7 @@ import (
 //	genesis.json        the network's, with accounts.bin if it funds accounts
 //	keys/node.key       authenticates the node's connections
 //	keys/consensus.key  signs its votes; a follower has none
-//	keys/operator.key   votes in the council; the node makes it, and never needs it again
+//	keys/operator.key   votes in the council; the node does not need it
 //	keys/operator.address  its address, or that of a key which was made elsewhere
 //	keys/accounts/      keys that sign transactions, by name
 //	signer/             what that key has signed; never delete, copy or restore it

@@ -46,6 +46,7 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	c.receipts.check(&c.received)
 	if height, ok := c.catchUp(ctx); ok {
 		c.auditValidators(ctx, height)
+		c.auditLinks(ctx, height)
 	}
 	var roots []record.Root
 	c.inspect(func(r *replay) {

@@ -18,6 +18,7 @@ type replay struct {
 	findings    *findings
 	model       *model.Model
 	outbox      *outbox
+	charters    *model.Charters
 
 	// times and roots have an entry for each height, from 1.
 	times    []int64
@@ -34,7 +35,7 @@ func newReplay(config Config, f *findings) (*replay, error) {
 	g := config.Genesis
 	m, err := model.New(g, config.Accounts)
 	return &replay{
-		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f),
+		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f), charters: model.NewCharters(g),
 		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, len(g.Applications)),
 		waiting: map[format.Height][]reading{},
 	}, err
@@ -51,6 +52,7 @@ func (r *replay) apply(block *megablock) probe {
 
 	p := probe{height: height}
 	r.turnAway(block)
+	r.charters.Close(height)
 	r.runSingles(block, &p)
 	r.runBundles(block, &p)
 	if err := r.model.Commit(); err != nil {
@@ -66,12 +68,14 @@ func (r *replay) apply(block *megablock) probe {
 	return p
 }
 
-// turnAway checks the results of what never ran. The generator names only
+// turnAway checks the results of what no application ran. The generator names only
 // applications that exist and take bundles, so the node has no cause to reject.
 func (r *replay) turnAway(block *megablock) {
 	height := block.manifest.Height
 	for _, result := range block.unrun {
 		switch status := result.Outcome.Status; {
+		case block.nodeTxs[result.ID] != nil:
+			r.runNodeLegs(block.nodeTxs[result.ID], result.Outcome, height)
 		case status == format.Refused:
 			r.checkWindow(result.ID, height)
 		case status != format.Expired:

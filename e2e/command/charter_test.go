@@ -1,0 +1,53 @@
+package command
+
+import (
+	"os"
+	"testing"
+
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1, 0)
+	n.SetPace(n.Genesis.Window)
+	home := config.Home(n.ClientHome())
+	at := "--home=" + string(home)
+	cold := testnet.Key("e2e", "cold")
+	Check(t, keyfile.Save(home.AccountKeyFile("cold"), cold))
+	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
+	// One operator keeps its key elsewhere, and has saved its address on Windows.
+	Check(t, os.WriteFile(n.Nodes[0].Home.OperatorAddressFile(), []byte("\ufeff"+format.AddressOf(cold).Checksummed()+"\r\n"), 0o644))
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	if c := n.AwaitCharter(HasEveryOperator); c.Applications[1].Rules != 1 || c.Operators[0].Key != format.AddressOf(cold) {
+		t.Errorf("the charter is %+v", c)
+	}
+
+	vote := func(key string) []string {
+		return []string{"charter", "vote", at, "--key", key, "--motion=1", "grant @alice 0 100 16"}
+	}
+	RunFailing(t, "only a validator's operator may vote", vote(n.Nodes[0].Home.NodeKeyFile())...)
+	Run(t, vote(home.AccountKeyFile("cold"))...)
+	Run(t, vote(n.Nodes[1].Home.OperatorKeyFile())...)
+	WantText(t, Run(t, "charter", at), "2 of the 3 voting power that it needs: validator0, validator1", "signed by")
+	RunFailing(t, "no_row", "account", "open", at, "--from=alice", "@cold")
+	Run(t, vote(n.Nodes[2].Home.OperatorKeyFile())...)
+	RunFailing(t, "stale_motion", vote(n.Nodes[3].Home.OperatorKeyFile())...)
+
+	Run(t, "account", "open", at, "--from=alice", "@cold", "--node", n.Nodes[4].API)
+	RunFailing(t, "the giver has 100, not 101", "account", "give", at, "--from=alice", "@cold", "101")
+	Run(t, "account", "give", at, "--from=alice", "cold", "40")
+	if got := RunJSON[struct{ Row format.Row }](t, "account", "@alice", at); got.Row.Credit != 60 {
+		t.Errorf("the row is %+v", got.Row)
+	}
+
+	draft := format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Genesis.Window, Legs: Tip().Legs, Sections: format.Sections{Growth: 1}}
+	if receipt, err := n.Client.SubmitSigned(Patient(t), must.Get(draft.Sign(Alice))); err != nil || receipt.Outcome.Code != format.CodeUnsupported {
+		t.Errorf("a form that has no meaning gives %+v, %v", receipt, err)
+	}
+}

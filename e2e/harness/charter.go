@@ -1,0 +1,25 @@
+package harness
+
+import (
+	"slices"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/genesis"
+)
+
+// AwaitCharter waits until a charter is in force that meets a condition, and returns it.
+func (n *Network) AwaitCharter(meets func(*genesis.Charter) bool) (c *genesis.Charter) {
+	n.T.Helper()
+	Await(n.T, "a charter", func() bool {
+		terms, err := n.Client.Terms(Patient(n.T), client.ReadOptions{})
+		Check(n.T, err)
+		c = terms.InForce
+		return meets(c)
+	})
+	return c
+}
+
+// HasEveryOperator is a condition for [Network.AwaitCharter].
+func HasEveryOperator(c *genesis.Charter) bool {
+	return !slices.Contains(c.Operators, genesis.Operator{})
+}

@@ -1,0 +1,31 @@
+package keyfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/base/wholefile"
+)
+
+// LoadAddress reads the address of a key that may be elsewhere.
+func LoadAddress(path string) (address format.Address, _ error) {
+	text, err := usertext.ReadFile(path)
+	if err != nil {
+		return address, err
+	}
+	if err = address.UnmarshalText(bytes.TrimPrefix(bytes.TrimSpace(text), []byte("@"))); err == nil && address == (format.Address{}) {
+		err = errors.New("nobody has the key of the zero address")
+	}
+	if err != nil {
+		return address, fmt.Errorf("%s must hold one address: %w", path, err)
+	}
+	return address, nil
+}
+
+// SaveAddress is [Save] for an address.
+func SaveAddress(path string, address format.Address) error {
+	return wholefile.Create(path, []byte(address.Checksummed()+"\n"), 0o644)
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/node/adoption"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keyfile"
+)
+
+// addAdoption has a validator vote for the first charter. One that cannot goes on validating.
+func (n *node) addAdoption(executor *execute.Executor, lanes *lane.Lanes) {
+	if !n.isValidator() {
+		return
+	}
+	c := adoption.Config{
+		Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.nodeKey, Logger: n.log,
+		Operator: func() (format.Address, error) { return provideOperator(n.home) },
+	}
+	if !n.inherited {
+		c.Programs = n.applications
+	}
+	n.add("adoption", func(ctx context.Context) error {
+		if err := adoption.Run(ctx, c); err != nil {
+			n.log.Error("this validator has no operator, and so no vote for the charter: mend that and start again", "error", err)
+		}
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// provideOperator returns the address of a home's operator. A home from before charters names none, so
+// it makes a key, and notes the address so that the key can leave the machine.
+func provideOperator(home config.Home) (format.Address, error) {
+	if address, err := keyfile.LoadAddress(home.OperatorAddressFile()); !errors.Is(err, fs.ErrNotExist) {
+		return address, err
+	}
+	key, err := keyfile.Load(home.OperatorKeyFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, key, err = ed25519.GenerateKey(nil); err == nil {
+			err = keyfile.Save(home.OperatorKeyFile(), key)
+		}
+	}
+	if err != nil {
+		return format.Address{}, err
+	}
+	return format.AddressOf(key), keyfile.SaveAddress(home.OperatorAddressFile(), format.AddressOf(key))
+}
