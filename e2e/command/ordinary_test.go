@@ -19,6 +19,7 @@ import (
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -67,6 +68,18 @@ func TestAnArchiveProvesThatAPaymentWasNeverSent(t *testing.T) {
 	if lapsed, err := n.Client.ProveLapse(Patient(t), paid.ID, client.Route{}); lapsed || err == nil {
 		t.Errorf("a payment is called lapsed without its heights: %v, %v", lapsed, err)
 	}
+}
+
+func TestAChainWaitsForTheTimeOfItsGenesis(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger"), 1, 1)
+	launch := time.Now().Add(20 * time.Second).UTC()
+	n.EditGenesis(func(g *genesis.Genesis) { g.Time = launch })
+	Start(n.Nodes...)
+	n.Nodes[0].AwaitHeight(1)
+	if early := time.Until(launch); early > 0 {
+		t.Errorf("the first height came %v early", early)
+	}
+	AwaitReady(n.Nodes...)
 }
 
 func TestCommandsNameWhatStandsBetweenThemAndANode(t *testing.T) {

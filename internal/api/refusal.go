@@ -44,7 +44,7 @@ func malformed(message string, args ...any) refusal {
 }
 
 func prunedBelow(oldest format.Height) refusal {
-	r := refuse(apiv1.ErrorCode_ERROR_CODE_PRUNED, "the oldest height kept here is %d; ask an archive node", oldest)
+	r := refuse(apiv1.ErrorCode_ERROR_CODE_PRUNED, "the oldest height kept here is %d; an archive that ran before then has older ones, but for named queries from before an upgrade", oldest)
 	r.oldest = oldest
 	return r
 }
