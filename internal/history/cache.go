@@ -37,11 +37,7 @@ func (s *Store) forget(through format.Height) {
 func certificateBytes(c *certificate.Certificate) int { return 2 * len(c.Bytes) }
 
 func recordBytes(r *order.Record) int {
-	ids := len(r.Placement.Node)
-	for _, segment := range r.Placement.Segments {
-		ids += len(segment)
-	}
-	return ids*len(format.ID{}) + 8*len(r.Placement.Skipped)
+	return r.Size() + 5*len(r.Placement.Skipped) // An index takes 8 bytes, and not 3.
 }
 
 func batchBytes(batches []*format.Batch) (bytes int) {

@@ -110,10 +110,12 @@ type sitting struct {
 	changed map[format.Address]format.Row // by the transactions that have applied
 	pending []format.Row                  // by the one that is running, oldest first
 	opened  int                           // the rows of both that the table lacks
+	used    map[format.Address]int        // see [sitting.ration]; a rejection does not undo it
 }
 
 func (s *State) sit(time int64) *sitting {
-	t := &sitting{affairs: s.affairs, genesis: s.genesis, height: s.height + 1, time: time, changed: map[format.Address]format.Row{}}
+	t := &sitting{affairs: s.affairs, genesis: s.genesis, height: s.height + 1, time: time}
+	t.changed, t.used = map[format.Address]format.Row{}, map[format.Address]int{}
 	t.announced = nil
 	t.votes = slices.DeleteFunc(slices.Clone(t.votes), func(v Vote) bool { return time-v.Time > VoteLife.Milliseconds() })
 	return t

@@ -296,6 +296,26 @@ func TestRows(t *testing.T) {
 	g.wantCredit(account(1), 15)
 }
 
+func TestAFloodOfNodeLegsIsCutShortAndStopsNoMotion(t *testing.T) {
+	g, grant := adopted(t, 1, 1, 1, 1), leg("grant", account(1), 0, 1, 16)
+	g.pass(grant)
+	var flood []*format.Tx
+	futile := append(slices.Repeat([]format.Leg{leg("give", account(1), 1)}, format.MaxLegs-1), leg("give", account(1), 2))
+	for range order.MaxRowLegs/format.MaxLegs + 1 {
+		flood = append(flood, g.sign(keyOf(1), futile...), g.sign(keyOf(2), futile...), g.vote(3))
+	}
+	got := map[string]int{}
+	for _, code := range g.order(append(flood, g.vote(0, grant), g.vote(1, grant), g.vote(2, grant))...) {
+		got[code]++
+	}
+	each := len(flood) / 3
+	want := map[string]int{format.CodeNoCredit: each - 1, format.CodeNoRow: each, format.CodeBacklog: 1 + each - order.MaxVoterLegs, "": order.MaxVoterLegs + 3}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the codes are %v, want %v", got, want)
+	}
+	g.wantCredit(account(1), 2)
+}
+
 // A restored state, one that is built early and one whose early builds were dropped must not differ from the live one.
 func TestEveryWayToAStateGivesTheSameAffairs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -409,9 +429,13 @@ func BenchmarkFullTable(b *testing.B) {
 	var opens, gives []*format.Tx
 	for i, key := 0, keyOf(1); i < rows-2; i++ {
 		to := format.Address(format.Sum(fmt.Append(nil, i)))
-		if opens = append(opens, g.sign(key, leg("open", to))); i%61 == 0 {
+		if opens = append(opens, g.sign(key, leg("open", to))); len(opens) == order.MaxRowLegs {
+			g.order(opens...)
+			opens = nil
+		}
+		if i%61 == 0 {
 			d := g.draft(leg("give", to, 1))
-			d.Expiry += window + 10
+			d.Expiry += window + 40
 			gives = append(gives, must.Get(d.Sign(key)))
 		}
 	}

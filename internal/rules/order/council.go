@@ -41,6 +41,9 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 	if slot < 0 {
 		return reject(format.CodeUnauthorized, "only a validator's node key may call adopt")
 	}
+	if f := t.ration(actor, 1, MaxVoterLegs); f != nil {
+		return f
+	}
 	operator, encoded := args[0].Address(), []byte(args[1].Data)
 	programs, err := parsePrograms(encoded)
 	switch {
@@ -118,7 +121,7 @@ func (t *sitting) voters(tx *format.Tx) (slots []int, _ fault) {
 	case args[0].Uint != t.motions+1:
 		return nil, reject(format.CodeStaleMotion, "the next motion is number %d, not %d", t.motions+1, args[0].Uint)
 	}
-	return slots, nil
+	return slots, t.ration(tx.Actor(0), len(tx.Legs), MaxVoterLegs)
 }
 
 // amend returns the charter that this height will announce, for the caller to change.

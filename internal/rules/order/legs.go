@@ -6,6 +6,23 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// Node legs run one after another on a height's critical path, so each height runs only so many. Whoever has
+// no right to a leg is rejected for the price of a lookup, and uses up nothing.
+const (
+	// MaxRowLegs bounds all calls of open and give together. They take about 10 ms.
+	MaxRowLegs = 2048
+	// MaxVoterLegs bounds the legs of one operator's votes, or of one node key's.
+	MaxVoterLegs = 2 * format.MaxLegs
+)
+
+// ration refuses legs beyond a limit. The zero address stands for all who have a row.
+func (t *sitting) ration(whose format.Address, legs, limit int) fault {
+	if t.used[whose] += legs; t.used[whose] > limit {
+		return new(refusal("this height has run as many such node legs as it may"))
+	}
+	return nil
+}
+
 // A fault is why a node leg does not apply. Nil is none.
 type fault = *format.Outcome
 

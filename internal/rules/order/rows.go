@@ -47,13 +47,20 @@ func (t *sitting) provide(account format.Address) (format.Row, fault) {
 	return row, nil
 }
 
-var noOwnRow = format.Reject(0, format.CodeNoRow, "the account that acts has no row")
+// ownRow returns the row that a leg acts for.
+func (t *sitting) ownRow(actor format.Address) (format.Row, fault) {
+	row, ok := t.row(actor)
+	if !ok {
+		return row, reject(format.CodeNoRow, "the account that acts has no row")
+	}
+	return row, t.ration(format.Address{}, 1, MaxRowLegs)
+}
 
 // open gives an account a row, at the actor's cost: first from its quota, and then from its credit.
 func (t *sitting) open(actor format.Address, args format.Values) fault {
-	payer, ok := t.row(actor)
-	if !ok {
-		return new(noOwnRow)
+	payer, f := t.ownRow(actor)
+	if f != nil {
+		return f
 	}
 	if _, exists := t.row(args[0].Address()); exists {
 		return reject(format.CodeExists, "the account has a row already")
@@ -66,16 +73,16 @@ func (t *sitting) open(actor format.Address, args format.Values) fault {
 	payer.Quota -= quota
 	payer.Credit -= price - quota
 	t.put(payer)
-	_, f := t.provide(args[0].Address())
+	_, f = t.provide(args[0].Address())
 	return f
 }
 
 // give moves credit from the actor's row to another.
 func (t *sitting) give(actor format.Address, args format.Values) fault {
 	amount := args[1].Uint
-	from, ok := t.row(actor)
-	if !ok {
-		return new(noOwnRow)
+	from, f := t.ownRow(actor)
+	if f != nil {
+		return f
 	}
 	if amount > from.Credit {
 		return reject(format.CodeNoCredit, "the giver has %d, not %d", from.Credit, amount)
