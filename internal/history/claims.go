@@ -122,7 +122,7 @@ func (s *Store) noteLaggards(laggards []Laggard) {
 		s.metrics.claimed.WithLabelValues(l.Archive).Set(float64(l.Heights))
 	}
 	for archive := range before {
-		s.metrics.claimed.DeleteLabelValues(archive)
+		s.metrics.claimed.WithLabelValues(archive).Set(0)
 	}
 	s.claims.mu.Lock()
 	defer s.claims.mu.Unlock()

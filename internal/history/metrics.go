@@ -34,6 +34,7 @@ func newMetrics(registerer prometheus.Registerer, s *Store) *metrics {
 		Name: "megablock_history_claimed_heights",
 		Help: "Heights beyond the retention that cannot be pruned, because a listed archive lacks them.",
 	}, []string{"archive"})
+	m.claimed.WithLabelValues(noArchive)
 	lookups := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "megablock_history_lookups_total",
 		Help: "Lookups of a transaction's ID, by their answer.",
