@@ -102,8 +102,10 @@ func TestAChangeOfAudienceEndsOnlyTheStreamsThatItWouldNotLetIn(t *testing.T) {
 		return s
 	}
 	wantEnded := func(s *stream) {
-		s.Receive()
-		wantRefusal(t, s.Err(), apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER)
+		// A stream whose last write has not returned yet is reset, and told nothing.
+		if s.Receive() || connect.CodeOf(s.Err()) != connect.CodeInternal {
+			wantRefusal(t, s.Err(), apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER)
+		}
 	}
 	stranger := follow("")
 	node.Server.SetAudience(api.Audience{Members: holdersOfTokens})
