@@ -26,12 +26,14 @@ func TestEveryClaimIsChecked(t *testing.T) {
 
 	l := &Lanes{proven: &proven{slots: make([]format.Hash, provenSlots)}, metrics: newMetrics(nil), newVerifier: realVerifier}
 	c := l.newChecker()
-	if !c.all(right) || len(c.unknown) != 2 {
+	all := func(txs []*format.Tx) bool { return c.all([]*held{{Batch: &format.Batch{Txs: txs}}}) }
+	if !all(right) || len(c.unknown) != 2 {
 		t.Fatalf("two transactions with one signature and one seal are refused, or cost %d checks", len(c.unknown))
 	}
 	for _, broken := range []*format.Tx{brokenSeal, brokenPath} {
 		mixed := []*format.Tx{right[0], broken, right[1]}
-		if c.all(mixed) || !slices.Equal(c.each(mixed), []bool{true, false, true}) {
+		accepted := all(mixed)
+		if each, _ := c.each(mixed); accepted || !slices.Equal(each, []bool{true, false, true}) {
 			t.Errorf("accepted %x", broken.Bytes)
 		}
 	}

@@ -157,7 +157,7 @@ func (l *Lanes) payDebt(ctx context.Context) error {
 	for ctx.Err() == nil {
 		o, owes := l.debt.oldest()
 		l.mu.Lock()
-		calm := time.Since(l.pool.starvedUntil) >= calmFor
+		calm := !l.pool.wasStarved(time.Now())
 		l.mu.Unlock()
 		switch {
 		case !owes:

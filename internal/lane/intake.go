@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/lane/signature"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 // time, waits again.
 type intake struct {
 	limits   limits
-	inFlight map[format.ID]struct{}
+	inFlight map[format.ID][]signature.Hint // which go with its first batch
 
 	checking int          // weight
 	fresh    []*format.Tx // waiting, and may be handed off
@@ -64,7 +65,7 @@ type handOff struct {
 
 func newIntake(limits limits) *intake {
 	return &intake{
-		limits: limits, inFlight: make(map[format.ID]struct{}), handed: make(map[format.ID]struct{}),
+		limits: limits, inFlight: make(map[format.ID][]signature.Hint), handed: make(map[format.ID]struct{}),
 		dropped: make(map[format.Hash]drop),
 	}
 }
@@ -154,13 +155,15 @@ func (in *intake) waited(wait time.Duration, now time.Time) {
 }
 
 // admit ends the checking of txs. Those without a fault wait, unless they are in flight.
-func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool) {
+func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints ...[]signature.Hint) {
 	in.checking -= weighAll(txs)
 	for i, tx := range txs {
 		if _, known := in.inFlight[tx.ID]; known || faults[i] != nil {
 			continue
 		}
-		in.inFlight[tx.ID] = struct{}{}
+		if in.inFlight[tx.ID] = nil; i < len(hints) {
+			in.inFlight[tx.ID] = hints[i]
+		}
 		in.waiting += weigh(tx)
 		in.admitted += weigh(tx)
 		if mayHandOff {

@@ -249,7 +249,7 @@ func TestASignatureProvesNothingForAnotherSender(t *testing.T) {
 	theft := signAs(n.genesisHash, 1)
 	theft.ID = own.ID
 	copy(theft.Signature(), own.Signature())
-	if n.nodes[0].newChecker().all([]*format.Tx{theft}) {
+	if n.nodes[0].newChecker().all([]*held{{Batch: &format.Batch{Txs: []*format.Tx{theft}}}}) {
 		t.Error("one sender's signature passes for another's")
 	}
 }

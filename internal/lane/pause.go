@@ -65,9 +65,9 @@ func (l *Lanes) paused() (peers []mesh.Peer) {
 	return peers
 }
 
-// broadcast sends a batch or a transcript to the validators that have not asked for a pause.
-func (l *Lanes) broadcast(topic mesh.Topic, message []byte) {
-	paused, all := l.paused(), len(l.genesis.Validators)
+// broadcast sends a batch or a transcript to the validators that have not asked for a pause, and are not excepted.
+func (l *Lanes) broadcast(topic mesh.Topic, message []byte, except ...mesh.Peer) {
+	paused, all := append(l.paused(), except...), len(l.genesis.Validators)
 	if len(paused) == 0 {
 		l.network.Broadcast(topic, message)
 		return

@@ -81,7 +81,8 @@ func TestAnOwnerLetsGoOfExpiredBatchesButLeavesNoGap(t *testing.T) {
 				draft := format.Draft{Genesis: s.genesisHash, Salt: salt.Add(1), Expiry: expiry, Legs: []format.Leg{{App: "a"}}}
 				s.intake.admit([]*format.Tx{must.Get(draft.Sign(key))}, []error{nil}, false)
 			}
-			last = s.seal(last).Batch
+			h, _ := s.seal(last)
+			last = h.Batch
 		}
 		for i, want := range []int{3, 3, 1, 1} {
 			s.Ordered(format.Height(i+1), nil)
@@ -166,7 +167,8 @@ func TestExpiredHandOffsLeaveALaneItsRoomAtItsPeers(t *testing.T) {
 				if !peer.hasRoom(l.self) {
 					t.Fatalf("at height %d the peer has no room for the lane, whose owner holds %d bytes", peer.height, l.pool.lanes[l.self].weight)
 				}
-				last = l.seal(last).Batch
+				h, _ := l.seal(last)
+				last = h.Batch
 				peer.extend(last, time.Now())
 			}
 			return taken

@@ -31,11 +31,14 @@ type queued struct {
 // A frame is a batch, or a call whose channel is closed once it has left the link.
 type frame struct {
 	batch []byte
+	hints bool // it has a batch's hints instead
 	left  chan struct{}
 }
 
-func (queued) Self() mesh.Peer                          { return 1 }
-func (q queued) Broadcast(_ mesh.Topic, message []byte) { q.frames <- frame{batch: message} }
+func (queued) Self() mesh.Peer { return 1 }
+func (q queued) Broadcast(topic mesh.Topic, message []byte) {
+	q.frames <- frame{batch: message, hints: topic == TopicHints}
+}
 
 func (q queued) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, _ []byte) ([]byte, error) {
 	left := make(chan struct{})
@@ -91,7 +94,11 @@ func (o load) run(t *testing.T) (inTime, refused []int) {
 					continue
 				}
 				wait.Sleep(ctx, time.Duration(len(f.batch))*time.Second/o.bytesPerSecond)
-				proposer.receiveBatch(1, f.batch)
+				if f.hints {
+					proposer.receiveHints(1, f.batch)
+				} else {
+					proposer.receiveBatch(1, f.batch)
+				}
 			}
 		}
 	})

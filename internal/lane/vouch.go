@@ -24,6 +24,9 @@ const (
 
 func (p *pool) isStarved(now time.Time) bool { return now.Before(p.starvedUntil) }
 
+// wasStarved also covers the while in which a starved node tries to keep up again.
+func (p *pool) wasStarved(now time.Time) bool { return p.isStarved(now.Add(-calmFor)) }
+
 // isLate reports whether a batch of the lane has waited too long for its check.
 func (lane *laneState) isLate(now time.Time) bool {
 	first := slices.IndexFunc(lane.backlog, (*held).isUnjudged)
@@ -180,7 +183,7 @@ func (l *Lanes) trust(batches []*held) (bool, error) {
 	defer l.mu.Unlock()
 	for _, h := range batches {
 		if refuted = refuted || h.status == invalid; h.isUnjudged() {
-			h.status = valid
+			h.takeAsValid()
 			l.metrics.vouched.Add(float64(len(h.Txs)))
 		}
 	}

@@ -204,12 +204,12 @@ func (m *Mesh) Connections(id Peer, class Class) uint64 {
 // Send implements [Network]. A message to this node itself is dropped.
 func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
 	if p := m.peer(to); p != nil && p.mayUse(topic) && m.fits(topic, message) {
-		p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, true)
+		p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, !topic.Rides)
 	}
 }
 
 // Broadcast implements [Network].
-func (m *Mesh) Broadcast(topic Topic, message []byte) { m.broadcast(topic, message, true) }
+func (m *Mesh) Broadcast(topic Topic, message []byte) { m.broadcast(topic, message, !topic.Rides) }
 
 // BroadcastSoon implements [Network].
 func (m *Mesh) BroadcastSoon(topic Topic, message []byte) { m.broadcast(topic, message, false) }

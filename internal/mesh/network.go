@@ -32,6 +32,8 @@ type Topic struct {
 	MaxBytes int
 	// Followers says whether nodes without voting power may use the topic.
 	Followers bool
+	// Rides has every message wait for the next one of its class, as those of [Network.BroadcastSoon] do.
+	Rides bool
 }
 
 // A Network is one node's view of the mesh. It is safe for concurrent use.

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/lane/signature"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -107,16 +108,19 @@ func (m *machine) tally() (used time.Duration) {
 func perTx(cost time.Duration, txs int) time.Duration { return cost * time.Duration(txs**txScale) }
 
 // All implements [lane.Verifier]. A signature is right if it begins with a zero.
-func (m *machine) All(claims []format.Claim) bool { return !slices.Contains(m.Each(claims), false) }
+func (m *machine) All(claims []format.Claim, _ []*signature.Hint) bool {
+	right, _ := m.Each(claims)
+	return !slices.Contains(right, false)
+}
 
 // Each implements [lane.Verifier]. The rig's lanes have one worker, which does the work of three.
-func (m *machine) Each(claims []format.Claim) (right []bool) {
+func (m *machine) Each(claims []format.Claim) (right []bool, _ []signature.Hint) {
 	width := min(1+len(claims)**txScale/384, 3)
 	m.spend(context.Background(), perTx(costSignature, len(claims))/time.Duration(width), width)
 	for _, claim := range claims {
 		right = append(right, claim.Signature[0] == 0)
 	}
-	return right
+	return right, make([]signature.Hint, len(claims))
 }
 
 // A costedApp stands for all twelve applications. It takes their time, and its root is a hash of its calls.

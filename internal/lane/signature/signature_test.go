@@ -3,6 +3,7 @@ package signature_test
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -56,19 +59,45 @@ func claimsOf(txs []*format.Tx) []format.Claim {
 	return claims
 }
 
-// agree checks both methods against the definition.
-func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx) {
+// agree checks both methods against the definition, with no hints, right ones, and others that spoil makes of those.
+func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx, spoil ...func(*signature.Hint)) {
 	t.Helper()
 	all := true
 	claims := claimsOf(txs)
-	for i, got := range v.Each(claims) {
+	verdicts, hints := v.Each(claims)
+	for i, got := range verdicts {
 		want := claims[i].Verify()
 		if all = all && want; got != want {
 			t.Fatalf("Each says %v of claim %d of %d: %v", got, i, len(claims), claims[i])
 		}
 	}
-	if v.All(claimsOf(txs)) != all {
+	if v.All(claims, nil) != all {
 		t.Fatalf("All says %v of %d transactions", !all, len(txs))
+	}
+	for _, spoil := range append(spoil, func(*signature.Hint) {}, negate) {
+		given := pointersTo(slices.Clone(hints))
+		for i, hint := range given {
+			spoil(hint)
+			v.Forget(claims[i].Key)
+		}
+		if v.All(claims, given) != all {
+			t.Fatalf("with hints, All says %v of %d transactions", !all, len(txs))
+		}
+	}
+}
+
+func pointersTo(hints []signature.Hint) (pointers []*signature.Hint) {
+	for i := range hints {
+		pointers = append(pointers, &hints[i])
+	}
+	return pointers
+}
+
+// negate names the other points with the same y.
+func negate(hint *signature.Hint) {
+	for half := range slices.Chunk(hint[:], 32) {
+		x, _ := new(field.Element).SetBytes(half)
+		copy(half, x.Negate(x).Bytes())
 	}
 }
 
@@ -101,6 +130,18 @@ func smallOrder() (points []format.Address) {
 	return points
 }
 
+// trueHint is what a faulty validator could send even for a signature that it must refuse.
+func trueHint(tx *format.Tx) (hint signature.Hint) {
+	sender := tx.Sender()
+	for i, encoded := range [][]byte{tx.Signature()[:32], sender[:]} {
+		if point, err := new(edwards25519.Point).SetBytes(encoded); err == nil {
+			x, _, _, _ := point.ExtendedCoordinates()
+			copy(hint[32*i:], x.Bytes())
+		}
+	}
+	return hint
+}
+
 // ZIP-215 alone would accept all of these.
 func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 	txs := []*format.Tx{rewrite(t, sign(t, 0, 0), format.Address{2}, make([]byte, 64))} // no point at all
@@ -110,8 +151,10 @@ func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 		}
 	}
 	v := signature.NewVerifier()
-	for i, right := range v.Each(claimsOf(txs)) {
-		if right || txs[i].Verify() || v.All(claimsOf(txs[i:i+1])) {
+	verdicts, _ := v.Each(claimsOf(txs))
+	for i, right := range verdicts {
+		agree(t, v, txs[i:i+1], func(hint *signature.Hint) { *hint = trueHint(txs[i]) })
+		if right || txs[i].Verify() || v.All(claimsOf(txs[i:i+1]), nil) {
 			t.Fatalf("anyone can sign for %s", txs[i].Sender())
 		}
 	}
@@ -153,13 +196,13 @@ func TestMixedOrders(t *testing.T) {
 	v := signature.NewVerifier()
 	for _, size := range []int{1, 2, 33, len(right)} { // the library changes its method at 190 points
 		for group := range slices.Chunk(right, size) {
-			if agree(t, v, group); !v.All(claimsOf(group)) {
+			if agree(t, v, group); !v.All(claimsOf(group), nil) {
 				t.Fatalf("refused a group of %d that ZIP-215 accepts", size)
 			}
 		}
 	}
 	for _, tx := range wrong {
-		if agree(t, v, append(right[:9:9], tx)); v.All(claimsOf([]*format.Tx{tx})) {
+		if agree(t, v, append(right[:9:9], tx)); v.All(claimsOf([]*format.Tx{tx}), nil) {
 			t.Errorf("accepted %x", tx.Bytes)
 		}
 	}
@@ -190,12 +233,19 @@ func TestErrorsDoNotCancel(t *testing.T) {
 
 func FuzzAgreesWithVerify(f *testing.F) {
 	good, v := sign(f, 1, 1), signature.NewVerifier()
-	f.Add(good.Bytes)
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if tx, err := format.ParseTx(b); err == nil {
-			agree(t, v, []*format.Tx{tx})
-			agree(t, v, []*format.Tx{good, tx, good})
+	f.Add(good.Bytes, []byte{})
+	f.Add(good.Bytes, []byte{31: 0x80, 32: 1})
+	for _, point := range smallOrder() {
+		f.Add(rewrite(f, good, point, append(point[:], make([]byte, 32)...)).Bytes, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, b, noise []byte) {
+		tx, err := format.ParseTx(b)
+		if err != nil {
+			return
 		}
+		spoil := func(hint *signature.Hint) { subtle.XORBytes(hint[:], hint[:], noise) }
+		agree(t, v, []*format.Tx{tx}, func(hint *signature.Hint) { *hint = trueHint(tx); spoil(hint) })
+		agree(t, v, []*format.Tx{good, tx, good}, spoil)
 	})
 }
 
@@ -238,7 +288,7 @@ func BenchmarkVerify(b *testing.B) {
 		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
 		for _, size := range []int{16, 64, 128, 256, 1024} {
 			run("library", txs, size, viaLibrary)
-			run("ours", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs)) })
+			run("ours", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), nil) })
 		}
 		run("library-5%-bad", mixed, 256, viaLibrary)
 		run("ours-5%-bad", mixed, 256, func(txs []*format.Tx) { v.Each(claimsOf(txs)) })
