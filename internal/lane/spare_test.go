@@ -82,3 +82,23 @@ func TestALaneCannotKeepAWorkerInSpareTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
+	for _, c := range []struct {
+		proposes             bool
+		perMillisecond, want int
+	}{{false, 10, 210}, {false, 128, voterGroupTxs}, {true, 10, 110}, {true, 128, groupTxs}} {
+		p, _ := testPool(4)
+		p.proposes = c.proposes
+		txs := newTxs(c.perMillisecond)
+		var group []*held
+		for at := int64(0); len(group) == 0; at++ {
+			now := time.UnixMilli(at)
+			p.schedule(p.extend(newChain(int(at%4), 1, txs)[0], now), now)
+			group, _ = p.nextGroup(now)
+		}
+		if got := len(group) * len(txs); got != c.want {
+			t.Errorf("%+v: a group has %d", c, got)
+		}
+	}
+}
