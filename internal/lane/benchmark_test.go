@@ -240,3 +240,25 @@ func benchmarkOneOf100(b *testing.B, rate int, proposes bool) {
 	b.ReportMetric(waited.Seconds()*1000/float64(height), "ms-cut-to-synced")
 	b.ReportMetric(float64(timeStandardVerify(newTxs(1)[0]).Microseconds()), "stdlib-verify-µs")
 }
+
+// BenchmarkAdmission has 256 clients each submit one transaction at a time. Run it with -benchtime 50000x.
+func BenchmarkAdmission(b *testing.B) {
+	l := New(Config{Genesis: testGenesis(4, time.Second), Network: new(stage)})
+	txs := make(chan *format.Tx, b.N)
+	for range b.N {
+		txs <- signAs(l.genesisHash, int(math.Pow(2e6, rand.Float64())/2+0.5))
+	}
+	close(txs)
+	b.ResetTimer()
+	cpu := cpuTime()
+	var clients sync.WaitGroup
+	for range 256 {
+		clients.Go(func() {
+			for tx := range txs {
+				must.Do(l.Submit(b.Context(), []*format.Tx{tx})[0])
+			}
+		})
+	}
+	clients.Wait()
+	b.ReportMetric(float64((cpuTime()-cpu).Microseconds())/float64(b.N), "cpu-µs/tx")
+}

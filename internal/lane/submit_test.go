@@ -1,9 +1,13 @@
 package lane
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -49,5 +53,37 @@ func TestAValidatorWhoseDiskIsLowTakesOnlyHandOffs(t *testing.T) {
 		}
 		low = false
 		must.Do(s.Submit(t.Context(), []*format.Tx{own})[0])
+	})
+}
+
+func TestSubmissionsThatWaitShareOneCheckAndKeepTheirOwnVerdicts(t *testing.T) {
+	onMeteredStage(t, func(t *testing.T, s *stage, m *meter) {
+		var busy []*checker
+		for range cap(s.admitters) {
+			busy = append(busy, <-s.admitters)
+		}
+		var clients sync.WaitGroup
+		impatient, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		for i, tx := range newTxsFor(s.genesisHash, 30) {
+			clients.Go(func() {
+				ctx, want := t.Context(), error(nil)
+				switch i % 3 {
+				case 1:
+					tx, want = forged(tx), ErrBadSignature
+				case 2:
+					ctx, want = impatient, context.DeadlineExceeded
+				}
+				if got := s.Submit(ctx, []*format.Tx{tx})[0]; !errors.Is(got, want) || s.MayBeOnItsWay(tx.ID) != (want == nil) {
+					t.Errorf("client %d is told %v, want %v", i, got, want)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		s.admitters <- busy[0]
+		if clients.Wait(); m.last != 20*signatureTime {
+			t.Errorf("the last group had %d signatures", m.last/signatureTime)
+		}
 	})
 }

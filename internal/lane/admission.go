@@ -1,0 +1,90 @@
+package lane
+
+import (
+	"context"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/lane/signature"
+)
+
+// A submission is one caller's transactions, which wait for their signature check.
+type submission struct {
+	txs []*format.Tx
+
+	done  chan struct{} // closed once the rest is set
+	right []bool
+	hints [][]signature.Hint
+}
+
+// check fills in the verdicts of transactions that no batch may hold, and returns the hints of each.
+// Submissions get half the workers' cores, so a flood of bad ones cannot stop the lanes.
+//
+// Whichever caller gets a checker uses it for all that wait. So groups grow with the load, and nobody waits for one to fill.
+func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
+	s := &submission{txs: txs, done: make(chan struct{})}
+	l.mu.Lock()
+	l.submissions = append(l.submissions, s)
+	l.mu.Unlock()
+	for waits := true; waits; {
+		select {
+		case <-s.done:
+			waits = false
+		case c := <-l.admitters:
+			var group []*submission
+			group, waits = l.takeSubmissions(s)
+			c.admit(group)
+			l.admitters <- c
+		case <-ctx.Done():
+			if l.withdraw(s) {
+				fill(verdicts, ctx.Err())
+				return nil
+			}
+			waits = false
+		}
+	}
+	<-s.done
+	for i, tx := range txs {
+		if l.isForeign(tx) {
+			verdicts[i] = ErrWrongNetwork
+		} else if !s.right[i] {
+			verdicts[i] = ErrBadSignature
+		}
+	}
+	return s.hints
+}
+
+// takeSubmissions returns a group of the oldest, unless the caller's own is taken already, and whether that still waits.
+func (l *Lanes) takeSubmissions(own *submission) (group []*submission, waits bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	place := slices.Index(l.submissions, own)
+	for txs := 0; place >= 0 && txs < groupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
+		group = append(group, shift(&l.submissions))
+	}
+	return group, place >= len(group)
+}
+
+// withdraw reports false if a submission's check has begun.
+func (l *Lanes) withdraw(s *submission) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	place := slices.Index(l.submissions, s)
+	if place >= 0 {
+		l.submissions = slices.Delete(l.submissions, place, place+1)
+	}
+	return place >= 0
+}
+
+func (c *checker) admit(group []*submission) {
+	var txs []*format.Tx
+	for _, s := range group {
+		txs = append(txs, s.txs...)
+	}
+	right, hints := c.each(txs)
+	for _, s := range group {
+		s.right, s.hints = right, hints
+		right, hints = right[len(s.txs):], hints[len(s.txs):]
+		close(s.done)
+	}
+}
