@@ -1,6 +1,8 @@
 package client
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,24 +82,50 @@ func (g *guard) end() {
 	}
 }
 
-// everyFlight visits all flights, a shard at a time.
+// inTurns visits each shard's items under its lock, a few at a time and shard after shard.
+//
+// In a stall there are thousands for each shard. Whoever starts or settles transactions soon comes to the
+// shard that is held, so long holdings would leave them a few steps for each, and the backlog would feed itself.
+func inTurns[T any](c *Client, items *[shardCount][]T, visit func(*guard, T)) {
+	const turn = 16
+	for from, more := 0, true; more; from += turn {
+		more = false
+		for i, all := range items {
+			if from >= len(all) {
+				continue
+			}
+			g := c.beginAt(&c.shards[i])
+			for _, item := range all[from:min(from+turn, len(all))] {
+				visit(&g, item)
+			}
+			g.end()
+			more = true
+		}
+	}
+}
+
+// everyFlight visits all flights that began before the call.
 func (c *Client) everyFlight(visit func(*guard, *flight)) {
+	var heads [shardCount][]*flight
 	for i := range c.shards {
 		g := c.beginAt(&c.shards[i])
-		for _, f := range g.shard.flights {
-			for ; f != nil; f = f.twin {
-				visit(&g, f)
-			}
-		}
+		heads[i] = slices.AppendSeq(make([]*flight, 0, len(g.shard.flights)), maps.Values(g.shard.flights))
 		g.end()
 	}
+	inTurns(c, &heads, func(g *guard, f *flight) {
+		for ; f != nil; f = f.twin {
+			if !f.over {
+				visit(g, f)
+			}
+		}
+	})
 }
 
 // keepTime reviews attempts and sends probes, until the client is closed.
 func (c *Client) keepTime() {
 	ticker := time.NewTicker(grain)
 	defer ticker.Stop()
-	var due []alarm
+	var due [shardCount][]alarm
 	for {
 		select {
 		case <-c.life.Done():
@@ -105,16 +133,16 @@ func (c *Client) keepTime() {
 		case <-ticker.C:
 		}
 		for i := range c.shards {
+			clear(due[i])
 			g := c.beginAt(&c.shards[i])
-			due = g.shard.alarms.due(g.now, due[:0])
-			for _, a := range due {
-				if !a.flight.over && a.flight.serial == a.serial {
-					g.review(a.flight)
-				}
-			}
+			due[i] = g.shard.alarms.due(g.now, due[i][:0])
 			g.end()
-			clear(due)
 		}
+		inTurns(c, &due, func(g *guard, a alarm) {
+			if !a.flight.over && a.flight.serial == a.serial {
+				g.review(a.flight)
+			}
+		})
 		c.sendProbes()
 	}
 }
