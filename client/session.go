@@ -62,6 +62,7 @@ type session struct {
 	// These are the reader's alone.
 	certificates [streamCertificates]*Certificate
 	settlements  uint64
+	trail        format.Trail
 }
 
 type sending struct {
@@ -246,7 +247,7 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		if err != nil {
 			return unverifiable("receipt: %w", err)
 		}
-		receipt, err := (*slot).receipt(parsed)
+		receipt, err := (*slot).receipt(parsed, &s.trail)
 		if err != nil {
 			return err
 		}

@@ -92,11 +92,11 @@ func (v *Verifier) Receipt(receipt, evidence []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verified.receipt(parsed)
+	return verified.receipt(parsed, nil)
 }
 
-func (c *Certificate) receipt(r format.Receipt) (*Receipt, error) {
-	if err := r.Verify(c.Manifest); err != nil {
+func (c *Certificate) receipt(r format.Receipt, trail *format.Trail) (*Receipt, error) {
+	if err := trail.Verify(&r, c.Manifest); err != nil {
 		return nil, unverifiable("%w", err)
 	}
 	return &Receipt{Receipt: r, Certificate: c}, nil

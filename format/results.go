@@ -197,14 +197,17 @@ func (r Receipt) checkOutputs() error {
 }
 
 // Verify checks that the manifest includes the receipt, and its outputs if they are attached.
-func (r Receipt) Verify(m *Manifest) error {
+func (r Receipt) Verify(m *Manifest) error { return (*Trail)(nil).Verify(&r, m) }
+
+// Verify is [Receipt.Verify].
+func (t *Trail) Verify(r *Receipt, m *Manifest) error {
 	sub, ok := m.SubBlock(r.Part)
 	if !ok || m.Height != r.Height {
 		return fmt.Errorf("receipt for part %d of height %d does not match the manifest of height %d", r.Part, r.Height, m.Height)
 	}
 	var scratch [256]byte
 	leaf := Sum(r.result().leaf(scratch[:], Position{r.Ordered, r.Index}))
-	if climb(leaf, r.Path) != sub.Results || !r.Outcome.Valid() {
+	if t.climb(leaf, r.Path) != sub.Results || !r.Outcome.Valid() {
 		return errors.New("receipt does not lead to the manifest's results root")
 	}
 	return r.checkOutputs()

@@ -24,6 +24,8 @@ type receipts struct {
 	kept    []format.Receipt // without paths
 	places  map[format.Height]*reservoir
 	checked int
+	// Receipts come mixed from many streams, so each stretch of a sub-block has its own trail.
+	trails [1024]format.Trail
 }
 
 // A reservoir draws evenly from the receipts of one height.
@@ -43,7 +45,8 @@ func (rs *receipts) check(received *inbox[record.Received]) {
 	for _, r := range received.take() {
 		c, err := rs.commits.verify(r.Certificate)
 		if err == nil {
-			err = r.Receipt.Verify(c.manifest)
+			stretch := uint(r.Receipt.Part)*83 + uint(r.Receipt.Index)/128
+			err = rs.trails[stretch%uint(len(rs.trails))].Verify(&r.Receipt, c.manifest)
 		}
 		if rs.checked++; err != nil {
 			rs.findings.violate(record.RuleFinality, "a client took the receipt of %s at height %d as final, and no commit backs it: %v",
