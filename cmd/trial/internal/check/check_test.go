@@ -54,7 +54,7 @@ func (s *story) tx(salt uint64, expiry format.Height, legs ...format.Leg) *forma
 }
 
 func (s *story) send(tx *format.Tx, sent record.Sent) *format.Tx {
-	sent.ID, sent.Bytes, sent.FailLeg = tx.ID, tx.Bytes, -1
+	sent.ID, sent.Bytes, sent.Legs, sent.FailLeg = tx.ID, tx.Bytes, tx.Legs, -1
 	s.Sent(sent)
 	return tx
 }

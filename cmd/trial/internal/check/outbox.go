@@ -53,24 +53,23 @@ func newOutbox(config Config, f *findings) *outbox {
 	}
 }
 
-func (o *outbox) shelfOf(tx *format.Tx) shelf {
-	part, known := o.genesis.Part(tx.Legs[0].App)
-	if tx.IsBundle() || !known {
+func (o *outbox) shelfOf(id format.ID, legs []format.Leg) shelf {
+	part, known := o.genesis.Part(legs[0].App)
+	if len(legs) > 1 || !known {
 		part = format.NodePart
 	}
-	return shelf{part, tx.ID.Expiry()}
+	return shelf{part, id.Expiry()}
 }
 
 func (o *outbox) add(sent record.Sent) {
-	tx, err := format.ParseTx(sent.Bytes)
-	if err != nil {
+	if sent.ID == (format.ID{}) {
 		return // no megablock can hold it, and whatever is made of it counts as unsent
 	}
-	at := o.shelfOf(tx)
+	at := o.shelfOf(sent.ID, sent.Legs)
 	if o.shelves[at] == nil {
 		o.shelves[at] = map[format.ID]letter{}
 	}
-	o.shelves[at][tx.ID] = letter{sum: maphash.Bytes(o.seed, tx.Bytes), race: sent.Race, invalid: sent.Invalid, doomed: sent.FailLeg >= 0}
+	o.shelves[at][sent.ID] = letter{sum: maphash.Bytes(o.seed, sent.Bytes), race: sent.Race, invalid: sent.Invalid, doomed: sent.FailLeg >= 0}
 
 	earlier := o.shelves[shelf{at.part, sent.Replaces.Expiry()}]
 	if l, known := earlier[sent.Replaces]; known {
@@ -104,7 +103,7 @@ func (o *outbox) ran(s settled, block *megablock) {
 	if record.Owner(s.tx, o.shares) != o.share {
 		return
 	}
-	id, height, letters := s.tx.ID, block.manifest.Height, o.shelves[o.shelfOf(s.tx)]
+	id, height, letters := s.tx.ID, block.manifest.Height, o.shelves[o.shelfOf(s.tx.ID, s.tx.Legs)]
 	l, known := letters[id]
 	switch {
 	case !known:

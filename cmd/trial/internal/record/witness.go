@@ -41,6 +41,7 @@ type Sent struct {
 	// has an ID that no valid one shares.
 	ID      format.ID
 	Bytes   []byte
+	Legs []format.Leg
 	Invalid bool // it has a bad signature or a broken encoding, and must never be ordered
 	FailLeg int  // the leg at which it was built to be rejected, or -1
 	// Race, unless zero, is common to a group of which at most one may apply.
