@@ -10,6 +10,7 @@ type alarms struct {
 	epoch   time.Time
 	rung    int64 // every bucket up to this one is empty
 	buckets map[int64][]alarm
+	spare []alarm // the memory of the last bucket that rang
 }
 
 type alarm struct {
@@ -19,14 +20,20 @@ type alarm struct {
 
 func (a *alarms) set(at time.Time, entry alarm) {
 	bucket := max(int64(at.Sub(a.epoch)/grain)+1, a.rung+1)
-	a.buckets[bucket] = append(a.buckets[bucket], entry)
+	list := a.buckets[bucket]
+	if list == nil {
+		list, a.spare = a.spare, nil
+	}
+	a.buckets[bucket] = append(list, entry)
 }
 
 // due removes the alarms whose time has come, and appends them to into.
 func (a *alarms) due(now time.Time, into []alarm) []alarm {
 	for last := int64(now.Sub(a.epoch) / grain); a.rung < last; {
 		a.rung++
-		into = append(into, a.buckets[a.rung]...)
+		rung := a.buckets[a.rung]
+		into, a.spare = append(into, rung...), rung[:0]
+		clear(rung)
 		delete(a.buckets, a.rung)
 	}
 	return into
