@@ -59,6 +59,7 @@ type Checker struct {
 	received inbox[record.Received]
 	readings inbox[reading]
 	probes   chan probe
+	asked    openReads
 
 	receipts *receipts
 
@@ -88,6 +89,12 @@ func (c *Checker) Sent(sent record.Sent) { c.sent.put(sent, c.findings) }
 
 // Received implements [record.Witness].
 func (c *Checker) Received(received record.Received) { c.received.put(received, c.findings) }
+
+// Asking implements [record.Witness].
+func (c *Checker) Asking(from format.Height) (over func()) {
+	c.asked.add(from, 1)
+	return func() { c.asked.add(from, -1) }
+}
 
 // Read implements [record.Witness].
 func (c *Checker) Read(read record.Read) {
@@ -139,6 +146,7 @@ func (c *Checker) replayAll(ctx context.Context, blocks <-chan *megablock) error
 func (c *Checker) inspect(do func(*replay)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.replay.model.Retain(c.asked.oldest()) // before the inbox, which holds those that are over
 	for _, sent := range c.sent.take() {
 		c.replay.outbox.add(sent)
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,6 +33,34 @@ type reading struct {
 }
 
 func (r reading) key() model.Key { return model.Key{App: r.App, Bytes: r.Key} }
+
+// openReads counts the reads under way by the first height that may answer them. In a
+// stall one takes many seconds, and its answer must still be checked.
+type openReads struct {
+	mu   sync.Mutex
+	from map[format.Height]int
+}
+
+func (o *openReads) add(from format.Height, count int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.from == nil {
+		o.from = map[format.Height]int{}
+	}
+	if o.from[from] += count; o.from[from] == 0 {
+		delete(o.from, from)
+	}
+}
+
+func (o *openReads) oldest() format.Height {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	oldest := format.Height(math.MaxInt64)
+	for from := range o.from {
+		oldest = min(oldest, from)
+	}
+	return oldest
+}
 
 // checkHeight holds an answer to the height that its question named.
 func (r *replay) checkHeight(read reading) {

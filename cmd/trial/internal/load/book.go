@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -143,7 +144,11 @@ func (g *Generator) closeBooks() record.Client {
 	for i := range g.books {
 		b := &g.books[i]
 		total.cells.Merge(b.cells)
-		total.lapses = append(total.lapses, b.lapses...)
+		for _, lapse := range b.lapses {
+			if !slices.ContainsFunc(total.lapses, func(l record.Lapse) bool { return l.Detail == lapse.Detail }) {
+				total.lapses = append(total.lapses, lapse)
+			}
+		}
 		for phase, page := range b.phases {
 			total.phases[phase].sent += page.sent
 			total.phases[phase].late += page.late

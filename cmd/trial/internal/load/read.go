@@ -22,7 +22,9 @@ func (r *request) startRead(ctx context.Context) {
 	}
 	w.reads.Add(1)
 	seen := w.height()
+	over := w.Witness.Asking(seen - min(r.back, seen))
 	w.following.Go(func() {
+		defer over()
 		defer w.pending.Add(-1)
 		defer w.reads.Add(-1)
 		read, err := r.ask(ctx, seen)

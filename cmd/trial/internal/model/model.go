@@ -10,6 +10,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewater.example/megablock/format"
@@ -56,6 +57,7 @@ type Model struct {
 
 	height format.Height // the last that was committed
 	oldest format.Height // the first that can be read
+	wanted format.Height // the first that must stay readable
 	dirty  []store       // the tables that the last transaction wrote
 	leg    leg
 	effect Effect
@@ -79,7 +81,7 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 	if len(accounts) == 0 {
 		return nil, errors.New("model: no account to be the operator")
 	}
-	m := &Model{funded: newAccountSet(accounts), operator: accounts[0]}
+	m := &Model{funded: newAccountSet(accounts), operator: accounts[0], wanted: math.MaxInt64}
 	twelve := []struct {
 		name  string
 		found func(*application)
@@ -201,7 +203,7 @@ func (m *Model) keep() {
 func (m *Model) Commit() error {
 	m.keep()
 	m.height++
-	for kept := m.height - m.oldest; kept > mostKept || kept > leastKept && m.versions() > keptWrites; kept-- {
+	for kept := m.height - m.oldest; kept > mostKept || kept > leastKept && m.oldest < m.wanted && m.versions() > keptWrites; kept-- {
 		m.oldest++
 		for table := range m.tables {
 			table.forget(m.oldest)
@@ -209,6 +211,9 @@ func (m *Model) Commit() error {
 	}
 	return m.audit()
 }
+
+// Retain keeps the heights from the given one on readable, however much they wrote. It replaces the last call.
+func (m *Model) Retain(from format.Height) { m.wanted = from }
 
 // Height returns the last height that was committed.
 func (m *Model) Height() format.Height { return m.height }

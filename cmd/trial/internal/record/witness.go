@@ -10,7 +10,7 @@ import (
 // A Witness is shown everything that one share of the clients sends and gets
 // back, and checks it against the chain as the run goes.
 //
-// Sent, Received and Read are called from many goroutines, on the path whose
+// Sent, Received, Asking and Read are called from many goroutines, on the path whose
 // latency is measured, and must not block. What they are given never changes.
 type Witness interface {
 	// Sent is called once for each distinct byte string, before it first leaves.
@@ -18,6 +18,9 @@ type Witness interface {
 	// Received is called for each receipt that the client accepted as final,
 	// whatever its status. Duplicates and lookups may bring one receipt many times.
 	Received(Received)
+	// Asking is called before a read that may be answered at the given height or a later one.
+	// The function that it returns is called once the read is over, after any call to Read.
+	Asking(from format.Height) (over func())
 	// Read is called for each answer that the client accepted.
 	Read(Read)
 
@@ -41,7 +44,7 @@ type Sent struct {
 	// has an ID that no valid one shares.
 	ID      format.ID
 	Bytes   []byte
-	Legs []format.Leg
+	Legs    []format.Leg
 	Invalid bool // it has a bad signature or a broken encoding, and must never be ordered
 	FailLeg int  // the leg at which it was built to be rejected, or -1
 	// Race, unless zero, is common to a group of which at most one may apply.
