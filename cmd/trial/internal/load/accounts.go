@@ -3,10 +3,12 @@ package load
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/binary"
 	"runtime"
 	"sync"
 
+	"filippo.io/edwards25519"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
@@ -15,10 +17,10 @@ import (
 )
 
 // Accounts are the accounts at genesis: the workload's, then the carriers of
-// its spikes. Only the addresses are kept. A private key is one hash away, which
-// is cheaper than the cache miss of looking it up among ten million.
+// its spikes. Each takes 64 bytes.
 type Accounts struct {
 	Addresses []format.Address
+	scalars   []edwards25519.Scalar // the private keys, as a [pen] wants them
 	secret    [32]byte
 }
 
@@ -26,13 +28,15 @@ type Accounts struct {
 func NewAccounts(w *workload.Workload) *Accounts {
 	const fewest = 2 // a transfer needs somebody to go to
 	count := max(fewest, w.Accounts+len(schedule.Carriers(w)))
-	a := &Accounts{make([]format.Address, count), w.Derive("accounts")}
+	a := &Accounts{make([]format.Address, count), make([]edwards25519.Scalar, count), w.Derive("accounts")}
 	var workers sync.WaitGroup
 	for worker, of := 0, runtime.GOMAXPROCS(0); worker < of; worker++ {
 		workers.Go(func() {
 			for i := worker * count / of; i < (worker+1)*count/of; i++ {
 				seed := a.seed(i)
 				a.Addresses[i] = format.Address(voi.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
+				expanded := sha512.Sum512(seed[:])
+				sized(a.scalars[i].SetBytesWithClamping(expanded[:32]))
 			}
 		})
 	}

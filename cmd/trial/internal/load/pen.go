@@ -40,22 +40,20 @@ func newPen(seed [32]byte) *pen {
 	return p
 }
 
-// sign appends to a message its signature by the key that has this seed and address.
-func (p *pen) sign(message []byte, seed [32]byte, address format.Address) []byte {
+// sign appends to a message its signature by the key that has this scalar and address.
+func (p *pen) sign(message []byte, key edwards25519.Scalar, address format.Address) []byte {
 	if p.left == 0 {
 		p.refill()
 	}
 	p.left--
 	n := &p.nonces[p.left]
 
-	expanded := sha512.Sum512(seed[:])
 	hash := sha512.New()
 	hash.Write(n.point[:])
 	hash.Write(address[:])
 	hash.Write(message)
 	var digest [sha512.Size]byte
-	var key, s edwards25519.Scalar
-	sized(key.SetBytesWithClamping(expanded[:32]))
+	var s edwards25519.Scalar
 	sized(s.SetUniformBytes(hash.Sum(digest[:0])))
 	return append(append(message, n.point[:]...), s.MultiplyAdd(&s, &key, &n.secret).Bytes()...)
 }

@@ -12,7 +12,7 @@ func TestAPensSignaturesAreValidAndShareNoPoint(t *testing.T) {
 	for _, p := range []*pen{newPen([32]byte{1}), newPen([32]byte{2})} {
 		for size := range 3 * nonceBatch {
 			address := accounts.Addresses[size%7]
-			signature := p.sign(make([]byte, size), accounts.seed(size%7), address)[size:]
+			signature := p.sign(make([]byte, size), accounts.scalars[size%7], address)[size:]
 			if !ed25519.Verify(address[:], make([]byte, size), signature) || points[string(signature[:32])] {
 				t.Fatalf("signature %d is wrong, or repeats a point", size)
 			}
@@ -24,6 +24,6 @@ func TestAPensSignaturesAreValidAndShareNoPoint(t *testing.T) {
 func BenchmarkSign(b *testing.B) {
 	accounts, message, p := NewAccounts(&workload.Workload{}), make([]byte, 150, 256), newPen([32]byte{})
 	for b.Loop() {
-		p.sign(message, accounts.seed(0), accounts.Addresses[0])
+		p.sign(message, accounts.scalars[0], accounts.Addresses[0])
 	}
 }

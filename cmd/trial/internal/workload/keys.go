@@ -41,6 +41,7 @@ type Picker struct {
 	first, count int
 	zipf         float64
 	low, high    float64 // the ends of the integral that Zipf draws invert
+	sure         float64 // a draw no further than this below its rank is accepted untested
 	hot          *Hot
 	key          uint64
 }
@@ -52,6 +53,7 @@ func (w *Workload) Picker(k Keys, role string) *Picker {
 	end := int(k.Range[1]*float64(w.Accounts) + tolerance)
 	p := &Picker{first: first, count: max(1, end-first), zipf: k.Zipf, hot: k.Hot, key: w.Rand("keys", role).Uint64()}
 	p.low, p.high = p.integral(1.5)-1, p.integral(float64(p.count)+0.5)
+	p.sure = 2 - p.inverse(p.integral(2.5)-math.Pow(2, -p.zipf))
 	return p
 }
 
@@ -75,8 +77,9 @@ func (p *Picker) Pick(r *rand.Rand, at time.Duration) int {
 func (p *Picker) rank(r *rand.Rand) int {
 	for {
 		u := p.high + r.Float64()*(p.low-p.high)
-		k := min(max(math.Round(p.inverse(u)), 1), float64(p.count))
-		if u >= p.integral(k+0.5)-math.Pow(k, -p.zipf) {
+		x := p.inverse(u)
+		k := min(max(math.Round(x), 1), float64(p.count))
+		if k-x <= p.sure || u >= p.integral(k+0.5)-math.Pow(k, -p.zipf) {
 			return int(k) - 1
 		}
 	}
