@@ -140,6 +140,7 @@ func (p *part) work(ctx context.Context, beside *errgroup.Group, progress io.Wri
 			return err
 		}
 		defer side.close()
+		load.ReserveHeap(ctx, p.workload, p.shares)
 	}
 	if err := p.awaitNetwork(ctx, side); err != nil {
 		return err

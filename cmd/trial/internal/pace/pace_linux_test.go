@@ -82,6 +82,7 @@ func BenchmarkGenerator(b *testing.B) {
 
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
+	load.ReserveHeap(ctx, w, 1)
 	c := must.Get(client.New(client.Config{Genesis: g}))
 	must.Get(c.Sync(ctx))
 	var timeline *schedule.Timeline
