@@ -100,3 +100,18 @@ func TestTheAuditNoticesMoneyFromNowhere(t *testing.T) {
 		t.Error("a genesis whose holdings differ from the books was accepted")
 	}
 }
+
+func TestAHeightThatIsRetainedOutlastsAnyAmountOfWrites(t *testing.T) {
+	f := newFixture(t)
+	key := Key{"ledger", format.EncodeCall("account", f.bob.Value())}
+	newTable[uint64, uint64](f.apps[0], "bulk", nil, nil).replacedCount = keptWrites + 1
+	f.Retain(5)
+	for range 2 * leastKept {
+		f.height()
+	}
+	for height, want := range map[format.Height]error{4: ErrForgotten, 5: nil} {
+		if _, err := f.Read(key, height); !errors.Is(err, want) {
+			t.Errorf("a read at height %d: %v, want %v", height, err, want)
+		}
+	}
+}

@@ -41,7 +41,8 @@ const addressesVariable = "PACE_ADDRESSES"
 func TestMain(m *testing.M) {
 	flag.Parse()
 	if addresses := strings.Fields(os.Getenv(addressesVariable)); len(addresses) > 0 {
-		_, g, accounts := setting(addresses)
+		w, g, accounts := setting(addresses)
+		load.ReserveHeap(context.Background(), w, 1)
 		runStandIn(g, accounts.Addresses, addresses)
 	}
 	os.Exit(m.Run())

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -70,7 +69,6 @@ func (s *stream) reply(reply *apiv1.SubmitStreamResponse, answers int) {
 
 // runStandIn never returns.
 func runStandIn(g *genesis.Genesis, accounts []format.Address, addresses []string) {
-	debug.SetGCPercent(200)
 	n := &standIn{genesis: g, model: must.Get(model.New(g, accounts)), seen: map[format.Height]map[format.ID]struct{}{}}
 	_, handler := apiv1connect.NewNodeServiceHandler(n, connect.WithCompression("gzip", nil, nil))
 	server := &http.Server{Handler: handler, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1024}}
