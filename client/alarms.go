@@ -10,7 +10,7 @@ type alarms struct {
 	epoch   time.Time
 	rung    int64 // every bucket up to this one is empty
 	buckets map[int64][]alarm
-	spare []alarm // the memory of the last bucket that rang
+	spare   []alarm // the memory of the last bucket that rang
 }
 
 type alarm struct {
