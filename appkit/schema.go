@@ -13,7 +13,7 @@ import (
 	"tidewater.example/megablock/format/schema"
 )
 
-// A Declaration is a [Table], a [Cell] or an [Event], for [App.Schema].
+// A Declaration is a [Table], a [Cell], an [Event] or [AssetDecimals], for [App.Schema].
 type Declaration interface{ declare(*schema.Schema) }
 
 // A Schema lists all the tables, cells and events of an application.
@@ -34,6 +34,11 @@ func (c Cell[R]) declare(s *schema.Schema) { c.table.declare(s) }
 func (e *Event[E]) declare(s *schema.Schema) {
 	s.Events = append(s.Events, entryOf(e.name, e.fields, nil))
 }
+
+// AssetDecimals declares the decimals of the assets that the application issues.
+type AssetDecimals int
+
+func (d AssetDecimals) declare(s *schema.Schema) { s.AssetDecimals = int(d) }
 
 // Describe returns the application's schema, or nil if [App.Schema] is.
 func (app App) Describe() *schema.Schema {

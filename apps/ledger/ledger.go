@@ -18,7 +18,7 @@ var App = appkit.App{
 		"burn":     appkit.Method(burn),
 	}.Run,
 	Query:  appkit.Queries{"balance": appkit.Answer(balance)}.Run,
-	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took},
+	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took, appkit.AssetDecimals(6)},
 }
 
 type payment struct {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 )
 
 type answerView struct {
@@ -20,6 +21,8 @@ type answerView struct {
 	Found    bool          `json:"found"`
 	Value    string        `json:"value"`
 	Verified *proofView    `json:"verified"`
+	Fields   schema.Record `json:"fields,omitempty"`
+	labelsView
 }
 
 func (v answerView) writeText(w io.Writer) {
@@ -27,7 +30,12 @@ func (v answerView) writeText(w io.Writer) {
 	if !v.Found {
 		value = "none: there is no such key (for a named query, add --call)"
 	}
-	fmt.Fprintf(w, "value\t%s\nheight\t%d\nverified\t%s\n", value, v.Height, v.Verified)
+	fmt.Fprintf(w, "value\t%s\n", value)
+	for _, f := range v.Fields {
+		fmt.Fprintf(w, "\t%s\t%s\n", f.Name, f.Text)
+	}
+	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
+	v.labelsView.writeText(w)
 }
 
 func (c *cli) queryCommand() *cobra.Command {
@@ -38,7 +46,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	cmd := c.asks(&cobra.Command{
 		Use:   "query APPLICATION KEY [ARGUMENT...]",
 		Short: "Read an application's state, and verify a key's proof",
-		Long:  "A key is written like a leg of 'megablock tx'. docs/reference/applications.md lists the keys and queries of the twelve.",
+		Long:  "A key is written like a leg of 'megablock tx'. 'megablock schema APPLICATION' lists the tables and queries.",
 		Example: `  megablock query ledger account @alice
   megablock query --height 12 exchange pool 0
   megablock query --call exchange quote 0 USD 5000`,
@@ -68,7 +76,16 @@ func (c *cli) queryCommand() *cobra.Command {
 		if len(answer.Value) == 0 || isCall(s.genesis, question) {
 			value = s.accounts.valueText(answer.Value)
 		}
-		return answerView{answer.Height, call || answer.Value != nil, value, s.proof(answer.Certificate)}, nil
+		v := answerView{Height: answer.Height, Found: call || answer.Value != nil, Value: value, Verified: s.proof(answer.Certificate)}
+		schemas := s.catalog(ctx, question.App)
+		if !v.Found {
+			return v, schemas.checkKey(question)
+		}
+		v.Fields, v.labelsView = schemas.Of(question.App).Answer(question.Call, call, answer.Value), schemas.labelsView
+		for i, f := range v.Fields {
+			v.Fields[i].Text = s.accounts.withNames(f.Text)
+		}
+		return v, nil
 	})
 	registerHeights(cmd, &options)
 	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one

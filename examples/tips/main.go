@@ -10,14 +10,21 @@ var app = appkit.App{
 	Name: "tips", Version: "1",
 	Run: appkit.Methods{
 		"tip":     appkit.Method(tip),
-		"collect": appkit.Method(collect),
+		"collect": appkit.Returning(collect),
 	}.Run,
-	Query: appkit.Queries{"average": appkit.Answer(average)}.Run,
+	Query:  appkit.Queries{"average": appkit.Answer(average)}.Run,
+	Schema: appkit.Schema{jars, tipped},
 }
 
-type jar struct{ amount, tips uint64 }
+type jar struct {
+	amount uint64 `decimals:"6" unit:"USD"`
+	tips   uint64
+}
 
-var jars = appkit.NewTable[appkit.Address, jar]("jar")
+var (
+	jars   = appkit.NewTable[appkit.Address, jar]("jar")
+	tipped = appkit.NewEvent[jar]("tipped") // says what the jar holds after a tip
+)
 
 // tip moves dollars from the bundle's purse into somebody's jar.
 func tip(leg *appkit.Leg, a struct {
@@ -29,19 +36,21 @@ func tip(leg *appkit.Leg, a struct {
 		return err
 	}
 	j := jars.Get(leg, a.to)
-	jars.Set(leg, a.to, jar{appkit.Add(j.amount, amount), j.tips + 1})
+	j = jar{appkit.Add(j.amount, amount), j.tips + 1}
+	jars.Set(leg, a.to, j)
+	tipped.Emit(leg, j)
 	return nil
 }
 
-// collect empties the sender's jar into the purse.
-func collect(leg *appkit.Leg, _ struct{}) error {
+// collect empties the sender's jar into the purse, and returns what it held.
+func collect(leg *appkit.Leg, _ struct{}) (jar, error) {
 	j, ok := jars.Lookup(leg, leg.Sender)
 	if !ok {
-		return appkit.Reject("empty", "nobody has tipped you")
+		return j, appkit.Reject("empty", "nobody has tipped you")
 	}
 	jars.Delete(leg, leg.Sender)
 	leg.Give("USD", j.amount)
-	return nil
+	return j, nil
 }
 
 func average(q *appkit.Query, owner appkit.Address) (uint64, error) {

@@ -30,6 +30,8 @@ type Schema struct {
 	Queries Entries `json:"queries,omitempty"`
 	Tables  Entries `json:"tables,omitempty"`
 	Events  Entries `json:"events,omitempty"`
+	// AssetDecimals are the decimals of the assets that the application issues, for showing a purse.
+	AssetDecimals int `json:"asset_decimals,omitempty"`
 }
 
 // Entries are sorted by name.
@@ -94,6 +96,9 @@ func Parse(b []byte) (*Schema, error) {
 	}
 	s := new(Schema)
 	err := json.Unmarshal(b, s)
+	if err == nil && (s.AssetDecimals < 0 || s.AssetDecimals > MaxDecimals) {
+		err = fmt.Errorf("asset_decimals are 0 to %d", MaxDecimals)
+	}
 	if err == nil {
 		err = errors.Join(s.Methods.check("method"), s.Queries.check("query"), s.Tables.check("table"), s.Events.check("event"))
 	}

@@ -26,7 +26,8 @@ import (
 )
 
 // The chain's applications. Notes has the method "write name text", which sets
-// the key "note name". Sink applies every single and keeps nothing. Bundles apply
+// the key "note name", and "echo text", which returns the text.
+// Sink applies every single and keeps nothing. Bundles apply
 // without running.
 const (
 	Notes = "notes"
@@ -48,7 +49,8 @@ var notesApp = appkit.App{Name: Notes, Run: appkit.Methods{
 		notes.Set(leg, n.Name, n.Text)
 		return nil
 	}),
-}.Run}
+	"echo": appkit.Returning(func(_ *appkit.Leg, text string) (string, error) { return text, nil }),
+}.Run, Schema: appkit.Schema{notes}}
 
 // A Chain is the state that all nodes of a test share.
 type Chain struct {
@@ -267,7 +269,7 @@ func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
 			continue
 		}
 		response := must.Get(c.host.Execute(context.Background(), protocol.ExecuteRequest{
-			Parent: c.version, Height: segment.Ordered, Time: segment.Time,
+			Parent: c.version, Height: segment.Ordered, Time: segment.Time, Rules: 1,
 			Items: []protocol.Item{{Sender: tx.Sender(), Single: true, Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}}},
 		}))
 		if c.version = response.Version; response.Results[0].Code != "" {

@@ -122,6 +122,13 @@ type executor struct{ *Node }
 
 func (x executor) Height() format.Height { return x.chain.Height() }
 
+func (x executor) Describe(ctx context.Context, part format.Part) ([]byte, error) {
+	if err := x.health.Load().Application; err != nil || x.chain.Genesis.Applications[part].Name != Notes {
+		return nil, err
+	}
+	return x.chain.host.Describe(ctx, 1)
+}
+
 func (x executor) Await(ctx context.Context, height format.Height) error {
 	for grown := x.chain.History.Grown(); x.Height() < height; grown = x.chain.History.Grown() {
 		select {

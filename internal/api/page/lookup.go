@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/internal/history"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -18,6 +19,8 @@ const (
 	listingLength = 20
 	// maxCallBytes bounds the readable form of a call.
 	maxCallBytes = 400
+	// maxEvents bounds the events that are shown of one leg.
+	maxEvents = 16
 )
 
 // A megablock is a summary with the roots.
@@ -70,19 +73,16 @@ type transaction struct {
 }
 
 type leg struct {
-	Application string `json:"application"`
-	Call        string `json:"call"`
-	Purse       *purse `json:"purse,omitempty"` // after a bundle's leg that its application accepted
+	Application string   `json:"application"`
+	Call        string   `json:"call"`
+	Purse       *purse   `json:"purse,omitempty"` // after a bundle's leg that its application accepted
+	Returned    string   `json:"returned,omitempty"`
+	Events      []string `json:"events,omitempty"`
 }
 
 type purse struct {
-	Coins       []coin   `json:"coins,omitempty"`
+	Coins       []string `json:"coins,omitempty"`
 	Obligations []string `json:"obligations,omitempty"` // their issuers
-}
-
-type coin struct {
-	Asset  string `json:"asset"`
-	Amount uint64 `json:"amount,string"` // too large for JavaScript's numbers
 }
 
 func (p *page) transaction(r *http.Request) (t transaction, err error) {
@@ -106,7 +106,7 @@ func (p *page) transaction(r *http.Request) (t transaction, err error) {
 		return t, err
 	}
 	receipt := fate.Receipt(false)
-	return p.tell(sub, receipt.Ordered, receipt.Index, format.Result{ID: id, Outcome: receipt.Outcome})
+	return p.tell(sub, receipt.Ordered, receipt.Index, format.Result{ID: id, Outcome: receipt.Outcome, Outputs: receipt.Outputs})
 }
 
 // A listing is some of a sub-block's transactions.
@@ -194,7 +194,7 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 	}
 	txs, err := p.ordered(sub, t.Ordered, slot)
 	if at := slices.IndexFunc(txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
-		t.Sender, t.Legs = txs[at].Sender(), describeLegs(txs[at].Legs, purses)
+		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.Genesis, Of: p.SchemaOf}, txs[at].Legs, purses, result.Outputs)
 		if memo := txs[at].Memo(); len(memo) > 0 {
 			t.Memo = readableMemo(memo)
 		}
@@ -226,15 +226,27 @@ func (p *page) ordered(sub subBlock, height format.Height, slot order.Slot) (txs
 	return txs, err
 }
 
-func describeLegs(legs []format.Leg, purses []format.Purse) []leg {
+func describeLegs(catalog schema.Catalog, legs []format.Leg, purses []format.Purse, outputs format.Outputs) []leg {
 	described := make([]leg, len(legs))
 	for i, l := range legs {
 		described[i] = leg{Application: l.App, Call: readable(l.Call)}
 	}
+	for i, output := range outputs {
+		o := catalog.Of(legs[i].App).Explain(legs[i].Call, output)
+		if o.Returned != nil {
+			described[i].Returned = shorten(o.Returned.Text)
+		}
+		for _, event := range o.Events[:min(len(o.Events), maxEvents)] {
+			described[i].Events = append(described[i].Events, shorten(event.Text))
+		}
+		if more := len(o.Events) - maxEvents; more > 0 {
+			described[i].Events = append(described[i].Events, fmt.Sprintf("and %d more", more))
+		}
+	}
 	for i, after := range purses {
 		held := &purse{}
 		for _, c := range after.Coins {
-			held.Coins = append(held.Coins, coin(c))
+			held.Coins = append(held.Coins, catalog.Coin(c))
 		}
 		for _, o := range after.Obligations {
 			held.Obligations = append(held.Obligations, o.Issuer)
@@ -264,6 +276,10 @@ func readable(call []byte) (text string) {
 	} else {
 		text = strconv.Quote(string(start))
 	}
+	return shorten(text)
+}
+
+func shorten(text string) string {
 	if len(text) > maxCallBytes {
 		return strings.ToValidUTF8(text[:maxCallBytes], "") + "…"
 	}

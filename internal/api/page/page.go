@@ -24,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history"
@@ -51,8 +52,10 @@ type Config struct {
 	History *history.Store
 	// Current returns why the node's newest state may not be the network's, or nil.
 	Current func() error
-	Latency prometheus.Histogram // seconds from admission to receipt
-	Logger  *slog.Logger
+	// SchemaOf returns an application's schema, or nil.
+	SchemaOf func(application string) *schema.Schema
+	Latency  prometheus.Histogram // seconds from admission to receipt
+	Logger   *slog.Logger
 }
 
 type page struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -56,7 +57,8 @@ func start(t testing.TB, g *genesis.Genesis) *fixture {
 	})
 	config := Config{
 		Genesis: g, History: store, Logger: slog.Default(), Current: func() error { return nil },
-		Latency: prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency", Buckets: []float64{0.5, 1}}),
+		SchemaOf: func(string) *schema.Schema { return nil },
+		Latency:  prometheus.NewHistogram(prometheus.HistogramOpts{Name: "latency", Buckets: []float64{0.5, 1}}),
 	}
 	return &fixture{historytest.NewChain(g), t, log, config, New(config)}
 }

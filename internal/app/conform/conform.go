@@ -76,6 +76,7 @@ type trial struct {
 	ctx   context.Context
 	name  string
 	kills []func()
+	rules uint64 // the newest that the subject has
 }
 
 func (c check) run(ctx context.Context, subject Subject) (finding Finding) {
@@ -131,6 +132,10 @@ func (t *trial) start(name string) *instance {
 	t.kills = append(t.kills, kill)
 	i := &instance{trial: t, app: app, kill: kill}
 	i.began = i.info()
+	t.rules = i.began.NewestRules
+	described, err := app.Describe(t.ctx, t.rules)
+	t.succeeds(err, "Describe")
+	t.require(format.Sum(described) == i.began.Schema || described == nil && i.began.Schema == format.Hash{}, "Info does not have the hash of the schema that Describe gives")
 	t.require(i.began.Bundles || t.Purse.IsEmpty(), "the samples have a purse, but it takes no part in bundles")
 	return i
 }
@@ -198,7 +203,7 @@ func (t *trial) same(got, want protocol.ExecuteResponse, what string) {
 	t.require(len(got.Results) == len(want.Results), "%s: %d results, not %d", what, len(got.Results), len(want.Results))
 	for n, g := range got.Results {
 		w := want.Results[n]
-		t.require(g.Code == w.Code && g.Reason == w.Reason && slices.EqualFunc(g.Purses, w.Purses, format.Purse.Equal),
+		t.require(g.Code == w.Code && g.Reason == w.Reason && slices.EqualFunc(g.Purses, w.Purses, format.Purse.Equal) && slices.Equal(g.Outputs, w.Outputs),
 			"%s: item %d is %s, and elsewhere %s", what, n, describe(g), describe(w))
 	}
 	t.require(got.Root == want.Root, "%s: the root is %s, not %s", what, got.Root, want.Root)
@@ -214,6 +219,9 @@ func describe(results ...protocol.Result) string {
 		}
 		for _, purse := range r.Purses {
 			text += fmt.Sprintf(" [purse: %s]", purse)
+		}
+		for _, output := range r.Outputs {
+			text += fmt.Sprintf(" [output: %s]", output)
 		}
 		list = append(list, text)
 	}

@@ -140,12 +140,14 @@ function legOf(t, leg, i) {
       html('p', html('strong', leg.application), ' ', html('span.fate', fate)),
       html('p', readable(leg.call)),
       fate === 'rejected' && html('p', 'Because ', why(t)),
+      leg.events?.map(event => html('p', html('span.quiet', 'Emitted '), readable(event))),
+      leg.returned && html('p', html('span.quiet', 'Returned '), readable(leg.returned)),
       leg.purse && purse(leg.purse)));
 }
 
 function purse({coins = [], obligations = []}) {
   return html('p.purse', html('span.quiet', 'Purse after'),
-    coins.map(c => html('span.coin', `${number(c.amount)} ${c.asset}`)),
+    coins.map(coin => html('span.coin', coin)),
     obligations.map(issuer => html('span.coin.owed', `obligation to ${issuer}`)),
     coins.length + obligations.length === 0 && html('span.coin.none', 'empty'));
 }
@@ -154,6 +156,7 @@ function value(answer) {
   if (answer instanceof Error) return html('span.warn', answer.message);
   if (!answer.value) return html('span.quiet', 'no such key');
   if (!answer.valueText) return html('code', `base64 ${answer.value}`);
+  if (answer.fields) return html('ol.fields.named', answer.fields.map(f => html('li', {title: f.value}, html('span.quiet', f.name), ' ', readable(f.text))));
   const fields = answer.valueText.match(/"(?:[^"\\]|\\.)*"|\S+/g);
   return html('ol.fields', fields.map(field => html('li', /^\d+$/.test(field) ? number(field) : readable(field))));
 }
@@ -177,7 +180,7 @@ async function account(address) {
   return card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
     html('dl', asked.map((name, i) => !absent.includes(name) && [html('dt', name),
       html('dd', value(answers[i]), answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
-    html('p.quiet.note', 'These are the fields under the key “account @…”; only each application knows what they mean. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
+    html('p.quiet.note', 'These are the fields under the key “account @…”. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
       'For another key or a query, search for an application’s name followed by it.'));
 }
 
@@ -188,5 +191,15 @@ async function state(text) {
   }
   let answer = await query(application, 'key', question);
   if (!answer.value) answer = await query(application, 'call', question).catch(error => (error.cause === 'invalid_argument' ? answer : error));
+  if (!answer.value) await checkQuestion(application, question);
   return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: answer.height && heightLink(answer.height)}));
+}
+
+// checkQuestion fails if the application's schema has no table or query by the question's first word.
+async function checkQuestion(application, question) {
+  const {schema} = await call('GetSchema', {application}).catch(() => ({}));
+  if (!schema) return;
+  const {tables = [], queries = []} = JSON.parse(schema);
+  const [asked, names] = [question.split(/\s/)[0], [...tables, ...queries].map(entry => entry.name)];
+  if (!names.includes(asked)) throw new Error(`${application} has no table or query “${asked}”. It has: ${names.join(', ')}.`);
 }

@@ -1438,8 +1438,10 @@ type QueryResponse struct {
 	// The value in readable form, if the question was and the value has at most 64 KiB.
 	ValueText string `protobuf:"bytes,3,opt,name=value_text,json=valueText,proto3" json:"value_text,omitempty"`
 	// With proof: every key that was read.
-	Reads         []*Read      `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
-	Certificate   *Certificate `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Reads       []*Read      `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
+	Certificate *Certificate `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// With value_text: its fields, if the application's schema describes them.
+	Fields        []*Field `protobuf:"bytes,6,rep,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1507,13 @@ func (x *QueryResponse) GetReads() []*Read {
 func (x *QueryResponse) GetCertificate() *Certificate {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetFields() []*Field {
+	if x != nil {
+		return x.Fields
 	}
 	return nil
 }
@@ -2248,7 +2257,7 @@ var File_megablock_api_v1_api_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1amegablock/api/v1/api.proto\x12\x10megablock.api.v1\x1a\x1emegablock/api/v1/charter.proto\x1a\x1cmegablock/api/v1/error.proto\x1a\x1dmegablock/api/v1/status.proto\"\xf4\x01\n" +
+	"\x1amegablock/api/v1/api.proto\x12\x10megablock.api.v1\x1a\x1emegablock/api/v1/charter.proto\x1a\x1cmegablock/api/v1/error.proto\x1a\x1dmegablock/api/v1/schema.proto\x1a\x1dmegablock/api/v1/status.proto\"\xf4\x01\n" +
 	"\aOutcome\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .megablock.api.v1.Outcome.StatusR\x06status\x12\x10\n" +
 	"\x03leg\x18\x02 \x01(\rR\x03leg\x12\x12\n" +
@@ -2353,14 +2362,15 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"min_height\x18\a \x01(\x04R\tminHeight\x12-\n" +
 	"\x05proof\x18\b \x01(\v2\x17.megablock.api.v1.ProofR\x05proofB\n" +
 	"\n" +
-	"\bquestion\"\xcb\x01\n" +
+	"\bquestion\"\xfc\x01\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"value_text\x18\x03 \x01(\tR\tvalueText\x12,\n" +
 	"\x05reads\x18\x04 \x03(\v2\x16.megablock.api.v1.ReadR\x05reads\x12?\n" +
-	"\vcertificate\x18\x05 \x01(\v2\x1d.megablock.api.v1.CertificateR\vcertificate\"D\n" +
+	"\vcertificate\x18\x05 \x01(\v2\x1d.megablock.api.v1.CertificateR\vcertificate\x12/\n" +
+	"\x06fields\x18\x06 \x03(\v2\x17.megablock.api.v1.FieldR\x06fields\"D\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -2420,13 +2430,14 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions2\xd6\b\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions2\xb1\t\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
 	"\vGetReceipts\x12$.megablock.api.v1.GetReceiptsRequest\x1a%.megablock.api.v1.GetReceiptsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x06DryRun\x12\x1f.megablock.api.v1.DryRunRequest\x1a .megablock.api.v1.DryRunResponse\"\x03\x90\x02\x01\x12M\n" +
-	"\x05Query\x12\x1e.megablock.api.v1.QueryRequest\x1a\x1f.megablock.api.v1.QueryResponse\"\x03\x90\x02\x01\x12V\n" +
+	"\x05Query\x12\x1e.megablock.api.v1.QueryRequest\x1a\x1f.megablock.api.v1.QueryResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\tGetSchema\x12\".megablock.api.v1.GetSchemaRequest\x1a#.megablock.api.v1.GetSchemaResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetRoots\x12!.megablock.api.v1.GetRootsRequest\x1a\".megablock.api.v1.GetRootsResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\fGetMegablock\x12%.megablock.api.v1.GetMegablockRequest\x1a&.megablock.api.v1.GetMegablockResponse\"\x03\x90\x02\x01\x12k\n" +
 	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12V\n" +
@@ -2484,14 +2495,17 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*SubBlock)(nil),                 // 30: megablock.api.v1.SubBlock
 	(*Segment)(nil),                  // 31: megablock.api.v1.Segment
 	(*Error)(nil),                    // 32: megablock.api.v1.Error
-	(*GetLinksRequest)(nil),          // 33: megablock.api.v1.GetLinksRequest
-	(*GetAccountRequest)(nil),        // 34: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 35: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 36: megablock.api.v1.GetStatusRequest
-	(*GetLinksResponse)(nil),         // 37: megablock.api.v1.GetLinksResponse
-	(*GetAccountResponse)(nil),       // 38: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 39: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 40: megablock.api.v1.GetStatusResponse
+	(*Field)(nil),                    // 33: megablock.api.v1.Field
+	(*GetSchemaRequest)(nil),         // 34: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 35: megablock.api.v1.GetLinksRequest
+	(*GetAccountRequest)(nil),        // 36: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 37: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 38: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 39: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 40: megablock.api.v1.GetLinksResponse
+	(*GetAccountResponse)(nil),       // 41: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 42: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 43: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2513,42 +2527,45 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	6,  // 16: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
 	21, // 17: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
 	5,  // 18: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
-	6,  // 19: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
-	24, // 20: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
-	5,  // 21: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
-	29, // 22: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
-	29, // 23: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
-	30, // 24: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
-	31, // 25: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
-	7,  // 26: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
-	9,  // 27: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
-	13, // 28: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
-	15, // 29: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
-	19, // 30: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	22, // 31: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
-	25, // 32: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
-	27, // 33: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	33, // 34: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	34, // 35: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	35, // 36: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	36, // 37: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 38: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 39: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 40: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 41: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 42: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	23, // 43: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 44: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 45: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	37, // 46: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	38, // 47: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	39, // 48: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	40, // 49: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	33, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
+	6,  // 20: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
+	24, // 21: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
+	5,  // 22: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
+	29, // 23: megablock.api.v1.GetMegablockResponse.megablock:type_name -> megablock.api.v1.Megablock
+	29, // 24: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
+	30, // 25: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
+	31, // 26: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
+	7,  // 27: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
+	9,  // 28: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
+	13, // 29: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
+	15, // 30: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
+	19, // 31: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
+	34, // 32: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	22, // 33: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
+	25, // 34: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
+	27, // 35: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
+	35, // 36: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	36, // 37: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	37, // 38: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	38, // 39: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 40: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 41: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 42: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 43: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 44: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	39, // 45: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	23, // 46: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 47: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 48: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	40, // 49: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	41, // 50: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	42, // 51: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	43, // 52: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	40, // [40:53] is the sub-list for method output_type
+	27, // [27:40] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_api_proto_init() }
@@ -2558,6 +2575,7 @@ func file_megablock_api_v1_api_proto_init() {
 	}
 	file_megablock_api_v1_charter_proto_init()
 	file_megablock_api_v1_error_proto_init()
+	file_megablock_api_v1_schema_proto_init()
 	file_megablock_api_v1_status_proto_init()
 	file_megablock_api_v1_api_proto_msgTypes[17].OneofWrappers = []any{
 		(*QueryRequest_Key)(nil),

@@ -49,6 +49,8 @@ const (
 	NodeServiceDryRunProcedure = "/megablock.api.v1.NodeService/DryRun"
 	// NodeServiceQueryProcedure is the fully-qualified name of the NodeService's Query RPC.
 	NodeServiceQueryProcedure = "/megablock.api.v1.NodeService/Query"
+	// NodeServiceGetSchemaProcedure is the fully-qualified name of the NodeService's GetSchema RPC.
+	NodeServiceGetSchemaProcedure = "/megablock.api.v1.NodeService/GetSchema"
 	// NodeServiceGetRootsProcedure is the fully-qualified name of the NodeService's GetRoots RPC.
 	NodeServiceGetRootsProcedure = "/megablock.api.v1.NodeService/GetRoots"
 	// NodeServiceGetMegablockProcedure is the fully-qualified name of the NodeService's GetMegablock
@@ -83,6 +85,8 @@ type NodeServiceClient interface {
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
 	// Query reads an application's state.
 	Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error)
+	// GetSchema describes an application's methods, queries, tables and events.
+	GetSchema(context.Context, *connect.Request[v1.GetSchemaRequest]) (*connect.Response[v1.GetSchemaResponse], error)
 	// GetRoots returns the combined root and the root of every part.
 	GetRoots(context.Context, *connect.Request[v1.GetRootsRequest]) (*connect.Response[v1.GetRootsResponse], error)
 	// GetMegablock returns what one height settled.
@@ -145,6 +149,13 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getSchema: connect.NewClient[v1.GetSchemaRequest, v1.GetSchemaResponse](
+			httpClient,
+			baseURL+NodeServiceGetSchemaProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetSchema")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getRoots: connect.NewClient[v1.GetRootsRequest, v1.GetRootsResponse](
 			httpClient,
 			baseURL+NodeServiceGetRootsProcedure,
@@ -203,6 +214,7 @@ type nodeServiceClient struct {
 	getReceipts      *connect.Client[v1.GetReceiptsRequest, v1.GetReceiptsResponse]
 	dryRun           *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
 	query            *connect.Client[v1.QueryRequest, v1.QueryResponse]
+	getSchema        *connect.Client[v1.GetSchemaRequest, v1.GetSchemaResponse]
 	getRoots         *connect.Client[v1.GetRootsRequest, v1.GetRootsResponse]
 	getMegablock     *connect.Client[v1.GetMegablockRequest, v1.GetMegablockResponse]
 	streamMegablocks *connect.Client[v1.StreamMegablocksRequest, v1.StreamMegablocksResponse]
@@ -235,6 +247,11 @@ func (c *nodeServiceClient) DryRun(ctx context.Context, req *connect.Request[v1.
 // Query calls megablock.api.v1.NodeService.Query.
 func (c *nodeServiceClient) Query(ctx context.Context, req *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error) {
 	return c.query.CallUnary(ctx, req)
+}
+
+// GetSchema calls megablock.api.v1.NodeService.GetSchema.
+func (c *nodeServiceClient) GetSchema(ctx context.Context, req *connect.Request[v1.GetSchemaRequest]) (*connect.Response[v1.GetSchemaResponse], error) {
+	return c.getSchema.CallUnary(ctx, req)
 }
 
 // GetRoots calls megablock.api.v1.NodeService.GetRoots.
@@ -288,6 +305,8 @@ type NodeServiceHandler interface {
 	DryRun(context.Context, *connect.Request[v1.DryRunRequest]) (*connect.Response[v1.DryRunResponse], error)
 	// Query reads an application's state.
 	Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error)
+	// GetSchema describes an application's methods, queries, tables and events.
+	GetSchema(context.Context, *connect.Request[v1.GetSchemaRequest]) (*connect.Response[v1.GetSchemaResponse], error)
 	// GetRoots returns the combined root and the root of every part.
 	GetRoots(context.Context, *connect.Request[v1.GetRootsRequest]) (*connect.Response[v1.GetRootsResponse], error)
 	// GetMegablock returns what one height settled.
@@ -343,6 +362,13 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceQueryProcedure,
 		svc.Query,
 		connect.WithSchema(nodeServiceMethods.ByName("Query")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetSchemaHandler := connect.NewUnaryHandler(
+		NodeServiceGetSchemaProcedure,
+		svc.GetSchema,
+		connect.WithSchema(nodeServiceMethods.ByName("GetSchema")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -406,6 +432,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceDryRunHandler.ServeHTTP(w, r)
 		case NodeServiceQueryProcedure:
 			nodeServiceQueryHandler.ServeHTTP(w, r)
+		case NodeServiceGetSchemaProcedure:
+			nodeServiceGetSchemaHandler.ServeHTTP(w, r)
 		case NodeServiceGetRootsProcedure:
 			nodeServiceGetRootsHandler.ServeHTTP(w, r)
 		case NodeServiceGetMegablockProcedure:
@@ -447,6 +475,10 @@ func (UnimplementedNodeServiceHandler) DryRun(context.Context, *connect.Request[
 
 func (UnimplementedNodeServiceHandler) Query(context.Context, *connect.Request[v1.QueryRequest]) (*connect.Response[v1.QueryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.Query is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetSchema(context.Context, *connect.Request[v1.GetSchemaRequest]) (*connect.Response[v1.GetSchemaResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetSchema is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetRoots(context.Context, *connect.Request[v1.GetRootsRequest]) (*connect.Response[v1.GetRootsResponse], error) {

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/format/schema"
+)
+
+// An effectView is what one leg returned and emitted, and what it passed on.
+type effectView struct {
+	schema.Output
+	Purse *purseView `json:"purse_after,omitempty"` // of a bundle's leg that its application accepted
+}
+
+type purseView struct {
+	Coins       []coinView `json:"coins"`
+	Obligations []string   `json:"obligations"` // their issuers
+	Text        string     `json:"text"`
+}
+
+type coinView struct {
+	Asset  string `json:"asset"`
+	Amount uint64 `json:"amount,string"`
+}
+
+func (v effectView) writeText(w io.Writer) {
+	for _, event := range v.Events {
+		fmt.Fprintf(w, "  event\t%s\n", event.Text)
+	}
+	if v.Returned != nil {
+		fmt.Fprintf(w, "  result\t%s\n", v.Returned.Text)
+	}
+	if v.Purse != nil {
+		fmt.Fprintf(w, "  purse\t%s\n", v.Purse.Text)
+	}
+}
+
+// explain returns a receipt with what its legs did. It fetches the legs if they are nil. What cannot
+// be fetched in time is left out, since nothing may keep a receipt from being shown.
+func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.Leg) receiptView {
+	var (
+		purses  []format.Purse
+		lacking string
+	)
+	if len(legs) != 1 && r.Outcome.Status <= format.Rejected {
+		inspecting, cancel := context.WithTimeout(ctx, explainFor)
+		defer cancel()
+		if details, err := s.Inspect(inspecting, r, legs == nil, client.ReadOptions{}); err != nil {
+			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
+		} else if purses = details.Purses; details.Tx != nil {
+			legs = details.Tx.Legs
+		}
+	}
+	v := s.receipt(r, legs)
+	v.Effects, v.labelsView = s.effects(ctx, legs, r.Outputs, purses)
+	v.Lacking = lacking
+	return v
+}
+
+// effects describes each leg that has an output or a purse. Without the legs, nothing has a name.
+func (s *session) effects(ctx context.Context, legs []format.Leg, outputs format.Outputs, purses []format.Purse) ([]effectView, labelsView) {
+	views := make([]effectView, max(len(outputs), len(purses)))
+	if legs == nil {
+		legs = make([]format.Leg, len(views))
+	}
+	var wanted []string
+	for i, output := range outputs {
+		if !output.IsEmpty() {
+			wanted = append(wanted, legs[i].App)
+		}
+	}
+	for _, purse := range purses {
+		for _, coin := range purse.Coins {
+			wanted = append(wanted, schema.Catalog{Genesis: s.genesis}.Issuer(coin.Asset))
+		}
+	}
+	c := s.catalog(ctx, wanted...)
+	for i, output := range outputs {
+		o := c.Of(legs[i].App).Explain(legs[i].Call, output)
+		if o.Returned != nil {
+			o.Returned.Text = s.accounts.withNames(o.Returned.Text)
+		}
+		for j, event := range o.Events {
+			o.Events[j].Text = s.accounts.withNames(event.Text)
+		}
+		views[i].Output = o
+	}
+	for i, purse := range purses {
+		p := &purseView{Coins: []coinView{}, Obligations: []string{}, Text: c.Purse(purse)}
+		for _, coin := range purse.Coins {
+			p.Coins = append(p.Coins, coinView(coin))
+		}
+		for _, o := range purse.Obligations {
+			p.Obligations = append(p.Obligations, o.Issuer)
+		}
+		views[i].Purse = p
+	}
+	return views, c.labelsView
+}

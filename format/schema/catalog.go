@@ -1,0 +1,63 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// A Catalog is the schemas of a network's applications.
+type Catalog struct {
+	Genesis *genesis.Genesis
+	// Of returns an application's schema, or nil if it has none at hand.
+	Of func(application string) *Schema
+}
+
+// Issuer returns the name of the application that issues an asset, or "".
+func (c Catalog) Issuer(asset string) string {
+	for _, app := range c.Genesis.Applications {
+		if slices.Contains(app.Issues, asset) {
+			return app.Name
+		}
+	}
+	return ""
+}
+
+// Coin returns an amount with the decimals that its issuer gives it, as in "12.50 USD".
+// If that has no schema it is "12500000 units of USD".
+func (c Catalog) Coin(coin format.Coin) string {
+	if s := c.Of(c.Issuer(coin.Asset)); s != nil {
+		return Field{Decimals: s.AssetDecimals}.number(format.Uint(coin.Amount), coin.Asset)
+	}
+	return Field{}.number(format.Uint(coin.Amount), "units of "+coin.Asset)
+}
+
+// Purse is like [format.Purse.String], with each coin as [Catalog.Coin] gives it.
+func (c Catalog) Purse(p format.Purse) string {
+	var parts []string
+	for _, coin := range p.Coins {
+		parts = append(parts, c.Coin(coin))
+	}
+	if p.Coins = nil; parts == nil || !p.IsEmpty() {
+		parts = append(parts, p.String())
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Answer labels the value of a key, or the answer to a named query. It returns nil if the
+// schema is nil or does not describe them.
+func (s *Schema) Answer(question []byte, isQuery bool, value []byte) Record {
+	call, err := format.ParseCall(question)
+	if s == nil || err != nil {
+		return nil
+	}
+	entries := s.Tables
+	if isQuery {
+		entries = s.Queries
+	}
+	entry, _ := entries.Find(call.Method)
+	values, _ := format.ParseValues(value)
+	return entry.LabelValues(call.Args, values)
+}
