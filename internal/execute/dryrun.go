@@ -78,7 +78,7 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 		}
 	}
 
-	p := newPasses(height+1, h.time, branches)
+	p := newPasses(height+1, h.time, x.history.Book().At(height+1), branches)
 	p.trace = true
 	defer p.release()
 	// A caller that leaves still waits for the applications, so that it cannot pile up calls in them.

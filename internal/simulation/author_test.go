@@ -224,7 +224,7 @@ func (a *adversary) author(round engine.Round) (*format.Manifest, error) {
 	m.Node = settlement.Node
 	for part, work := range settlement.Work {
 		for _, item := range work.Legs.Items {
-			vaults[part], _ = vaults[part].runItem(visit{a.genesis.Applications[part].Name, m.Height, m.Time}, item, 0)
+			vaults[part], _ = vaults[part].runItem(s.visit(part, m.Time), item, 0)
 		}
 		m.Apps[part].Legs, m.Apps[part].Root = work.Legs.Legs, vaults[part].root()
 	}
@@ -265,7 +265,9 @@ func (a *adversary) drawTranscript(s *serial, time int64) (transcript format.Tra
 
 // alterEntry changes one field to a value next to the true one, or ends the bundle otherwise.
 func (a *adversary) alterEntry(e *format.Entry) {
-	switch last := len(e.Purses) - 1; a.IntN(6) {
+	switch last := len(e.Purses) - 1; a.IntN(7) {
+	case 6:
+		a.alterOutput(e)
 	case 0:
 		e.Bundle.Index = nudge(a.dice, e.Bundle.Index)
 	case 1:
@@ -283,6 +285,7 @@ func (a *adversary) alterEntry(e *format.Entry) {
 			*purse = purse.WithAmount(asset, nudge(a.dice, purse.Amount(asset)))
 		}
 	}
+	e.Outputs = outputsFor(e).OrNil() // or the transcript would not even parse
 }
 
 // alterManifest changes one count to a value next to the true one.

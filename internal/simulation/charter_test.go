@@ -21,6 +21,7 @@ func operatorKey(slot int) ed25519.PrivateKey { return clientKey(byte(100 + slot
 func (l *life) adopt() {
 	must.Do(adoption.Run(l.ctx, adoption.Config{
 		Book: l.store.Book(), Executor: l.executor, NodeKey: certificatetest.Key(int(l.peer)), Logger: slog.New(storyHandler{life: l}),
+		Programs: programsOf(l.genesis),
 		Operator: func() (format.Address, error) { return format.AddressOf(operatorKey(int(l.peer))), nil },
 		Submit: func(ctx context.Context, txs []*format.Tx) []error {
 			l.clients.genuine[string(txs[0].Bytes)] = true

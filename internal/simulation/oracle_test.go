@@ -229,8 +229,10 @@ func (o *oracle) checkSettled(l *life, s history.Settled) {
 }
 
 func (o *oracle) checkOutcome(n *node, result format.Result, height format.Height) {
-	if want := o.now().fates[result.ID]; want.settled != height || want.outcome != withoutReason(result.Outcome) {
+	if want := o.now().fates[result.ID]; want.settled != height || want.outcome != withoutReason(result.Outcome) || !slices.Equal(want.outputs, result.Outputs) {
 		o.fail("promise 3: %v says that %v is %v at height %d, and serially it is %+v", n, result.ID, result.Outcome, height, want)
+	} else if result.Outputs != nil {
+		o.count("receipts with outputs")
 	}
 }
 
@@ -244,7 +246,7 @@ func (o *oracle) checkLookup(l *life, id format.ID) history.State {
 		o.fail("recovery: %v: %v", l.node, err)
 	case got.State == history.Final:
 		receipt := got.Receipt(true)
-		if o.checkOutcome(l.node, format.Result{ID: id, Outcome: receipt.Outcome}, receipt.Height); receipt.Verify(o.chain[receipt.Height].Manifest) != nil {
+		if o.checkOutcome(l.node, format.Result{ID: id, Outcome: receipt.Outcome, Outputs: receipt.Outputs}, receipt.Height); receipt.Verify(o.chain[receipt.Height].Manifest) != nil {
 			o.fail("promise 3: the receipt of %v from %v does not verify", id, l.node)
 		}
 	case got.State == history.Unknown && ordered, got.State == history.Pending && !ordered, got.State == history.Pruned && !o.prunes():

@@ -33,6 +33,7 @@ type segment struct {
 type fate struct {
 	ordered, settled format.Height  // settled is zero while it is pending
 	outcome          format.Outcome // without the reason
+	outputs          format.Outputs
 }
 
 func withoutReason(o format.Outcome) format.Outcome {
@@ -100,8 +101,11 @@ func (s *serial) next(m *format.Manifest, batches []*format.Batch, transcript fo
 	return s, nil
 }
 
-func (s *serial) settle(tx *format.Tx, outcome format.Outcome) {
-	s.fates[tx.ID] = fate{s.fates[tx.ID].ordered, s.height, outcome}
+func (s *serial) settle(tx *format.Tx, outcome format.Outcome, outputs ...format.Output) {
+	if outcome.Status != format.Applied {
+		outputs = nil
+	}
+	s.fates[tx.ID] = fate{s.fates[tx.ID].ordered, s.height, outcome, outputs}
 }
 
 func (s *serial) order(time int64, txs []*format.Tx) {
@@ -123,7 +127,7 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 	}
 	for part, txs := range singles {
 		if len(txs) > 0 {
-			s.queues[part] = append(slices.Clip(s.queues[part]), segment{visit{s.genesis.Applications[part].Name, s.height, time}, txs})
+			s.queues[part] = append(slices.Clip(s.queues[part]), segment{s.visit(part, time), txs})
 		}
 	}
 	for at, tx := range s.waiting {
@@ -166,11 +170,11 @@ func (s *serial) runSegments(part, count int) format.Hash {
 				code = leftover(purse)
 			}
 			if list[i].ID = tx.ID; code == "" {
-				s.vaults[part] = after
+				s.vaults[part], list[i].Outputs = after, format.Outputs{after.output(segment.at)}.OrNil()
 			} else {
 				list[i].Outcome = format.Reject(0, code, "")
 			}
-			s.settle(tx, list[i].Outcome)
+			s.settle(tx, list[i].Outcome, list[i].Outputs...)
 		}
 		results = append(results, &format.SegmentResults{Ordered: segment.at.height, List: list})
 	}
@@ -204,6 +208,9 @@ func (s *serial) checkBundle(time int64, entry format.Entry) (run bundleRun, _ e
 	if run.Outcome != withoutReason(entry.Outcome) || !slices.EqualFunc(run.Purses, entry.Purses, format.Purse.Equal) {
 		return run, fmt.Errorf("it is %v with %v, and the transcript says %v with %v", run.Outcome, run.Purses, entry.Outcome, entry.Purses)
 	}
+	if !slices.Equal(run.Outputs, entry.Outputs) {
+		return run, fmt.Errorf("its outputs are %q, and the transcript says %q", run.Outputs, entry.Outputs)
+	}
 	return run, nil
 }
 
@@ -215,7 +222,9 @@ func (s *serial) tryBundle(time int64, at format.Position) bundleRun {
 		part, _ := s.genesis.Part(leg.App)
 		run.visited = append(run.visited, part)
 		available, code := run.holdings[part]+purse.Amount(asset), ""
-		if run.vaults[part], purse, code = run.vaults[part].run(visit{leg.App, s.height, time}, leg.Call, purse); code == "" {
+		seen := s.visit(int(part), time)
+		if run.vaults[part], purse, code = run.vaults[part].run(seen, leg.Call, purse); code == "" {
+			run.Outputs = append(run.Outputs, run.vaults[part].output(seen))
 			run.Purses, run.holdings[part] = append(run.Purses, purse), available-purse.Amount(asset)
 			if part > 0 && purse.Amount(asset) > available {
 				code = format.CodeOverdrawn
@@ -228,11 +237,12 @@ func (s *serial) tryBundle(time int64, at format.Position) bundleRun {
 			break
 		}
 	}
+	run.Outputs = run.Outputs.OrNil()
 	return run
 }
 
 func (s *serial) commitBundle(run bundleRun) {
-	s.settle(s.waiting[run.Bundle], run.Outcome)
+	s.settle(s.waiting[run.Bundle], run.Outcome, run.Outputs...)
 	delete(s.waiting, run.Bundle)
 	if run.Outcome.Status == format.Applied {
 		s.vaults, s.holdings = run.vaults, run.holdings

@@ -49,6 +49,7 @@ type visit struct {
 	app    string
 	height format.Height
 	time   int64
+	rules  uint64
 }
 
 // run returns the vault and the purse after a leg, or the code of its rejection.
@@ -91,7 +92,7 @@ func leftover(purse format.Purse) string {
 // runItem returns the vault after an item, and the item's result. A wrong copy adds a flaw to the state.
 func (v vault) runItem(at visit, item protocol.Item, flaw uint64) (vault, protocol.Result) {
 	after, result := v+vault(flaw), protocol.Result{}
-	for _, leg := range item.Legs {
+	for i, leg := range item.Legs {
 		var purse format.Purse
 		if after, purse, result.Code = after.run(at, leg.Call, leg.Purse); result.Code == "" && item.Single {
 			result.Code = leftover(purse)
@@ -101,6 +102,7 @@ func (v vault) runItem(at visit, item protocol.Item, flaw uint64) (vault, protoc
 		} else if !item.Single {
 			result.Purses = append(result.Purses, purse)
 		}
+		result.Outputs = result.Outputs.With(i, after.output(at))
 	}
 	if item.Undo {
 		return v, result

@@ -272,6 +272,7 @@ func (c *Chain) run(segment *order.Segment) *format.SegmentResults {
 			Parent: c.version, Height: segment.Ordered, Time: segment.Time, Rules: 1,
 			Items: []protocol.Item{{Sender: tx.Sender(), Single: true, Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}}},
 		}))
+		results.List[i].Outputs = response.Results[0].Outputs
 		if c.version = response.Version; response.Results[0].Code != "" {
 			results.List[i].Outcome = format.Reject(0, response.Results[0].Code, response.Results[0].Reason)
 		}

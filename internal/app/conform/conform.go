@@ -148,7 +148,7 @@ func (i *instance) info() protocol.Info {
 
 // request returns the request for items at a height, a second after the one before.
 func (t *trial) request(parent protocol.Version, height format.Height, items []protocol.Item) protocol.ExecuteRequest {
-	return protocol.ExecuteRequest{Parent: parent, Height: height, Time: t.timeOf(height), Items: items, Seal: true}
+	return protocol.ExecuteRequest{Parent: parent, Height: height, Time: t.timeOf(height), Items: items, Rules: t.rules, Seal: true}
 }
 
 func (t *trial) timeOf(height format.Height) int64 { return t.Time + 1000*int64(height) }

@@ -28,6 +28,7 @@ type evidence struct {
 type stepRecord struct {
 	Height format.Height `json:"height"`
 	Time   int64         `json:"time"`
+	Rules  uint64        `json:"rules,omitempty"`
 	Items  []itemRecord  `json:"items"`
 	Root   format.Hash   `json:"root"`
 }
@@ -46,7 +47,7 @@ type itemRecord struct {
 }
 
 func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash) {
-	record := stepRecord{Height: t.height, Time: t.time, Root: root}
+	record := stepRecord{Height: t.height, Time: t.time, Rules: t.rules, Root: root}
 	for i, item := range t.request(0).Items {
 		r := itemRecord{
 			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo,
@@ -88,7 +89,7 @@ func (e *evidence) save(dir, label string) (string, error) {
 }
 
 func (s stepRecord) request(parent protocol.Version) (protocol.ExecuteRequest, error) {
-	request := protocol.ExecuteRequest{Parent: parent, Height: s.Height, Time: s.Time, Seal: true, Trace: true}
+	request := protocol.ExecuteRequest{Parent: parent, Height: s.Height, Time: s.Time, Rules: s.Rules, Seal: true, Trace: true}
 	for _, r := range s.Items {
 		if len(r.Purses) != len(r.Calls) {
 			return request, fmt.Errorf("%w: transaction %s", format.ErrMalformed, r.ID)

@@ -17,6 +17,7 @@ type Task struct {
 	digest format.Hash // the same on every validator, and only for the same items
 	height format.Height
 	time   int64
+	rules  uint64 // which follow from the height
 
 	segment *order.Segment // nil for legs
 	legs    bundle.Share
@@ -27,7 +28,7 @@ type Task struct {
 func SegmentTasks(segments []*order.Segment) []*Task {
 	tasks := make([]*Task, len(segments), len(segments)+1)
 	for i, s := range segments {
-		tasks[i] = &Task{digest: s.Digest, height: s.Ordered, time: s.Time, segment: s}
+		tasks[i] = &Task{digest: s.Digest, height: s.Ordered, time: s.Time, rules: s.Rules, segment: s}
 	}
 	return tasks
 }
@@ -43,7 +44,7 @@ func SubBlockTasks(m *format.Manifest, work []order.Work) [][]*Task {
 		tasks[part] = SegmentTasks(w.Segments)
 		if w.Legs.Legs > 0 {
 			digest := format.Sum(append(b, w.Legs.Bundles[:]...))
-			legs := &Task{digest: digest, height: m.Height, time: m.Time, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
+			legs := &Task{digest: digest, height: m.Height, time: m.Time, rules: w.Rules, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
 			tasks[part] = append(tasks[part], legs)
 		}
 	}
@@ -75,7 +76,7 @@ func (t *Task) id(item int) format.ID {
 }
 
 func (t *Task) request(parent protocol.Version) protocol.ExecuteRequest {
-	request := protocol.ExecuteRequest{Parent: parent, Height: t.height, Time: t.time, Items: t.legs.Items}
+	request := protocol.ExecuteRequest{Parent: parent, Height: t.height, Time: t.time, Rules: t.rules, Items: t.legs.Items}
 	if t.segment != nil {
 		request.Items = singles(t.segment.Txs)
 	}
