@@ -65,6 +65,11 @@ var bugs = []bug{
 		want: []finding{{record.RuleOnce, "was settled twice"}}},
 	{name: "double-execution", workload: calm, app: transferTwice,
 		want: []finding{{record.RuleModel, "ledger account"}}},
+	{name: "false-event", workload: chartered, app: emitFalsely,
+		want: []finding{{record.RuleModel, `had the outputs ["emitted took USD 1"], and in the model [""]`}}},
+	{name: "surplus-value", workload: chartered, app: returnMore,
+		want: []finding{{record.RuleModel, "the transcript gives"}, {record.RuleModel, "had the outputs"}}},
+	{name: "none-under-a-charter", workload: chartered},
 	{name: "unsent-transaction", workload: calm, client: sendBehindTheBack,
 		want: []finding{{record.RuleOnce, "which nobody sent"}}},
 	{name: "early-receipt", workload: calm, client: acceptHalf,
@@ -143,6 +148,28 @@ func transferTwice(app string, leg *appkit.Leg, run func(*appkit.Leg) error) err
 		_ = run(leg)
 	}
 	return run(leg)
+}
+
+var took = appkit.NewEvent[format.Coin]("took")
+
+// emitFalsely and returnMore change no state, purse or outcome.
+func emitFalsely(app string, leg *appkit.Leg, run func(*appkit.Leg) error) error {
+	if app == "ledger" && leg.Method == "transfer" && leg.Sender[0]%8 == 0 {
+		took.Emit(leg, format.Coin{Asset: "USD", Amount: 1})
+	}
+	return run(leg)
+}
+
+func returnMore(app string, leg *appkit.Leg, run func(*appkit.Leg) error) error {
+	type deposit struct {
+		To      appkit.Address
+		Asset   string
+		Portion appkit.Portion
+	}
+	if app != "lending" || leg.Method != "deposit" {
+		return run(leg)
+	}
+	return appkit.Returning(func(leg *appkit.Leg, _ deposit) (uint64, error) { return 7, run(leg) })(leg)
 }
 
 // ignoreSyncs makes every sync of this process and its children succeed at once.

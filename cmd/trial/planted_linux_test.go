@@ -91,8 +91,9 @@ func (b bug) judge(t *testing.T, r *report.Report) {
 }
 
 const (
-	calm     = "testdata/calm.json"
-	blackout = "testdata/blackout.json"
+	calm      = "testdata/calm.json"
+	chartered = "testdata/chartered.json" // calm, for so many heights that the first charter comes into force
+	blackout  = "testdata/blackout.json"
 )
 
 type finding struct {

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/node/keyfile"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -140,6 +141,7 @@ func TestThePageInABrowser(t *testing.T) {
 	})
 	p.fitsAPhone()
 
+	n.AwaitCharter((*genesis.Charter).Adopted)
 	lookThingsUp(p, submit)
 
 	// The exchange pauses on both validators.
@@ -170,8 +172,14 @@ func lookThingsUp(p tab, submit func(...format.Leg) *client.Receipt) {
 	p.see("#detail", fmt.Sprint("Height ", aborted.Height), "1 bundle of which 1 aborted", "lending → exchange → lending")
 	p.fitsAPhone()
 	p.click(".listing a")
-	p.see(".legs li.undone", "flash USD 1000000", "1,000,000 USD", "obligation to lending", "route 1 0 USD all 0")
+	p.see(".legs li.undone", "flash USD 1000000", "1.00 USD", "obligation to lending", "route 1 0 USD all 0")
 	p.see(".legs li.rejected", "settle USD 2000000", aborted.Outcome.Code, aborted.Outcome.Reason)
+	p.fitsAPhone()
+
+	pounds := format.Text("GBP")
+	p.search(submit(client.Leg("ledger", "withdraw", pounds, format.Uint(12_500_000)),
+		client.Leg("exchange", "sell", format.Uint(2), pounds, format.Text("all"), format.Uint(1))).ID.String())
+	p.see(".legs li.applied", "Purse after12.50 GBP", "Emitted took: amount 12.50 GBP", "Returned amount 12.493594 USD")
 	p.fitsAPhone()
 
 	// The ledger quotes an unknown asset in its reason, so this is in both.
@@ -185,12 +193,12 @@ func lookThingsUp(p tab, submit func(...format.Leg) *client.Receipt) {
 	}
 
 	p.search("@" + format.AddressOf(Alice).String())
-	p.see("#detail dl", "ledger", "100,000,000,000", "exchange", "lending")
+	p.see("#detail dl", "ledger", "CHF 100000.00 CHF", "exchange", "lending")
 	p.fitsAPhone()
 	p.search("exchange pool 0")
-	p.see(".fields li", "USD\nEUR\n5\n")
+	p.see(".fields li", "assets.0 USD\nassets.1 EUR\nfee 0.05 %\n")
 	p.search("ledger balance @" + format.AddressOf(Alice).String() + " CHF")
-	p.see("#detail dl", "Answer100,000,000,000")
+	p.see("#detail dl", "Answeramount 100000.00 CHF")
 	p.search(strings.Repeat("7", 64))
 	p.see("#detail", "unknown", "A later one still may")
 	p.search("999999999")
@@ -230,6 +238,8 @@ func TestThePageTellsTheTruthAboutAnABCIApplication(t *testing.T) {
 		p.see("#detail dl", key, "c2F0b3NoaQ==")
 	}
 	p.search("ledger nonsense")
+	p.see("#detail", "no table or query “nonsense”", "account")
+	p.search("ledger issued nonsense")
 	p.see("#detail dl", "nonsense", "no such key")
 	p.do(chromedp.Navigate(proxy.URL + "/flaky/#/state/ledger%20supply"))
 	p.see("#detail", "the application is down")
