@@ -103,6 +103,10 @@ var scaleEdits = []edit{
 	constant("internal/history/catchup/restore.go", "snapshotTime", "400 * time.Millisecond"),
 	constant("internal/consensus/engine/store.go", "minKept", "4"),
 	constant("internal/consensus/engine/store.go", "fileRecords", "8"),
+	// With the hashes of schemas, a vote for the first charter would not fit into the largest transaction.
+	swap("internal/rules/order/council.go", "p.Schema[:]...", "p.Schema[:0]..."),
+	swap("internal/rules/order/council.go", "r.Fill(p.Schema[:])", ""),
+	swap("internal/rules/order/council.go", `len(format.Hash{}), "programs"`, `1, "programs"`),
 }
 
 // scale divides every size and rate that the packages in scaledDirs state as a constant such

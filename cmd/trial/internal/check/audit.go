@@ -51,7 +51,7 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	var roots []record.Root
 	c.inspect(func(r *replay) {
 		roots = slices.Clone(r.roots)
-		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "receipts", c.receipts.count(), "reads", r.counts.reads)
+		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "outputs", r.counts.outputs, "receipts", c.receipts.count(), "reads", r.counts.reads)
 	})
 	return record.Testimony{Findings: c.findings.all(), Roots: roots}
 }
@@ -316,6 +316,9 @@ func (c *Checker) auditReceipts(ctx context.Context, v *validator, height format
 	for i, fate := range reply.GetFates() {
 		given := receipts[i]
 		again, err := format.ParseReceipt(fate.GetReceipt().GetProof())
+		if err == nil {
+			err = again.Attach(fate.GetReceipt().GetOutputs())
+		}
 		switch state := fate.GetState(); {
 		case state == apiv1.Fate_STATE_PRUNED && (uint64(given.Height) < oldest || !v.honest):
 			// A repaired application skips heights, whatever the retention.

@@ -21,7 +21,7 @@ type receipts struct {
 	findings *findings
 
 	mu      sync.Mutex
-	kept    []format.Receipt // without paths
+	kept    []format.Receipt // without paths and outputs
 	places  map[format.Height]*reservoir
 	checked int
 	// Receipts come mixed from many streams, so each stretch of a sub-block has its own trail.
@@ -44,6 +44,9 @@ func (rs *receipts) check(received *inbox[record.Received]) {
 	defer rs.mu.Unlock()
 	for _, r := range received.take() {
 		c, err := rs.commits.verify(r.Certificate)
+		if r.Receipt.HasOutputs() && r.Receipt.Outputs == nil {
+			rs.findings.violate(record.RuleFinality, "a client took the receipt of %s without its outputs", r.Receipt.ID)
+		}
 		if err == nil {
 			stretch := uint(r.Receipt.Part)*83 + uint(r.Receipt.Index)/128
 			err = rs.trails[stretch%uint(len(rs.trails))].Verify(&r.Receipt, c.manifest)
@@ -71,7 +74,7 @@ func (rs *receipts) keep(receipt format.Receipt) {
 		rs.kept = append(rs.kept, format.Receipt{})
 	}
 	if slot < keptPerHeight {
-		receipt.Path, receipt.Outcome.Reason = nil, strings.Clone(receipt.Outcome.Reason)
+		receipt.Path, receipt.Outputs, receipt.Outcome.Reason = nil, nil, strings.Clone(receipt.Outcome.Reason)
 		rs.kept[r.places[slot]] = receipt
 	}
 }

@@ -28,7 +28,7 @@ type replay struct {
 
 	waiting map[format.Height][]reading // for the model to reach their height
 	probed  []model.Key                 // the last keys of probes, which are hot or written by bundles
-	counts  struct{ transactions, reads, waiting int }
+	counts  struct{ transactions, outputs, reads, waiting int }
 }
 
 func newReplay(config Config, f *findings) (*replay, error) {
@@ -145,6 +145,8 @@ func (r *replay) runBundles(block *megablock, p *probe) {
 			r.findings.violate(record.RuleAtomicity, "height %d applied %s with %d of its %d legs", height, id, len(entry.Purses), len(bundle.tx.Legs))
 		case !slices.EqualFunc(effect.Purses, entry.Purses, model.Purse.Matches):
 			r.findings.violate(record.RuleModel, "at height %d, %s carried the purses %v, and in the model %v", height, id, entry.Purses, effect.Purses)
+		case !slices.Equal(effect.Outputs.OrNil(), entry.Outputs):
+			r.findings.violate(record.RuleModel, "at height %d, the transcript gives %s the outputs %q, and the model %q", height, id, entry.Outputs, effect.Outputs)
 		}
 		if i >= probeFrom && p.byBundle == nil {
 			p.bundle, p.byBundle = id, r.model.Written()
@@ -177,7 +179,30 @@ func (r *replay) run(block *megablock, s settled, ordered format.Height, time in
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
 			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outcome, effect.Outcome)
 	}
+	if s.tx.IsBundle() {
+		ordered = block.manifest.Height
+	}
+	r.dropOutputs(effect.Outputs, s.tx.Legs, ordered)
+	applied := s.outcome.Status == format.Applied && effect.Outcome.Status == format.Applied
+	if applied && !slices.Equal(effect.Outputs.OrNil(), s.outputs) {
+		r.findings.violate(record.RuleModel, "at height %d, %s (%s) had the outputs %q, and in the model %q",
+			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outputs, effect.Outputs)
+	}
 	return effect
+}
+
+// dropOutputs empties those of the legs that run under rules 0 at a height.
+func (r *replay) dropOutputs(outputs format.Outputs, legs []format.Leg, height format.Height) {
+	for i, output := range outputs {
+		if output.IsEmpty() {
+			continue
+		}
+		if part, _ := r.genesis.Part(legs[i].App); r.charters.Rules(part, height) == 0 {
+			outputs[i] = format.Output{}
+		} else {
+			r.counts.outputs++
+		}
+	}
 }
 
 // sameOutcome ignores the reasons, which are for people.
