@@ -53,7 +53,10 @@ func find(state appkit.Reader, name string) (unit, error) {
 	if err == nil {
 		return unit{name, id}, nil
 	}
-	if _, listed := issuers.Lookup(state, assetName(name[:min(len(name), format.MaxNameBytes+1)])); listed {
+	if !format.ValidName(name) {
+		return unit{}, err
+	}
+	if _, listed := issuers.Lookup(state, assetName(name)); listed {
 		return unitOf(name), nil
 	}
 	return unit{}, err
