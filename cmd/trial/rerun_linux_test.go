@@ -65,7 +65,7 @@ func (r *recording) replay(ctx context.Context, heights int) ([]record.Violation
 	key := func(validator int) ed25519.PrivateKey { return r.network.Nodes[validator].ConsensusKey }
 	var last *format.Manifest
 	for height := range uint64(heights) {
-		reply, err := source.GetMegablock(ctx, connect.NewRequest(&apiv1.GetMegablockRequest{Height: height + 1, MinHeight: height + 1, WithTransactions: true}))
+		reply, err := source.GetMegablock(ctx, connect.NewRequest(&apiv1.GetMegablockRequest{Height: height + 1, MinHeight: height + 1, WithTransactions: true, WithCut: true}))
 		if err != nil {
 			return nil, err
 		}
@@ -135,6 +135,11 @@ func (r *recording) StreamMegablocks(_ context.Context, request *connect.Request
 		}
 	}
 	return nil
+}
+
+// GetMegablock serves the cuts, in which the checker finds the node legs.
+func (r *recording) GetMegablock(_ context.Context, request *connect.Request[apiv1.GetMegablockRequest]) (*connect.Response[apiv1.GetMegablockResponse], error) {
+	return connect.NewResponse(&apiv1.GetMegablockResponse{Megablock: r.blocks[request.Msg.Height-1]}), nil
 }
 
 // GetStatus is the first thing that the audit asks once it has replayed all. A

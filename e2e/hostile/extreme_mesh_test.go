@@ -452,6 +452,9 @@ func (v *vandal) falseTranscript() format.Hash {
 			e.Purses[Dice.IntN(len(e.Purses))] = v.purse()
 		}
 	}
+	outputs := make(format.Outputs, len(e.Purses)) // or it would not even parse
+	copy(outputs, e.Outputs)
+	e.Outputs = outputs.OrNil()
 	v.Network.Broadcast(lane.TopicTranscript, lane.PackTranscript(t.Encode()))
 	return t.Digest()
 }
