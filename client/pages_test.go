@@ -6,9 +6,11 @@ import (
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 func TestAMegablockOfSeveralPagesIsReadAndFollowed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	n := newNetwork(t, 1)
 	height, singles := n.SettleBacklog()
 	n.Offer(n.Sign(0, height+1, sink))

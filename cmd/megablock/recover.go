@@ -55,13 +55,13 @@ It says what it assumes, and changes nothing until you confirm that. It deletes 
 	}
 	// Empty by default, since a recovery is safe only while the faulty, the forgetful and those named here
 	// hold under two thirds together. Name a validator only if the recovery would otherwise wait for it for
-	// good. No gain was measured. See journal/decisions/signer.md.
+	// good. See journal/decisions/signer.md.
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "validators, by `name`, that are down for good or known to lie, and are not waited for")
 	// Unset by default, so that no receipt is voided unasked. Set it to the height that status names, once
 	// no disk or follower can show a later one. See journal/decisions/rolled-back-disk.md.
 	cmd.Flags().Uint64Var(&height, "void-above", 0, "give up all receipts above this `height`, if two thirds have lost their records and status asks for it")
 	// Off by default, so the operator is shown what a recovery assumes before agreeing. Set it in a script,
-	// once that has been checked. No gain was measured; journal/decisions/signer.md has the assumptions.
+	// once that has been checked. journal/decisions/signer.md has the assumptions.
 	cmd.Flags().StringVar(&answer, "confirm", "", "this validator's `name`, in place of typing it")
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -52,6 +53,7 @@ func onVotersStage(t *testing.T, test func(t *testing.T, s *stage)) {
 }
 
 func TestOnlyOverAThirdOfTheLanesCanShowThatANodeIsBehind(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for lanes, want := range map[int]bool{2: false, 3: true} {
 		onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
 			for lane := range lanes {

@@ -99,6 +99,7 @@ func TestAnApplicationIsRestoredPastABadPeer(t *testing.T) {
 }
 
 func TestHistoryStartsAfterResultsThatNoPeerHas(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{})
 	n.grow(100, 8)
@@ -338,6 +339,7 @@ func TestAnImportEndsWhenTheApplicationComesBackWithAnotherState(t *testing.T) {
 
 // The node has pruned, and its peers have not.
 func TestAnApplicationThatGetsNoSnapshotReplaysWhatItsNodeHasPruned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, snapshots := range map[string]bool{"it may not import": false, "no peer exports": true} {
 		t.Run(name, func(t *testing.T) {

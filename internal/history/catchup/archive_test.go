@@ -39,6 +39,7 @@ func TestAnArchiveSkipsNothingThatAnAbsentValidatorMayHave(t *testing.T) {
 }
 
 func TestAnArchiveKeepsWhatItHadBelowAGap(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{Snapshots: true, Archive: true})
 	o := n.nodes[0]
@@ -134,6 +135,7 @@ func TestAnUpgradeSkipsNoHeightThatAnArchiveHasYetToRun(t *testing.T) {
 }
 
 func TestDamageBelowItsGapDoesNotStopAnArchiveThatLostAnApplicationsData(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, o := startArchiveWithGap(t, false)
 	app := n.host("", false)
@@ -161,6 +163,7 @@ func TestDamageBelowAGapThatNoApplicationHasPassedStopsAnArchive(t *testing.T) {
 
 // The third application has no snapshots, so it has stayed below the gap.
 func TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, o := startArchiveWithGap(t, false)
 	n.passGap(o, 0, 1)
@@ -177,6 +180,7 @@ func TestDamageThatAnApplicationBelowTheGapHasRunDoesNotStopAnArchive(t *testing
 
 // The third application needs the damaged height, and may or may not be up when another meets it.
 func TestWhetherDamageStopsAnArchiveDoesNotDependOnWhichApplicationStartsFirst(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, o := startArchiveWithGap(t, false)
 	n.passGap(o, 0, 1)
@@ -206,6 +210,7 @@ func (mute) Serve(mesh.Topic, func(context.Context, mesh.Peer, []byte) ([]byte, 
 
 // Another application has met the damage. This one has come back from a backup that lies above it.
 func TestDamageBelowAnArchivesGapSkipsNoHeightOfAnApplicationThatIsBeyondIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, o := startArchiveWithGap(t, false)
 	n.passGap(o, 0, 1, 2)

@@ -133,6 +133,7 @@ func TestBackfillPastABadPeer(t *testing.T) {
 }
 
 func TestBackfillEndsWherePeersHavePrunedAndGoesOnWhenOneWithMoreComesBack(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startKeepingAll(t)
 	n.growUnevenly()
@@ -253,6 +254,7 @@ func TestABackfillKeepsToItsRateAndWaitsForTheTip(t *testing.T) {
 
 // Such a node falls ever further behind, and stops only once its applications have replayed what the backfill brings.
 func TestABackfillGoesOnAtOrPastTheHaltHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, halt := range []format.Height{5, 12} {
 		n := startKeepingAll(t)

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // A spurning application fails the first height that it is given, as an ABCI one does whose
@@ -55,6 +56,7 @@ func (n *network) advance() {
 }
 
 func TestAnImportThatHasFailedAndLeftNoChunksGivesWayToANewerHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startWithApplication(t)
 	app := &spurning{Application: n.host("", false)}
@@ -64,6 +66,7 @@ func TestAnImportThatHasFailedAndLeftNoChunksGivesWayToANewerHeight(t *testing.T
 }
 
 func TestAnImportKeepsItsChunksHoweverOftenItFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startWithApplication(t)
 	app := &mortal{Application: n.host("", false)}
@@ -98,6 +101,7 @@ func (a *hoarding) Import(ctx context.Context, height format.Height, root format
 }
 
 func TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	bug := knownbug.Expect(t, "an import that always fails is repeated at the same height if the application keeps its chunks")
 	const tries = 5
@@ -115,6 +119,7 @@ func TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight(t *testi
 }
 
 func TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startWithApplication(t)
 	app := &spurning{Application: n.host("", false)}

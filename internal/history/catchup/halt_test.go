@@ -88,6 +88,7 @@ func (unfit) Import(context.Context, format.Height, format.Hash, []byte) (protoc
 
 // The node has pruned, and its peers have not.
 func TestAnApplicationThatFailsToImportBeyondTheHaltHeightReplays(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := startKeepingAll(t)
 	n.retention = history.Retention{Age: time.Second}

@@ -7,10 +7,12 @@ import (
 
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 )
 
 func TestAnApplicationSkipsADamagedHeightThatThePeersHavePruned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, historytest.Genesis(validators, 3, window))
 	o := n.open(0, vfs.NewMem(), Config{Snapshots: true})

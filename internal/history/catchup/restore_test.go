@@ -179,6 +179,7 @@ func TestASnapshotIsNotFollowedByOneThatGainsNothing(t *testing.T) {
 
 // The peers would prune the snapshot while it comes, and the heights after it before they are replayed.
 func TestASnapshotThatOutlastsThePeersRetentionArrives(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{Snapshots: true})
 	n.outrun()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
 )
 
@@ -44,6 +45,7 @@ func TestAFailedReadTellsNoPeerThatAHeightIsGone(t *testing.T) {
 }
 
 func TestAnArchiveSkipsNothingThatAValidatorFailsToRead(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, failing := startWithFailingReads(t)
 	n.prune(1, 2)

@@ -1,5 +1,7 @@
 # A slow seed of the simulation was taken to spin when it shared the machine with the tests
 
+The fix below has been replaced: a seed's time now [leaves out its waits for a core](../../decisions/test-tiers.md).
+
 **How it showed.** `.ci/run` failed with "seed 4904: the process died: signal: killed", and had passed on the same product just before.
 
 **Found by.** A run of `.ci/run` (seed 4904).

@@ -103,6 +103,7 @@ func prevote(round int) signer.Statement {
 }
 
 func TestANewcomerNeitherDisplacesNorHoldsUpASignerThatWorks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		k, connect := inPipes(t)
 		go answerAll(connect(), k.chainID)
