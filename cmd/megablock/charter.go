@@ -59,7 +59,7 @@ A vote replaces the operator's last, so one without calls withdraws it. It lapse
   application NAME schema 0xHASH          records the hash of its schema
   set row_price NUMBER
   set max_rows NUMBER
-  set council @ACCOUNT                    hands all of this to that account, which alone can hand it back`,
+  set council @ACCOUNT                    hands all of this to that account, which can act only through the Go client`,
 		Example: "  megablock charter vote --motion 1 grant @alice 0 1000 16",
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
 		key, err := keyfile.Load(cmp.Or(keyFile, s.home.OperatorKeyFile()))

@@ -31,7 +31,7 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	vote := func(key string) []string {
 		return []string{"charter", "vote", at, "--key", key, "--motion=1", "grant @alice 0 100 16"}
 	}
-	RunFailing(t, "only a validator's operator may vote", vote(n.Nodes[0].Home.NodeKeyFile())...)
+	RunFailing(t, "only an operator", vote(n.Nodes[0].Home.NodeKeyFile())...)
 	Run(t, vote(home.AccountKeyFile("cold"))...)
 	Run(t, vote(n.Nodes[1].Home.OperatorKeyFile())...)
 	WantText(t, Run(t, "charter", at), "2 of the 3 voting power that it needs: validator0, validator1", "signed by")

@@ -104,6 +104,12 @@ func TestTheClientGuide(t *testing.T) {
 	follow(t, "../../docs/use/guide-client.md", "../../examples/bundle.mjs")
 }
 
+func TestTheCouncilsGuide(t *testing.T) {
+	need(t, "bash")
+	TakeSlot(t)
+	follow(t, "../../docs/run/council.md")
+}
+
 func TestCompletionAndVersion(t *testing.T) {
 	need(t, "bash")
 	t.Parallel()

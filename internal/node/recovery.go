@@ -62,9 +62,9 @@ func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, err
 			return Recovery{}, fmt.Errorf("%q is not another validator of this genesis", name)
 		}
 	}
-	r := Recovery{Validator: self}
+	r, roster := Recovery{Validator: self}, g.Roster()
 	var gonePower, awaitedPower int64
-	for i, v := range g.Validators {
+	for i, v := range roster {
 		switch {
 		case slices.Contains(gone, v.Name):
 			r.Gone = append(r.Gone, v.Name)
@@ -75,9 +75,9 @@ func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, err
 			awaitedPower += v.Power
 		}
 	}
-	if g.TotalPower()-gonePower < g.Quorum() {
+	if gonePower >= roster.Blocking() {
 		return Recovery{}, errors.New("the validators that are not gone would hold too little power to commit anything: bring some of the others back")
 	}
-	r.Unwitnessed = 3*awaitedPower <= g.TotalPower()
+	r.Unwitnessed = awaitedPower < roster.Credible()
 	return r, nil
 }

@@ -117,7 +117,7 @@ func (t *sitting) voters(tx *format.Tx) (slots []int, _ fault) {
 	case c.Council != format.Address{}:
 		return nil, reject(format.CodeUnauthorized, "the council is an account, and not the operators")
 	case len(slots) == 0:
-		return nil, reject(format.CodeUnauthorized, "only a validator's operator may vote")
+		return nil, reject(format.CodeUnauthorized, "only an operator that the charter in force names may vote")
 	case args[0].Uint != t.motions+1:
 		return nil, reject(format.CodeStaleMotion, "the next motion is number %d, not %d", t.motions+1, args[0].Uint)
 	}
