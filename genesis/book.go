@@ -20,9 +20,10 @@ type Book struct {
 
 // How many heights after its announcement a charter starts.
 const (
-	// FirstNotice is that of the first, which changes no validator.
-	FirstNotice = 8
-	// Notice is that of an amendment.
+	// FirstNotice is that of the first, and of one that only adds operators who were late for it.
+	// A height that is built early, on an undecided one, then knows its charter.
+	FirstNotice = 2
+	// Notice is that of an amendment by the council.
 	Notice = 64
 )
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -94,6 +95,9 @@ func (s *session) awaitCharter(ctx context.Context) {
 func (s *session) readMotion(words []string) ([]format.Leg, error) {
 	if len(words) == 0 {
 		return nil, nil
+	}
+	if words[0] == "," || words[len(words)-1] == "," {
+		return nil, errors.New("a comma must stand between two calls")
 	}
 	legs := []string{format.NodeApp}
 	for _, word := range words {

@@ -169,7 +169,7 @@ func (s *serial) announce() {
 		return
 	}
 	start := s.height + genesis.Notice
-	if len(a.starts) == 0 {
+	if len(a.starts) == 0 || !a.amended {
 		start = s.height + genesis.FirstNotice
 	}
 	for slot, since := range a.operators {

@@ -145,6 +145,10 @@ func (s *State) Try(time int64, tx *format.Tx) format.Outcome {
 
 // close announces the height's charter, if it has one. It returns the affairs after the cut, and the rows that changed.
 func (t *sitting) close() (affairs, []format.Row) {
+	notice := format.Height(genesis.FirstNotice)
+	if t.draft != nil && t.newest.Adopted() {
+		notice = genesis.Notice
+	}
 	if t.draft == nil && len(t.namings) > 0 && t.newest.Adopted() && t.height >= t.newest.Start {
 		t.draft = t.newest.Clone()
 	}
@@ -152,9 +156,9 @@ func (t *sitting) close() (affairs, []format.Row) {
 		for _, n := range t.namings {
 			c.Operators[n.slot].Key = n.operator
 		}
-		c.Previous, c.Start = t.newestHash, t.height+genesis.Notice
+		c.Previous, c.Start = t.newestHash, t.height+notice
 		if !t.newest.Adopted() {
-			c.Previous, c.Start = t.genesis.Hash(), t.height+genesis.FirstNotice
+			c.Previous = t.genesis.Hash()
 		}
 		t.former, t.newest, t.newestHash = t.newest, c, c.Hash()
 		t.announced, t.namings = c, nil

@@ -144,16 +144,20 @@ func TestAdoptionTakesOverTwoThirdsOfThePowerForTheSameRules(t *testing.T) {
 		t.Fatalf("the first charter is %+v", first)
 	}
 
-	g.want(format.CodeExists, g.sign(nodeKey(0), order.AdoptLeg(account(1), nil))) // A stolen node key is too late.
-	g.want("", g.adoption(3))
-	for g.Height() <= first.Start {
+	for _, late := range []struct {
+		code string
+		tx   *format.Tx
+	}{
+		{"", g.adoption(3)},
+		{format.CodeExists, g.sign(nodeKey(0), order.AdoptLeg(account(1), nil))}, // a stolen node key
+	} {
 		o := g.Order(0, batchesOf(newTx(0, g.Height()+1, 0, "a")))
 		if got := o.Queues[0][0].Rules; (got == 1) != (o.Height >= first.Start) || got != o.Rules(0) {
 			t.Errorf("height %d has rules %d, and the charter starts at %d", o.Height, got, first.Start)
 		}
-		g.skip(1)
+		g.want(late.code, late.tx)
 	}
-	if second := g.book.Newest(); second.Start != first.Start+genesis.Notice || second.Operators[3].Key != format.AddressOf(operatorKey(3)) {
+	if second := g.book.Newest(); second.Start != first.Start+genesis.FirstNotice || second.Operators[3].Key != format.AddressOf(operatorKey(3)) {
 		t.Errorf("after a late vote the newest charter is %+v", second)
 	}
 }

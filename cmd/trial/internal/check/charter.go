@@ -66,15 +66,23 @@ func (c *Checker) auditLinks(ctx context.Context, height format.Height) {
 	defer asking.Wait()
 	for _, v := range c.validators.honest {
 		asking.Go(func() {
-			reply, err := persist(ctx, func(ctx context.Context) (*apiv1.GetLinksResponse, error) {
-				return call(ctx, v.GetLinks, &apiv1.GetLinksRequest{MinHeight: uint64(height)})
-			})
-			if err != nil {
+			if links, err := persist(ctx, func(ctx context.Context) ([][]byte, error) { return v.links(ctx, height) }); err != nil {
 				c.findings.lapse("%s gave no links: %v", v, err)
-			} else if err := c.checkLinks(reply.GetLinks(), want); err != nil {
+			} else if err := c.checkLinks(links, want); err != nil {
 				c.findings.violate(record.RuleModel, "the links of %s are wrong: %v", v, err)
 			}
 		})
+	}
+}
+
+// links returns all that an honest validator has, once it has reached a height.
+func (v *validator) links(ctx context.Context, height format.Height) (links [][]byte, _ error) {
+	for {
+		reply, err := call(ctx, v.GetLinks, &apiv1.GetLinksRequest{First: uint32(len(links)), MinHeight: uint64(height)})
+		if len(reply.GetLinks()) == 0 {
+			return links, err
+		}
+		links = append(links, reply.GetLinks()...)
 	}
 }
 

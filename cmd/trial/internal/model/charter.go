@@ -90,10 +90,8 @@ func (c *Charters) readRules(programs []byte) (rules []uint64, ok bool) {
 
 // Close ends the ordering of a height.
 func (c *Charters) Close(height format.Height) {
-	newest, notice := c.newest(), format.Height(64)
-	if len(c.announced) == 0 {
-		notice = 8
-	}
+	const notice = 2
+	newest := c.newest()
 	if c.rules != nil && height >= newest.Start && len(c.operators) > len(newest.Operators) {
 		c.announced = append(c.announced, Charter{height, height + notice, maps.Clone(c.operators), c.rules})
 	}
