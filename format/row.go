@@ -23,7 +23,7 @@ const (
 	DefaultRanges = 16
 	MaxRanges     = 4096
 	// MaxRate keeps a window's quota far from an overflow.
-	MaxRate = 1 << 48
+	MaxRate uint64 = 1 << 48
 )
 
 // A Row is what the node's own state holds of one account. No row is ever deleted.
@@ -66,12 +66,16 @@ func (r Row) Append(b []byte) []byte {
 }
 
 func readRow(r *codec.Reader) Row {
-	return Row{
+	row := Row{
 		Slot: r.Int(math.MaxInt32, "slot"), Account: Address(readHash(r)), Lock: Address(readHash(r)),
-		Credit: r.Uint(), Rate: uint64(r.Int(MaxRate, "rate")), Quota: r.Uint(), AsOf: Height(r.Uint()),
+		Credit: r.Uint(), Rate: r.Uint(), Quota: r.Uint(), AsOf: Height(r.Uint()),
 		MaxRanges: r.Int(MaxRanges, "max_ranges"), Floor: r.Uint(),
 		Used: codec.List(r, MaxRanges, 2, "ranges", func(r *codec.Reader) Range { return Range{r.Uint(), r.Uint()} }),
 	}
+	if row.Rate > MaxRate {
+		r.Fail("a rate of %d", row.Rate)
+	}
+	return row
 }
 
 // ParseRow decodes a row.

@@ -148,9 +148,9 @@ func ParseCharter(b []byte) (*Charter, error) {
 			r.Fail("a charter of format %d, where this release follows format %d", c.Format, Format)
 		}
 		r.Fill(c.Council[:])
-		c.BlockInterval.Duration, c.Quarantine = time.Duration(r.Int(math.MaxInt64, "block interval")), r.Bool()
+		c.BlockInterval.Duration, c.Quarantine = time.Duration(min(r.Uint(), math.MaxInt64)), r.Bool()
 		for range r.Count(format.MaxValidators, 3*len(format.Address{}), "validators") {
-			v, o := Validator{Name: r.Text(MaxCharterBytes, "name"), Power: int64(r.Int(MaxTotalPower, "power"))}, Operator{}
+			v, o := Validator{Name: r.Text(MaxCharterBytes, "name"), Power: int64(min(r.Uint(), MaxTotalPower))}, Operator{}
 			r.Fill(v.ConsensusKey[:])
 			r.Fill(v.NodeKey[:])
 			r.Fill(o.Key[:])
@@ -161,7 +161,7 @@ func ParseCharter(b []byte) (*Charter, error) {
 		c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 		c.Cashier = r.Text(format.MaxNameBytes, "cashier")
 		if r.Err() == nil && !bytes.HasPrefix(b, c.Encode()) {
-			r.Fail("holdings or a config are not in their canonical form")
+			r.Fail("a number is out of range, or holdings or a config are not in their canonical form")
 		}
 		return c
 	})
