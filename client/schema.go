@@ -44,7 +44,7 @@ func (c *Client) Schema(ctx context.Context, application string, o ReadOptions) 
 			// The node only passes on what its copy of the application says, and may be honest.
 			return nil, &Error{
 				Code: apiv1.ErrorCode_ERROR_CODE_APPLICATION_UNAVAILABLE, Retry: apiv1.Retry_RETRY_ELSEWHERE,
-				Message: "this node's " + application + " has another schema than the charter",
+				Message: fmt.Sprintf("this node's %s has the schema %s, and the charter %s", application, format.Sum(s.JSON), chartered),
 			}
 		case len(s.JSON) == 0:
 			return nil, nil

@@ -68,6 +68,8 @@ func (c *cli) queryCommand() *cobra.Command {
 		if call {
 			q.Key, q.Call = nil, question.Call
 		}
+		fetched := make(chan catalog, 1)
+		go func() { fetched <- s.catalog(ctx, question.App) }()
 		answer, err := s.Query(ctx, q, s.reading(options))
 		if err != nil {
 			return nil, err
@@ -77,7 +79,7 @@ func (c *cli) queryCommand() *cobra.Command {
 			value = s.accounts.valueText(answer.Value)
 		}
 		v := answerView{Height: answer.Height, Found: call || answer.Value != nil, Value: value, Verified: s.proof(answer.Certificate)}
-		schemas := s.catalog(ctx, question.App)
+		schemas := <-fetched
 		if !v.Found {
 			return v, schemas.checkKey(question)
 		}

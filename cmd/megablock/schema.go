@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/client"
@@ -96,7 +98,13 @@ func schemaFile(home config.Home, application string) string {
 }
 
 func (s *session) fetchSchema(ctx context.Context, application string) (*client.Schema, error) {
-	found, err := s.Schema(ctx, application, client.ReadOptions{})
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	found, err := s.Schema(ctx, application, client.ReadOptions{Setback: func(setback client.Setback) {
+		if connect.CodeOf(setback.Err) == connect.CodeUnimplemented {
+			giveUp(errors.New("a node runs a release that has no schemas"))
+		}
+	}})
 	if found == nil {
 		return nil, err
 	}
