@@ -14,10 +14,10 @@ import (
 
 // A Task is one call's worth of a sub-block: a segment, or all the legs.
 type Task struct {
-	digest format.Hash // the same on every validator, and only for the same items
+	digest format.Hash // the same on every validator, and only for the same items and rules
 	height format.Height
 	time   int64
-	rules  uint64 // which follow from the height
+	rules  uint64
 
 	segment *order.Segment // nil for legs
 	legs    bundle.Share
@@ -28,7 +28,7 @@ type Task struct {
 func SegmentTasks(segments []*order.Segment) []*Task {
 	tasks := make([]*Task, len(segments), len(segments)+1)
 	for i, s := range segments {
-		tasks[i] = &Task{digest: s.Digest, height: s.Ordered, time: s.Time, rules: s.Rules, segment: s}
+		tasks[i] = &Task{digest: underRules(s.Digest, s.Rules), height: s.Ordered, time: s.Time, rules: s.Rules, segment: s}
 	}
 	return tasks
 }
@@ -44,11 +44,19 @@ func SubBlockTasks(m *format.Manifest, work []order.Work) [][]*Task {
 		tasks[part] = SegmentTasks(w.Segments)
 		if w.Legs.Legs > 0 {
 			digest := format.Sum(append(b, w.Legs.Bundles[:]...))
-			legs := &Task{digest: digest, height: m.Height, time: m.Time, rules: w.Rules, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
+			legs := &Task{digest: underRules(digest, w.Rules), height: m.Height, time: m.Time, rules: w.Rules, legs: w.Legs, claimed: bundle.Digest(w.Legs.Claimed)}
 			tasks[part] = append(tasks[part], legs)
 		}
 	}
 	return tasks
+}
+
+// underRules keeps apart the same work of one height on two rival megablocks below, of which one announces a charter.
+func underRules(digest format.Hash, rules uint64) format.Hash {
+	if rules == 0 {
+		return digest
+	}
+	return format.Sum(binary.BigEndian.AppendUint64(digest[:], rules))
 }
 
 // input names the task run on the state with that root.
