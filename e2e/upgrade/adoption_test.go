@@ -201,6 +201,8 @@ func TestANetworkOfTheFormerReleaseAdoptsACharterAndLosesNothing(t *testing.T) {
 		editConfig(v, `\nhalt_height = \d+`, "\nhalt_height = 0")
 		editConfig(v, `\['[^']*', 'abci'`, "['"+Megablock()+"', 'abci'")
 	}
+	wiped := in.validators[3]
+	editConfig(wiped, `\z`, "[applications.exchange]\ncommand = ['"+in.former+"', 'app', 'exchange']\n")
 	Start(running...)
 	AwaitReady(running...)
 	stop = in.KeepPaying()
@@ -222,12 +224,13 @@ func TestANetworkOfTheFormerReleaseAdoptsACharterAndLosesNothing(t *testing.T) {
 	newest := in.AwaitCharter(func(c *genesis.Charter) bool { return c.Applications[1].Rules == 1 })
 	in.AwaitMore(12)
 	stop()
+	Await(t, "the one exchange that lacks the new rules to be away", func() bool { return strings.Contains(wiped.Logs(), "the charter asks for rules 1") })
 
 	t.Log("the former release as a client, and as a node")
 	WantText(t, in.runFormer("tx", "--from", "payer", "ledger withdraw USD 5000, exchange swap 0 USD all 1, ledger deposit @bob EUR all"), "applied", "signed by")
 	WantText(t, in.runFormer("query", "ledger", "account", "@bob"), "signed by")
-	wiped := in.validators[3]
 	StopCleanly(wiped)
+	editConfig(wiped, `\[applications.exchange\]\n.*`, "")
 	output, _ := exec.CommandContext(Patient(t), in.former, "start", "--home", string(wiped.Home)).CombinedOutput()
 	WantText(t, string(output), "belongs to genesis format-2")
 
