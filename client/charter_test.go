@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +15,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -98,5 +101,27 @@ func TestNoNodeCanHideOrForgeACharter(t *testing.T) {
 				t.Errorf("the pending charter is %+v", c)
 			}
 		})
+	}
+}
+
+func TestLinksComeInPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const validators, quorum = 130, 87
+	chain := apitest.NewChain(t, slices.Repeat([]int64{1}, validators)...)
+	node := chain.Serve(0, nil)
+	chain.Genesis.Validators[0].API = node.URL
+	for validator := range validators {
+		chain.Adopt(validator)
+		for i := 1; i < genesis.FirstNotice && validator+1 >= quorum; i++ {
+			chain.Commit(apitest.Plan{})
+		}
+	}
+	page := must.Get(node.Service.GetLinks(t.Context(), connect.NewRequest(new(apiv1.GetLinksRequest)))).Msg.GetLinks()
+	c, began := must.Get(client.New(client.Config{Genesis: chain.Genesis, Retry: client.Retry{After: time.Minute}})), time.Now()
+	defer c.Close()
+	terms := must.Get(c.Terms(t.Context(), client.ReadOptions{}))
+	t.Logf("%d links of %d bytes took %v", len(c.Charters()), len(page[0]), time.Since(began))
+	if got := len(c.Charters()); got != validators-quorum+1 || got <= len(page) || slices.Contains(terms.InForce.Operators, genesis.Operator{}) {
+		t.Errorf("there are %d charters, of which %d fit in a page", got, len(page))
 	}
 }

@@ -67,7 +67,7 @@ func (s *SegmentResults) merkle() tree {
 // Results are a sub-block's results, segment by segment. No segment is empty.
 //
 // [NodePart] has at most one segment, with the megablock's own height. It lists
-// what ordering turned away, then the bundles that expired, then the bundles of
+// what ordering turned away or ran itself, then the bundles that expired, then the bundles of
 // the transcript.
 type Results []*SegmentResults
 
