@@ -95,7 +95,7 @@ func TestAChangeOfAudienceEndsOnlyTheStreamsThatItWouldNotLetIn(t *testing.T) {
 	type stream = connect.ServerStreamForClient[apiv1.StreamMegablocksResponse]
 	follow := func(token string) *stream {
 		service := apiv1connect.NewNodeServiceClient(must.Get(apicodec.WithToken(chain.HTTPClient(), node.URL, token)), node.URL)
-		s := must.Get(service.StreamMegablocks(t.Context(), connect.NewRequest(&apiv1.StreamMegablocksRequest{FromHeight: 1})))
+		s := must.Get(service.StreamMegablocks(t.Context(), connect.NewRequest(&apiv1.StreamMegablocksRequest{FromHeight: uint64(chain.Height())})))
 		if !s.Receive() {
 			t.Fatal(s.Err())
 		}
@@ -103,7 +103,9 @@ func TestAChangeOfAudienceEndsOnlyTheStreamsThatItWouldNotLetIn(t *testing.T) {
 	}
 	wantEnded := func(s *stream) {
 		// A stream whose last write has not returned yet is reset, and told nothing.
-		if s.Receive() || connect.CodeOf(s.Err()) != connect.CodeInternal {
+		if s.Receive() {
+			t.Errorf("it is sent height %d", s.Msg().GetHeight())
+		} else if connect.CodeOf(s.Err()) != connect.CodeInternal {
 			wantRefusal(t, s.Err(), apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER)
 		}
 	}
