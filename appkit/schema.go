@@ -117,15 +117,10 @@ type Tagged interface{ SchemaTag() reflect.StructTag }
 
 // An annotation is what the way from a record's type to one of its values says about that value.
 type annotation struct {
-	tags    reflect.StructTag // the innermost first, so that they win
+	tags    reflect.StructTag // of its field, and then of its types
 	name    string
 	suffix  string // the elements of the arrays on the way, each after a dot
 	element string // the last of those
-}
-
-func (n annotation) with(tag reflect.StructTag) annotation {
-	n.tags, n.name = tag+" "+n.tags, cmp.Or(tag.Get("name"), n.name)
-	return n
 }
 
 // ofType adds a type's tags, which yield to those of a field. A struct has none,
@@ -138,11 +133,14 @@ func (n annotation) ofType(t reflect.Type) annotation {
 }
 
 func (n annotation) ofField(f reflect.StructField) annotation {
-	n.name = strings.ToLower(f.Name)
-	return n.with(f.Tag)
+	n.tags, n.name = f.Tag, cmp.Or(f.Tag.Get("name"), strings.ToLower(f.Name))
+	return n
 }
 
 func (n annotation) ofElement(i, count int) annotation {
+	if count == 1 {
+		return n
+	}
 	n.element = strconv.Itoa(i)
 	if names := strings.Fields(n.tags.Get("each")); len(names) == count {
 		n.element = names[i]

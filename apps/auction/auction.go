@@ -44,7 +44,11 @@ func genesis(g *appkit.Genesis, operator appkit.Address) {
 	lots.Fill(g, operator, lot{seller: operator, end: registry.Far, leader: operator})
 }
 
-func list(leg *appkit.Leg, a struct{ reference, seconds, tip uint64 }) error {
+func list(leg *appkit.Leg, a struct {
+	reference uint64
+	seconds   uint64
+	tip       uint64 `decimals:"6" unit:"USD"`
+}) error {
 	end, err := owned.After(leg, a.seconds)
 	if err != nil {
 		return err

@@ -47,7 +47,8 @@ func genesis(g *appkit.Genesis, operator appkit.Address) {
 func open(leg *appkit.Leg, a struct {
 	reference      uint64
 	payee, arbiter appkit.Address
-	seconds, tip   uint64
+	seconds        uint64
+	tip            uint64 `decimals:"6" unit:"USD"`
 }) error {
 	lapses, err := owned.After(leg, a.seconds)
 	if err != nil {
@@ -65,7 +66,7 @@ var errDecided = appkit.Reject(rule.Closed, "the deal is decided")
 // ID the moment that it lapses, just before somebody funds it.
 func fund(leg *appkit.Leg, o *owned.Object[deal], a struct {
 	payee, arbiter appkit.Address
-	portion        appkit.Portion
+	portion        appkit.Portion `decimals:"6" unit:"USD"`
 }) error {
 	d := &o.Value
 	if d.payee != a.payee || d.arbiter != a.arbiter {

@@ -30,7 +30,7 @@ var App = appkit.App{
 
 type account struct {
 	balances asset.Amounts
-	shares   [Pools]uint64
+	shares   [Pools]uint64 `decimals:"6"`
 }
 
 var (
@@ -64,7 +64,7 @@ type order struct {
 
 func trade(leg *appkit.Leg, a struct {
 	order
-	least uint64
+	least uint64 `decimals:"6"`
 }) (asset.Sum, error) {
 	id, err := a.Check()
 	if err != nil {
@@ -86,7 +86,7 @@ func trade(leg *appkit.Leg, a struct {
 // An offer is what to exchange from the purse, and the least to get for it.
 type offer struct {
 	asset.Draw
-	least uint64
+	least uint64 `decimals:"6"`
 }
 
 func (o offer) through(leg *appkit.Leg, path ...uint64) (asset.Sum, error) {
@@ -152,8 +152,9 @@ func exchange(leg *appkit.Leg, sum asset.Sum, least uint64, path ...uint64) (ass
 
 // A stake is shares of a pool, and a bound on what they are worth on each side.
 type stake struct {
-	pool, shares uint64
-	bound        [2]uint64
+	pool   uint64
+	shares uint64    `decimals:"6"`
+	bound  [2]uint64 `decimals:"6"`
 }
 
 func (s stake) find(leg *appkit.Leg) (pool, error) {

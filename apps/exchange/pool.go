@@ -16,7 +16,7 @@ type pool struct {
 	assets   [2]string
 	fee      uint64    `decimals:"2" unit:"%"` // in basis points of the input
 	reserves [2]uint64 `decimals:"6" unit_of:"assets"`
-	shares   uint64
+	shares   uint64    `decimals:"6"`
 }
 
 // exchange puts a sum into the pool and returns what comes out.

@@ -36,9 +36,11 @@ func genesis(g *appkit.Genesis, operator appkit.Address) {
 }
 
 func issue(leg *appkit.Leg, a struct {
-	reference            uint64
-	buyer                appkit.Address
-	amount, seconds, tip uint64
+	reference uint64
+	buyer     appkit.Address
+	amount    uint64 `decimals:"6" unit:"USD"`
+	seconds   uint64
+	tip       uint64 `decimals:"6" unit:"USD"`
 }) error {
 	if err := rule.Positive("the amount", a.amount); err != nil {
 		return err
@@ -70,7 +72,9 @@ func pay(leg *appkit.Leg, o *owned.Object[invoice], portion appkit.Portion) (rem
 	return remainder{i.due}, nil
 }
 
-func waive(leg *appkit.Leg, o *owned.Object[invoice], a struct{ amount uint64 }) error {
+func waive(leg *appkit.Leg, o *owned.Object[invoice], a struct {
+	amount uint64 `decimals:"6" unit:"USD"`
+}) error {
 	i := &o.Value
 	if err := rule.Only(leg, "seller", i.seller); err != nil {
 		return err

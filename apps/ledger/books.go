@@ -18,18 +18,12 @@ var (
 
 // Each asset that the genesis lists has its issuer. Any but the four currencies has records of its own.
 var (
-	issuers  = appkit.NewTable[assetName, appkit.Address]("asset")
+	issuers  = appkit.NewTable[asset.Name, appkit.Address]("asset")
 	holdings = appkit.NewTable[holder, quantity]("holding")
-	issued   = appkit.NewTable[assetName, quantity]("issued")
+	issued   = appkit.NewTable[asset.Name, quantity]("issued")
 )
 
-type (
-	assetName string
-	quantity  uint64
-)
-
-// SchemaTag implements [appkit.Tagged].
-func (assetName) SchemaTag() reflect.StructTag { return `name:"asset"` }
+type quantity uint64
 
 // SchemaTag implements [appkit.Tagged].
 func (quantity) SchemaTag() reflect.StructTag { return `name:"amount" decimals:"6" unit_of:"asset"` }
@@ -56,7 +50,7 @@ func find(state appkit.Reader, name string) (unit, error) {
 	if !format.ValidName(name) {
 		return unit{}, err
 	}
-	if _, listed := issuers.Lookup(state, assetName(name)); listed {
+	if _, listed := issuers.Lookup(state, asset.Name(name)); listed {
 		return unitOf(name), nil
 	}
 	return unit{}, err
@@ -71,7 +65,7 @@ func findSum(state appkit.Reader, sum asset.Sum) (unit, error) {
 }
 
 func (u unit) issuer(state appkit.Reader) appkit.Address {
-	if own, listed := issuers.Lookup(state, assetName(u.name)); listed {
+	if own, listed := issuers.Lookup(state, asset.Name(u.name)); listed {
 		return own
 	}
 	return issuer.Get(state)
@@ -79,14 +73,14 @@ func (u unit) issuer(state appkit.Reader) appkit.Address {
 
 func (u unit) supply(state appkit.Reader) uint64 {
 	if u.id < 0 {
-		return uint64(issued.Get(state, assetName(u.name)))
+		return uint64(issued.Get(state, asset.Name(u.name)))
 	}
 	return supply.Get(state)[u.id]
 }
 
 func (u unit) setSupply(state appkit.Writer, amount uint64) {
 	if u.id < 0 {
-		issued.Set(state, assetName(u.name), quantity(amount))
+		issued.Set(state, asset.Name(u.name), quantity(amount))
 		return
 	}
 	all := supply.Get(state)

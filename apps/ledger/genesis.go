@@ -80,10 +80,10 @@ func open(g *appkit.Genesis, a Asset) error {
 	if err != nil {
 		return err
 	}
-	if _, taken := issuers.Lookup(g, assetName(a.Name)); taken || !slices.Contains(g.Section.Issues, a.Name) {
+	if _, taken := issuers.Lookup(g, asset.Name(a.Name)); taken || !slices.Contains(g.Section.Issues, a.Name) {
 		return fmt.Errorf("%s is listed twice, or is not among the ledger's issues", a.Name)
 	}
-	issuers.Set(g, assetName(a.Name), a.Issuer)
+	issuers.Set(g, asset.Name(a.Name), a.Issuer)
 	u := unitOf(a.Name)
 	for _, b := range a.Balances {
 		u.credit(g, b.Account, b.Amount)

@@ -262,7 +262,7 @@ type repayment struct {
 // sender's balance gets what is left over, or makes up what is short.
 func settle(leg *appkit.Leg, a struct {
 	asset string
-	least uint64
+	least uint64 `decimals:"6" unit_of:"asset"`
 }) (repayment, error) {
 	id, err := asset.Parse(a.asset)
 	if err != nil {
@@ -302,8 +302,8 @@ type summary struct {
 	rate              uint64 `decimals:"2" unit:"%"`
 }
 
-func showMarket(q *appkit.Query, name string) (summary, error) {
-	id, err := asset.Parse(name)
+func showMarket(q *appkit.Query, name asset.Name) (summary, error) {
+	id, err := asset.Parse(string(name))
 	if err != nil {
 		return summary{}, err
 	}

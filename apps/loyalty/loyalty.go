@@ -37,7 +37,9 @@ var cards = registry.New[card]("card")
 
 func genesis(g *appkit.Genesis, operator appkit.Address) { cards.Fill(g, card{owner: operator}) }
 
-func visit(leg *appkit.Leg, c *card, a struct{ tip uint64 }) error {
+func visit(leg *appkit.Leg, c *card, a struct {
+	tip uint64 `decimals:"6" unit:"USD"`
+}) error {
 	c.visits++
 	return till.Tip(leg, a.tip)
 }
@@ -60,7 +62,9 @@ func purchase(leg *appkit.Leg, c *card, portion appkit.Portion) (reward, error) 
 	return reward{back}, nil
 }
 
-func redeem(leg *appkit.Leg, c *card, a struct{ amount uint64 }) error {
+func redeem(leg *appkit.Leg, c *card, a struct {
+	amount uint64 `decimals:"6" unit:"USD"`
+}) error {
 	if err := rule.Only(leg, "owner", c.owner); err != nil {
 		return err
 	}

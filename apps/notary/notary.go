@@ -46,7 +46,7 @@ type place struct{ entry uint64 }
 
 func stamp(leg *appkit.Leg, b *book, a struct {
 	digest hash
-	tip    uint64
+	tip    uint64 `decimals:"6" unit:"USD"`
 }) (place, error) {
 	b.append(leg, a.digest)
 	return place{b.entries}, till.Tip(leg, a.tip)
@@ -54,7 +54,7 @@ func stamp(leg *appkit.Leg, b *book, a struct {
 
 func certify(leg *appkit.Leg, b *book, a struct {
 	digest  hash
-	portion appkit.Portion
+	portion appkit.Portion `decimals:"6" unit:"USD"`
 }) (place, error) {
 	fee, err := till.Collect(leg, a.portion)
 	if err != nil {

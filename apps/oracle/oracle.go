@@ -43,7 +43,10 @@ func genesis(g *appkit.Genesis, _ appkit.Address) {
 	feeds.Fill(g, feed{samples: [window]uint64{par, par, par, par, par}})
 }
 
-func report(leg *appkit.Leg, f *feed, a struct{ price, tip uint64 }) error {
+func report(leg *appkit.Leg, f *feed, a struct {
+	price uint64 `decimals:"6"`
+	tip   uint64 `decimals:"6" unit:"USD"`
+}) error {
 	if err := rule.Positive("the price", a.price); err != nil {
 		return err
 	}
@@ -59,7 +62,11 @@ func fund(leg *appkit.Leg, f *feed, portion appkit.Portion) error {
 }
 
 // require makes the rest of a bundle conditional on a price.
-func require(leg *appkit.Leg, a struct{ id, low, high uint64 }) (median, error) {
+func require(leg *appkit.Leg, a struct {
+	id   uint64
+	low  uint64 `decimals:"6"`
+	high uint64 `decimals:"6"`
+}) (median, error) {
 	m, err := price(leg, a.id)
 	if err != nil {
 		return m, err

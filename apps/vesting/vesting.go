@@ -46,7 +46,7 @@ func create(leg *appkit.Leg, a struct {
 	reference   uint64
 	beneficiary appkit.Address
 	seconds     uint64
-	portion     appkit.Portion
+	portion     appkit.Portion `decimals:"6" unit:"USD"`
 }) error {
 	if err := rule.Positive("the duration", a.seconds); err != nil {
 		return err
@@ -64,7 +64,9 @@ func fund(leg *appkit.Leg, o *owned.Object[grant], portion appkit.Portion) error
 	return err
 }
 
-func release(leg *appkit.Leg, o *owned.Object[grant], a struct{ tip uint64 }) error {
+func release(leg *appkit.Leg, o *owned.Object[grant], a struct {
+	tip uint64 `decimals:"6" unit:"USD"`
+}) error {
 	g := &o.Value
 	g.released = max(g.released, g.vested(leg.Now))
 	g.releases++

@@ -49,7 +49,10 @@ func genesis(g *appkit.Genesis, operator appkit.Address) {
 	polls.Fill(g, poll{chair: operator, end: registry.Far})
 }
 
-func signal(leg *appkit.Leg, p *poll, a struct{ choice, tip uint64 }) error {
+func signal(leg *appkit.Leg, p *poll, a struct {
+	choice uint64
+	tip    uint64 `decimals:"6" unit:"USD"`
+}) error {
 	if err := p.accepts(leg, a.choice); err != nil {
 		return err
 	}
@@ -60,7 +63,7 @@ func signal(leg *appkit.Leg, p *poll, a struct{ choice, tip uint64 }) error {
 // vote names the round, or a late vote could be spent on the next question.
 func vote(leg *appkit.Leg, p *poll, a struct {
 	round, choice uint64
-	portion       appkit.Portion
+	portion       appkit.Portion `decimals:"6" unit:"USD"`
 }) error {
 	if a.round != p.round {
 		return appkit.Reject(rule.Changed, "the poll is in round %d", p.round)

@@ -134,7 +134,7 @@ func Method[R, A any](t Table[R], change func(*appkit.Leg, *Object[R], A) error)
 func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) (V, error)) func(*appkit.Leg) error {
 	type identified struct {
 		id   ID
-		rest A
+		rest A `name:"portion" decimals:"6" unit:"USD"` // unless it is a struct
 	}
 	return appkit.Returning(func(leg *appkit.Leg, a identified) (values V, err error) {
 		r, err := t.find(leg, leg.Now, a.id)

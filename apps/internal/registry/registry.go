@@ -53,7 +53,7 @@ func Method[R, A any](r Registry[R], change func(*appkit.Leg, *R, A) error) func
 func Returning[R, A, V any](r Registry[R], change func(*appkit.Leg, *R, A) (V, error)) func(*appkit.Leg) error {
 	type numbered struct {
 		id   uint64
-		rest A
+		rest A `name:"portion" decimals:"6" unit:"USD"` // unless it is a struct
 	}
 	return appkit.Returning(func(leg *appkit.Leg, a numbered) (values V, err error) {
 		object, err := r.Find(leg, a.id)

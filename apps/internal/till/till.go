@@ -4,6 +4,8 @@
 package till
 
 import (
+	"reflect"
+
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/apps/internal/rule"
 )
@@ -113,12 +115,22 @@ func payOut(leg *appkit.Leg, amount uint64) error {
 	return nil
 }
 
-func sponsor(leg *appkit.Leg, portion appkit.Portion) error {
-	_, err := Collect(leg, portion)
+// These arguments are no structs, since a field's name would enter the reason for a malformed call, which is hashed.
+type (
+	gift  [1]appkit.Portion
+	swept uint64
+)
+
+func (gift) SchemaTag() reflect.StructTag  { return `decimals:"6" unit:"USD"` }
+func (swept) SchemaTag() reflect.StructTag { return `name:"amount" decimals:"6" unit:"USD"` }
+
+func sponsor(leg *appkit.Leg, portion gift) error {
+	_, err := Collect(leg, portion[0])
 	return err
 }
 
-func sweep(leg *appkit.Leg, amount uint64) error {
+func sweep(leg *appkit.Leg, argument swept) error {
+	amount := uint64(argument)
 	if err := rule.Positive("the amount", amount); err != nil {
 		return err
 	}
