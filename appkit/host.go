@@ -22,6 +22,10 @@ const (
 	saveEvery = 5 * time.Second
 	// leastKept is how many past heights stay readable by default, however old.
 	leastKept = 64
+	// defaultReads is how far back heights can be read, unless [Options.Reads] says otherwise.
+	defaultReads = 10 * time.Minute
+	// maxLogRate is the bytes that each second of that may take on disk. The ledger needs a third of it at 30,000 transactions a second.
+	maxLogRate = 8 << 20
 	// newestRules differ from rules 0 only in that outputs are kept, and all of a request is heeded.
 	newestRules = 1
 )
@@ -42,10 +46,13 @@ type Options struct {
 
 	// Dir holds its state. Without one, the state ends with the process.
 	Dir string
-	// Keep is how many heights before the newest can be read and proved, at a
-	// cost in memory that grows with their writes. Zero means 64, or up to as
+	// Keep is how many heights before the newest stay in memory, at a
+	// cost that grows with their writes. Zero means 64, or up to as
 	// many as are due in 30 seconds if that is more.
 	Keep int
+	// Reads is how far back older heights can be read and proved, from the disk, at
+	// the genesis's block interval. Zero means ten minutes. Each second takes at most 8 MiB.
+	Reads time.Duration
 	// Archive keeps every height readable, on disk.
 	//
 	// It is off by default for its cost: saving a height of 40,000 writes took 1,468 ms of CPU against 31.
@@ -93,6 +100,8 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.New("an application needs the network's genesis")
 	case options.Keep < 0:
 		return nil, errors.New("the number of heights to keep is negative")
+	case options.Reads < 0:
+		return nil, errors.New("the time for which heights can be read is negative")
 	}
 	h := &Host{
 		app:        app,
@@ -118,12 +127,17 @@ func Open(app App, options Options) (*Host, error) {
 		most := int(options.Genesis.ReadHeights())
 		keep = store.Retention{Least: min(leastKept, most), Most: most, For: time.Duration(most) * options.Genesis.BlockInterval.Duration}
 	}
+	var reach store.Reach
+	if reads := cmp.Or(options.Reads, defaultReads); !options.Archive && options.Dir != "" {
+		reach = store.Reach{Heights: int(reads / max(options.Genesis.BlockInterval.Duration, genesis.MinBlockInterval)), Bytes: int64(reads.Seconds() * maxLogRate)}
+	}
 	network := options.Genesis.Hash()
 	h.store, err = store.Open(store.Options{
 		FS: fs, Dir: dir,
 		Identity:  format.Sum(append(network[:], app.Name...)),
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
 		Keep:      keep,
+		Reach:     reach,
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Halt:      options.halt,

@@ -2,6 +2,7 @@ package appkit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -21,7 +22,7 @@ func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protoc
 	if err != nil {
 		return protocol.QueryResponse{}, err
 	}
-	r := &reading{reader: reader, prove: request.Prove}
+	r := &reading{reader: reader, prove: request.Prove, abandoned: ctx.Err}
 	if len(request.Key) > 0 {
 		defer release()
 		return r.respond(r.Get(request.Key), nil)
@@ -48,8 +49,9 @@ func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protoc
 // A reading is the view that one query has. After an error every key is absent,
 // and the answer counts for nothing.
 type reading struct {
-	reader *trie.Reader
-	prove  bool
+	reader    *trie.Reader
+	prove     bool
+	abandoned func() error // At a past height each key may take milliseconds.
 
 	reads      []protocol.Read
 	proofBytes int
@@ -57,7 +59,7 @@ type reading struct {
 }
 
 func (r *reading) Get(key []byte) (value []byte) {
-	if r.err != nil {
+	if r.err = cmp.Or(r.err, r.abandoned()); r.err != nil {
 		return nil
 	}
 	if !r.prove {

@@ -70,7 +70,8 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.StringVar(&options.Listen, "listen", "", "the `address` at which to await the node: unix:PATH or tls:HOST:PORT")
 	flags.StringVar(&keyFile, "key", "", "with tls, the `file` of its private key, which is made if it is missing")
 	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
-	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` can be read (default: 64, or 30 seconds' worth if more)")
+	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` stay in memory (default: 64, or 30 seconds' worth if more)")
+	flags.DurationVar(&options.Reads, "reads", defaultReads, "the `time` for which past heights can be read from the disk")
 	// Off by default, since only a release that changes results needs it: set it then, to spare a wiped node a
 	// false dissent. See journal/bugs/kit/built-in-results-changed-silently.md.
 	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")

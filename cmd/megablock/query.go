@@ -42,6 +42,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	var (
 		options        client.ReadOptions
 		call, unproven bool
+		at             moment
 	)
 	cmd := c.asks(&cobra.Command{
 		Use:   "query APPLICATION KEY [ARGUMENT...]",
@@ -49,6 +50,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		Long:  "A key is written like a leg of 'megablock tx'. 'megablock schema APPLICATION' lists the tables and queries.",
 		Example: `  megablock query ledger account @alice
   megablock query --height 12 exchange pool 0
+  megablock query --at '5m ago' ledger account @alice
   megablock query --call exchange quote 0 USD 5000`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeLegs,
@@ -70,6 +72,9 @@ func (c *cli) queryCommand() *cobra.Command {
 		}
 		fetched := make(chan catalog, 1)
 		go func() { fetched <- s.catalog(ctx, question.App) }()
+		if err := at.pin(ctx, s, &options); err != nil {
+			return nil, err
+		}
 		answer, err := s.Query(ctx, q, s.reading(options))
 		if err != nil {
 			return nil, err
@@ -90,6 +95,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		return v, nil
 	})
 	registerHeights(cmd, &options)
+	at.register(cmd)
 	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one
 	// node's word will do. No gain was measured. See journal/decisions/client-trust.md.
 	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")

@@ -158,7 +158,7 @@ func (s *Server) queryNewest(ctx context.Context, part format.Part, question pro
 // The height is exact if the client chose it. Otherwise it was the application's newest
 // a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
-	if err := s.pay(ctx, querying, queryCost); err != nil {
+	if err := s.pay(ctx, querying, s.queryCost(question.Height)); err != nil {
 		return answer, err
 	}
 	if err := s.takeUntilEncoded(ctx, queries(part)); err != nil {
@@ -193,6 +193,13 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 		err = checkProof(sub.Root, question.Key, answer)
 	}
 	return answer, s.applicationError(err)
+}
+
+func (s *Server) queryCost(height format.Height) time.Duration {
+	if height+s.genesis.ReadHeights() < s.height() {
+		return pastQueryCost
+	}
+	return queryCost
 }
 
 // answering returns the first height from least on at which an application answers a question, or the next to be

@@ -75,12 +75,17 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 		return protocol.Endpoint{}, nil, err
 	}
 	dir := home.Data(c).Application(name)
+	reads := c.History.Reads.Duration
+	if age := c.History.Retention.Age; age > 0 { // A read needs its height's certificate.
+		reads = min(reads, age)
+	}
 	variables := map[string]string{
 		"MEGABLOCK_APPLICATION": name,
 		"MEGABLOCK_LISTEN":      "unix:" + socket,
 		"MEGABLOCK_DATA":        dir,
 		"MEGABLOCK_GENESIS":     genesisFile,
 		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(c.History.Archive),
+		"MEGABLOCK_READS":       reads.String(),
 		"GOMAXPROCS":            strconv.Itoa(min(runtime.GOMAXPROCS(0), maxApplicationProcs)),
 	}
 	p := &supervise.Process{

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"runtime"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/proof"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -190,4 +193,45 @@ func BenchmarkStart(b *testing.B) {
 	restart.report(b, "restart")
 	export.report(b, "export")
 	imports.report(b, "import")
+}
+
+// BenchmarkPastProof proves keys ten minutes back, after the ledger's share of 30,000 transactions
+// a second: 27,000 writes, of which hot accounts take many.
+func BenchmarkPastProof(b *testing.B) {
+	const heights, writes, saveEvery = 2400, 27_000 / 4, 20
+	options := benchOptions(b)
+	options.Reach = Reach{Heights: heights, Bytes: 1 << 40}
+	s := open(b, options)
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, uint64(*benchKeys-1))
+	var a account
+	var commit, save stopwatch
+	roots := []trie.Hash{must.Get(s.Info()).Root}
+	for height := format.Height(1); height <= heights; height++ {
+		d := must.Get(s.Begin(must.Get(s.Info()).Version, 0, writes))
+		for range writes {
+			d.Set(a.at(int(zipf.Uint64()), uint64(height)))
+		}
+		d.EndItem(true)
+		id, _, err := d.Finish()
+		roots = append(roots, must.Get(s.Seal(must.Get(id, err))))
+		commit.time(func() { must.Get(s.Commit(b.Context(), id, height)) })
+		if height%saveEvery == 0 {
+			save.time(func() { must.Do(s.saver.save()) })
+		}
+	}
+	for b.Loop() {
+		height := rand.N[format.Height](5 * saveEvery)
+		reader, release, err := s.Read(height)
+		key, _ := a.at(rand.IntN(*benchKeys), 0)
+		value, encoded, err := must.Get(reader, err).Prove(key)
+		must.Do(errors.Join(err, proof.Verify(roots[height], key, value, encoded)))
+		release()
+	}
+	var size int64
+	for _, segment := range s.saver.disk.log.segments {
+		size += segment.bytes
+	}
+	b.ReportMetric(float64(size)/1e6, "log-MB")
+	b.ReportMetric(commit.wall.Seconds()*1000/heights, "commit-ms")
+	b.ReportMetric(save.cpu.Seconds()*1000/heights, "save-cpu-ms")
 }

@@ -1,69 +1,119 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
-// A pastState is a committed height, given by how it differs from the next one.
-// The recent ones are saved with the state, so that they can still be read after
-// every validator has restarted. They become trees again only if somebody asks:
-// most are pruned within a minute, and a restart has more urgent work.
-type pastState struct {
-	height format.Height
-	root   trie.Hash
-	undo   trie.Undo
+// This file reads the heights that only the log of changed leaves has.
+
+// logFloor returns the height below which the log is not read, although a segment may still have it.
+func (s *Store) logFloor() format.Height {
+	return s.height() - min(s.height(), max(format.Height(s.options.Reach.Heights), s.window))
 }
 
-// revive makes trees of the past heights, from the newest down to the given one.
-func (s *Store) revive(height format.Height) error {
-	for {
-		if more, err := s.reviveNext(height); !more || err != nil {
-			return err
-		}
+// trailAt returns the log from a height on, which the caller must release, or nil.
+func (s *Store) trailAt(height format.Height) *trail {
+	if s.committed == nil || height < s.logFloor() {
+		return nil
 	}
+	t, found := s.saver.disk.log.since(height)
+	if found && t.height != height {
+		t.release()
+		return nil
+	}
+	return t
 }
 
-func (s *Store) reviveNext(height format.Height) (more bool, err error) {
+// reader returns a reader of the trail's height, whose release takes over the trail's.
+func (t *trail) reader() (*trie.Reader, func(), error) {
+	reader, release, err := t.end.tree.Recall(t.root, t.past)
+	if err != nil {
+		t.release()
+		return nil, nil, fmt.Errorf("recall height %d: %w", t.height, err)
+	}
+	return reader, func() { release(); t.release() }, nil
+}
+
+// revive returns the whole tree of a height that would be in memory but for a restart, so that it can still
+// be exported after every validator has restarted. It unlocks the mutex meanwhile.
+func (s *Store) revive(height format.Height) (*trie.Tree, error) {
+	t := s.trailAt(height)
+	if t == nil {
+		return nil, s.notKept(height)
+	}
+	defer t.release()
+	if s.height()-height > s.window {
+		return nil, s.notKept(height)
+	}
+	s.mu.Unlock()
+	defer s.mu.Lock()
 	s.reviveMu.Lock()
 	defer s.reviveMu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.isPast(height) {
-		return false, nil
-	}
-	past, next := s.past[len(s.past)-1], s.kept[0].tree.Hold()
-	defer next.Release()
-
-	s.mu.Unlock()
-	tree, err := next.Revert(past.undo)
-	s.mu.Lock()
-	switch {
-	case err != nil:
-	case tree.Hash() != past.root:
+	tree, err := t.end.tree.Rewind(t.past, trie.FirstBucket, trie.Regions)
+	if err == nil && tree.Hash() != t.root {
 		tree.Release()
-		err = errDamaged
-	case len(s.past) == 0: // It was pruned or replaced meanwhile.
-		tree.Release()
-	default:
-		s.past = slices.Delete(s.past, len(s.past)-1, len(s.past))
-		s.kept = slices.Insert(s.kept, 0, keptState{state{past.height, tree}, s.kept[0].since})
+		err = trie.ErrWrongPast
 	}
 	if err != nil {
-		s.past = nil
-		return false, fmt.Errorf("revive height %d: %w", past.height, err)
+		return nil, fmt.Errorf("revive height %d: %w", height, err)
 	}
-	return true, nil
+	return tree, nil
 }
 
-func (s *Store) isPast(height format.Height) bool {
-	return slices.ContainsFunc(s.past, func(p pastState) bool { return p.height == height })
+func (s *Store) notKept(height format.Height) error {
+	if s.committed == nil {
+		return errClosed
+	}
+	return fmt.Errorf("%w: %d; the oldest is %d and the newest %d", protocol.ErrHeightNotKept, height, s.oldest(), s.height())
 }
 
-// recent returns past without the heights that lie more than keep before newest.
-func recent(past []pastState, newest format.Height, keep int) []pastState {
-	return slices.DeleteFunc(past, func(p pastState) bool { return newest-p.height > format.Height(keep) })
+// Writes returns the net writes that lead from one committed height to a later one, which must be durable.
+// They come in [trie.Fanout] pages, in the order of their paths. Whoever applies them must check the root.
+func (s *Store) Writes(from, to format.Height, page int) ([]trie.Change, error) {
+	s.mu.Lock()
+	before, after := s.trailAt(from), s.trailAt(to)
+	s.mu.Unlock()
+	for _, t := range []*trail{before, after} {
+		if t != nil {
+			defer t.release()
+		}
+	}
+	if before == nil || from >= to || to > before.end.height || after == nil && to != before.end.height {
+		return nil, fmt.Errorf("%w: the writes from %d to %d", protocol.ErrHeightNotKept, from, to)
+	}
+	if page < 0 || page >= trie.Fanout {
+		return nil, fmt.Errorf("no page %d among %d", page, trie.Fanout)
+	}
+	newest, later := before.end.tree.Reader(), func(trie.Region) (map[string][]byte, error) { return map[string][]byte{}, nil }
+	if after != nil {
+		newest, later = after.end.tree.Reader(), after.past
+	}
+	var writes []trie.Change
+	for index := range trie.Fanout {
+		bucket := trie.FirstBucket + trie.Region(page*trie.Fanout+index)
+		olds, err := before.past(bucket)
+		if err != nil {
+			return nil, err
+		}
+		news, err := later(bucket)
+		if err != nil {
+			return nil, err
+		}
+		for key, old := range olds {
+			value, changedLater := news[key]
+			if !changedLater {
+				value, _ = newest.Get([]byte(key)) // A tree's reader never fails.
+			}
+			if !bytes.Equal(old, value) {
+				writes = append(writes, trie.Change{Key: []byte(key), Value: value})
+			}
+		}
+	}
+	trie.SetPaths(writes)
+	return trie.Sorted(writes), nil
 }

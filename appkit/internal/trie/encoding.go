@@ -18,23 +18,20 @@ func AppendEntry(b, key, value []byte) []byte {
 
 // CutEntry decodes the entry at the start of b, without copying it.
 func CutEntry(b []byte) (Change, []byte, error) {
-	c, rest, err := cutChange(b)
-	if err != nil || len(c.Value) == 0 {
+	key, value, rest, err := CutPair(b)
+	if err != nil || len(value) == 0 {
 		return Change{}, nil, errMalformed
 	}
-	return c, rest, nil
+	return Change{PathOf(key), key, value}, rest, nil
 }
 
-// cutChange is like CutEntry, but allows an empty value.
-func cutChange(b []byte) (c Change, rest []byte, err error) {
-	if c.Key, b, err = cutField(b, MaxKeyBytes); err != nil || len(c.Key) == 0 {
-		return Change{}, nil, errMalformed
+// CutPair is like [CutEntry], but allows an empty value, and hashes nothing.
+func CutPair(b []byte) (key, value, rest []byte, err error) {
+	if key, b, err = cutField(b, MaxKeyBytes); err != nil || len(key) == 0 {
+		return nil, nil, nil, errMalformed
 	}
-	if c.Value, b, err = cutField(b, MaxValueBytes); err != nil {
-		return Change{}, nil, err
-	}
-	c.Path = PathOf(c.Key)
-	return c, b, nil
+	value, rest, err = cutField(b, MaxValueBytes)
+	return key, value, rest, err
 }
 
 func cutField(b []byte, limit int) (field, rest []byte, err error) {

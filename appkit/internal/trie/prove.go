@@ -17,7 +17,8 @@ type Node struct {
 	Fork
 	Children [2]Hash
 
-	refs [2]ref // where the children lie, if in an arena
+	refs     [2]ref // where the children lie, if in an arena
+	recalled bool   // they lie among the parts of a [recollection] instead
 }
 
 // IsLeaf tells a leaf from an inner node.

@@ -5,17 +5,23 @@ package trie
 // absence, and a later entry overrides an earlier one.
 type Undo [][]byte
 
-// Revert returns the tree that undo leads to, which the caller must release.
-func (t *Tree) Revert(undo Undo) (*Tree, error) {
-	var changes []Change
-	for _, piece := range undo {
+// Changes returns the undo as [Tree.Apply] takes it, without copying keys or values.
+func (u Undo) Changes() ([]Change, error) {
+	const typicalEntryBytes = 64
+	size := 0
+	for _, piece := range u {
+		size += len(piece)
+	}
+	changes := make([]Change, 0, size/typicalEntryBytes)
+	for _, piece := range u {
 		for len(piece) > 0 {
-			c, rest, err := cutChange(piece)
+			key, value, rest, err := CutPair(piece)
 			if err != nil {
 				return nil, err
 			}
-			changes, piece = append(changes, c), rest
+			changes, piece = append(changes, Change{Key: key, Value: value}), rest
 		}
 	}
-	return t.Apply(Sorted(changes)), nil
+	SetPaths(changes)
+	return Sorted(changes), nil
 }

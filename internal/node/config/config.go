@@ -11,10 +11,12 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wholefile"
 )
@@ -133,7 +135,8 @@ type Admin struct {
 
 // History configures how much of the past the node keeps.
 type History struct {
-	Retention Retention `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts and certificates, and not the applications' state."`
+	Retention Retention        `toml:"retention" comment:"A size such as '50GiB' or an age such as '72h'. It covers batches, receipts and certificates, and not the applications' state."`
+	Reads     genesis.Duration `toml:"reads" comment:"How far back applications on the kit answer queries, within the retention. Their logs take about 4 MB for each second at 30,000 transactions a second."`
 	// AwaitArchive keeps a validator from deleting the last copy of a receipt. 'megablock init' sets it unless
 	// the operator chooses a retention. Without an archive the disk then grows by 25 GB an hour at 30,000
 	// transactions a second. See journal/decisions/safe-defaults.md.
@@ -228,7 +231,7 @@ func Default() Config {
 		Mesh:    Mesh{Listen: fmt.Sprintf(":%d", MeshPort)},
 		API:     API{Listen: fmt.Sprintf("127.0.0.1:%d", APIPort)},
 		Admin:   Admin{Listen: fmt.Sprintf("127.0.0.1:%d", AdminPort)},
-		History: History{Retention: Retention{Bytes: 50 << 30}, Snapshots: true},
+		History: History{Reads: genesis.Duration{Duration: 10 * time.Minute}, Retention: Retention{Bytes: 50 << 30}, Snapshots: true},
 		Signer:  Signer{Record: "signer"},
 	}
 }
@@ -347,6 +350,7 @@ func (c Config) Check() error {
 	require(c.Capacity == 0 || c.Capacity >= minCapacity && c.Capacity <= maxCapacity,
 		fmt.Sprintf("capacity must be 0, or from %d to %d", minCapacity, maxCapacity))
 	require(!c.API.ServeAnyone || len(c.API.Members) == 0, "api.serve_anyone contradicts api.members: remove one of them")
+	require(c.History.Reads.Duration > 0, "history.reads must be a time such as 10m")
 	require(c.Signer.Record != "", "signer.record must name a directory")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format must be text or json")
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")

@@ -26,6 +26,7 @@ func TestSaveThenLoad(t *testing.T) {
 	full.Mesh.Dial = map[string]string{"validator1": "10.0.0.1:1"}
 	full.API.Members = map[string]Member{"bank": {Tokens: []format.Hash{{1}, {2}}}}
 	full.History = History{Retention: Retention{Age: 72 * time.Hour}}
+	full.History.Reads.Duration = 24 * time.Hour
 	full.Applications = map[string]Application{
 		"child":  {Command: []string{"serve", "$MEGABLOCK_LISTEN"}},
 		"beside": {Address: "unix:/run/beside.sock"},

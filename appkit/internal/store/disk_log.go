@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/internal/base/codec"
+)
+
+// This file saves and loads the log of changed leaves.
+
+// extendLog adds a segment with the steps that lead to a state, prunes the log, and ingests all
+// that together with what has been written to w. It also deletes some keys that lie above the segments.
+func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][]byte) error {
+	added := &segmentWriter{segment: segment{to: to.height}}
+	for _, back := range steps {
+		if err := added.add(back); err != nil {
+			return errors.Join(err, w.finish())
+		}
+	}
+	segments := append(slices.Clip(d.log.segments), new(added.segment))
+	pruned := min(outOfReach(segments, d.reach, d.keep), len(segments)-1)
+	for _, s := range segments[:pruned] {
+		w.write(heightKey(segmentPrefix, s.from()), nil)
+	}
+	d.log.set(d.log.segments[pruned:], d.log.end) // See [trail.past].
+	segments = segments[pruned:]
+
+	shortcuts := d.addShortcut(w, segments)
+	w.write(heightKey(segmentPrefix, added.from()), added.encode())
+	for _, key := range obsolete {
+		w.write(key, nil)
+	}
+	cells := tableWriter{disk: d, cells: "segment"}
+	added.writeCells(&cells)
+	err := errors.Join(w.finish(), cells.finish())
+	if err != nil {
+		return err
+	}
+	if paths := slices.Concat(w.paths, shortcuts, cells.paths); pruned == 0 {
+		err = d.db.Ingest(context.Background(), paths)
+	} else {
+		old := pebble.KeyRange{Start: []byte{cellPrefix}, End: heightKey(cellPrefix, segments[0].from())}
+		_, err = d.db.IngestAndExcise(context.Background(), paths, nil, nil, old)
+	}
+	if err == nil {
+		d.log.set(segments, to)
+	}
+	return err
+}
+
+// addShortcut gives one of the segments a shortcut if that is due, and returns its tables.
+// Reads are only slower without one, so a failure stops nothing.
+func (d *disk) addShortcut(w *tableWriter, segments []*segment) (paths []string) {
+	index, due := shortcutDue(segments)
+	if !due || segments[index].from() < d.noShortcutBelow {
+		return nil
+	}
+	across, cells := segments[index:][:shortcutSegments], tableWriter{disk: d, cells: "shortcut"}
+	first, err := d.log.writeShortcut(&cells, across)
+	if err := errors.Join(err, cells.finish()); err != nil {
+		d.noShortcutBelow = across[len(across)-1].to
+		d.logger.Warn("reads of some past heights will be slower", "below", d.noShortcutBelow, "error", err)
+		return nil
+	}
+	segments[index] = first
+	w.write(heightKey(segmentPrefix, first.from()), first.encode())
+	return cells.paths
+}
+
+// scan passes yield a copy of each key with a prefix, and of its value.
+func (d *disk) scan(prefix byte, yield func(key, value []byte) error) error {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; it.Next() {
+		err = yield(bytes.Clone(it.Key()), bytes.Clone(it.Value()))
+	}
+	return errors.Join(err, it.Close())
+}
+
+// loadLog reads the list of the segments, which lead to the saved state.
+func (d *disk) loadLog(saved state) error {
+	var segments []*segment
+	err := d.scan(segmentPrefix, func(_, value []byte) error {
+		s, err := codec.Parse(value, readSegment)
+		segments = append(segments, s)
+		return err
+	})
+	if err != nil {
+		return explain(err)
+	}
+	if d.log.set(segments, saved); segments != nil {
+		return nil
+	}
+	return d.convertUndos(saved)
+}
+
+// convertUndos makes a segment of the recent heights that the first release saved, each as its root and its undo.
+func (d *disk) convertUndos(saved state) error {
+	var keys, values [][]byte
+	err := d.scan(undoPrefix, func(key, value []byte) error {
+		if len(key) != len(heightKey(undoPrefix, 0)) || len(value) < len(trie.Hash{}) {
+			return errDamaged
+		}
+		keys, values = append(keys, key), append(values, value)
+		return nil
+	})
+	if err != nil || keys == nil {
+		return err
+	}
+	steps, later := make([]wayBack, len(keys)), saved.tree
+	for i, value := range slices.Backward(values) {
+		undo := trie.Undo{value[len(trie.Hash{}):]}
+		changes, err := undo.Changes()
+		if err != nil {
+			return explain(err)
+		}
+		earlier := later.Apply(changes)
+		defer earlier.Release()
+		if earlier.Hash() != trie.Hash(value) {
+			return errDamaged
+		}
+		steps[i], later = newWayBack(state{heightOf(keys[i]), earlier}, later, undo), earlier
+	}
+	return d.extendLog(&tableWriter{disk: d}, saved, steps, keys)
+}

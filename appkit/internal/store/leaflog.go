@@ -1,0 +1,203 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+)
+
+const (
+	// shortcutSegments is how many segments a shortcut spans: about ten minutes. It is made once as many
+	// more have followed, so the default reach needs none, and a read of yesterday visits 400 cells for 17,000.
+	shortcutSegments = 128
+	// maxRecalledBytes bounds what one region of a past height takes in memory. An honest bucket
+	// has a 4,096th of the state, but keys can be ground into one.
+	maxRecalledBytes = 32 << 20
+)
+
+// A leafLog is the saved part of the log of changed leaves: see [segment]. It is safe for concurrent use.
+type leafLog struct {
+	dbMu sync.RWMutex // keeps readers from a closed database
+	db   *pebble.DB
+
+	mu       sync.Mutex
+	segments []*segment // by rising height, each leading to the next; replaced, never changed
+	end      state      // where the last leads; held
+}
+
+// set replaces the log's contents with what has just been saved or loaded.
+func (l *leafLog) set(segments []*segment, end state) {
+	end.tree.Hold()
+	l.mu.Lock()
+	old := l.end.tree
+	l.segments, l.end = segments, end
+	l.mu.Unlock()
+	if old != nil {
+		old.Release()
+	}
+}
+
+func (l *leafLog) close() {
+	l.dbMu.Lock()
+	defer l.dbMu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.end.tree != nil {
+		l.end.tree.Release()
+	}
+	l.db, l.segments, l.end = nil, nil, state{}
+}
+
+// A trail is the log from one step on. It holds the state at its end until it is released.
+type trail struct {
+	step
+	log      *leafLog
+	segments []*segment
+	index    int // of the step, in the first segment
+	end      state
+}
+
+// since returns the trail of the first step at a height or above it, if there is one.
+func (l *leafLog) since(height format.Height) (*trail, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first, _ := slices.BinarySearchFunc(l.segments, height, func(s *segment, height format.Height) int {
+		return cmp.Compare(s.steps[len(s.steps)-1].height, height)
+	})
+	if first == len(l.segments) {
+		return nil, false
+	}
+	steps := l.segments[first].steps
+	index, _ := slices.BinarySearchFunc(steps, height, func(s step, height format.Height) int { return cmp.Compare(s.height, height) })
+	return &trail{steps[index], l, l.segments[first:], index, state{l.end.height, l.end.tree.Hold()}}, true
+}
+
+func (t *trail) release() { t.end.tree.Release() }
+
+// past is the [trie.Past] of the trail's step, as seen from its end.
+func (t *trail) past(region trie.Region) (map[string][]byte, error) {
+	values, err := t.log.firstRecords(t.segments, t.index, region)
+	t.log.mu.Lock()
+	defer t.log.mu.Unlock()
+	// A save prunes the list before the cells, so if the list still has them, none was missed.
+	if len(t.log.segments) == 0 || t.log.segments[0].from() > t.height {
+		return nil, fmt.Errorf("%w: %d has just been pruned", protocol.ErrHeightNotKept, t.height)
+	}
+	return values, err
+}
+
+var errCrowded = fmt.Errorf("%w: too much has changed beside that key", protocol.ErrHeightNotKept)
+
+// firstRecords returns the value in each key's first record in a region, from a step of the first segment on.
+func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region) (map[string][]byte, error) {
+	l.dbMu.RLock()
+	defer l.dbMu.RUnlock()
+	if l.db == nil {
+		return nil, errClosed
+	}
+	values, size := map[string][]byte{}, int64(0)
+	take := func(r record) {
+		if _, known := values[string(r.key)]; !known && r.step >= step && size <= maxRecalledBytes {
+			values[string(r.key)] = bytes.Clone(r.value)
+			size += int64(trie.RecordOverhead + len(r.key) + len(r.value))
+		}
+	}
+	for ; len(segments) > 0; step = 0 {
+		s, kinds, spanned := segments[0], []byte{firstCell}, 1
+		switch {
+		case step > 0:
+			kinds = []byte{firstCell, laterCell}
+		case s.shortcut > 0:
+			kinds, spanned = []byte{shortcutCell}, shortcutSegments
+		case s.bytes == 0:
+			kinds = nil
+		}
+		for _, kind := range kinds {
+			if err := l.readCell(cellKey(s.from(), kind, region), take); err != nil {
+				return nil, fmt.Errorf("read the changes after height %d: %w", s.from(), err)
+			}
+		}
+		if size > maxRecalledBytes {
+			return nil, errCrowded
+		}
+		segments = segments[spanned:]
+	}
+	return values, nil
+}
+
+func (l *leafLog) readCell(key []byte, yield func(record)) error {
+	cell, closer, err := l.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return eachRecord(cell, yield)
+}
+
+// A Reach says how far the log goes back: so many Heights, unless those take more than so many Bytes.
+type Reach struct {
+	Heights int
+	Bytes   int64
+}
+
+// outOfReach returns how many of the first segments may go. Those with any of the last least heights may not.
+func outOfReach(segments []*segment, reach Reach, least int) int {
+	newest, size := segments[len(segments)-1].to, int64(0)
+	for i, s := range slices.Backward(segments) {
+		size += s.bytes
+		age := newest - s.steps[len(s.steps)-1].height
+		if age > format.Height(least) && (age > format.Height(reach.Heights) || size > reach.Bytes) {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// shortcutDue returns the index of the segment that should now get a shortcut, if any should.
+func shortcutDue(segments []*segment) (index int, due bool) {
+	index = len(segments) - 2*shortcutSegments
+	if index < 0 {
+		return 0, false
+	}
+	spanning := segments[max(index+1-shortcutSegments, 0) : index+1]
+	return index, !slices.ContainsFunc(spanning, func(s *segment) bool { return s.shortcut > 0 })
+}
+
+// writeShortcut writes the shortcut across some segments, and returns the first with it.
+func (l *leafLog) writeShortcut(w *tableWriter, across []*segment) (*segment, error) {
+	first := *across[0]
+	first.shortcut = across[len(across)-1].to
+	var cell []byte
+	changed := [trie.Regions]bool{0: true}
+	for region := range trie.Regions {
+		if !changed[region] {
+			continue
+		}
+		values, err := l.firstRecords(across, 0, region)
+		if err != nil {
+			return nil, err
+		}
+		cell = cell[:0]
+		for key, value := range values {
+			cell = record{key: []byte(key), value: value}.append(cell)
+			if region < trie.FirstBucket {
+				changed[region.Child(int(key[0]))] = true
+			}
+		}
+		if first.bytes += int64(len(cell)); len(cell) > 0 {
+			w.write(cellKey(first.from(), shortcutCell, region), cell)
+		}
+	}
+	return &first, nil
+}

@@ -1,0 +1,252 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit/internal/trie"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/proof"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
+)
+
+func reaching(fs vfs.FS, heights int) Options {
+	options := optionsFor(fs, nil)
+	options.Reach = Reach{Heights: heights, Bytes: 1 << 30}
+	return options
+}
+
+func randomWrites(dice *rand.Rand, count, keys, valueBytes int) model {
+	writes := model{}
+	for range count {
+		writes[fmt.Sprint("k", dice.IntN(keys))] = strings.Repeat(fmt.Sprint(dice.IntN(3)), dice.IntN(3)*valueBytes)
+	}
+	return writes
+}
+
+// proofsAt returns the proofs of the first keys, present or not.
+func proofsAt(s *Store, height format.Height) (proofs [][]byte, err error) {
+	reader, release, err := s.Read(height)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	for key := range 12 {
+		_, encoded, err := reader.Prove(fmt.Append(nil, "k", key))
+		if err != nil {
+			return nil, err
+		}
+		proofs = append(proofs, encoded)
+	}
+	return proofs, nil
+}
+
+func TestAPastHeightGivesTheProofsThatItGaveWhenItWasNew(t *testing.T) {
+	for name, c := range map[string]struct{ heights, keys, writes, valueBytes, saveOneIn, checkEvery int }{
+		"a few keys":       {60, 5, 3, 1, 5, 1},
+		"empty buckets":    {60, 300, 40, 1, 5, 1},
+		"many chunks":      {20, 6000, 2000, 1000, 5, 1},
+		"across shortcuts": {4 * shortcutSegments, 40, 4, 1, 1, 19},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.saveOneIn == 1 {
+				slowtest.SkipIfShort(t)
+			}
+			t.Parallel()
+			dice, options := rand.New(rand.NewPCG(1, 2)), reaching(vfs.NewMem(), 2*c.heights)
+			s, want, height := open(t, options), map[format.Height][][]byte{}, format.Height(0)
+			for i := range c.heights {
+				if i%c.checkEvery == 0 {
+					want[height] = must.Get(proofsAt(s, height))
+				}
+				if height++; dice.IntN(10) == 0 { // as in a replay
+					want[height] = nil
+					height++
+				}
+				id := must.Get(execute(s, must.Get(s.Info()).Version, randomWrites(dice, dice.IntN(c.writes), c.keys, c.valueBytes)))
+				must.Get(s.Commit(t.Context(), id, height))
+				if dice.IntN(c.saveOneIn) == 0 {
+					must.Do(s.saver.save())
+				}
+			}
+			if c.saveOneIn == 1 && s.saver.disk.log.segments[shortcutSegments].shortcut == 0 {
+				t.Error("there is no second shortcut")
+			}
+			for _, when := range []string{"before", "after"} {
+				for height, proofs := range want {
+					got, err := proofsAt(s, height)
+					if !slices.EqualFunc(got, proofs, bytes.Equal) || proofs == nil && !errors.Is(err, protocol.ErrHeightNotKept) {
+						t.Fatalf("%s a restart, height %d has other proofs: %v", when, height, err)
+					}
+				}
+				must.Do(s.Close())
+				s = open(t, options)
+			}
+		})
+	}
+}
+
+// logTables returns the files that hold cells.
+func logTables(s *Store) (paths []string) {
+	for _, table := range slices.Concat(must.Get(s.saver.disk.db.SSTables())...) {
+		if table.Smallest.UserKey[0] == cellPrefix {
+			paths = append(paths, filepath.Join(s.options.Dir, "state", table.FileNum.String()+".sst"))
+		}
+	}
+	return paths
+}
+
+func TestTheLogKeepsItsReachAndNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		reach Reach
+		want  format.Height
+	}{"heights": {Reach{20, 1 << 30}, 20}, "bytes": {Reach{20, 105_000}, 10}, "no less than memory": {Reach{20, 1}, 3}} {
+		t.Run(name, func(t *testing.T) {
+			options := optionsFor(vfs.NewMem(), nil)
+			options.Reach = c.reach
+			at := func(height format.Height) model { return model{"a": fmt.Sprintf("%10000d", height)} }
+			s := open(t, options)
+			var reading sync.WaitGroup
+			for height := format.Height(1); height <= 100; height++ {
+				commit(t, s, at(height))
+				oldest := max(must.Get(s.Info()).Oldest, 1)
+				reading.Go(func() { // while it is being pruned
+					if err := checkHeight(s, oldest, at(oldest)); err != nil && !errors.Is(err, protocol.ErrHeightNotKept) {
+						t.Error(err)
+					}
+				})
+				must.Do(s.saver.save())
+			}
+			reading.Wait()
+			must.Do(s.Close())
+			s = open(t, options)
+			oldest := must.Get(s.Info()).Oldest
+			if err := checkHeight(s, oldest, at(oldest)); err != nil || oldest != 100-c.want || len(logTables(s)) != int(c.want) {
+				t.Errorf("it reaches back to %d, in %d tables: %v", oldest, len(logTables(s)), err)
+			}
+			if _, _, err := s.Read(oldest - 1); !errors.Is(err, protocol.ErrHeightNotKept) {
+				t.Errorf("below that: %v", err)
+			}
+		})
+	}
+}
+
+// An export takes the whole tree, which no peer may demand of a height ten minutes back.
+func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
+	options := reaching(vfs.NewMem(), 100)
+	s := open(t, options)
+	for height := range 10 {
+		commit(t, s, model{"a": fmt.Sprint(height + 1)})
+	}
+	must.Do(s.Close())
+	s = open(t, options)
+	if _, err := trie.ParseChunk(model{"a": "7"}.root(), must.Get(s.Export(7, 0, 0)).Data); err != nil {
+		t.Error(err)
+	}
+	if _, err := s.Export(6, 0, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("an older height: %v", err)
+	}
+}
+
+func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
+	dice, s := rand.New(rand.NewPCG(3, 4)), open(t, reaching(vfs.NewMem(), 100))
+	roots := []trie.Hash{model{}.root()}
+	for height := 1; height <= 28; height++ {
+		commit(t, s, randomWrites(dice, 50, 200, 1))
+		if roots = append(roots, must.Get(s.Info()).Root); height%7 == 0 {
+			must.Do(s.saver.save())
+		}
+	}
+	follower, from := trie.NewForest(), format.Height(0)
+	defer follower.Close()
+	for _, to := range []format.Height{1, 2, 7, 17, 28} {
+		for page := range trie.Fanout {
+			follower.Extend(must.Get(s.Writes(from, to, page)))
+		}
+		head := follower.Head()
+		if head.Release(); head.Hash() != roots[to] {
+			t.Fatalf("the writes from %d to %d lead to another root", from, to)
+		}
+		from = to
+	}
+	if _, err := s.Writes(17, 29, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+		t.Errorf("writes into the future: %v", err)
+	}
+}
+
+func TestADamagedLogCostsOnlyTheReadsThatNeedIt(t *testing.T) {
+	options := reaching(vfs.Default, 100)
+	options.Dir, options.Keep = t.TempDir(), exactly(0)
+	s := open(t, options)
+	commit(t, s, model{"a": "1"})
+	must.Do(s.saver.save())
+	path := logTables(s)[0]
+	commit(t, s, model{"a": "2"})
+	must.Do(s.Close())
+	content := must.Get(os.ReadFile(path))
+	content[20]++
+	must.Do(os.WriteFile(path, content, 0o600))
+
+	s = open(t, options)
+	if err := checkHeight(s, 0, model{"a": ""}); err == nil || !strings.Contains(err.Error(), "read the changes after height 0") {
+		t.Errorf("the damaged height: %v", err)
+	}
+	commit(t, s, model{"a": "3"})
+	if err := errors.Join(s.saver.save(), checkHeight(s, 1, model{"a": "1"})); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPastThatDoesNotLeadToItsRootIsNoAnswer(t *testing.T) {
+	s := open(t, reaching(vfs.NewMem(), 100))
+	commit(t, s, model{"a": "1", "b": "1"})
+	commit(t, s, model{"a": "2"})
+	must.Do(s.saver.save())
+	trail, _ := s.saver.disk.log.since(1)
+	defer trail.release()
+	reader, release, err := trail.end.tree.Recall(trail.root, func(region trie.Region) (map[string][]byte, error) {
+		if region >= trie.FirstBucket {
+			return map[string][]byte{}, nil
+		}
+		return trail.past(region)
+	})
+	must.Do(err)
+	defer release()
+	if value, err := reader.Get([]byte("a")); !errors.Is(err, trie.ErrWrongPast) {
+		t.Errorf("without its record the key reads as %q, %v", value, err)
+	}
+	if value := must.Get(reader.Get([]byte(proof.AnchorKey))); string(value) != proof.AnchorValue {
+		t.Errorf("an unchanged key reads as %q", value)
+	}
+}
+
+// The store was written by be37683, and kept three past heights. Height h set "a" and the key h to h, and deleted the key h-2.
+func TestAStoreOfTheFirstReleaseKeepsItsPastHeights(t *testing.T) {
+	options := reaching(vfs.Default, 100)
+	options.Dir = t.TempDir()
+	must.Do(os.CopyFS(options.Dir, os.DirFS("testdata/be37683")))
+	for range 3 {
+		s := open(t, options)
+		for h := format.Height(7); h <= 10; h++ {
+			want := model{"a": fmt.Sprint(h), fmt.Sprint(h): fmt.Sprint(h), fmt.Sprint(h - 1): fmt.Sprint(h - 1), fmt.Sprint(h - 2): ""}
+			if err := checkHeight(s, h, want); err != nil {
+				t.Error(err)
+			}
+		}
+		must.Do(s.saver.disk.scan(undoPrefix, func([]byte, []byte) error { return errors.New("an old undo is left") }))
+		commit(t, s, model{"a": "new"})
+		must.Do(s.Close())
+	}
+}
