@@ -3,8 +3,11 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -25,11 +28,30 @@ func (r *roster) hidesNoQuorum(heard func(validator int) bool) bool {
 	return total-r.weigh(heard)+total/2 < r.quorum
 }
 
-// lastQuorumRound returns a round beyond which no quorum can have voted, by the claims of those who have been heard.
-func (r *roster) lastQuorumRound(claims []int, heard func(validator int) bool) (round int, known bool) {
-	shared := r.sharedRound(func(validator int) int { return claims[validator] })
-	for round := shared; round <= shared+unattendedLead; round++ {
-		if r.hidesNoQuorum(func(validator int) bool { return heard(validator) && claims[validator] <= round }) {
+// credibleClaims returns the round that each validator claims at a height. It is -1 for one
+// that has not answered about that height, or whose claim is not believed.
+func (v *voter) credibleClaims(height format.Height) []int {
+	e, heard := v.engine, v.heardSince(signer.Position{Height: height})
+	var answered wire.Voters // before their votes are read
+	for validator := range e.roster.size() {
+		if heard(validator) {
+			answered.Add(validator)
+		}
+	}
+	claims := claimedRounds(e.inbox.voters(height), nil)
+	limit := max(e.roster.sharedRound(func(validator int) int { return claims[validator] })+unattendedLead, claims[v.self])
+	for validator, claim := range claims {
+		if !answered.Has(validator) || claim > limit {
+			claims[validator] = -1
+		}
+	}
+	return claims
+}
+
+// lastQuorumRound returns a round beyond which no quorum can have voted, by [voter.credibleClaims].
+func (r *roster) lastQuorumRound(claims []int) (round int, known bool) {
+	for _, round := range slices.Compact(slices.Sorted(slices.Values(claims))) {
+		if r.hidesNoQuorum(func(validator int) bool { return claims[validator] >= 0 && claims[validator] <= round }) {
 			return round, true
 		}
 	}
@@ -65,12 +87,7 @@ func (v *voter) dispel() error {
 		e.greeting.limitWitnesses(e.Newest() + blindHeights)
 	}
 	height := e.Newest() + 1
-	// Whoever counts as heard must have been so before its votes are read.
-	heard, hasAnswered := make([]bool, e.roster.size()), v.heardSince(signer.Position{Height: height})
-	for validator := range heard {
-		heard[validator] = hasAnswered(validator)
-	}
-	round, known := e.roster.lastQuorumRound(claimedRounds(e.inbox.voters(height), nil), func(validator int) bool { return heard[validator] })
+	round, known := e.roster.lastQuorumRound(v.credibleClaims(height))
 	// An answer with a certificate shows no votes, and may have come just now.
 	if e.Newest() >= height {
 		return nil
@@ -107,12 +124,15 @@ func (v *voter) passedOrForgot(record *signer.Record) func(validator int) bool {
 // awaitedAfterReboot names the validators for which the key waits, if only they or the operator can end that.
 func (v *voter) awaitedAfterReboot() []string {
 	e, record := v.engine, v.signer.Record()
-	heard := v.heardSince(signer.Position{Height: e.Newest() + 1})
+	var heard func(validator int) bool
 	switch {
 	case record.Unattended && !record.Lost:
 		heard = v.passedOrForgot(record)
 	case record.Lost || record.Recovering || !v.doubts():
 		return nil
+	default:
+		claims := v.credibleClaims(e.Newest() + 1)
+		heard = func(validator int) bool { return claims[validator] >= 0 }
 	}
 	if e.roster.hidesNoQuorum(heard) || e.roster.weigh(heard) < e.roster.quorum {
 		return nil
