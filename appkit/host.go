@@ -24,7 +24,7 @@ const (
 	leastKept = 64
 	// defaultReads is how far back heights can be read, unless [Options.Reads] says otherwise.
 	defaultReads = 10 * time.Minute
-	// maxLogRate is the bytes that each second of that may take on disk. The ledger needs a third of it at 30,000 transactions a second.
+	// maxLogRate is the bytes that each second of that may take on disk. 27,000 writes a second to accounts take a sixth of it.
 	maxLogRate = 8 << 20
 	// newestRules differ from rules 0 only in that outputs are kept, and all of a request is heeded.
 	newestRules = 1

@@ -111,15 +111,15 @@ func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region
 			size += int64(trie.RecordOverhead + len(r.key) + len(r.value))
 		}
 	}
-	for ; len(segments) > 0; step = 0 {
+	for ; len(segments) > 0 && (region >= trie.FirstBucket || len(values) < trie.Fanout); step = 0 {
 		s, kinds, spanned := segments[0], []byte{firstCell}, 1
 		switch {
+		case step == 0 && s.shortcut > 0:
+			kinds, spanned = []byte{shortcutCell}, shortcutSegments
+		case !s.changes(region):
+			kinds = nil
 		case step > 0:
 			kinds = []byte{firstCell, laterCell}
-		case s.shortcut > 0:
-			kinds, spanned = []byte{shortcutCell}, shortcutSegments
-		case s.bytes == 0:
-			kinds = nil
 		}
 		for _, kind := range kinds {
 			if err := l.readCell(cellKey(s.from(), kind, region), take); err != nil {

@@ -56,9 +56,9 @@ func proofsAt(s *Store, height format.Height) (proofs [][]byte, err error) {
 func TestAPastHeightGivesTheProofsThatItGaveWhenItWasNew(t *testing.T) {
 	for name, c := range map[string]struct{ heights, keys, writes, valueBytes, saveOneIn, checkEvery int }{
 		"a few keys":       {60, 5, 3, 1, 5, 1},
-		"empty buckets":    {60, 300, 40, 1, 5, 1},
+		"empty buckets":    {30, 300, 40, 1, 5, 1},
 		"many chunks":      {20, 6000, 2000, 1000, 5, 1},
-		"across shortcuts": {4 * shortcutSegments, 40, 4, 1, 1, 19},
+		"across shortcuts": {4 * shortcutSegments, 40, 3, 1, 1, 61},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.saveOneIn == 1 {

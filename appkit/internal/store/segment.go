@@ -25,10 +25,11 @@ const (
 
 // A segment describes one save's part of the log. It never changes once it is shared.
 type segment struct {
-	steps    []step        // at least one
-	to       format.Height // where the last of them leads
-	shortcut format.Height // where its shortcut leads, or zero
-	bytes    int64         // of its cells
+	steps    []step                   // at least one
+	to       format.Height            // where the last of them leads
+	shortcut format.Height            // where its shortcut leads, or zero
+	bytes    int64                    // of its cells
+	regions  [trie.Regions/8 + 1]byte // a bit for each that has a first cell
 }
 
 // A step is a height that was committed and then left.
@@ -39,17 +40,20 @@ type step struct {
 
 func (s *segment) from() format.Height { return s.steps[0].height }
 
+func (s *segment) changes(region trie.Region) bool { return s.regions[region/8]>>(region%8)&1 == 1 }
+
 func cellKey(from format.Height, kind byte, region trie.Region) []byte {
 	return binary.BigEndian.AppendUint16(append(heightKey(cellPrefix, from), kind), uint16(region))
 }
 
 func (s *segment) encode() []byte {
 	b := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, s.to), s.shortcut), uint64(s.bytes))
-	return codec.AppendList(b, s.steps, func(s step, b []byte) []byte { return append(codec.AppendUint(b, s.height), s.root[:]...) })
+	return codec.AppendList(append(b, s.regions[:]...), s.steps, func(s step, b []byte) []byte { return append(codec.AppendUint(b, s.height), s.root[:]...) })
 }
 
 func readSegment(r *codec.Reader) *segment {
 	s := &segment{to: format.Height(r.Uint()), shortcut: format.Height(r.Uint()), bytes: int64(r.Uint())}
+	r.Fill(s.regions[:])
 	s.steps = codec.List(r, math.MaxInt32, len(trie.Hash{}), "steps", func(r *codec.Reader) (s step) {
 		s.height = format.Height(r.Uint())
 		r.Fill(s.root[:])
@@ -151,6 +155,7 @@ func (w *segmentWriter) record(region trie.Region, again bool, key, value []byte
 	if again {
 		cell = &w.cells[laterCell][region]
 	}
+	w.regions[region/8] |= 1 << (region % 8)
 	before := len(*cell)
 	*cell = record{len(w.steps), key, value}.append(*cell)
 	w.bytes += int64(len(*cell) - before)
