@@ -97,7 +97,7 @@ func (c *cli) queryCommand() *cobra.Command {
 	registerHeights(cmd, &options)
 	at.register(cmd)
 	// Off by default, so a read has a proof. Turn it on for an answer that the application computes, if one
-	// node's word will do. No gain was measured. See journal/decisions/client-trust.md.
+	// node's word will do. See journal/decisions/client-trust.md.
 	cmd.Flags().BoolVar(&call, "call", false, "run one of the application's named queries, in place of reading a key; its answer has no proof")
 	// Off by default: [client.Query.Unproven] says why, and when to turn it on.
 	cmd.Flags().BoolVar(&unproven, "unproven", false, "take one node's word, for an application that gives no proofs")

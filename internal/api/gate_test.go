@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
 )
@@ -235,6 +236,7 @@ func TestAStreamCannotStartFarAhead(t *testing.T) {
 }
 
 func TestIdleStreamsLockNobodyOut(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	chain, node := start(t)
 	next := &apiv1.StreamMegablocksRequest{FromHeight: uint64(chain.Height() + 1)}
 	var (

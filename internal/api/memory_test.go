@@ -176,6 +176,7 @@ func TestNoRequestStaysOutsideTheGate(t *testing.T) {
 
 // The wait for a request to reach the gate is short, and must not apply afterwards.
 func TestAQuietStreamLivesOn(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	chain, node := start(t)
 	s := openStream(t, chain, node)
 	s.send(nil)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // Application a hangs in one single, on every validator. At each height one batch has a tiny single
@@ -55,6 +56,7 @@ func TestAHungApplicationKeepsNoBatchesOfOthersInMemory(t *testing.T) {
 
 // Each batch has one single, which keeps all of it in memory, and a megabyte of expired bundles that take 5 MB parsed.
 func TestDenseBatchesAreHeldForAHungApplicationByTheirWeight(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		const heights, statedBytes, parsedBytes = 70, 320e6, 5e6
 		c := newCluster(t, vaultGenesis(4))

@@ -100,6 +100,7 @@ func (a agedHistory) flipInManifest(fromEnd int) {
 
 // Pebble takes a bad record in its MANIFEST for the end of the file, and replays the newest log on what is left.
 func TestAFlippedBitInTheManifestMakesNoReceiptUnknown(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, sound := range agedHistories(t) {
 		places, most, size := 0, 0, len(disktest.Read(sound.disk, sound.newest("MANIFEST-")))
 		for at := range size {

@@ -328,6 +328,7 @@ func TestAfterABadHandOffThatValidatorsNextAreNotChecked(t *testing.T) {
 }
 
 func TestInvalidBatchHarmsOnlyItself(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for name, bad := range map[string]func(*network) *format.Tx{
 		"signature": func(n *network) *format.Tx { return forged(n.newTxs(1)[0]) },

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/slowtest"
 )
 
 // eventful emits an event with two attributes for every 20 bytes, as the Cosmos SDK's MsgMultiSend about does.
@@ -25,6 +26,7 @@ func (eventful) FinalizeBlock(_ context.Context, request *types.RequestFinalizeB
 
 // That makes five million events and attributes, which is more than one reply may have.
 func TestAFullCutOfDenseEventsIsRun(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const txBytes = 100_000
 	r := program{open: func(string) (types.Application, error) { return eventful{}, nil }}.start(t, shortDir(t))
 	txs := slices.Repeat([]string{strings.Repeat("x", txBytes)}, format.MaxCutBytes/txBytes)

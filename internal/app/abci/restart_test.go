@@ -44,6 +44,7 @@ func TestASlowApplicationIsRestartedRarelyUnlessItsBlocksAreFull(t *testing.T) {
 
 // An operator has put the next release in place, ahead of the halt height.
 func TestARestartDoesNotRunAReplacedProgram(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var starts atomic.Int64
 	config := savingEvery(1).counted(&starts).config(shortDir(t))
@@ -55,6 +56,7 @@ func TestARestartDoesNotRunAReplacedProgram(t *testing.T) {
 
 // The application comes back with a state that the journal does not know. A query that has waited gets its turn at once.
 func TestAFailedRestartAnswersNoQuery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	r := savingEvery(1).start(t, shortDir(t))
 	height := r.runTo(keptBlocks+1, 0)

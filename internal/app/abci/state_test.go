@@ -254,6 +254,7 @@ func TestTheJournalForgetsOnceARareSaverHasSaved(t *testing.T) {
 
 // An operator may keep the bulk of an application's files on another disk.
 func TestTheJournalForgetsWhatIsSavedBehindASymbolicLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	p, elsewhere := savingEvery(1), shortDir(t)
 	open := p.open
 	p.open = func(dir string) (types.Application, error) {
@@ -442,6 +443,7 @@ func TestAKillAmidAChangeOfStateNeedsNoOperator(t *testing.T) {
 
 // The adapter is killed before each write of its journal amid an import, and the application had saved nothing.
 func TestAKillAmidAnImportLeavesAWayToRebuildTheState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var (
 		p, dir, disk = snapshotting(1).inMemory(t), shortDir(t), vfs.NewCrashableMem()
 		source       = p.start(t, shortDir(t))
@@ -577,6 +579,7 @@ func TestAReplayRunsACommittedBlockWithTheMendedProgram(t *testing.T) {
 }
 
 func TestAReplayThatCannotGoBackSaysSoAndChangesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	want := func(t *testing.T, r rig, height format.Height, why string) {
 		recorded := r.execute(r.info().Version, height, "disputed=1").Root
 		if _, err := r.replay(height, "disputed=1"); err == nil || !strings.Contains(err.Error(), why) || !strings.Contains(err.Error(), "Roll its state") {

@@ -15,6 +15,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/signer"
 )
@@ -106,6 +107,7 @@ func (r *guardedRemote) SignStatement(s signer.Statement) (signer.Statement, err
 // Every validator has lost its disk at a height that had gone through many rounds, which only their
 // signers remember. Those connect late, when the recovery has long heard from everybody.
 func TestARecoveryPassesTheRoundsThatOnlyRemoteSignersRemember(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, rounds := range [][]int{{21}, {22}, {20, 21, 22, 25}, {0, 0, 9, 9}} {
 		t.Run(fmt.Sprint(rounds), func(t *testing.T) {
 			inArena(t, 0, slices.Repeat([]int64{1}, len(rounds)), func(t *testing.T, a *arena) {

@@ -216,6 +216,7 @@ func TestAChaseInLateRoundsEndsOnceTheWaitForLocksSuffices(t *testing.T) {
 // round that is believed. That key opens above it, and together they lead everyone there. The
 // second key must not then take every honest validator for a liar.
 func TestARoundJustUnderTheLimitDoesNotBarTheNextRecovery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	inArena(t, 0, []int64{2, 1, 1, 1, 2}, func(t *testing.T, a *arena) {
 		const first, second, liar = 2, 3, 4
 		traitor := a.traitor(liar)
@@ -276,6 +277,7 @@ func TestTwoTraitorsDoNotStarveAFollower(t *testing.T) {
 
 // Two traitors hold every ask for nearly as long as a follower waits.
 func TestTwoTraitorsDoNotDelayAFollower(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	inArena(t, 1, []int64{1, 1, 1, 1, 1, 1, 1}, func(t *testing.T, a *arena) {
 		const follower = 7
 		for _, i := range []int{5, 6} {

@@ -40,7 +40,7 @@ const (
 type Config struct {
 	Data string `toml:"data" comment:"History and the applications' state. If it is lost, the node fetches it again."`
 	// HaltHeight lets all validators change programs at one height. It is off by default, since the node exits
-	// there. Set it for an upgrade that changes results, and clear it afterwards. No gain was measured. See
+	// there. Set it for an upgrade that changes results, and clear it afterwards. See
 	// journal/decisions/upgrades.md and journal/decisions/processes.md.
 	HaltHeight format.Height `toml:"halt_height" comment:"Stop once this height is saved, for an upgrade. 0 means never."`
 	// RulesFrom is to the built-in applications what App.RulesFrom is to others. It is off by default, since only
@@ -71,7 +71,7 @@ type Mesh struct {
 	// Followers lets those nodes serve the API from this one, and an archive among them supply what the
 	// validators have pruned. By default there are none, since each is admitted by its key. List those that
 	// you run or agree to serve: they may pass submissions on, and one that is down holds up recover-signer.
-	// No gain was measured. See journal/decisions/backfill.md and journal/bugs/consensus/recovery-past-a-follower.md.
+	// See journal/decisions/backfill.md and journal/bugs/consensus/recovery-past-a-follower.md.
 	Followers []format.Address  `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
 	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the genesis gives."`
 }
@@ -82,7 +82,7 @@ type API struct {
 	// TLSCertificate and TLSKey keep whoever is on the path from reading calls, and from forging replies that
 	// have no proof. TLS is off until the operator supplies them; receipts, proven reads and lapses hold
 	// without it. Turn it on for clients beyond a network that you trust. Members need it, except for tokens
-	// on loopback. No gain was measured. See journal/decisions/client-trust.md and journal/decisions/reads.md.
+	// on loopback. See journal/decisions/client-trust.md and journal/decisions/reads.md.
 	TLSCertificate string `toml:"tls_certificate" comment:"PEM files. Set both to serve TLS."`
 	TLSKey         string `toml:"tls_key"`
 
@@ -144,7 +144,7 @@ type History struct {
 	// Archive keeps receipts and states beyond any retention. It is off by default for its cost: the disk
 	// grows without bound, by 25 GB an hour of history at 30,000 transactions a second, and the kit's store
 	// needs one and a half cores at 40,000 writes a second. Turn it on for a follower, before the validators
-	// first prune. No gain was measured. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/store.md.
+	// first prune. See journal/decisions/backfill.md, journal/runs/growth.md and journal/decisions/store.md.
 	Archive   bool `toml:"archive" comment:"Keep everything, and answer queries at any height."`
 	Snapshots bool `toml:"snapshots" comment:"Catch up from a snapshot when that is faster than replay. An archive does only when its peers have pruned its next height."`
 }
@@ -154,12 +154,12 @@ type Signer struct {
 	Record string `toml:"record" comment:"The directory that records what the key has signed, outside the data. Every vote syncs it. Never delete, copy or restore it."`
 	// Listen keeps the consensus key off this machine, with a guard against signing twice that no rollback of
 	// this disk reaches. It is off by default, since it needs a signer that the operator runs, and it costs a
-	// second sync for each vote. Set it if you have such a signer. No gain was measured. See journal/decisions/abci.md
+	// second sync for each vote. Set it if you have such a signer. See journal/decisions/abci.md
 	// and journal/bugs/consensus/rolled-back-disk.md.
 	Listen string `toml:"listen" comment:"For a remote signer, such as tmkms or Horcrux, in place of keys/consensus.key: tcp://HOST:PORT or unix://PATH. Empty means none."`
 	// Key and Keys, if any is set, are the only identities accepted from a signer over TCP, and Hosts the only
 	// addresses, for a signer whose identity changes. Without one of them a stranger at the port can prolong
-	// a recovery, so set one if others can reach it. Only the operator knows them. No gain was measured.
+	// a recovery, so set one if others can reach it. Only the operator knows them.
 	// See journal/bugs/consensus/remote-signer-kept-out.md.
 	Key   format.Address   `toml:"key,omitzero"`
 	Keys  []format.Address `toml:"keys,omitempty"`

@@ -132,6 +132,7 @@ func TestShuffledTrafficDoesWhatItWasBuiltTo(t *testing.T) {
 }
 
 func TestEveryApplicationStandsAnywhereInAChain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	w := newWorld(t, 12)
 	m := w.maker(1)
 	for n := range Apps * Apps * Apps {
