@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
@@ -46,6 +47,10 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 		t.Errorf("the row is %+v", got.Row)
 	}
 
+	give := client.NodeLeg("give", format.AddressOf(cold).Value(), format.Uint(40))
+	if trace, err := n.Client.DryRun(Patient(t), SignedBy(Alice, give, give), client.ReadOptions{MinHeight: n.Highest()}); err != nil || trace.Outcome.Leg != 1 {
+		t.Errorf("the dry run gives %+v, %v", trace, err)
+	}
 	draft := format.Draft{Genesis: n.Genesis.Hash(), Expiry: n.Genesis.Window, Legs: Tip().Legs, Sections: format.Sections{Growth: 1}}
 	if receipt, err := n.Client.SubmitSigned(Patient(t), must.Get(draft.Sign(Alice))); err != nil || receipt.Outcome.Code != format.CodeUnsupported {
 		t.Errorf("a form that has no meaning gives %+v, %v", receipt, err)

@@ -310,7 +310,14 @@ func (s *Server) DryRun(ctx context.Context, request *connect.Request[apiv1.DryR
 		return nil, err
 	}
 	var parts []format.Part
-	for _, leg := range tx.Legs {
+	legs := tx.Legs
+	if tx.IsNode() {
+		if err := s.awaitOwnState(ctx, uint64(least)); err != nil {
+			return nil, err
+		}
+		legs = nil
+	}
+	for _, leg := range legs {
 		part, err := s.part(leg.App)
 		if err == nil {
 			_, err = s.awaitApplication(ctx, part, least)

@@ -47,6 +47,8 @@ So the table is pages and shards that are copied when written, and `State.After`
 | 1,000 `give` to different rows | 5.6 to 7.2 ms | 119 KB |
 | `Restore` | 76 to 118 ms | |
 
+A new client proves 44 links of 130 validators, 27 KB each, in 234 to 261 ms (`TestLinksComeInPages`, three runs).
+
 The prototype had 6 KB and 25 ms, with shorter rows. A plain transaction looks at no row. The effect on a trial's p99 was not measured.
 
 ## Left to build
