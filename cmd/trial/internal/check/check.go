@@ -43,6 +43,8 @@ type Config struct {
 	Share, Shares int
 	// Honest lists the validators that are never Byzantine and never diverge.
 	Honest []int
+	// FirstRules is [model.Charters.FirstRules], for a stand-in that adopts no charter.
+	FirstRules uint64
 	// Now dates findings. It is not called before [Checker.Run].
 	Now func() time.Duration
 	Log *slog.Logger
@@ -81,6 +83,7 @@ func New(config Config) (*Checker, error) {
 	// A phase may be advisory, so what the replay finds counts from when its height
 	// was first seen, however far behind it runs.
 	c.replay, err = newReplay(config, c.findings.datedBy(func() time.Duration { return c.commits.seen(c.replay.model.Height() + 1) }))
+	c.replay.charters.FirstRules = config.FirstRules
 	return c, err
 }
 

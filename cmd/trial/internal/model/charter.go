@@ -18,6 +18,9 @@ type Charter struct {
 
 // Charters follows a network's adoption. It knows no other node leg, since no workload sends one.
 type Charters struct {
+	// FirstRules hold until a charter starts. On a real network they are 0.
+	FirstRules uint64
+
 	genesis   *genesis.Genesis
 	votes     map[int]string         // by slot: the programs
 	operators map[int]format.Address // announced or not
@@ -36,7 +39,7 @@ func (c *Charters) Announced() []Charter { return slices.Clone(c.announced) }
 // Rules returns those of an application's work that sees a height.
 func (c *Charters) Rules(part format.Part, height format.Height) uint64 {
 	if len(c.announced) == 0 || height < c.announced[0].Start {
-		return 0
+		return c.FirstRules
 	}
 	return c.rules[part]
 }

@@ -88,7 +88,7 @@ func BenchmarkGenerator(b *testing.B) {
 	must.Get(c.Sync(ctx))
 	var timeline *schedule.Timeline
 	checker := must.Get(check.New(check.Config{
-		Genesis: g, Accounts: accounts.Addresses, Shares: 1, Honest: rig.Honest(w),
+		Genesis: g, Accounts: accounts.Addresses, Shares: 1, Honest: rig.Honest(w), FirstRules: 1,
 		Now: func() time.Duration { return timeline.Now() }, Log: slog.New(slog.DiscardHandler),
 	}))
 	timeline = schedule.New(w, time.Now().Add(2*time.Second))

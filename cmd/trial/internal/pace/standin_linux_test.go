@@ -121,8 +121,10 @@ func (n *standIn) execute(cut []entry) *block {
 		list := make([]format.Result, len(entries))
 		for i, e := range entries {
 			effect := n.model.Run(e.tx, n.timeOf(b.height))
-			if list[i] = (format.Result{ID: e.tx.ID, Outcome: effect.Outcome}); part == bundles {
-				b.transcript = append(b.transcript, format.Entry{Bundle: format.Position{Ordered: b.height, Index: i}, Purses: purses(effect), Outcome: effect.Outcome})
+			run := format.Entry{Bundle: format.Position{Ordered: b.height, Index: i}, Outcome: effect.Outcome, Outputs: slices.Clone(effect.Outputs.OrNil())}
+			if list[i] = run.Result(e.tx.ID); part == bundles {
+				run.Purses = purses(effect)
+				b.transcript = append(b.transcript, run)
 			}
 		}
 		if len(list) > 0 {
@@ -207,7 +209,10 @@ func (b *block) settlements() map[*stream][]*apiv1.Settlement {
 				all[e.from], list[0].Certificate = list, b.certificate
 			}
 			s := list[len(list)-1]
-			s.Receipts = append(s.Receipts, b.results[at].Receipt(b.height, part, 0, i).Append(make([]byte, 0, 640)))
+			receipt := b.results[at].Receipt(b.height, part, 0, i)
+			if s.Receipts = append(s.Receipts, receipt.Append(make([]byte, 0, 704))); receipt.Outputs != nil {
+				s.Outputs = append(s.Outputs, receipt.Outputs.Append(nil))
+			}
 		}
 	}
 	return all
