@@ -3,6 +3,7 @@ package check
 import (
 	"hash/maphash"
 	"maps"
+	"slices"
 
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
@@ -96,6 +97,17 @@ func (o *outbox) find(id format.ID) (letters map[format.ID]letter, bundle bool) 
 		}
 	}
 	return nil, false
+}
+
+func (o *outbox) ranAll(block *megablock) {
+	for _, s := range slices.Concat(block.segments...) {
+		for _, single := range s.singles {
+			o.ran(single, block)
+		}
+	}
+	for _, bundle := range block.bundles {
+		o.ran(bundle, block)
+	}
 }
 
 // ran notes that a megablock ran a transaction, which may be any share's.

@@ -3,6 +3,7 @@ package check
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
@@ -53,8 +54,11 @@ func (r *replay) apply(block *megablock) probe {
 	p := probe{height: height}
 	r.turnAway(block)
 	r.charters.Close(height)
+	var beside sync.WaitGroup // since the model alone takes most of a core
+	beside.Go(func() { r.outbox.ranAll(block) })
 	r.runSingles(block, &p)
 	r.runBundles(block, &p)
+	beside.Wait()
 	if err := r.model.Commit(); err != nil {
 		r.findings.violate(record.RuleAtomicity, "supply is not conserved at height %d: %v", height, err)
 	}
@@ -173,7 +177,6 @@ func (r *replay) run(block *megablock, s settled, ordered format.Height, time in
 	if s.tx.Genesis() != r.genesisHash {
 		r.findings.violate(record.RuleOnce, "height %d ran %s, which was signed for another genesis, %s", block.manifest.Height, s.tx.ID, s.tx.Genesis())
 	}
-	r.outbox.ran(s, block)
 	effect := r.model.Run(s.tx, time)
 	if !sameOutcome(effect.Outcome, s.outcome) {
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
