@@ -37,6 +37,10 @@ func Main(app App) {
 	}
 }
 
+// gcPercent saves a tenth of the applications' CPU. The state is outside the heap, so the memory that it
+// costs does not grow with that. See journal/decisions/roofline.md.
+const gcPercent = 200
+
 // Run is [Serve] with options from command-line arguments, and a log on standard
 // error. A flag that is not given comes from the environment, which is how a
 // node configures the applications that it starts; --help lists both. The process
@@ -45,6 +49,9 @@ func Run(ctx context.Context, app App, args []string) error {
 	options, err := parseOptions(app.Name, args)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The log's reader may end first.
 	// The reader may also stall.
