@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/megablock/internal/base/knownbug"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -63,7 +64,7 @@ func TestAHoldIsRenewedWhileItsRepliesAreLate(t *testing.T) {
 			renewed, renewals = time.Now(), renewals+1
 			return reply, nil
 		}}
-		config.History, config.Log = openInMemory(t, config.Genesis)
+		config.History, config.Log = catchuptest.OpenInMemory(t, config.Genesis)
 		s := New(config)
 		defer s.replay.close()
 		s.hold(height)

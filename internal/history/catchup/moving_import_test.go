@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -74,7 +75,7 @@ func (s *stranding) restore(t *testing.T, limit time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		g := historytest.Genesis(validators, 1, window)
 		chain := historytest.NewChain(g)
-		store, log := openInMemory(t, g)
+		store, log := catchuptest.OpenInMemory(t, g)
 		for chain.Height() < firstChoice+importLag {
 			chain.Next(nil).Write(t, store)
 		}

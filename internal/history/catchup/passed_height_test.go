@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -68,7 +69,7 @@ func TestAnImportMovesOnFromAHeightThatTheOnlyRunningCopyHasPassed(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			g := historytest.Genesis(validators, 1, window)
 			chain, network := historytest.NewChain(g), exporters{servers: map[mesh.Peer]*server{}}
-			store, log := openInMemory(t, g)
+			store, log := catchuptest.OpenInMemory(t, g)
 			for range chosenBy {
 				chain.Next(nil).Write(t, store)
 			}

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
@@ -62,7 +63,7 @@ func TestAReplayThatStartsSlowlyIsNotGivenUpForOneSnapshotAfterAnother(t *testin
 	g := historytest.Genesis(validators, 1, window)
 	synctest.Test(t, func(t *testing.T) {
 		chain, d := historytest.NewChain(g), &distantChain{crowdMember: crowdMember{self: follower}}
-		store, log := openInMemory(t, g)
+		store, log := catchuptest.OpenInMemory(t, g)
 		for range 800 {
 			h := chain.Next(nil)
 			h.Log(t, log)
@@ -74,7 +75,7 @@ func TestAReplayThatStartsSlowlyIsNotGivenUpForOneSnapshotAfterAnother(t *testin
 		follow := func(allowed bool) (arrived bool, snapshots int) {
 			d.began = time.Now()
 			config := Config{Genesis: g, Engine: d, Network: d, Snapshots: allowed, Followers: listOf(1)}
-			config.History, config.Log = openInMemory(t, g)
+			config.History, config.Log = catchuptest.OpenInMemory(t, g)
 			s := New(config)
 			defer s.replay.close()
 			ctx, cancel := context.WithTimeout(t.Context(), limit)

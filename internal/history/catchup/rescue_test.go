@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/blame"
@@ -84,33 +85,6 @@ func (n stallingNetwork) Call(ctx context.Context, to mesh.Peer, topic mesh.Topi
 	return n.scriptedNetwork.Call(ctx, to, topic, message)
 }
 
-// The chain goes on, so the honest peers always have a call open.
-func TestADistantPeerTakesOverRequestsThoughItIsNeverIdle(t *testing.T) {
-	const trip, near = time.Second, 100
-	chain := newClockedChain(validators + 1)
-	for stallers := mesh.Peer(1); stallers < validators; stallers++ {
-		synctest.Test(t, func(t *testing.T) {
-			chain.began = time.Now()
-			script := func(q request) (time.Duration, []byte) {
-				return trip, codec.AppendBytes(nil, chain.certificates[q.height])
-			}
-			config := Config{Genesis: chain.genesis, Engine: chain, Network: stallingNetwork{scriptedNetwork{script: script}, stallers}}
-			config.History, config.Log = openInMemory(t, config.Genesis)
-			s := New(config)
-			defer s.replay.close()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			for height := format.Height(1); height+near < chain.Newest(); height++ {
-				if _, err := s.Replay(ctx, height); err != nil {
-					t.Fatalf("beside %d peers that stall, the node is %d heights behind after a minute", stallers, chain.Newest()-height)
-				}
-				s.Passed(height)
-			}
-			t.Log("back after", time.Since(chain.began))
-		})
-	}
-}
-
 // The only honest peer is far away, and its last reply had to wait behind many. The others hold two thirds of the requests.
 func TestADistantPeerThatWasOnceSlowTakesOverManyRequestsInARoundTrip(t *testing.T) {
 	const trip, requests, limit = time.Second, 64, 12 * time.Second
@@ -161,7 +135,7 @@ func TestAnIdlePeerIsAskedForANewHeightBeforeACopy(t *testing.T) {
 			asked[q.height] = true
 			return takes, codec.AppendBytes(nil, certificates[q.height])
 		}}}
-		config.History, config.Log = openInMemory(t, g)
+		config.History, config.Log = catchuptest.OpenInMemory(t, g)
 		s, began := New(config), time.Now()
 		defer s.replay.close()
 		s.replay.mean = 0

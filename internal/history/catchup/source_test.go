@@ -3,7 +3,6 @@ package catchup
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/blame"
@@ -223,11 +223,11 @@ func TestANodeNamesTheHeightThatNoPeerSupplies(t *testing.T) {
 		chain, tip := historytest.NewChain(g), newEngine()
 		chain.Next(nil)
 		tip.Learn(must.Get(certificate.Parse(chain.Next(nil).Certificate)))
-		c := &crowd{answers: make([]func(context.Context, mesh.Peer, []byte) ([]byte, error), validators), served: make([]atomic.Int64, validators)}
+		c := &crowd{answers: make([]func(context.Context, mesh.Peer, []byte) ([]byte, error), validators)}
 		var s *Source
 		for i := range validators {
 			config := Config{Genesis: g, Network: crowdMember{crowd: c, self: mesh.Peer(i)}, Engine: tip}
-			config.History, config.Log = openInMemory(t, g)
+			config.History, config.Log = catchuptest.OpenInMemory(t, g)
 			s = New(config)
 			defer s.replay.close()
 		}

@@ -15,19 +15,22 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// A bulkLink is a [pipe] to honest peers, on which every reply counts as so many bytes.
+// A bulkLink leads to honest peers, on which every reply counts as so many bytes.
 type bulkLink struct {
-	pipe
+	crowdMember
+	link  *catchuptest.Link
+	rate  int
 	trip  time.Duration
 	bytes int
 }
 
 func (l *bulkLink) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message []byte) ([]byte, error) {
-	if !wait.Sleep(ctx, l.trip) || !l.carry(ctx, int(to), l.bytes) {
+	if !wait.Sleep(ctx, l.trip) || !l.link.Carry(ctx, int(to), l.bytes) {
 		return nil, ctx.Err()
 	}
 	return page{oldest: 1, payload: []byte{byte(must.Get(parseRequest(message)).cursor)}}.encode(), nil
@@ -38,10 +41,9 @@ func (l *bulkLink) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message
 func (l *bulkLink) behind(t *testing.T, all, replies, times int) (*Source, context.Context) {
 	g, tip := historytest.Genesis(all, 1, window), newEngine()
 	tip.Learn(must.Get(certificate.Parse(historytest.NewChain(g).Next(nil).Certificate)))
-	l.queues = make([][]*parcel, all)
-	go l.run(t.Context())
+	l.link = catchuptest.NewLink(t.Context(), l.rate, all)
 	config := Config{Genesis: g, Network: l, Engine: tip}
-	config.History, config.Log = openInMemory(t, g)
+	config.History, config.Log = catchuptest.OpenInMemory(t, g)
 	s := New(config)
 	t.Cleanup(s.replay.close)
 	each := l.trip/chunksEach + time.Duration(l.bytes)*time.Second/time.Duration(l.rate)
@@ -80,7 +82,7 @@ func TestAnImportArrivesOverASlowOrThinLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				link, app := &bulkLink{pipe: pipe{rate: c.rate}, trip: c.trip, bytes: c.bytes}, new(collector)
+				link, app := &bulkLink{rate: c.rate, trip: c.trip, bytes: c.bytes}, new(collector)
 				for index := range chunks {
 					app.missing = append(app.missing, index)
 				}
@@ -97,7 +99,7 @@ func TestAnImportArrivesOverASlowOrThinLink(t *testing.T) {
 func TestPagesArriveOverALinkThatNeedsMinutesForThem(t *testing.T) {
 	const pages = largeCuts * stripes
 	synctest.Test(t, func(t *testing.T) {
-		link := &bulkLink{pipe: pipe{rate: 1e6}, trip: 80 * time.Millisecond, bytes: pageBytes}
+		link := &bulkLink{rate: 1e6, trip: 80 * time.Millisecond, bytes: pageBytes}
 		s, ctx := link.behind(t, 40, pages, 3)
 		s.peers.spread()
 		var group errgroup.Group
