@@ -32,12 +32,13 @@ var errWrongBatches = errors.New("not the batches of the cut")
 // A gathering is a cut whose batches are being collected. A batch can be verified only after
 // the one that follows it in its run, so one that comes sooner is held on its sender's word.
 type gathering struct {
-	manifest *format.Manifest
-	batches  []*format.Batch // in the cut's order; nil until verified
-	unproven []offer         // likewise
-	next     map[int]link    // by its index, the newest batch of each run that is not verified
-	unlogged []batchlog.Entry
-	liars    []mesh.Peer
+	manifest  *format.Manifest
+	batches   []*format.Batch // in the cut's order; nil until verified
+	unproven  []offer         // likewise
+	next      map[int]link    // by its index, the newest batch of each run that is not verified
+	unlogged  []batchlog.Entry
+	liars     []mesh.Peer
+	meanBytes int // of the batches that are verified
 	// keep reports whether it may take so many bytes from the log, and may wait until then.
 	keep func(bytes int) bool
 }
@@ -120,7 +121,6 @@ func (f *fetcher) gather(ctx context.Context, m *format.Manifest, turn *logTurn)
 			g.keep = keepAll
 			if f.peers.pace == nil { // A pace may be charged only for what is verified at once.
 				width = countStripes(len(f.peers.order), len(g.batches))
-				f.peers.spread()
 			}
 		}
 		group, ctx := errgroup.WithContext(ctx)
@@ -155,6 +155,13 @@ func (f *fetcher) verify(g *gathering) bool {
 		}
 	}
 	g.next = next
+	var bytes, count int
+	for _, batch := range g.batches {
+		if batch != nil {
+			bytes, count = bytes+len(batch.Bytes), count+1
+		}
+	}
+	g.meanBytes = bytes / max(count, 1)
 	room := format.MaxCutBytes // True offers fit in it.
 	for i, o := range slices.Backward(g.unproven) {
 		if o.batch == nil {
@@ -220,7 +227,7 @@ func (g *gathering) deal(width int) (dealt [][]int) {
 func (f *fetcher) fetchStripe(ctx context.Context, g *gathering, stripe []int) error {
 	q := request{kind: kindBatches, height: g.manifest.Height, vital: f.vital}
 	if len(stripe) < len(g.batches) {
-		q.only = newSelection(stripe)
+		q.only, q.bytes = newSelection(stripe), min(len(stripe)*g.meanBytes, pageBytes)
 	}
 	batches, from, err := ask(ctx, f.peers, q, maxBatchesBytes, func(payloads [][]byte) ([]*format.Batch, error) {
 		if len(payloads) > 1 {

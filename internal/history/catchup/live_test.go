@@ -20,7 +20,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 		least, limit time.Duration
 	}{
 		{"the link is not full", 0, 0, 0, 0},
-		{"it was for a moment", time.Second, 0, 2*time.Second - minPatience, 2 * time.Second},
+		{"it was for a moment", time.Second, 0, 2*time.Second - slowRequest, 2 * time.Second},
 		{"it stays so", time.Hour, 0, maxLiveDelay, maxLiveDelay},
 		{"the height is old", time.Hour, 1000, 0, 0},
 	} {
@@ -32,7 +32,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 			_, log := catchuptest.OpenInMemory(t, g)
 			f := &fetcher{genesis: g, engine: tip, log: log, peers: peersOn(t, crowdMember{}), held: func(format.Hash) *format.Batch { return nil }}
 			defer time.AfterFunc(c.held, f.peers.strain.begin(0)).Stop()
-			time.Sleep(minPatience)
+			time.Sleep(slowRequest)
 			began := time.Now()
 			if f.awaitLanes(t.Context(), h.Manifest); time.Since(began) < c.least || time.Since(began) > c.limit {
 				t.Errorf("%s: it waits for %v", c.name, time.Since(began))
@@ -44,7 +44,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 // The link was full for half a minute. From then on a faulty validator sends every batch of its lane late,
 // and twice a minute it withholds one, and is slow to answer the request for it.
 func TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting(t *testing.T) {
-	waitForALateLane(t, 300, minPatience, t.Errorf)
+	waitForALateLane(t, 300, slowRequest, t.Errorf)
 }
 
 // It does so every five seconds, and is slower. Only the count of vain waits ends that.

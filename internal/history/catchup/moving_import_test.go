@@ -229,24 +229,6 @@ func TestALiarCannotCutOffAFirstChunkThatIsOnItsWay(t *testing.T) {
 	}
 }
 
-// On a full link no honest peer is idle, so none is asked while the liar holds the request.
-func TestALiarsWordEndsNoSearchBeforeTheOthersHaveBeenAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSearch(peersOn(t, links{up: []mesh.Peer{1, 2, 3}}), request{kind: kindChunk, grace: firstGrace}, nil)
-		time.Sleep(firstGrace)
-		for peer, err := range []error{errGone, errNotYet, errNotYet} {
-			if s.passed(time.Now()) {
-				t.Fatalf("it has given up after %d answers", peer)
-			}
-			s.begin(mesh.Peer(peer+1), time.Now())
-			s.fail(mesh.Peer(peer+1), err)
-		}
-		if !s.passed(time.Now()) {
-			t.Error("all have declined, and it goes on")
-		}
-	})
-}
-
 func TestALiarCannotMakeAnImportThrowAwayItsChunks(t *testing.T) {
 	t.Parallel()
 	for name, s := range map[string]*stranding{"after an interruption": {resumes: true}, "after the first": {chunks: 2}} {

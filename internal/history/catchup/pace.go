@@ -61,9 +61,3 @@ func (p *pace) charge(bytes int) {
 		p.bytes.ReserveN(time.Now(), min(bytes, pacedBurst))
 	}
 }
-
-func (p *pace) chargeAll(payloads [][]byte) {
-	for _, payload := range payloads {
-		p.charge(len(payload))
-	}
-}

@@ -117,13 +117,14 @@ func TestAPeerThatLiedElsewhereIsAskedLastButNotNever(t *testing.T) {
 	o := n.nodes[0]
 	meshtest.Await(t, "every link", func() bool { return o.peers.unreachable() == nil })
 	o.config.Blame.Charge(1, blame.Forgery)
-	asked := map[mesh.Peer]bool{}
+	n.grow(1, 0)
+	var asked []mesh.Peer
 	for range 3 {
-		peer, ok := o.peers.take(1, asked)
-		if !ok || (peer == 1) != (len(asked) == 2) {
-			t.Fatalf("after %v it asks %d, %t", asked, peer, ok)
+		_, peer, err := ask(n.ctx, o.peers, request{kind: kindCertificate, height: 1}, pageBytes, onePage, asked...)
+		if err != nil || (peer == 1) != (len(asked) == 2) {
+			t.Fatalf("after %v it asks %d: %v", asked, peer, err)
 		}
-		asked[peer] = true
+		asked = append(asked, peer)
 	}
 }
 
@@ -154,7 +155,7 @@ func TestWithoutSnapshotsANodeWaitsForAnArchive(t *testing.T) {
 	n.nodes[3].face.behave(misbehaviours["is never ready"])
 	o := n.nodes[0]
 	go func() {
-		for !strings.Contains(o.Status().Detail, "pruned") && wait.Sleep(n.ctx, roundPause) {
+		for !strings.Contains(o.Status().Detail, "pruned") && wait.Sleep(n.ctx, 100*time.Millisecond) {
 		}
 		n.nodes[3].face.manner.Store(nil)
 	}()
@@ -234,6 +235,20 @@ func TestANodeNamesTheHeightThatNoPeerSupplies(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), unsuppliedAfter+time.Second)
 		defer cancel()
 		if _, err := s.Replay(ctx, 1); err == nil || !strings.Contains(s.Status().Detail, "no peer has supplied height 1") {
+			t.Errorf("after %v the status is %+v", err, s.Status())
+		}
+	})
+}
+
+func TestANodeThatNobodyCanDialNamesTheMissingLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Genesis: historytest.Genesis(validators, 2, window), Network: deaf{links{up: []mesh.Peer{0}}}, Engine: &engine{newest: 2}}
+		config.History, config.Log = catchuptest.OpenInMemory(t, config.Genesis)
+		s := New(config)
+		defer s.replay.close()
+		ctx, cancel := context.WithTimeout(t.Context(), unsuppliedAfter+time.Second)
+		defer cancel()
+		if _, err := s.Replay(ctx, 1); err == nil || !strings.Contains(s.Status().Detail, "no link to "+config.Genesis.Validators[1].Name) {
 			t.Errorf("after %v the status is %+v", err, s.Status())
 		}
 	})

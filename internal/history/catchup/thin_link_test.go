@@ -22,7 +22,7 @@ import (
 
 // A bulkLink leads to honest peers, on which every reply counts as so many bytes.
 type bulkLink struct {
-	crowdMember
+	scriptedNetwork
 	link  *catchuptest.Link
 	rate  int
 	trip  time.Duration
@@ -101,7 +101,6 @@ func TestPagesArriveOverALinkThatNeedsMinutesForThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &bulkLink{rate: 1e6, trip: 80 * time.Millisecond, bytes: pageBytes}
 		s, ctx := link.behind(t, 40, pages, 3)
-		s.peers.spread()
 		var group errgroup.Group
 		for range pages {
 			group.Go(func() error {

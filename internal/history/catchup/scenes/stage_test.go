@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute/feed"
@@ -268,7 +269,6 @@ func (c clockedChain) follow(t *testing.T, s feed.Catchup, heights int) (ran []t
 
 // slow marks a scene that takes seconds of real time.
 func slow(t *testing.T) {
-	if t.Parallel(); testing.Short() {
-		t.Skip("it verifies thousands of certificates")
-	}
+	slowtest.SkipIfShort(t)
+	t.Parallel()
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute/feed"
@@ -82,7 +81,6 @@ func TestPeersThatAreNeverOverdueDelayFewOfTheNewestHeights(t *testing.T) {
 func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 	slow(t)
 	const validators, settled, heights = 4, 500, 2000
-	bug := knownbug.Expect(t, "peers that withhold replies keep a distant node behind")
 	chain := newClockedChain(validators)
 	for _, self := range []mesh.Peer{0, validators} {
 		for _, trip := range []time.Duration{600 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second} {
@@ -100,7 +98,7 @@ func TestPeersThatWithholdRepliesDelayFewHeightsOfADistantNode(t *testing.T) {
 						}
 					}
 					if t.Log(self, trip, oneIn, late); late > (heights-settled)*2/3 {
-						bug.Errorf("node %d, %v from peers that withhold one reply in %d, runs %d heights of %d late", self, trip, oneIn, late, heights-settled)
+						t.Errorf("node %d, %v from peers that withhold one reply in %d, runs %d heights of %d late", self, trip, oneIn, late, heights-settled)
 					}
 				})
 			}

@@ -1,0 +1,198 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/fair"
+	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history/catchup/pull"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// peers has what the other nodes have said and shown, and whether that is to be believed. Package pull chooses among them.
+type peers struct {
+	declined atomic.Uint64 // how often enough peers have said that what a vital request asked for is gone
+
+	genesis      *genesis.Genesis
+	verifier     *certificate.Verifier
+	network      mesh.Network
+	engine       Engine      // may be nil
+	order        []mesh.Peer // the other validators, in the order in which this node prefers them
+	followerKeys func() []string
+	record       *blame.Record
+	metrics      *metrics
+	pace         *pace // nil if requests are urgent
+	strain       strain
+	long         fair.Turns[mesh.Peer]
+	large        fair.Turns[kind] // of [largeCuts]
+	logged       fair.Turns[kind] // see [logTurn]
+	// linger awaits calls that outlast their search.
+	linger func(await func(context.Context))
+
+	mu       sync.Mutex
+	pullers  map[format.Part]*puller
+	oldest   map[mesh.Peer]format.Height // by its own word
+	signed   map[mesh.Peer]format.Height // the newest that it is known to have precommitted
+	noted    format.Height               // the newest whose signers are known
+	supplied map[mesh.Peer]time.Time     // when its reply to a vital request last passed the checks
+}
+
+func newPeers(config Config, metrics *metrics) *peers {
+	validators := len(config.Genesis.Validators)
+	order := scatter(config.Network.Self(), validators)
+	if config.Followers == nil {
+		config.Followers = func() []string { return nil }
+	}
+	return &peers{
+		genesis: config.Genesis, verifier: certificate.NewVerifier(config.Genesis),
+		network: config.Network, engine: config.Engine, record: config.Blame, metrics: metrics,
+		linger: func(call func(context.Context)) { go call(context.Background()) },
+		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
+		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{},
+	}
+}
+
+// scatter returns the validators but self: the next one, and then the rest in an order of
+// this node's own. In the order of the genesis, a block of them that was away together would
+// all turn to the few that follow it.
+func scatter(self mesh.Peer, validators int) (order []mesh.Peer) {
+	for step := range validators {
+		if peer := mesh.Peer((int(self) + 1 + step) % validators); peer != self {
+			order = append(order, peer)
+		}
+	}
+	rest := order[min(1, len(order)):]
+	rand.New(rand.NewPCG(uint64(self), 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return order
+}
+
+// noteSigners notes who precommitted the newest decided height. A validator votes only at
+// the tip, so those have the history below it, whoever else is catching up.
+func (p *peers) noteSigners() {
+	if p.engine == nil {
+		return
+	}
+	c, err := p.engine.Certificate(p.engine.Newest())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil || c.Height <= p.noted {
+		return
+	}
+	_, signers, _ := p.verifier.Roll(c) // The engine has verified it.
+	p.noted = c.Height
+	for _, signer := range signers {
+		p.signed[mesh.Peer(signer)] = c.Height
+	}
+}
+
+// candidates returns the peers in reach: the validators, and then the followers.
+func (p *peers) candidates() []pull.Candidate {
+	p.noteSigners()
+	all := append(slices.Clip(p.order), p.followers()...)
+	reach := make([]pull.Candidate, 0, len(all))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, peer := range all {
+		if !p.network.Up(peer) {
+			continue
+		}
+		c := pull.Candidate{Peer: peer, Oldest: p.oldest[peer], Newest: p.signed[peer]}
+		if i < len(p.order) {
+			if c.Distrusted = p.record.Cost(int(peer)).Has(blame.AskedLast); c.Newest == p.noted {
+				c.Newest = math.MaxUint64
+			}
+		}
+		reach = append(reach, c)
+	}
+	return reach
+}
+
+// blame charges a validator, if err says that it lied or stalled.
+func (p *peers) blame(peer mesh.Peer, err error) {
+	switch {
+	case int(peer) >= len(p.genesis.Validators): // A follower is here by the operator's choice, and has no record.
+	case errors.Is(err, errStalled), errors.Is(err, context.DeadlineExceeded):
+		p.record.Charge(int(peer), blame.Silence, "error", err)
+	case errors.Is(err, errLied):
+		p.record.Charge(int(peer), blame.Forgery, "error", err)
+	}
+}
+
+// credible reports whether the word of some peers is to be believed. It is if they hold
+// over a third of the power, since one of them is then honest. It also is if there is
+// nobody else to ask, as for a follower that only a few validators admit.
+func (p *peers) credible(some map[mesh.Peer]bool) bool {
+	power, rest := p.weigh(some)
+	return power >= p.genesis.Roster().Credible() || power > 0 && rest == 0
+}
+
+// weigh returns the power of some peers, and that of the other validators. A follower counts only those that it is connected to.
+func (p *peers) weigh(some map[mesh.Peer]bool) (power, rest int64) {
+	roster, self := p.genesis.Roster(), p.network.Self()
+	return roster.Sum(func(slot int) bool { return some[mesh.Peer(slot)] }), roster.Sum(func(slot int) bool {
+		peer := mesh.Peer(slot)
+		return !some[peer] && peer != self && (int(self) < len(roster) || p.network.Up(peer))
+	})
+}
+
+// whoHasPruned returns the peers that have said that their history starts above a height.
+func (p *peers) whoHasPruned(height format.Height) map[mesh.Peer]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	who := map[mesh.Peer]bool{}
+	for peer, oldest := range p.oldest {
+		if oldest > height {
+			who[peer] = true
+		}
+	}
+	return who
+}
+
+// unreachable returns the names of the validators that cannot be asked at present.
+func (p *peers) unreachable() (names []string) {
+	for i, v := range p.genesis.Validators {
+		if !p.network.Up(mesh.Peer(i)) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+// others returns the validators and the followers, but for this node.
+func (p *peers) others() []mesh.Peer {
+	return append(slices.Sorted(slices.Values(p.order)), p.followers()...)
+}
+
+// followers returns those that are listed at present.
+func (p *peers) followers() (listed []mesh.Peer) {
+	for i, key := range p.followerKeys() {
+		if key != "" {
+			listed = append(listed, mesh.Peer(len(p.genesis.Validators)+i))
+		}
+	}
+	return listed
+}
+
+// names lists some peers for the operator.
+func (p *peers) names(some []mesh.Peer) string {
+	var names []string
+	for _, peer := range some {
+		if validators := p.genesis.Validators; int(peer) < len(validators) {
+			names = append(names, validators[peer].Name)
+		} else {
+			names = append(names, "follower "+p.followerKeys()[int(peer)-len(validators)])
+		}
+	}
+	return strings.Join(names, ", ")
+}

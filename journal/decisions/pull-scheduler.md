@@ -1,0 +1,29 @@
+# One pure scheduler chooses whom to ask for history
+
+**Problem.** Each request ran a search of its own over shared standings, with seats, pleas, tardiness, peaks and a second mode for large cuts. That was 1,171 lines which read the clock throughout, and each new scene had added a rule.
+Peers that withheld replies still kept a distant node late at 901 to 1,500 heights of 1,500: a withheld call was cancelled once another peer had served the height, so it cost its peer nothing.
+
+**Decision.** `catchup/pull` has the five rules of its package comment, and `catchup/puller.go` makes its calls. A call stays open after another peer has served the piece, and takes up its peer's room.
+The replay, the backfill and each application have a scheduler each, so an application that hangs everywhere takes no room from the rest.
+
+The scenes were first moved to `catchup/scenes`, where they see only calls, and passed on the old code. Those with full cuts stay inside the package: from outside, each would need a gigabyte of different batches.
+
+## What failed on the way
+
+A prototype had been told the size of each piece. The node is not, and in the scenes it does not even learn a size afterwards, since only the model of the link has it. That is also how a link looks which other traffic fills.
+Of the 14 scenes with rare large heights among 4 and 40 validators:
+
+| Tried | Failed |
+|---|---|
+| A peer overtakes a holder by delivering twice what that may owe, going by recent replies | 7 |
+| The same, without the 16 KiB that had been added to each reply | 8 |
+| By delivering two of the largest replies more than the holder | 11 |
+| The same, with the credit for spare copies counted in bytes | 11 |
+| **The lead must also be 2 MiB, and a peer with an overdue call is asked last and takes no copy** | 0 |
+
+The middle three were guesses about a cause that was not there. Small replies slip through a full link, and were taken for proof that it had room.
+
+- Counting a whole page as delivered in the last round trip let a slow peer take eight stripes at once. Counting only its last part took full cuts at 17 Mbit/s from 12.5 s to 9.9 s.
+- With lateness measured against the nearest known peer, eight faulty peers that all took 230 ms were the nearest, and 400 heights of 400 came late. A node whose peers are all far now tries the others once.
+- A round that ended while its last call was open never saw all peers decline, so an import did not move on.
+- A test with random histories found that a peer with room and one forgotten call kept a round from ending.
