@@ -42,6 +42,7 @@ func TestTheTipNeedsNoPeer(t *testing.T) {
 
 // After a crash of all validators, the last height may be in nobody's history.
 func TestAHeightThatNoHistoryHoldsComesFromTheLanes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := start(t, Config{Snapshots: true})
 	n.chain.Signed = true
@@ -165,6 +166,7 @@ func TestWithoutSnapshotsANodeWaitsForAnArchive(t *testing.T) {
 }
 
 func TestResultsComeFromAPeerThatHasThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	againstEachMisbehaviour(t, func(t *testing.T, m manner) {
 		n := start(t, Config{})
