@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -64,11 +65,25 @@ type Lanes interface {
 	// Coming returns the batches that Cut would name now in a first round, in no order.
 	Coming(below []*format.Batch) []*format.Batch
 
+	// LeftOut returns when the oldest batch arrived that a cut should have had and has not, or the zero time.
+	LeftOut(cut []*format.Batch) time.Time
+
 	// Batches returns the batches of a cut in order, once every signature in them
 	// is verified and they are synced to disk. It fetches what is missing, from
 	// the proposer first. It fails if a batch is invalid or the cut is over
 	// [format.MaxCutBytes].
 	Batches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
+
+	// VouchedBatches is Batches for a vote. Once vouched is closed, an honest validator has
+	// checked the signatures, and a node that is behind with them checks them only afterwards.
+	VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, vouched <-chan struct{}) ([]*format.Batch, error)
+
+	// UncheckedBatches is Batches for running ahead. On a node that is behind they
+	// may be neither verified nor on disk, so no vote may rest on it.
+	UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
+
+	// Behind reports whether this node leaves signatures to others for now, and so has little to cut.
+	Behind() bool
 
 	// Publish sends an encoded transcript to every validator. It does not wait.
 	Publish(transcript []byte)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -34,6 +35,10 @@ func (l *thinLanes) Batches(ctx context.Context, cut format.Cut, _ mesh.Peer) ([
 	return nil, errFetched
 }
 
+func (l *thinLanes) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
+	return l.Batches(ctx, cut, proposer)
+}
+
 // Each round that fails for want of one vote leaves the faulty a polka that only they can complete.
 // With those they can have two blocks be the valid one by turns, for as long as they like.
 func TestBlocksThatAreValidByTurnsAreAllFetchedInTheEnd(t *testing.T) {
@@ -43,7 +48,7 @@ func TestBlocksThatAreValidByTurnsAreAllFetchedInTheEnd(t *testing.T) {
 		defer h.close()
 		for round := range 130 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, err := x.pursuePlan(ctx, h, &format.Manifest{Height: 1, Cut: make(format.Cut, round%2)}, 0)
+			_, err := x.pursuePlan(ctx, h, &format.Manifest{Height: 1, Cut: make(format.Cut, round%2)}, contract.Round{})
 			if !errors.Is(err, errFetched) && (round >= 125 || !errors.Is(err, context.DeadlineExceeded)) {
 				t.Errorf("in round %d: %v", round, err)
 			}

@@ -239,6 +239,8 @@ type crookedChain struct {
 
 func (crookedChain) Work(format.Height, int) time.Duration { return 0 }
 
+func (crookedChain) LeftOut(format.Height) time.Time { return time.Time{} }
+
 func (crookedChain) Declines(int) bool { return false }
 
 func (crookedChain) MayVote(_, _ format.Height, _ bool) bool { return true }
@@ -341,4 +343,12 @@ func (l crookedLanes) Batches(ctx context.Context, cut format.Cut, proposer mesh
 		return l.Lanes.Batches(ctx, cut, proposer)
 	}
 	return l.adversary.oracle.walk(cut)
+}
+
+func (l crookedLanes) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
+	return l.Batches(ctx, cut, proposer)
+}
+
+func (l crookedLanes) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
+	return l.Batches(ctx, cut, proposer)
 }

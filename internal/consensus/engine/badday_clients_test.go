@@ -102,7 +102,7 @@ func (c *dayClients) run(ctx context.Context) {
 func (c *dayClients) attempt(ctx context.Context, r *dayRequest, now time.Time) {
 	entry, total := r.region, 0.0
 	for i := r.region; i < len(c.doubt); i += 4 {
-		if down := c.day.outlets[i].down.Load(); !slices.Contains(r.entries, i) && (down == nil || now.Sub(*down) < 250*time.Millisecond) {
+		if down := c.day.outlets[i].down.Load(); i != c.day.lame() && !slices.Contains(r.entries, i) && (down == nil || now.Sub(*down) < 250*time.Millisecond) {
 			weight := math.Exp2(-c.doubt[i])
 			if total += weight; c.dice.Float64()*total < weight {
 				entry = i
@@ -169,6 +169,7 @@ func (c *dayClients) figures(from, to time.Time) string {
 			honest = append(honest, took)
 		}
 	}
+	c.day.p99 = percentile(all, 99)
 	return fmt.Sprintf("p50 %d p99 %d (honest entry %d), %.2f attempts, %d unanswered",
-		percentile(all, 50).Milliseconds(), percentile(all, 99).Milliseconds(), percentile(honest, 99).Milliseconds(), float64(attempts)/float64(len(all)), open)
+		percentile(all, 50).Milliseconds(), c.day.p99.Milliseconds(), percentile(honest, 99).Milliseconds(), float64(attempts)/float64(len(all)), open)
 }

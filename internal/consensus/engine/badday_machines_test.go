@@ -48,6 +48,8 @@ var costPacket = flag.Duration("packet", 220*time.Microsecond, "what one write t
 type machine struct {
 	slowness float64
 	steal    float64 // the share of the time for which its host takes the cores away
+	memo     testMemo
+	lame     atomic.Bool // a signature takes it five times as long, on one core
 
 	mu   sync.Mutex
 	free [4]time.Time
@@ -116,7 +118,11 @@ func (m *machine) All(claims []format.Claim, _ []*signature.Hint) bool {
 // Each implements [lane.Verifier]. The rig's lanes have one worker, which does the work of three.
 func (m *machine) Each(claims []format.Claim) (right []bool, _ []signature.Hint) {
 	width := min(1+len(claims)**txScale/384, 3)
-	m.spend(context.Background(), perTx(costSignature, len(claims))/time.Duration(width), width)
+	wall := perTx(costSignature, len(claims))
+	if m.lame.Load() {
+		wall, width = 5*wall, 1
+	}
+	m.spend(context.Background(), wall/time.Duration(width), width)
 	for _, claim := range claims {
 		right = append(right, claim.Signature[0] == 0)
 	}

@@ -59,7 +59,7 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", Log: log, FS: fs, Logger: logger}))
 	last, _ := store.Last()
 	key := certificatetest.Key(i)
-	e := must.Get(New(Config{Genesis: g, FS: fs, Dir: "engine", SignerDir: "signer", Key: key, NodeKey: key, Network: n, Blame: record, Logger: logger}))
+	e := must.Get(New(Config{Genesis: g, FS: fs, Dir: "engine", SignerDir: "signer", Key: key, NodeKey: key, Memo: &n.memo, Network: n, Blame: record, Logger: logger}))
 	for seat, validator := range e.roster.checking.Validators {
 		validator.PubKey = d.roster.checking.Validators[seat].PubKey // One check does for all engines.
 	}
@@ -133,7 +133,7 @@ type dayHistory struct {
 }
 
 func (h dayHistory) AddResults(height format.Height, part format.Part, results format.Results) error {
-	if !h.node.attacks("lie", "paused") {
+	if !h.node.attacks("lie", "paused", "lame") {
 		h.node.day.clients.settle(h.node.self, results)
 	}
 	return h.History.AddResults(height, part, results)
@@ -152,6 +152,8 @@ func (h dayHistory) AddResults(height format.Height, part format.Part, results f
 //	dawdle    it proposes as late as voters allow
 //	censor    it proposes empty cuts
 //	shun      its cuts leave out one lane
+//	frame     it keeps its batches from the coming proposers, who then seem to leave them out
+//	lame      it is cut off, and one other validator can check under half of the signatures
 //	starve    it is honest and the only one, and its host takes 80% of its time
 func (n *dayNode) attacks(faults ...string) bool {
 	return n.day.faulty[n.self].Load() && slices.Contains(faults, n.day.plan.fault)
@@ -299,6 +301,15 @@ func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 		return topic == wire.PassTopic
 	case n.attacks("inject") && topic == lane.TopicReport:
 		n.outlet.Broadcast(topic, reportOf(len(n.outlets)))
+		return true
+	case n.attacks("frame") && topic == lane.TopicBatch:
+		next := wire.Turn{Height: n.engine.Newest() + 2}
+		victim := n.engine.proposers.expected(n.engine.inbox.firstLive(next))
+		for to := range n.outlets {
+			if to != n.self && (to != victim || n.day.faulty[to].Load()) {
+				n.Send(mesh.Peer(to), topic, message)
+			}
+		}
 		return true
 	case !n.attacks("withhold", "stingy"):
 		return false

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
@@ -99,8 +100,9 @@ func (c *churner) begin(ctx context.Context) format.Height {
 	refuse := func(context.Context, mesh.Peer, []byte) ([]byte, error) { return nil, errors.New("no answer") }
 	c.arena.seats[0].plug.services.Range(func(topic, _ any) bool { c.services.LoadOrStore(topic, refuse); return true })
 	for turn := (wire.Turn{Height: 16}); ; turn.Height++ {
-		must.Get(c.observer.Await(ctx, turn.Height-1))
-		if c.observer.proposers.of(turn) == c.self {
+		// After a failed round its turn would be skipped, and validator 0 would not know the valid block in time to propose it.
+		below, second := must.Get(c.observer.Await(ctx, turn.Height-1)), wire.Turn{Height: turn.Height, Round: 1}
+		if below.Round == 0 && c.observer.proposers.of(second) != 0 && c.observer.proposers.of(turn) == c.self {
 			c.guard.Lock()
 			defer c.guard.Unlock()
 			c.height = turn.Height
@@ -133,6 +135,7 @@ func (l *thinLink) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, req
 
 // Validator 0 needs 200 s for a block's data. That is longer than the longest rounds between two of the traitor's turns.
 func TestATraitorCannotMakeBlocksValidFasterThanAVoterFetchesThem(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	inWholeArena(t, 4, wan, func(t *testing.T, a *arena) {
 		a.startWhole(0, &thinLink{perByte: 200 * time.Microsecond})
 		a.startWhole(1, nil)

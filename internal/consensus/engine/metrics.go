@@ -9,6 +9,7 @@ type metrics struct {
 	height, lastSigned                   prometheus.Gauge
 	jumps, ingested, asks, equivocations prometheus.Counter
 	rounds, decide, sign                 prometheus.Histogram
+	complaints                           *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -32,8 +33,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		ingested:      counter("ingested_total", "Heights decided by a peer's certificate instead of by votes."),
 		asks:          counter("asks_total", "Times that a peer was asked for what this node may have missed."),
 		equivocations: counter("equivocations_total", "Pairs of conflicting signatures seen."),
-		rounds:        histogram("rounds", "Rounds that a height took.", 1, 6),
-		decide:        histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
-		sign:          histogram("sign_seconds", "Time to sign a statement and sync the signer's files.", 0.0005, 11),
+		complaints: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "complaints_total", Help: "Turns that this validator has passed in order to end a proposer's term, by reason.",
+		}, []string{"reason"}),
+		rounds: histogram("rounds", "Rounds that a height took.", 1, 6),
+		decide: histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
+		sign:   histogram("sign_seconds", "Time to sign a statement and sync the signer's files.", 0.0005, 11),
 	}
 }

@@ -109,12 +109,23 @@ func (s *stage) Batches(context.Context, format.Cut, mesh.Peer) ([]*format.Batch
 	return s.batches, nil
 }
 
+func (s *stage) VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, _ <-chan struct{}) ([]*format.Batch, error) {
+	return s.Batches(ctx, cut, proposer)
+}
+
+func (s *stage) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
+	return s.Batches(ctx, cut, proposer)
+}
+
+func (*stage) Behind() bool { return false }
+
 func (s *stage) Transcript(context.Context, format.Hash, mesh.Peer) ([]byte, error) {
 	return s.transcript, nil
 }
 
 func (s *stage) Publish(transcript []byte)              { s.transcript = transcript }
 func (s *stage) Ordered(format.Height, []*format.Batch) {}
+func (s *stage) LeftOut([]*format.Batch) time.Time      { return time.Time{} }
 func (s *stage) WrittenFor(mesh.Peer) int               { return 0 }
 func (s *stage) Secured() bool                          { return true }
 func (s *stage) Newest() format.Height                  { return format.Height(s.newest.Load()) }

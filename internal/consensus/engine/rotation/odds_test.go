@@ -145,7 +145,7 @@ func (c tactic) play(heights int) (interval, longest time.Duration) {
 	return total / time.Duration(max(long, 1)), longest
 }
 
-// These are the figures of docs/design/security.md, which must change with them.
+// These are the figures of journal/decisions/proposers.md. They are for terms of one height.
 func Example_longWaitsForAnHonestBuilder() {
 	silent, late, splitting := tactic{outwaiting, promptly}, tactic{outwaiting, outwaiting}, tactic{usingEveryWait, usingEveryWait}
 	for _, c := range []tactic{silent, late, splitting} {

@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"math/bits"
+	"time"
+
+	"tidewater.example/megablock/internal/consensus/engine/rotation"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+)
+
+const (
+	// leftOutFor is for how long work may have waited when its proposer's last proposal arrived, if the next
+	// leaves it out. It covers checking a batch's signatures, and to that come two round trips for a poll.
+	leftOutFor = 200 * time.Millisecond
+	// longestTenure is after how long a proposer gets no further height, however well it does.
+	longestTenure = 4 * time.Second
+)
+
+// A review is what a voter has seen of the current proposer. It is pure.
+type review struct {
+	post     rotation.Post
+	proposed time.Time // when the last proposal arrived
+	late     uint8     // a bit for each of its last four heights
+}
+
+// A showing is how one proposal went.
+type showing struct {
+	post     rotation.Post
+	proposed time.Time
+	late     bool
+	leftOut  time.Time // see [Chain.LeftOut]
+	trip     time.Duration
+}
+
+// note takes each proposal in turn, and returns why its proposer should not have the next height, or "".
+func (r *review) note(s showing) (complaint string) {
+	if r.late = r.late << 1 & 0b1111; s.post != r.post {
+		r.late = 0
+	}
+	if s.late {
+		r.late |= 1
+	}
+	// An honest proposer cuts after the proposal below. Counting from there, slow votes frame nobody.
+	below := r.proposed
+	r.post, r.proposed = s.post, s.proposed
+	switch {
+	case bits.OnesCount8(r.late) >= 2:
+		return "late"
+	case !s.leftOut.IsZero() && below.Sub(s.leftOut) > leftOutFor+4*s.trip:
+		return "left_out"
+	}
+	return ""
+}
+
+// reviewProposer comes after each prevote.
+func (s *session) reviewProposer() {
+	turn := s.view().Turn
+	p, passed := s.inbox.proposal(turn)
+	if p == nil || passed {
+		return
+	}
+	waits, _ := s.pacer.current()
+	took := time.Since(s.pacer.opening())
+	// While a third is away the others are no quorum, so a proposer must see its lateness as they do.
+	if s.proposers.of(turn) == s.voter.self {
+		took += waits.Trip
+	}
+	seen := showing{s.proposers.post(turn), p.arrived, took > waits.Prompt, s.chain.LeftOut(turn.Height), waits.Trip}
+	if complaint := s.review.note(seen); complaint != "" {
+		s.complain(turn, complaint)
+	}
+}
+
+// complain passes the turn that the proposer of another has at the next height. As ever,
+// that counts only if a quorum does so, or the proposer itself.
+func (e *Engine) complain(turn wire.Turn, reason string) {
+	if next, stays := e.proposers.again(turn); stays && e.roster.size() > 1 {
+		e.metrics.complaints.WithLabelValues(reason).Inc()
+		e.voter.pass(next)
+	}
+}
+
+// A tenure is for how long one post has had every turn. It is pure. The roll call keeps it, and not
+// the review, since a proposer can keep its blocks from a validator but not its turns.
+type tenure struct {
+	post  rotation.Post
+	since time.Time
+	ended wire.Turn // the last for which it was over
+}
+
+// ends is told of the current turn and its post, and reports once for each turn that the post has had enough.
+func (t *tenure) ends(turn wire.Turn, post rotation.Post, now time.Time) bool {
+	if post != t.post {
+		*t = tenure{post: post, since: now}
+	}
+	if now.Sub(t.since) <= longestTenure || turn == t.ended {
+		return false
+	}
+	t.ended = turn
+	return true
+}
+
+// succeed skips, at the next height, the posts that have failed before a turn. Later heights
+// begin behind them by their seeds. The caller holds the lock.
+func (in *inbox) succeed(turn wire.Turn) {
+	next, stays := in.proposers.again(turn)
+	for round := 0; stays && round < min(next.Round, roundReach); round++ {
+		in.openShelf(next.Height).passes[round] = &passes{enough: true}
+	}
+}

@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/consensus/engine/rotation"
+	"tidewater.example/megablock/internal/consensus/engine/wire"
+	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// heavyFirst gives validator 0 nearly a third of the power, so that it often draws several terms in a row.
+var heavyFirst = []int64{3, 1, 1, 1, 2, 2}
+
+// neverPass keeps a validator from giving up its own turn.
+func neverPass(p *player, topic mesh.Topic, message []byte) {
+	if topic != wire.PassTopic {
+		p.sendTo(p.peers(), topic, message)
+	}
+}
+
+// longestRun returns the longest time for which the heights of one term all had one builder of some kind.
+func longestRun(heights []outcome, counts func(builder int) bool) (longest time.Duration) {
+	began := heights[0].decided
+	for i, h := range heights[1:] {
+		if h.builder != heights[i].builder || h.height%rotation.TermHeights == 0 {
+			began = heights[i].decided
+		}
+		if counts(h.builder) {
+			longest = max(longest, h.decided.Sub(began))
+		}
+	}
+	return longest
+}
+
+// A new proposer at each height would need the build, a trip and a verification.
+func TestWithinATermABuildHidesBehindTheVotes(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		r.work.Store(int64(3 * rigTrip))
+		r.watch(2 * time.Second)
+		heights := r.watch(5 * time.Second)
+		for i, h := range heights[1:] {
+			if took := h.decided.Sub(heights[i].decided); h.height%rotation.TermHeights != 0 && took > 3*rigTrip+2*rigVerify+time.Millisecond {
+				t.Errorf("height %d took %v", h.height, took)
+			}
+		}
+	})
+}
+
+func TestASilentProposerIsWaitedForOnceATerm(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	onRig(t, heavyFirst, func(t *testing.T, r *rig) {
+		r.strike(fault{push: neverPass}, 0)
+		r.seats[0].chain.barren.Store(true)
+		r.watch(3 * time.Second)
+		heights, waits := r.watch(20*time.Second), 0
+		for i, h := range heights[1:] {
+			took, inTerm := h.decided.Sub(heights[i].decided), h.height%rotation.TermHeights
+			if inTerm == 0 {
+				waits += h.round
+			} else if took > 4*rigTrip+2*rigVerify+rigBuild || inTerm > 1 && h.round > 0 {
+				t.Errorf("height %d of a term took %v and %d rounds", inTerm, took, h.round+1)
+			}
+		}
+		if waits == 0 {
+			t.Error("it has drawn no term")
+		}
+	})
+}
+
+// Its proposals come just before the voters would give up.
+func TestAProposerThatDawdlesIsReplacedWithinTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	onRig(t, heavyFirst, func(t *testing.T, r *rig) {
+		r.watch(2 * time.Second)
+		r.strike(fault{dawdling: 350 * time.Millisecond, push: neverPass}, 0)
+		if held := longestRun(r.watch(30*time.Second), func(builder int) bool { return builder == 0 }); held == 0 || held > 2*time.Second {
+			t.Errorf("it has built for %v on end", held)
+		}
+	})
+}
+
+// Whatever waits when a censor's term begins is ordered by the next honest builder.
+func TestACensoredTransactionSettlesWithinTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	onRig(t, heavyFirst, func(t *testing.T, r *rig) {
+		r.watch(2 * time.Second)
+		r.strike(fault{censoring: true, push: neverPass}, 0)
+		began := time.Now()
+		honest := slices.DeleteFunc(r.watch(time.Minute), func(h outcome) bool { return h.builder == 0 })
+		worst := slices.Max(latencies(honest, began, began.Add(55*time.Second)))
+		if t.Logf("the longest wait was %v", worst); worst > 2*time.Second || worst < leftOutFor+8*rigTrip {
+			t.Fail()
+		}
+	})
+}
+
+// Every message takes so long that no proposer is late, and a whole term would take 16 s.
+func TestNoTermLastsOverTenSeconds(t *testing.T) {
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.delay = 700 * time.Millisecond
+		a.start(0, 1, 2, 3)
+		a.failedRounds(0, 2*rotation.TermHeights)
+		var heights []outcome
+		for e := a.seats[0].Engine; len(heights) < 4*rotation.TermHeights; {
+			round := a.failedRounds(0, 1)
+			builder := e.proposers.of(wire.Turn{Height: e.Newest(), Round: round})
+			heights = append(heights, outcome{build: build{builder: builder}, height: e.Newest(), decided: time.Now()})
+		}
+		if held := longestRun(heights, func(int) bool { return true }); held > 10*time.Second || held < longestTenure {
+			t.Errorf("the longest term took %v", held)
+		}
+	})
+}
+
+// They pass every coming turn of the others, vote against their blocks, and do so late.
+func TestTheFaultyCannotEndAnHonestTermByPassesOrVotes(t *testing.T) {
+	onRig(t, heavyFirst, func(t *testing.T, r *rig) {
+		slander := func(p *player, topic mesh.Topic, message []byte) {
+			if neverPass(p, topic, message); topic != wire.VoteTopic {
+				return
+			}
+			turn := turnOf(signer.ReadStatement(codec.NewReader(message)))
+			for range 2 {
+				if turn.Height++; r.seats[0].proposers.expected(turn) != 0 {
+					p.sendTo(p.peers(), wire.PassTopic, turn.Append(nil))
+				}
+			}
+		}
+		r.strike(fault{refusing: true, delay: rigTrip, push: slander}, 0)
+		for _, h := range r.watch(15 * time.Second) {
+			if len(without(h.failed, 0)) > 0 {
+				t.Errorf("at height %d the turns of %v have failed", h.height, h.failed)
+			}
+		}
+	})
+}
+
+func TestOnlyOverAThirdOfThePowerVouchesForABlock(t *testing.T) {
+	isClosed := func(c <-chan struct{}) bool {
+		select {
+		case <-c:
+			return true
+		default:
+			return false
+		}
+	}
+	onStage(t, 6, func(t *testing.T, s *stage) {
+		x, y := signer.Block{Parts: 1}, signer.Block{Parts: 2}
+		s.vote(0, signer.Prevote, x, 1)
+		support := s.inbox.watch(x, false)
+		s.vote(0, signer.Prevote, x, 1, 2)
+		s.vote(0, signer.Precommit, x, 1, 2)
+		s.vote(0, signer.Prevote, y, 3)
+		s.deliver(4, wire.VoteTopic, s.cast(0, signer.Prevote, x, 1)[0].Append(nil))
+		if isClosed(support.Vouched) {
+			t.Fatal("a third vouches by voting twice, or by a forged vote")
+		}
+		if s.vote(0, signer.Prevote, x, 4); !isClosed(support.Vouched) || isClosed(support.Prevoted) {
+			t.Fatal("half does not vouch, or two thirds are a quorum")
+		}
+		if s.vote(0, signer.Prevote, none, 5); !isClosed(support.Prevoted) {
+			t.Error("five sixths are no quorum")
+		}
+	})
+}
+
+// These are whole nodes under load. The proposer is honest, and loses most of its time to its host.
+func TestAStarvedProposerIsReplacedWithinTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "starve", leaders: 1, seconds: 3, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	hadTurn := false
+	next := slices.IndexFunc(d.decided, func(h dayHeight) bool {
+		starved := d.faulty[h.proposer].Load()
+		hadTurn = hadTurn || starved || h.replaced
+		return hadTurn && !starved
+	})
+	if next < 0 || d.decided[next].after > 2*time.Second {
+		t.Errorf("the heights were %+v", d.decided)
+	}
+}
+
+// A third is paused, and one of the rest can check under half of the signatures.
+func TestAStarvedVoterThatIsNeededKeepsUp(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 13, fault: "lame", seconds: 5, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	if d.p99 > 2*time.Second {
+		t.Errorf("the p99 is %v", d.p99)
+	}
+}
