@@ -7,12 +7,14 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+
+	"tidewater.example/megablock/internal/base/usertext"
 )
 
 // Parse reads a workload, fills in the defaults and validates it.
 func Parse(data []byte) (*Workload, error) {
 	var tree any
-	if err := json.Unmarshal(data, &tree); err != nil {
+	if err := usertext.DecodeJSON(data, &tree); err != nil {
 		return nil, err
 	}
 	if err := conform("workload", tree, reflect.TypeFor[Workload]()); err != nil {

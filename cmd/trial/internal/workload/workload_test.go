@@ -68,6 +68,7 @@ func TestBadFilesAreRejected(t *testing.T) {
 		{`"at_s":10`, `"loss":0.1`, `takes no loss`},
 		{`"at_s":10`, `"delay_ms":1`, `takes no delay_ms`},
 		{`"kill"`, `"slow_disk"`, `needs a delay_ms`},
+		{`"seed":1`, `"seed":1,"seed":2`, `seed`},
 		{`"kill"`, `"slow_cpu"`, `needs a share`},
 		{`"at_s":10`, `"share":0.5`, `takes no share`},
 		{`"seed":1`, `"seed":1,"client":"fast"`, `client must be`},
