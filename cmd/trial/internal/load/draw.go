@@ -178,7 +178,7 @@ func (d *drawer) bundle(shape workload.Shape, failLeg, sender int, at time.Durat
 		apps[i], targets[i] = traffic.App(app), d.targets.Pick(d.rand, at)
 	}
 	t := d.transaction(sender, failLeg)
-	t.apps, t.legs = workload.AppsOf(shape.Legs...), d.maker.Bundle(apps, shape.Chained, failLeg, sender, targets)
+	t.apps, t.legs = workload.AppsOf(shape.Legs...), d.maker.Scaled(shape.Scale).Bundle(apps, shape.Chained, failLeg, sender, targets)
 	return t
 }
 

@@ -219,7 +219,7 @@ func (s *senders) legs(sender int) []format.Leg {
 			failAt = i
 		}
 	}
-	return s.maker.Bundle(parts, shape.Chained, failAt, sender, targets)
+	return s.maker.Scaled(shape.Scale).Bundle(parts, shape.Chained, failAt, sender, targets)
 }
 
 // draw picks one of n choices by weight.

@@ -21,7 +21,7 @@ func (m *Maker) chain(shape []App, failAt, sender int, targets []int) []format.L
 	last := len(shape) - 1
 	c := chain{Maker: m, shape: shape, sender: sender, flash: shape[0] == Lending && shape[last] == Lending}
 	// That is enough for the cuts and fees of [format.MaxLegs] legs.
-	c.amount = m.between(200, 400)
+	c.amount = m.between(200, 400) * max(m.scale, 1)
 	if !shape[0].hasTill() && !c.needsUSD(1) && m.oneIn(2) {
 		c.asset = foreignAsset(targets[1])
 	}

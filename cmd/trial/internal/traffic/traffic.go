@@ -72,13 +72,21 @@ const tooMuch = 1 << 63
 type Maker struct {
 	accounts []format.Address
 	random   *rand.Rand
+	scale    uint64 // see [Maker.Scaled]
+}
+
+// Scaled returns a maker whose chained bundles carry so many times the usual amount. Zero means 1.
+func (m *Maker) Scaled(scale uint32) *Maker {
+	scaled := *m
+	scaled.scale = uint64(scale)
+	return &scaled
 }
 
 // New returns a maker for a network whose genesis funds accounts, of which there
 // must be at least two. Makers that feed one network need different seeds, or
 // they will ask for the same names and references.
 func New(accounts []format.Address, random *rand.Rand) *Maker {
-	return &Maker{accounts, random}
+	return &Maker{accounts: accounts, random: random}
 }
 
 // Single returns the leg of a single, which is one of app's main operations.
