@@ -44,6 +44,9 @@ func (p Policy) check() error {
 	return nil
 }
 
+// Has reports whether a key is one of the policy's.
+func (p Policy) Has(key Address) bool { return slices.Contains(p.Keys, key) }
+
 // Lock returns what stands for the policy: the key itself if there is only one, and otherwise
 // a hash. An account's lock is its address, until its keys are replaced.
 func (p Policy) Lock() Address {

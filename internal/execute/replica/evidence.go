@@ -35,15 +35,16 @@ type stepRecord struct {
 
 // Purses are kept in their own encoding, since an obligation's terms need not be text.
 type itemRecord struct {
-	ID      format.ID      `json:"id"`
-	Sender  format.Address `json:"sender"`
-	Calls   [][]byte       `json:"calls"`
-	Purses  [][]byte       `json:"purses"`
-	Single  bool           `json:"single,omitempty"`
-	Undo    bool           `json:"undo,omitempty"`
-	Result  string         `json:"result"`
-	Outputs format.Hash    `json:"outputs"`
-	Effects uint32         `json:"effects"`
+	ID      format.ID               `json:"id"`
+	Sender  format.Address          `json:"sender"`
+	Senders map[int]*format.Address `json:"senders,omitempty"` // of the legs that act for another
+	Calls   [][]byte                `json:"calls"`
+	Purses  [][]byte                `json:"purses"`
+	Single  bool                    `json:"single,omitempty"`
+	Undo    bool                    `json:"undo,omitempty"`
+	Result  string                  `json:"result"`
+	Outputs format.Hash             `json:"outputs"`
+	Effects uint32                  `json:"effects"`
 }
 
 func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash) {
@@ -53,7 +54,11 @@ func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash)
 			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo,
 			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,
 		}
-		for _, leg := range item.Legs {
+		r.Senders = map[int]*format.Address{}
+		for j, leg := range item.Legs {
+			if leg.Sender != nil {
+				r.Senders[j] = leg.Sender
+			}
 			r.Calls = append(r.Calls, leg.Call)
 			r.Purses = append(r.Purses, leg.Purse.Append(nil))
 		}
@@ -100,7 +105,7 @@ func (s stepRecord) request(parent protocol.Version) (protocol.ExecuteRequest, e
 			if err != nil {
 				return request, fmt.Errorf("transaction %s: %w", r.ID, err)
 			}
-			item.Legs = append(item.Legs, protocol.Leg{Call: call, Purse: purse})
+			item.Legs = append(item.Legs, protocol.Leg{Call: call, Purse: purse, Sender: r.Senders[i]})
 		}
 		request.Items = append(request.Items, item)
 	}

@@ -108,7 +108,8 @@ type sitting struct {
 
 	draft   *genesis.Charter              // what this height will announce, or nil
 	changed map[format.Address]format.Row // by the transactions that have applied
-	pending []format.Row                  // by the one that is running, oldest first
+	sender  format.Address                // of the one that is running
+	pending []format.Row                  // by that one, oldest first
 	opened  int                           // the rows of both that the table lacks
 	used    map[format.Address]int        // see [sitting.ration]; a rejection does not undo it
 }
@@ -124,23 +125,36 @@ func (s *State) sit(time int64) *sitting {
 // run runs a transaction's node legs, all or none.
 func (t *sitting) run(tx *format.Tx) format.Outcome {
 	attempt := *t
-	if outcome := attempt.runLegs(tx); outcome.Status != format.Applied {
-		return outcome
+	attempt.sender = tx.Sender()
+	outcome := attempt.runLegs(tx)
+	switch outcome.Status {
+	case format.Applied:
+		*t = attempt
+		t.keep()
+	case format.Refused:
+		t.free(tx)
 	}
-	*t = attempt
+	return outcome
+}
+
+// keep makes the pending changes of rows final.
+func (t *sitting) keep() {
 	for _, row := range t.pending {
 		t.changed[row.Account] = row
 	}
 	t.pending = nil
-	return format.Outcome{}
 }
 
-// Try returns what the next height would say of a transaction's form and node legs, if that came first.
+// Try returns what the next height would say of a transaction's form, keys, reference and node legs, if that came first.
 func (s *State) Try(time int64, tx *format.Tx) format.Outcome {
-	if outcome := gate(s.Charter(), tx); outcome.Status != format.Applied || !tx.IsNode() {
+	if _, _, outcome := s.find(format.Position{}, tx, 1); outcome.Status == format.Rejected {
 		return outcome
 	}
-	return s.sit(time).run(tx)
+	t := s.sit(time)
+	if outcome := t.claim(tx); outcome.Status != format.Applied || !tx.IsNode() {
+		return outcome
+	}
+	return t.run(tx)
 }
 
 // close announces the height's charter, if it has one. It returns the affairs after the cut, and the rows that changed.
@@ -163,6 +177,7 @@ func (t *sitting) close() (affairs, []format.Row) {
 		t.former, t.newest, t.newestHash = t.newest, c, c.Hash()
 		t.announced, t.namings = c, nil
 	}
+	t.forget()
 	changed := slices.SortedFunc(maps.Values(t.changed), bySlot)
 	t.table = t.table.with(changed)
 	return t.affairs, changed

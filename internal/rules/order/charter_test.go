@@ -207,17 +207,16 @@ func (g *governed) sealed(a format.Address, legs ...format.Leg) *format.Tx {
 func TestNoFormRunsWithoutItsMeaning(t *testing.T) {
 	for code, g := range map[string]*governed{format.CodeNotAdopted: newGoverned(t, 1), format.CodeUnsupported: adopted(t, 1)} {
 		a, b := format.Leg{App: "a"}, format.Leg{App: "b"}
-		for _, sections := range []format.Sections{{Reference: 1}, {Growth: 1}, {Feeds: []format.Feed{{Leg: 1}}}} {
+		for _, sections := range []format.Sections{{Growth: 1}, {Feeds: []format.Feed{{Leg: 1}}}} {
 			d := g.draft(a, b)
 			d.Sections = sections
 			g.want(code, must.Get(d.Sign(key)))
 		}
-		g.want(code, g.sealed(twoOfThree().Lock(), a))
-		d := g.draft(order.AdoptLeg(account(1), nil))
-		d.Reference = 1
-		g.want(code, must.Get(d.Sign(nodeKey(0))))
 	}
 	g := newGoverned(t, 1)
+	g.want(format.CodeNotAdopted, g.referring(1, 1, legA, legB))
+	g.want(format.CodeNotAdopted, g.sealed(twoOfThree().Lock(), legA))
+	g.want(format.CodeNotAdopted, g.referring(100, 1, order.AdoptLeg(account(1), nil)))
 	g.want("", g.adoption(0))
 	g.skip(genesis.FirstNotice - 2)
 	g.want(format.CodeNotAdopted, g.vote(0))

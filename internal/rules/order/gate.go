@@ -13,14 +13,10 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 	}
 	sections, what := tx.Sections(), ""
 	switch {
-	case sections.Reference != 0: // Times need a reference.
-		what = "references and times"
 	case sections.Growth != 0:
 		what = "bought growth"
 	case sections.Feeds != nil:
 		what = "feeds"
-	case sections.Parties != nil && !tx.IsNode():
-		what = "parties in an application's legs"
 	}
 	switch {
 	case !c.Adopted() && (what != "" || !isAdoption(tx)):
@@ -33,5 +29,5 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 
 func isAdoption(tx *format.Tx) bool {
 	method, _, _ := format.CutMethod(tx.Legs[0].Call)
-	return tx.IsNode() && len(tx.Legs) == 1 && method == methodAdopt && tx.Sections().Parties == nil && !tx.HasPath()
+	return tx.IsNode() && len(tx.Legs) == 1 && method == methodAdopt && tx.Sections().Parties == nil && tx.Sections().Reference == 0 && !tx.HasPath()
 }

@@ -9,7 +9,7 @@ import (
 // Node legs run one after another on a height's critical path, so each height runs only so many. Whoever has
 // no right to a leg is rejected for the price of a lookup, and uses up nothing.
 const (
-	// MaxRowLegs bounds all calls of open and give together. They take about 10 ms.
+	// MaxRowLegs bounds all calls of open, lock and give, and the rows that references open. They take about 10 ms.
 	MaxRowLegs = 2048
 	// MaxVoterLegs bounds the legs of one operator's votes, or of one node key's.
 	MaxVoterLegs = 2 * format.MaxLegs
@@ -48,6 +48,7 @@ const (
 var methods = map[string]method{
 	methodAdopt:   {"operator, programs", []format.Kind{address, format.KindBytes}, false, (*sitting).adopt},
 	"open":        {"account", []format.Kind{address}, false, (*sitting).open},
+	"lock":        {"the address of a key or a policy", []format.Kind{address}, false, (*sitting).relock},
 	"give":        {"account, credit", []format.Kind{address, number}, false, (*sitting).give},
 	"grant":       {"account, rate, credit, max_ranges", []format.Kind{address, number, number, number}, true, (*sitting).grant},
 	"set":         {"parameter, value", []format.Kind{text, anyKind}, true, (*sitting).set},
@@ -56,11 +57,9 @@ var methods = map[string]method{
 
 // runLegs may leave the sitting half changed, unless the transaction applies.
 func (t *sitting) runLegs(tx *format.Tx) format.Outcome {
-	sections := tx.Sections()
-	for leg, actor := range sections.Actors {
-		if party := sections.Parties[actor]; party.Policy.Lock() != t.lock(party.Account) {
-			return format.Reject(leg, format.CodeUnauthorized, "the party's keys are not those of its account")
-		}
+	// Again, since keys that this cut has replaced must not replace their successors.
+	if outcome := authorize(tx, t.lock); outcome.Status != format.Applied {
+		return outcome
 	}
 	if name, _, _ := format.CutMethod(tx.Legs[0].Call); name == methodVote {
 		return t.vote(tx)
@@ -84,7 +83,7 @@ func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fau
 	name, rest, _ := format.CutMethod(encoded)
 	m, known := methods[name]
 	if !known {
-		return reject(format.CodeBadCall, "a node leg calls adopt, open, give, grant, set or application, or as the first leg vote")
+		return reject(format.CodeBadCall, "a node leg calls adopt, open, lock, give, grant, set or application, or as the first leg vote")
 	}
 	args, ok := arguments(rest, m.kinds)
 	switch {

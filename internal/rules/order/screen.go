@@ -30,6 +30,7 @@ type screening struct {
 	part   format.Part
 	old    bool // out of the window, or ordered before
 	routed bool // [State.find] has no objection, and gave the bundle or the part
+	claims bool // it has a reference
 }
 
 // screen does, on every core, the part of ordering that waits for memory. It also returns
@@ -65,5 +66,6 @@ func (s *State) screenOne(index int, tx *format.Tx) screening {
 		return screening{old: true}
 	}
 	part, b, outcome := s.find(format.Position{Ordered: s.height + 1, Index: index}, tx, 1)
-	return screening{bundle: b, part: part, routed: outcome.Status == format.Applied}
+	_, reference := tx.Reference()
+	return screening{bundle: b, part: part, routed: outcome.Status == format.Applied, claims: reference != 0}
 }
