@@ -9,3 +9,7 @@ plugins:
     opt: paths=source_relative
     types:
       - megablock.api.v1
+  - local: protoc-gen-connect-openapi
+    out: internal/api/openapi
+    strategy: all
+    opt: [format=json, path=openapi.json, base=internal/api/openapi/base.yaml, services=megablock.api.v1.NodeService, trim-unused-types, short-operation-ids, short-service-tags]

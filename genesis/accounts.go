@@ -30,12 +30,15 @@ func DescribeAccounts(path string, addresses []format.Address) Accounts {
 	return Accounts{File: filepath.Base(path), Count: len(addresses), Hash: format.Sum(addressBytes(addresses))}
 }
 
+// AccountsPath returns where the accounts of a genesis that came from [Load] are.
+func (g *Genesis) AccountsPath() string { return filepath.Join(g.dir, g.Accounts.File) }
+
 // LoadAccounts reads and checks the accounts of a genesis that came from [Load].
 func (g *Genesis) LoadAccounts() ([]format.Address, error) {
 	if g.Accounts.Count == 0 {
 		return nil, nil
 	}
-	path := filepath.Join(g.dir, g.Accounts.File)
+	path := g.AccountsPath()
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the genesis accounts: %w", err)

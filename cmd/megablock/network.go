@@ -85,6 +85,7 @@ func writeNetwork(dir string, spec testnet.Spec, commands map[string]config.Appl
 	for i, node := range network.Nodes {
 		home, at := config.Home(view.Home.Path(node.Name)), spec.Nodes[i]
 		network.Nodes[i].Config.Applications = commands
+		network.Nodes[i].Config.API.Origins = []string{"http://localhost:*", "http://127.0.0.1:*"} // a developer's own pages
 		if err := network.WriteHome(i, home); err != nil {
 			return view, err
 		}

@@ -129,7 +129,7 @@ func (p prober) checkHTTP2(ctx context.Context, sending bool) error {
 	}
 	all := p.probe(ctx)
 	if slices.ContainsFunc(all, func(n nodeStatus) bool {
-		return n.err == nil && !(sending && n.byHTTP1) || connect.IsWireError(n.err) || errors.Is(n.err, context.DeadlineExceeded)
+		return n.err == nil && (!sending || !n.byHTTP1) || connect.IsWireError(n.err) || errors.Is(n.err, context.DeadlineExceeded)
 	}) || ctx.Err() != nil {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"testing"
 
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -72,4 +73,14 @@ func dependOnSources() error {
 		}
 		return nil
 	})
+}
+
+// Need skips the test unless some programs are installed. .ci/run installs them.
+func Need(t *testing.T, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
 }

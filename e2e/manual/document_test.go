@@ -24,16 +24,6 @@ func snippets(t *testing.T, document string) (all []snippet) {
 	return all
 }
 
-// need skips the test unless some programs are installed. .ci/run installs them.
-func need(t *testing.T, programs ...string) {
-	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
-}
-
 // shell runs a script that must succeed, with the program under test on its
 // path, and returns its output. Nothing that it started outlives it.
 func shell(t *testing.T, dir, script string) string {
@@ -92,26 +82,26 @@ func follow(t *testing.T, guide string, sources ...string) {
 }
 
 func TestTheApplicationGuide(t *testing.T) {
-	need(t, "bash", "jq")
+	Need(t, "bash", "jq")
 	TakeSlot(t)
 	follow(t, "../../docs/use/guide-application.md", "../../examples/tips/main.go", "../../examples/tips/main_test.go")
 	shell(t, "../../examples/tips", "go vet") // its own go.mod is up to date
 }
 
 func TestTheClientGuide(t *testing.T) {
-	need(t, "bash", "curl", "jq", "node")
+	Need(t, "bash", "curl", "jq", "node")
 	TakeSlot(t)
 	follow(t, "../../docs/use/guide-client.md", "../../examples/bundle.mjs")
 }
 
 func TestTheCouncilsGuide(t *testing.T) {
-	need(t, "bash")
+	Need(t, "bash")
 	TakeSlot(t)
 	follow(t, "../../docs/run/council.md")
 }
 
 func TestCompletionAndVersion(t *testing.T) {
-	need(t, "bash")
+	Need(t, "bash")
 	t.Parallel()
 	home := filepath.Join(t.TempDir(), "home")
 	Run(t, "testnet", "--out", home)

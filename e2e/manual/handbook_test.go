@@ -95,7 +95,7 @@ func together(machines []*machine, block string) {
 }
 
 func TestTheOperatorsHandbook(t *testing.T) {
-	need(t, "bash", "jq", "tar")
+	Need(t, "bash", "jq", "tar")
 	TakeSlot(t)
 	h, dir := openHandbook(t), t.TempDir()
 	t.Cleanup(func() { InspectLogs(t, dir) })
@@ -164,7 +164,7 @@ func TestTheOperatorsHandbook(t *testing.T) {
 
 // installUnderARoot installs the service in a directory that stands for /.
 func installUnderARoot(t *testing.T, block string) {
-	need(t, "useradd", "systemctl", "systemd-analyze")
+	Need(t, "useradd", "systemctl", "systemd-analyze")
 	if os.Geteuid() != 0 {
 		t.Skip("only root can add a user")
 	}
@@ -176,7 +176,7 @@ func installUnderARoot(t *testing.T, block string) {
 	).Replace(block))
 	// systemd-analyze exits with 0 after it has warned of an unknown key.
 	if warnings := shell(t, root, `test -d var/lib/megablock
-		sed "s|=/usr/|=$PWD/usr/|" etc/systemd/system/megablock.service >megablock.service
+		sed "s|^ExecStart=|&$PWD/usr/local/bin/|" etc/systemd/system/megablock.service >megablock.service
 		systemd-analyze verify ./megablock.service`); strings.Contains(warnings, "megablock") {
 		t.Error(warnings)
 	}

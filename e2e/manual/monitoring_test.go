@@ -44,7 +44,7 @@ func TestEveryAlertIsExplainedAndTested(t *testing.T) {
 }
 
 func TestPrometheusAcceptsTheRulesAndTheDashboard(t *testing.T) {
-	need(t, "bash", "promtool")
+	Need(t, "bash", "promtool")
 	t.Parallel()
 	shell(t, "../../deploy", "promtool check config prometheus.yml && promtool test rules alerts_test.yml")
 

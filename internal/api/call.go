@@ -183,7 +183,7 @@ func (c *call) readOnlyEnvelope() error {
 	return nil
 }
 
-// readBatch waits, holding nothing, for the next message of a submit stream, and
+// readBatch waits, holding nothing, for the next message of a duplex call, and
 // reads it. It returns [io.EOF] after the last. Its caller interrupts it with
 // ignoreBody once the call has ended, which costs each batch less than receive would.
 func (c *call) readBatch() error {

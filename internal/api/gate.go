@@ -24,6 +24,7 @@ const (
 	maxQuestionRequestBytes    = 2 * maxQuestionBytes
 	maxLookupRequestBytes      = 128 * maxLookups
 	maxPlainRequestBytes       = 4 << 10
+	maxProbeBytes              = 256
 	// maxBatchBytes bounds a message of a submit stream: room for a batch of 256 KiB
 	// and one more of the largest transactions.
 	maxBatchBytes = 512 << 10
@@ -37,20 +38,21 @@ const (
 )
 
 func codecsFor(spec connect.Spec) []connect.HandlerOption {
-	refuse := func(reason string) error { return malformed("%s", reason) }
 	if spec.Procedure == apiv1connect.NodeServiceSubmitStreamProcedure {
-		return []connect.HandlerOption{apicodec.ForHandler(batchSlack, refuse)}
+		return []connect.HandlerOption{apicodec.ForHandler(batchSlack, refuseMalformed)}
 	}
-	return []connect.HandlerOption{apicodec.ForHandler(requestSlack, refuse)}
+	return []connect.HandlerOption{apicodec.ForHandler(requestSlack, refuseMalformed)}
 }
+
+func refuseMalformed(reason string) error { return malformed("%s", reason) }
 
 // terms are what a call must meet before its handler sees it.
 type terms struct {
 	places   *fair.Pool
 	maxBytes int64
-	// duplex marks a submit stream, which reads its own messages and bounds its replies.
+	// duplex marks a stream of requests, which reads its own messages and bounds its replies.
 	duplex bool
-	// public marks a health check, which need not come from a member.
+	// public marks a health check or a preflight, which need not come from a member.
 	public bool
 }
 
@@ -68,6 +70,10 @@ func (p *pools) termsFor(path string) terms {
 		return terms{places: p.reads, maxBytes: maxQuestionRequestBytes}
 	case apiv1connect.NodeServiceGetReceiptsProcedure:
 		return terms{places: p.reads, maxBytes: maxLookupRequestBytes}
+	case reflectionProcedure, alphaReflectionProcedure:
+		return terms{places: p.reads, maxBytes: maxPlainRequestBytes, duplex: true}
+	case healthProcedure:
+		return terms{places: p.probes, maxBytes: maxProbeBytes, public: true}
 	case "/livez", "/readyz":
 		return terms{places: p.probes, public: true}
 	default:
@@ -94,6 +100,7 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		if r.ProtoMajor < 2 {
 			w.Header().Set(apicodec.HTTP1Header, "true")
 		}
+		s.allowOrigin(w, r)
 		why := s.serve(w, r, next)
 		if why == nil {
 			return
@@ -117,7 +124,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler
 		return s.refusalError(errStopping)
 	}
 	defer s.serving.RUnlock()
-	c := s.newCall(r.Context(), w, r, s.pools.termsFor(r.URL.Path))
+	t := s.pools.termsFor(r.URL.Path)
+	if isPreflight(r) {
+		t, next = terms{places: s.pools.probes, public: true}, http.HandlerFunc(s.servePreflight)
+	}
+	c := s.newCall(r.Context(), w, r, t)
 	defer c.end()
 	if err := s.checkMember(c); err != nil {
 		return s.connectError(c.ctx, err)
@@ -137,6 +148,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, next http.Handler
 }
 
 func isProcedure(path string) bool {
+	if path == healthProcedure || path == reflectionProcedure || path == alphaReflectionProcedure {
+		return true
+	}
 	method, ours := strings.CutPrefix(path, "/"+apiv1connect.NodeServiceName+"/")
 	return ours && apiv1.File_megablock_api_v1_api_proto.Services().Get(0).Methods().ByName(protoreflect.Name(method)) != nil
 }

@@ -94,6 +94,7 @@ func (n *node) guard(server *api.Server) {
 		})
 	}
 	server.SetAudience(d.terms.audience())
+	server.SetOrigins(n.config.API.Origins)
 	n.add("reload", func(ctx context.Context) error { return n.reload(ctx, d) })
 }
 

@@ -79,6 +79,7 @@ func (n *node) reloadAPI(c config.API, d *doorman) error {
 	if err := running.Check(); err != nil {
 		return err
 	}
+	d.server.SetOrigins(c.Origins)
 	unmarked := markMembers(n.home, c)
 	if d.amend(func(t *terms) { t.config, t.unlisted = c, unmarked != nil }) {
 		n.log.Info("whom the API serves has changed", "members", len(c.Members), "anyone", d.server.ServesAnyone())

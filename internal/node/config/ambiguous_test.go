@@ -21,6 +21,9 @@ func TestAnAmbiguousSettingIsRefusedByName(t *testing.T) {
 		"signer.record = '$HOME/signer'":                        "signer.record: $HOME is not expanded",
 		"signer.listen = 'unix://~/signer.sock'":                "signer.listen: ~ is not expanded",
 		"applications.a.address = 'unix:~/a.sock'":              "applications.a: address: ~ is not expanded",
+		"api.origins = ['https://office.example/']":             "no browser sends",
+		"api.origins = ['https://office.example:443']":          "no browser sends",
+		"api.origins = ['office.example']":                      "no browser sends",
 		"mesh.listen = 'http://host'":                           "mesh.listen must be HOST:PORT",
 	} {
 		if _, err := config.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

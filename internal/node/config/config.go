@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -96,6 +97,10 @@ type API struct {
 	// since strangers could then read everything and submit. Set it where that is the plan. See
 	// journal/decisions/reloading.md.
 	ServeAnyone bool `toml:"serve_anyone,omitempty" comment:"On a follower without members: serve anyone, even if the validators serve only members."`
+	// Origins lets pages from elsewhere read the API's replies in a browser. By default there are none, or any page
+	// that an employee opens could use a node that only a firewall protects. List your own web applications.
+	// See journal/decisions/standard-doors.md.
+	Origins []string `toml:"origins,omitempty" comment:"Pages from these origins may call the API, as in 'https://office.example'."`
 }
 
 // A Member may use the API with any of its credentials. Only their SHA-256 is written down.
@@ -356,6 +361,10 @@ func (c Config) Check() error {
 	require((c.API.TLSCertificate == "") == (c.API.TLSKey == ""), "set both api.tls_certificate and api.tls_key, or neither")
 	require(c.Admin.Listen == "" || isLoopback(c.Admin.Listen),
 		"admin.listen must be a loopback address such as 127.0.0.1:26660: reach it from elsewhere through a proxy or a tunnel")
+	for _, origin := range c.API.Origins {
+		require(origin == "*" || isOrigin(origin), fmt.Sprintf("api.origins has %q, which no browser "+
+			"sends: write a scheme, a host and any port but the scheme's own, with no path or last slash, as in 'https://office.example'", origin))
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Mesh.Dial)) {
 		problems = append(problems, checkAddress("mesh.dial."+name, c.Mesh.Dial[name]))
 	}
@@ -396,6 +405,14 @@ func checkAddress(key, address string) error {
 		return fmt.Errorf("%s %w", key, err)
 	}
 	return nil
+}
+
+var originPattern = regexp.MustCompile(`^(https?)://(\[[0-9a-f:]+\]|[0-9a-z*._-]+)(?::([1-9][0-9]*|\*))?$`)
+
+// isOrigin reports whether a browser could send text as its origin, with something in place of at most one *.
+func isOrigin(text string) bool {
+	parts := originPattern.FindStringSubmatch(strings.ToLower(text))
+	return parts != nil && strings.Count(text, "*") < 2 && parts[3] != map[string]string{"http": "80", "https": "443"}[parts[1]]
 }
 
 func isLoopback(address string) bool {
