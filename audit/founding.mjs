@@ -1,0 +1,37 @@
+// Founds a network of one as operations.md says, with `init` and `genesis` and their defaults, and notes what a stranger and the retention can do to it.
+import { randomBytes } from "node:crypto";
+import * as fs from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Node } from "./network.mjs";
+import * as W from "./wire.mjs";
+
+const OPENING = 5000000, WINDOW = 64;
+const TIPPED = [["names", "register", "free", 86400, 1000], ["escrow", "open", 1, "@" + "11".repeat(32), "@" + "22".repeat(32), 60, 1000], ["auction", "list", 1, 60, 1], ["invoices", "issue", 1, "@" + "11".repeat(32), 5, 60, 1]];
+const LOANS = [["lending", "flash", "USD", 1], ["exchange", "payout", "USD", 1], ["ledger", "withdraw", "USD", 1]];
+
+export async function found({ binary, home: dir }, port) {
+  const node = new Node({ binary, name: "founded", home: `${dir}/founded`, port: port + 1, applications: [], onExit() {}, onOrphans() {} });
+  const [operator, stranger] = [0, 1].map(() => W.account(randomBytes(32))), treasurer = operator.address.slice(1);
+  const run = async (...args) => { const { exit, output } = await node.command(args, 20000); W.need(exit === 0, `megablock ${args[0]}: ${output}`); };
+  const reply = async (call, request) => { const answer = await node.post(call, request, 10000); W.need(answer.reply, `${call}: ${JSON.stringify(answer)}`); return answer.reply; };
+  await run("init", "--mesh", `127.0.0.1:${port}`, "--api", `127.0.0.1:${port + 1}`, "--admin", `127.0.0.1:${port + 4}`);
+  fs.writeFileSync(`${dir}/balances.csv`, `account,asset,millionths\n${treasurer},USD,${OPENING}\n`);
+  await run("genesis", "--network", "founded", "--operator", treasurer, "--balances", `${dir}/balances.csv`, "--out", `${dir}/founded-genesis`, `${node.home}/validator.json`);
+  fs.cpSync(`${dir}/founded-genesis`, node.home, { recursive: true });
+  // A short window and retention, so that only the wait for an archive keeps the first heights.
+  fs.writeFileSync(`${node.home}/genesis.json`, fs.readFileSync(`${node.home}/genesis.json`, "utf8").replace(/"window": \d+/, `"window": ${WINDOW}`));
+  node.configure("retention", "'2s'");
+  node.start();
+  try {
+    await run("status", "--wait");
+    const { genesisHash } = await reply("GetStatus", {}), status = () => reply("GetStatus", {}), tips = [];
+    for (const leg of [...TIPPED, ...LOANS]) {
+      const raw = W.sign(stranger, genesisHash, Number((await status()).height) + WINDOW / 2, [leg, ["ledger", "deposit", stranger.address, "USD", "all"]]);
+      const { outcome } = (await reply("Submit", { transaction: raw.toString("base64"), wait: true })).fate.receipt;
+      tips.push(outcome.status === "STATUS_REJECTED" && !outcome.leg && /^(limit|funds|liquidity)$/.test(outcome.code) ? "rejected" : JSON.stringify(outcome));
+    }
+    const supply = W.readValues(new W.Reader(W.b64((await reply("Query", { application: "ledger", key: W.call(["supply"]).toString("base64") })).value)));
+    for (let end = Date.now() + 60000; Number((await status()).height) < 3 * WINDOW; await sleep(500)) W.need(Date.now() < end, "the founded chain does not grow");
+    return { founded: true, opening: OPENING, tips, supply: `${supply}`, oldest: Number((await status()).oldestHeight ?? 0) };
+  } finally { await node.stop(); }
+}

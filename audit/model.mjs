@@ -1,0 +1,313 @@
+// The twelve applications, from docs/reference/applications.md alone, with every past height kept.
+import { H, call, hex, output, outputs, readCall, triePrefix, trieLeaf, u64be, unhex, values } from "./wire.mjs";
+
+export const ASSETS = ["USD", "EUR", "GBP", "CHF"];
+const F = 10n ** 11n, L = 10n ** 12n, FAR = 4102444800n, MILLION = 10n ** 6n;
+class Rejection { constructor(code) { this.code = code; } }
+const must = (ok, code) => { if (!ok) throw new Rejection(code); };
+const fit = (n) => (must(n >= 0n && n < 1n << 64n, "overflow"), n);
+const ceil = (a, b) => fit((a + b - 1n) / b);
+const min = (a, b) => (a < b ? a : b), max = (a, b) => (a > b ? a : b);
+const fill = (n, v = 0n) => Array(n).fill(v);
+const known = (asset) => (must(ASSETS.includes(asset), "invalid"), ASSETS.indexOf(asset));
+const positive = (n) => must(n > 0n, "invalid");
+const amountOf = (asset, n) => { const i = known(asset); positive(n); return i; };
+const add = (r, i, n) => { r[i] = fit(r[i] + n); };
+const debit = (r, i, n) => { must(r[i] >= n, "funds"); r[i] -= n; };
+
+// The leg being run. A record that it has fetched is changed in place, and written back at the end.
+let leg;
+const get = (...key) => leg.get(key), put = (key, record) => leg.put(key, record);
+const find = (...key) => { const r = get(...key); must(r, "not_found"); return r; };
+const acct = (a) => get("account", a) ?? put(["account", a], fill({ ledger: 4, exchange: 10, lending: 12 }[leg.app]));
+const me = () => acct(leg.sender);
+const only = (...who) => must(who.includes(leg.sender), "denied");
+const returns = (...all) => leg.returned.push(...all), emit = (...event) => leg.events.push(event);
+const give = (asset, n) => { leg.coins[asset] = fit((leg.coins[asset] ?? 0n) + n); };
+function take(asset, portion) {
+  const held = leg.coins[asset] ?? 0n, n = portion === "all" ? held : portion;
+  must(n > 0n && n <= held, "purse");
+  leg.coins[asset] = held - n;
+  if (portion === "all") emit("took", asset, n);
+  return n;
+}
+const purses = { // the same in ledger, exchange and lending
+  "deposit @ap": (to, a, p) => { const i = known(a), n = take(a, p); add(acct(to), i, n); },
+  payout: (a, n) => { const i = amountOf(a, n); debit(me(), i, n); give(a, n); },
+};
+
+function exchange(p, asset, n) {
+  const pool = find("pool", p), side = pool.indexOf(asset);
+  must(side >= 0, "invalid");
+  const net = (n * (10000n - pool[2])) / 10000n, out = (net * pool[4 - side]) / fit(pool[3 + side] + net);
+  add(pool, 3 + side, n); pool[4 - side] -= out;
+  return [pool[1 - side], out];
+}
+const atLeast = (least, [asset, out]) => (must(out >= least && out >= 1n, "limit"), returns(asset, out), [asset, out]);
+const keep = (asset, out) => add(me(), known(asset), out);
+
+const [PRICE, CASH, SHARES, SCALED, INDEX] = [1, 2, 3, 4, 5].map((f) => (i) => 5 * i + f), markets = () => get("markets");
+const owed = (i, s) => ceil(s * markets()[INDEX(i)], L), debt = (i) => owed(i, markets()[SCALED(i)]), worth = (i) => fit(markets()[CASH(i)] + debt(i));
+const rate = (i) => 200n + (2000n * debt(i)) / worth(i);
+function accrue() {
+  const m = markets();
+  if (leg.now <= m[0]) return m;
+  if (m[0]) for (let i = 0; i < 4; i++) add(m, INDEX(i), (m[INDEX(i)] * rate(i) * (leg.now - m[0])) / 315360000000n);
+  m[0] = leg.now;
+  return m;
+}
+function position(a) {
+  const m = markets(), sum = (f) => fit(f(0) + f(1) + f(2) + f(3));
+  return [sum((i) => (((a[4 + i] * worth(i)) / m[SHARES(i)]) * m[PRICE(i)]) / MILLION), sum((i) => ceil(owed(i, a[8 + i]) * m[PRICE(i)], MILLION))];
+}
+const healthy = () => { const [c, d] = position(me()); must(d <= (c * 75n) / 100n, "unhealthy"); };
+const drawCash = (i, n) => { must(n <= markets()[CASH(i)], "liquidity"); markets()[CASH(i)] -= n; add(me(), i, n); };
+function payOff(b, i, n) {
+  must(n <= owed(i, b[8 + i]), "limit");
+  const m = markets(), s = min(b[8 + i], (n * L) / m[INDEX(i)]);
+  b[8 + i] -= s; m[SCALED(i)] -= s; debit(me(), i, n); add(m, CASH(i), n);
+}
+
+const collect = (n) => { give("USD", n); returns(n); };
+const fee = (n) => add(get("till"), 1, n), usd = (p) => take("USD", p);
+const tip = (n) => { must(n <= 1000n, "limit"); if (n) { debit(get("till"), 1, n); give("USD", n); } };
+function enqueue(id, again) { // pushes, then pops twice
+  const queue = get("queue"), push = (id) => put(["queued", queue[1]++], id);
+  push(id);
+  for (let k = 0; k < 2; k++) { const at = queue[0]++, old = get("queued", at); put(["queued", at], null); if (again(old)) push(old); }
+}
+const lapsed = (r) => r[0] > 0n && r[0] <= leg.now, after = (s) => (positive(s), fit(leg.now + s));
+const object = (...id) => { const r = find(OBJECT[leg.app], ...id); must(!lapsed(r), "not_found"); return r; };
+const payIn = (r, p) => { const n = usd(p); r[0] = 0n; return n; };
+function create(reference, record) {
+  const kind = OBJECT[leg.app], old = get(kind, leg.sender, reference);
+  must(!old || lapsed(old), "taken");
+  put([kind, leg.sender, reference], record);
+  if (!old && record[0]) enqueue([leg.sender, reference], (id) => { const r = get(kind, ...id); return r && lapsed(r) ? put([kind, ...id], null) : r?.[0]; });
+}
+const live = (name) => { const r = get("name", name); return r && leg.now < r[1] ? r : null; };
+const liveName = (name) => (must(live(name), "not_found"), live(name));
+const term = (s) => must(s >= 1n && s <= 86400n, "invalid");
+const openDeal = (d) => (must(d[4] === 0n, "closed"), d);
+const vested = (g) => (g[4] * min(g[3], max(leg.now, g[2]) - g[2])) / g[3];
+const median = (id) => find("feed", id).slice(1, 6).sort((a, b) => (a < b ? -1 : 1))[2];
+const openPoll = (p, choice) => { must(leg.now < p[2], "closed"); must(choice < 4n, "invalid"); return p; };
+const append = (b, digest) => { b[1] = "0x" + hex(H(unhex(b[1].slice(2) + leg.sender.slice(1) + digest.slice(2)), u64be(leg.now))); returns(++b[0]); };
+const till = { "sponsor p": (p) => fee(usd(p)), "sweep n": (n) => { positive(n); only(get("till")[0]); debit(get("till"), 1, n); give("USD", n); } };
+
+// After each method come the kinds of its arguments: @ address, # digest, a asset, w name, p portion, and the
+// integers n amount, i object, o pool, l lower limit, m upper limit, s seconds, t tip, c choice, r reference, d round. "?" marks a named query.
+export const RULES = {
+  ledger: {
+    "transfer @an": (to, a, n) => { const i = amountOf(a, n); must(to !== leg.sender, "invalid"); debit(me(), i, n); add(acct(to), i, n); },
+    "withdraw an": purses.payout, "deposit @ap": purses["deposit @ap"],
+    "issue @an": (to, a, n) => { const i = amountOf(a, n); only(get("issuer")[0]); add(get("supply"), i, n); add(acct(to), i, n); },
+    "burn an": (a, n) => { const i = amountOf(a, n); debit(me(), i, n); add(get("supply"), i, -n); },
+    "?balance @a": (who, a) => [acct(who)[known(a)]],
+  },
+  exchange: {
+    "trade oanl": (p, a, n, least) => { const i = amountOf(a, n); debit(me(), i, n); keep(...atLeast(least, exchange(p, a, n))); },
+    "swap oapl": (p, a, n, least) => { known(a); give(...atLeast(least, exchange(p, a, take(a, n)))); },
+    "sell oapl": (p, a, n, least) => { known(a); keep(...atLeast(least, exchange(p, a, take(a, n)))); },
+    "route ooapl": (p, q, a, n, least) => { known(a); give(...atLeast(least, exchange(q, ...exchange(p, a, take(a, n))))); },
+    "add onmm": (p, s, ...most) => {
+      const pool = find("pool", p); positive(s);
+      for (const k of [0, 1]) { const cost = ceil(s * pool[3 + k], pool[5]); must(cost <= most[k], "limit"); debit(me(), known(pool[k]), cost); add(pool, 3 + k, cost); returns(pool[k], cost); }
+      add(pool, 5, s); add(me(), 4 + Number(p), s);
+    },
+    "remove onll": (p, s, ...least) => {
+      const pool = find("pool", p); positive(s); debit(me(), 4 + Number(p), s);
+      for (const k of [0, 1]) { const out = (s * pool[3 + k]) / pool[5]; must(out >= least[k], "limit"); pool[3 + k] -= out; keep(pool[k], out); returns(pool[k], out); }
+      pool[5] -= s;
+    },
+    "deposit @ap": purses["deposit @ap"], "payout an": purses.payout, "?quote oan": exchange,
+  },
+  lending: {
+    "supply an": (a, n) => {
+      const i = amountOf(a, n), m = accrue(); debit(me(), i, n);
+      const s = fit((n * m[SHARES(i)]) / worth(i)); positive(s); add(me(), 4 + i, s); add(m, SHARES(i), s); add(m, CASH(i), n); returns(s);
+    },
+    "withdraw an": (a, n) => {
+      const i = amountOf(a, n), m = accrue(), s = ceil(n * m[SHARES(i)], worth(i));
+      debit(me(), 4 + i, s); m[SHARES(i)] -= s; drawCash(i, n); healthy(); returns(s);
+    },
+    "borrow an": (a, n) => { const i = amountOf(a, n), m = accrue(); drawCash(i, n); const s = ceil(n * L, m[INDEX(i)]); add(me(), 8 + i, s); add(m, SCALED(i), s); healthy(); returns(owed(i, me()[8 + i])); },
+    "repay an": (a, n) => { const i = amountOf(a, n); accrue(); payOff(me(), i, n); returns(owed(i, me()[8 + i])); },
+    "liquidate @ana": (who, a, n, seized) => {
+      const i = amountOf(a, n), m = accrue(), j = known(seized); must(who !== leg.sender, "invalid");
+      const b = acct(who), [c, d] = position(b);
+      must(d > (c * 85n) / 100n, "healthy"); must(n <= ceil(owed(i, b[8 + i]), 2n), "limit"); payOff(b, i, n);
+      const s = fit((fit((fit((n * m[PRICE(i)]) / m[PRICE(j)]) * 105n) / 100n) * m[SHARES(j)]) / worth(j));
+      debit(b, 4 + j, s); add(me(), 4 + j, s); returns(s);
+    },
+    "price an": (a, n) => { const i = amountOf(a, n); only(get("operator")[0]); accrue()[PRICE(i)] = n; },
+    "deposit @ap": purses["deposit @ap"], "payout an": purses.payout,
+    "flash an": (a, n) => { const i = amountOf(a, n); must(fit((leg.loans[a] ?? 0n) + n) <= markets()[CASH(i)], "liquidity"); give(a, n); leg.loans[a] = fit((leg.loans[a] ?? 0n) + n); },
+    "settle al": (a, least) => {
+      const i = known(a), loan = leg.loans[a]; must(loan, "not_found"); delete leg.loans[a];
+      const n = take(a, "all"), cost = ceil(loan * 5n, 10000n); must(n >= least, "limit");
+      add(me(), i, n); debit(me(), i, fit(loan + cost)); add(accrue(), CASH(i), cost); returns(loan, cost);
+    },
+    "?position @": (who) => (accrue(), position(acct(who))),
+    "?market a": (a) => { const i = known(a), m = accrue(); return [m[PRICE(i)], m[CASH(i)], debt(i), rate(i)]; },
+  },
+  names: { ...till,
+    "register wst": (name, s, t) => {
+      must(/^[a-z0-9-]{1,32}$/.test(name), "invalid"); term(s); must(!live(name), "taken");
+      const fresh = !get("name", name);
+      put(["name", name], [leg.sender, leg.now + s, 0n]);
+      if (fresh) enqueue([name], ([old]) => live(old) || put(["name", old], null));
+      tip(t); returns(leg.now + s);
+    },
+    "renew ws": (name, s) => { term(s); const r = liveName(name); r[1] = max(r[1], leg.now + s); r[2]++; returns(r[1]); },
+    "extend w@p": (name, owner, p) => { const r = liveName(name); must(r[0] === owner, "changed"); const n = usd(p); add(r, 1, n); fee(n); returns(r[1]); },
+    "transfer w@": (name, to) => { const r = liveName(name); only(r[0]); r[0] = to; },
+    "?resolve w": (name) => [liveName(name)[0]],
+  },
+  escrow: { ...till,
+    "open r@@st": (r, payee, arbiter, s, t) => { create(r, [after(s), leg.sender, payee, arbiter, 0n, 0n]); tip(t); },
+    "fund @r@@p": (c, r, payee, arbiter, p) => { const d = object(c, r); must(d[2] === payee && d[3] === arbiter, "changed"); add(openDeal(d), 5, payIn(d, p)); },
+    "release @r": (c, r) => { const d = openDeal(object(c, r)); only(d[1], d[3]); d[4] = 1n; },
+    "refund @r": (c, r) => { const d = openDeal(object(c, r)); only(d[2], d[3]); d[4] = 2n; },
+    "collect @r": (c, r) => { const d = object(c, r); must(d[4], "early"); only(d[4] === 1n ? d[2] : d[1]); must(d[5], "funds"); collect(d[5]); d[5] = 0n; },
+  },
+  auction: { ...till,
+    "list rst": (r, s, t) => { create(r, [after(s), leg.sender, after(s), leg.sender, 0n, 0n]); tip(t); },
+    "bid @rp": (c, r, p) => { const l = object(c, r); must(leg.now < l[2], "closed"); const n = payIn(l, p); add(l, 5, n); if (n > l[4]) emit("overtook", ...l.splice(3, 2, leg.sender, n)); },
+    "collect @r": (c, r) => { const l = object(c, r); must(leg.now >= l[2], "early"); only(l[1]); must(l[5], "funds"); collect(l[5]); l[5] = 0n; },
+  },
+  invoices: { ...till,
+    "issue r@nst": (r, buyer, n, s, t) => { positive(n); create(r, [after(s), leg.sender, buyer, n, 0n]); tip(t); },
+    "pay @rp": (c, r, p) => { const v = object(c, r), n = payIn(v, p); must(n <= v[3], "limit"); v[3] -= n; add(v, 4, n); returns(v[3]); },
+    "waive @rn": (c, r, n) => { const v = object(c, r); only(v[1]); positive(n); must(n <= v[3], "limit"); v[3] -= n; if (!v[3] && !v[4]) put(["invoice", c, r], null); },
+    "collect @r": (c, r) => { const v = object(c, r); only(v[1]); must(v[4], "funds"); collect(v[4]); v[4] = 0n; if (!v[3]) put(["invoice", c, r], null); },
+  },
+  vesting: { ...till,
+    "grant r@sp": (r, who, s, p) => { positive(s); create(r, [0n, who, leg.now, s, usd(p), 0n, 0n, 0n]); },
+    "fund @rp": (c, r, p) => { const g = object(c, r); add(g, 4, payIn(g, p)); },
+    "release @rt": (c, r, t) => { const g = object(c, r); g[5] = max(g[5], vested(g)); g[7]++; tip(t); },
+    "claim @r": (c, r) => { const g = object(c, r); only(g[1]); must(g[5] > g[6], "funds"); collect(g[5] - g[6]); g[6] = g[5]; },
+    "?vested @r": (c, r) => [vested(object(c, r))],
+  },
+  oracle: { ...till,
+    "report int": (id, n, t) => { const f = find("feed", id); positive(n); f[1 + Number(f[0]++ % 5n)] = n; tip(t); },
+    "fund ip": (id, p) => { const f = find("feed", id), n = usd(p); add(f, 6, n); fee(n); },
+    "require ilm": (id, low, high) => { must(low <= median(id) && median(id) <= high, "limit"); returns(median(id)); },
+    "?price i": (id) => [median(id)],
+  },
+  voting: { ...till,
+    "signal ict": (id, c, t) => { openPoll(find("poll", id), c)[3 + Number(c)]++; tip(t); },
+    "vote idcp": (id, round, c, p) => { const poll = find("poll", id); must(poll[1] === round, "changed"); openPoll(poll, c); const n = usd(p); add(poll, 7 + Number(c), n); fee(n); },
+    "restart is": (id, s) => { const p = find("poll", id); only(p[0]); positive(s); must(!p[1] || leg.now >= p[2], "early"); p[1]++; p.fill(0n, 3)[2] = after(s); },
+    "?winner i": (id) => { const v = find("poll", id).slice(7); return [BigInt(v.indexOf(v.reduce(max)))]; },
+  },
+  notary: { ...till,
+    "stamp i#t": (id, d, t) => { append(find("book", id), d); tip(t); },
+    "certify i#p": (id, d, p) => { const b = find("book", id), n = usd(p); append(b, d); add(b, 2, n); fee(n); },
+  },
+  loyalty: { ...till,
+    "visit it": (id, t) => { find("card", id)[1]++; tip(t); },
+    "purchase ip": (id, p) => { const c = find("card", id), n = usd(p), back = (n * (c[1] >= 100n ? 10n : 5n)) / 100n; add(c, 2, back); fee(n - back); returns(back); },
+    "redeem in": (id, n) => { const c = find("card", id); only(c[0]); positive(n); debit(c, 2, n); give("USD", n); },
+    "assign i@": (id, to) => { const c = find("card", id); only(c[0]); c[0] = to; },
+  },
+};
+export const CREATED = ["escrow", "auction", "invoices", "vesting"]; // whose objects have the ID `@creator reference`
+export const OBJECT = { escrow: "deal", auction: "lot", invoices: "invoice", vesting: "grant", oracle: "feed", voting: "poll", notary: "book", loyalty: "card" };
+
+function invoke([method, ...args]) {
+  const name = Object.keys(RULES[leg.app]).find((k) => k.startsWith(method + " "));
+  must(name, "unknown_method");
+  const kinds = [...name.split(" ")[1]], number = (v) => typeof v === "bigint";
+  const fits = (v, k) => k === "p" ? number(v) || v === "all" : k === "@" ? v[0] === "@" : k === "#" ? /^0x.{64}$/.test(v)
+    : "aw".includes(k) ? !number(v) && !/^(@|0x)/.test(v) : number(v);
+  must(kinds.length === args.length && args.every((v, i) => fits(v, kinds[i])), "malformed");
+  return RULES[leg.app][name](...args);
+}
+
+// A crit-bit trie (see wire.mjs), so that the model's whole state can be compared with a certified root.
+const ANCHOR = "\0megablock anchor";
+const bit = (path, i) => (path[i >> 3] >> (7 - (i & 7))) & 1;
+function set(node, path, hash) {
+  if (!node) return hash && { path, bit: 256, hash };
+  let i = 0;
+  while (i < node.bit && bit(path, i) === bit(node.path, i)) i++;
+  if (i === 256) return set(null, path, hash);
+  if (i < node.bit) { const fresh = set(null, path, hash); return fresh ? { path, bit: i, kids: bit(path, i) ? [node, fresh] : [fresh, node] } : node; }
+  const side = bit(path, i);
+  node.hash = null;
+  node.kids[side] = set(node.kids[side], path, hash);
+  return node.kids[side] ? node : node.kids[1 - side];
+}
+const rootOf = (node) => (node.hash ??= H(triePrefix(node.bit), ...node.kids.map(rootOf)));
+
+export class Model {
+  past = new Map(); // "application key" -> [height, record][]
+  tries = {};
+  constructor(genesis, funded) {
+    const N = BigInt(funded.length), op = funded[0], S = L + (N * F) / 100n, w = (app, key, record) => this.write(0, app, key, record);
+    this.holdings = Object.fromEntries(genesis.applications.map((a) => [a.name, Object.fromEntries(ASSETS.map((x) => [x, BigInt(a.holdings?.[x] ?? 0)]))]));
+    for (const app in RULES) this.tries[app] = set(null, H(ANCHOR), trieLeaf(ANCHOR, 0));
+    for (const a of funded) {
+      w("ledger", ["account", a], fill(4, F));
+      w("exchange", ["account", a], [...fill(4, F), ...fill(6, F / 100n)]);
+      w("lending", ["account", a], [...fill(4, F), ...fill(4, F / 10n), ...fill(4, F / 100n)]);
+    }
+    w("ledger", ["issuer"], [op]); w("lending", ["operator"], [op]);
+    w("ledger", ["supply"], ASSETS.map((x) => Object.values(this.holdings).reduce((n, h) => n + h[x], N * F)));
+    for (let p = 0; p < 6; p++) w("exchange", ["pool", p], ["USD", ASSETS[1 + (p >> 1)], p % 2 ? 30n : 5n, S, p % 2 ? S + S / 100n : S, S]);
+    const shares = L + (N * F) / 10n, scaled = (N * F) / 100n;
+    w("lending", ["markets"], [0n, ...ASSETS.flatMap(() => [MILLION, shares - scaled, shares, scaled, L])]);
+    const first = { names: [op, FAR, 0n], escrow: [0n, op, op, op, 0n, 0n], auction: [0n, op, FAR, op, 0n, 0n], invoices: [0n, op, op, 10n ** 15n, 0n], vesting: [0n, op, 0n, FAR, ...fill(4)],
+      oracle: [0n, ...fill(5, MILLION), 0n], voting: [op, 0n, FAR, ...fill(8)], notary: [0n, "0x" + "0".repeat(64), 0n], loyalty: [op, 0n, 0n] };
+    for (const app in first) {
+      w(app, ["till"], [op, 10n ** 15n]);
+      for (let i = 0; i < 1024; i++) w(app, app === "names" ? ["name", `name-${i}`] : CREATED.includes(app) ? [OBJECT[app], op, i] : [OBJECT[app], i], first[app]);
+    }
+    for (const app of ["names", ...CREATED]) w(app, ["queue"], [0n, 0n]);
+  }
+  write(height, app, key, record) {
+    const id = `${app} ${key}`, k = call(key);
+    this.past.get(id)?.push([height, record]) ?? this.past.set(id, [[height, record]]);
+    this.tries[app] = set(this.tries[app], H(k), record && trieLeaf(k, values(record)));
+  }
+  read(height, app, key) { return this.past.get(`${app} ${key}`)?.findLast(([h]) => h <= height)?.[1] ?? null; }
+  root(app) { return hex(rootOf(this.tries[app])); }
+  begin(height, time, sender) {
+    const touched = new Map(), model = this;
+    return (leg = { sender, now: BigInt(Math.floor(time / 1000)), coins: {}, loans: {}, returned: [], events: [], touched,
+      put(key, record) { touched.set(`${this.app} ${key}`, [this.app, key, record]); return record; },
+      get(key) { return touched.has(`${this.app} ${key}`) ? touched.get(`${this.app} ${key}`)[2] : this.put(key, model.read(height, this.app, key)?.slice() ?? null); } });
+  }
+  // Runs a transaction. Returns "applied" or "LEG CODE", the coins in the purse after each accepted leg, and their outputs under these rules, which go by application.
+  run(height, time, tx, rules) {
+    const holdings = structuredClone(tx.legs.reduce((o, [app]) => ({ ...o, [app]: this.holdings[app] }), {})), purses = [], said = [];
+    let at = 0;
+    this.begin(height, time, "@" + tx.sender);
+    try {
+      for (const [i, [app, bytes]] of tx.legs.entries()) {
+        const before = { ...leg.coins };
+        at = i; Object.assign(leg, { app, returned: [], events: [] });
+        invoke(readCall(bytes));
+        purses.push(Object.entries(leg.coins).filter(([, n]) => n).sort().join());
+        said.push(rules[app] ? output(leg.returned, leg.events) : output([], []));
+        for (const x of ASSETS) must((holdings[app][x] += (before[x] ?? 0n) - (leg.coins[x] ?? 0n)) >= 0n || app === "ledger", "overdrawn");
+      }
+      must(!Object.keys(leg.loans).length, "unpaid_obligation");
+      must(!purses.at(-1), "purse_not_empty");
+    } catch (e) { if (e instanceof Rejection) return { verdict: `${at} ${e.code}`, purses, outputs: outputs(said) }; throw e; }
+    Object.assign(this.holdings, holdings);
+    for (const [app, key, record] of leg.touched.values()) if (`${record}` !== `${this.read(height, app, key)}`) this.write(height, app, key, record);
+    return { verdict: "applied", purses, outputs: outputs(said) };
+  }
+  // The verdict on one leg at a past height. Nothing is kept.
+  dryRun(height, time, tx) {
+    this.begin(height, time, "@" + tx.sender).app = tx.legs[0][0];
+    try { invoke(readCall(tx.legs[0][1])); return "applied"; } catch (e) { if (e instanceof Rejection) return e.code; throw e; }
+  }
+  // A named query's answer, or null if it is rejected.
+  query(height, time, app, [method, ...args]) {
+    this.begin(height, time).app = app;
+    try { return invoke(["?" + method, ...args]); } catch (e) { if (e instanceof Rejection) return null; throw e; }
+  }
+}

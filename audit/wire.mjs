@@ -1,0 +1,248 @@
+// Encodings, signing and proofs: docs/reference/encoding.md and charter.md, plus CometBFT's and ICS-23's public formats.
+import * as crypto from "node:crypto";
+
+const bin = (x) => (typeof x === "number" ? Buffer.of(x) : typeof x === "string" ? Buffer.from(x) : x);
+export const cat = (...parts) => Buffer.concat(parts.map(bin));
+export const H = (...parts) => crypto.createHash("sha256").update(cat(...parts)).digest();
+export const hex = (b) => b.toString("hex");
+export const unhex = (s) => Buffer.from(s, "hex");
+export const b64 = (s) => Buffer.from(s ?? "", "base64");
+export const ZERO = Buffer.alloc(32);
+const NONE = Buffer.alloc(0);
+export const need = (ok, why) => { if (!ok) throw new Error(why); };
+
+export function uint(n) {
+  const out = [];
+  for (n = BigInt(n); n > 127n; n >>= 7n) out.push(Number(n & 127n) | 128);
+  return Buffer.of(...out, Number(n));
+}
+export const u64be = (n) => unhex(BigInt(n).toString(16).padStart(16, "0"));
+const bytes = (b) => cat(uint(bin(b).length), b);
+
+export class Reader {
+  constructor(b) { this.b = b; this.i = 0; }
+  get more() { return this.i < this.b.length; }
+  take(n) { need(this.i + n <= this.b.length, "truncated"); return this.b.subarray(this.i, (this.i += n)); }
+  u8() { return this.take(1)[0]; }
+  big() { for (let n = 0n, s = 0n; ; s += 7n) { const c = this.u8(); n |= BigInt(c & 127) << s; if (c < 128) return n; } }
+  uint() { return Number(this.big()); }
+  bytes() { return this.take(this.uint()); }
+  text() { return this.bytes().toString(); }
+  hash() { return hex(this.take(32)); }
+  list(f) { return Array.from({ length: this.uint() }, f); }
+  tag(c) { need(this.u8() === c.charCodeAt(0), `expected tag ${c}`); return this; }
+  end(x) { need(!this.more, "trailing bytes"); return x; }
+}
+
+// A value is a bigint or number, "@hex" for an address, "0xhex" for bytes, or any other text.
+const value = (v) => typeof v !== "string" ? cat(1, uint(v)) : v[0] === "@" ? cat(3, unhex(v.slice(1)))
+  : v.startsWith("0x") ? cat(4, bytes(unhex(v.slice(2)))) : cat(2, bytes(v));
+export const values = (vs) => cat(...vs.map(value));
+export const call = ([method, ...args]) => cat(bytes(method), values(args));
+export function readValues(r) {
+  const out = [];
+  while (r.more) out.push([null, () => r.big(), () => r.text(), () => "@" + r.hash(), () => "0x" + hex(r.bytes())][r.u8()]());
+  return out;
+}
+export const readCall = (b) => { const r = new Reader(b); return [r.text(), ...readValues(r)]; };
+
+export function account(seed) {
+  const key = crypto.createPrivateKey({ key: cat(unhex("302e020100300506032b657004220420"), seed), format: "der", type: "pkcs8" });
+  const pub = crypto.createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
+  return { key, pub, address: "@" + hex(pub) };
+}
+const publicKeys = new Map();
+export function signedBy(pub, message, signature) {
+  if (!publicKeys.has(pub)) publicKeys.set(pub, crypto.createPublicKey({ key: unhex("302a300506032b6570032100" + pub), format: "der", type: "spki" }));
+  return crypto.verify(null, message, publicKeys.get(pub), signature);
+}
+export function genesisHash(g) { // of a genesis as `testnet` writes it: whole milliseconds, amounts under 2^53, and no `config`
+  const list = (xs = [], f) => cat(uint(xs.length), ...xs.map(f)), ms = Date.parse(g.time), [, n, unit] = g.block_interval.match(/^(\d+)(ms|s)$/);
+  return hex(H("G", bytes(g.network), uint(Math.floor(ms / 1000)), uint((ms % 1000) * 1e6), uint(n * (unit === "s" ? 1e9 : 1e6)), uint(g.window), +!!g.quarantine,
+    list(g.validators, (v) => cat(bytes(v.name), uint(v.power), unhex(v.consensus_key), unhex(v.node_key))),
+    list(g.applications, (a) => cat(bytes(a.name), +!!a.singles_only, list(a.issues, bytes),
+      list(Object.keys(a.holdings ?? {}).sort(), (x) => cat(bytes(x), uint(a.holdings[x]))), bytes(a.config ?? ""))),
+    uint(g.accounts.count), unhex(g.accounts.hash)));
+}
+export function sign(from, genesisHash, expiry, legs, memo = "") {
+  const signed = cat("T", from.pub, crypto.randomBytes(8), u64be(expiry), unhex(genesisHash), uint(legs.length),
+    ...legs.map(([app, ...c]) => cat(bytes(app), bytes(call(c)))), bytes(memo));
+  return cat(signed, crypto.sign(null, signed, from.key));
+}
+export function readTransaction(b) {
+  const r = new Reader(b).tag("T"), sender = r.hash();
+  r.take(8);
+  const expiry = r.take(8), genesis = r.hash(), legs = r.list(() => [r.text(), r.bytes()]);
+  const memo = r.bytes(), signed = b.subarray(0, r.i), signature = r.take(64);
+  return r.end({ id: hex(expiry) + hex(H(signed)).slice(0, 48), sender, genesis, legs, memo, signed, signature });
+}
+export const expiryOf = (id) => parseInt(id.slice(0, 16), 16);
+export const lapse = (genesisHash, ids) => cat("L", unhex(genesisHash), uint(ids.length), ...ids.map((id) => bytes(unhex(id))));
+
+export function fold(hashes) {
+  while (hashes.length > 1) hashes = hashes.flatMap((h, i, a) => (i % 2 ? [] : [a[i + 1] ? H(1, h, a[i + 1]) : h]));
+  return hashes[0] ?? ZERO;
+}
+export const STATUS = ["STATUS_APPLIED", "STATUS_REJECTED", "STATUS_REFUSED", "STATUS_EXPIRED"];
+function readOutcome(r) {
+  const status = r.u8();
+  return status ? { status: STATUS[status], leg: r.u8(), code: r.text(), reason: r.text() } : { status: STATUS[0] };
+}
+function readResult(r) {
+  const from = r.i;
+  return { id: r.hash(), outcome: readOutcome(r), raw: r.b.subarray(from, r.i) };
+}
+// Outputs are compared as their encoding in hexadecimal, which is "" if there are none.
+export const output = (returned, events) => cat(...[returned.map((v) => values([v])), events.map(call)].map((xs) => cat(uint(xs.length), ...xs.map(bytes))));
+export const outputs = (legs) => (legs.some((o) => o.length > 2) ? hex(cat(uint(legs.length), ...legs)) : "");
+function readOutputs(r) {
+  const from = r.i;
+  r.list(() => [r.list(() => r.bytes()), r.list(() => r.bytes())]);
+  return hex(r.b.subarray(from, r.i));
+}
+export const outputsHash = (encoded) => (encoded ? hex(H("O", unhex(encoded))) : "");
+export function leaf(ordered, index, result) {
+  const bare = H(0, uint(ordered), uint(index), result.raw);
+  return result.outputs ? H(1, H(1, bare, ZERO), unhex(outputsHash(result.outputs))) : bare;
+}
+export function readResults(b) {
+  const r = new Reader(b), segments = r.list(() => ({ ordered: r.uint(), results: r.list(() => readResult(r)) }));
+  if (r.more) r.list(() => (segments[r.uint()].results[r.uint()].outputs = readOutputs(r)));
+  return r.end(segments);
+}
+export function readReceipt(b) {
+  const r = new Reader(b), x = { ...readResult(r), height: r.uint(), part: r.u8(), ordered: r.uint(), index: r.uint() };
+  const path = r.list(() => [r.u8(), r.take(32)]);
+  return r.end({ ...x, outputsHash: path[0]?.[1].equals(ZERO) ? hex(path[1][1]) : "", root: hex(path.reduce((h, [left, s]) => (left ? H(1, s, h) : H(1, h, s)), leaf(x.ordered, x.index, x))) });
+}
+export function readTranscript(b) {
+  if (!b.length) return [];
+  const r = new Reader(b).tag("S"), purse = () => ({ coins: r.list(() => [r.text(), r.big()]), obligations: r.list(() => [r.text(), r.bytes()]) });
+  const entries = r.list(() => ({ ordered: r.uint(), index: r.uint(), purses: r.list(purse), outcome: readOutcome(r) }));
+  if (r.more) r.list(() => (entries[r.uint()].outputs = readOutputs(r)));
+  return r.end(entries);
+}
+// The transactions of a height's cut, once its batches have been found to be the runs that the manifest names.
+export function readCut(batches, manifest) {
+  const all = batches.map((b) => { const r = new Reader(b).tag("B"); return r.end({ digest: hex(H(b)), lane: r.uint(), seq: r.uint(), prev: r.hash(), transactions: r.list(() => r.bytes()) }); });
+  let at = 0;
+  for (const [lane, tip, count] of manifest.cut) {
+    const run = all.slice(at, (at += count));
+    need(run.length === count && run.every((b, i) => b.lane === lane && b.digest === (run[i + 1]?.prev ?? tip)), "the batches are not the manifest's cut");
+  }
+  need(at === all.length, "more batches than the cut has");
+  return all.flatMap((b) => b.transactions);
+}
+export const nodeRoot = (headHash, charterHash) => hex(H("N", unhex(headHash), unhex(charterHash)));
+export function readLink(b) { // as far as the applications' rules
+  const r = new Reader(b), certificate = r.bytes(), head = r.hash(), hash = hex(H(b.subarray(r.i))), previous = r.tag("A").hash(), start = r.uint();
+  r.uint(); r.hash(); r.uint(); r.u8();
+  const validators = r.list(() => { const v = `${r.text()} ${r.uint()} ${r.hash()} ${r.hash()}`, operator = r.hash(); r.uint(); r.bytes(); r.bytes(); return { v, operator }; });
+  const rules = Object.fromEntries(r.list(() => {
+    const name = r.text();
+    r.u8(); r.list(() => r.text()); r.list(() => [r.text(), r.big()]); r.bytes();
+    const version = r.uint();
+    r.hash(); r.u8();
+    for (let i = 0; i < 6; i++) r.big();
+    return [name, version];
+  }));
+  return { certificate: certificate.toString("base64"), head, hash, previous, start, validators, rules };
+}
+function readManifest(b) {
+  const r = new Reader(b).tag("M"), height = r.uint(), time = r.uint();
+  const cut = r.list(() => [r.uint(), r.hash(), r.uint()]), transcript = r.hash();
+  r.list(() => [r.uint(), r.uint()]);
+  need(r.uint() < 2, "`full` is neither 0 nor 1");
+  r.take(80); // the draw's proof, which only validators check
+  const seeds = Array.from({ length: 7 }, () => r.hash());
+  const parts = r.list(() => ({ segments: r.uint(), legs: r.uint(), root: r.hash(), results: r.hash() }));
+  parts.push({ root: r.hash(), results: r.hash() });
+  const combined = r.hash();
+  need(combined === hex(fold(parts.map((p) => H(0, unhex(p.root), unhex(p.results))))), "the combined root is not the fold of the parts");
+  return r.end({ height, time, cut, transcript, seeds, parts, combined });
+}
+
+const termOf = (seed) => (/^.{40}0{16}/.test(seed) ? { line: seed.slice(0, 56) + "00000000", place: parseInt(seed.slice(56), 16), drawn: true } : { line: seed, place: 0 });
+export function firstProposer({ validators }, manifestBelow) { // of round 0
+  const { line, place } = termOf(manifestBelow.seeds[0]), left = [...validators];
+  for (let i = 0; ; i++) {
+    let at = (H(unhex(line), uint(i)).readBigUInt64BE() * BigInt(left.reduce((n, v) => n + v.power, 0))) >> 64n;
+    const [drawn] = left.splice(left.findIndex((v) => (at -= BigInt(v.power)) < 0n), 1);
+    if (i === place % validators.length) return drawn.name;
+  }
+}
+export const firstSeeds = (genesisHash) => Array.from({ length: 7 }, (_, i) => hex(H("draw", unhex(genesisHash), uint(i + 1))));
+const TERM = 8; // heights, at the block interval that `testnet` chooses
+// Whether a manifest's seeds are those below it, moved on by one. Only the builder's line may change its place, and a new line begins only with a term.
+export function seedsFollow(below, { height, seeds }) {
+  const [builder, ...before] = [...below, below[6]].map(termOf), now = seeds.map(termOf), fresh = (height + 7) % TERM === 0 || !before[6].drawn;
+  const mine = (i) => i > 0 && before[i].line === builder.line && !(i === 6 && fresh), place = Math.max(builder.place, ...now.filter((s, i) => mine(i) && s.place > before[i].place).map((s) => s.place));
+  return now.every((s, i) => (i === 6 && fresh ? s.drawn && !s.place && s.line !== before[6].line : s.line === before[i].line && s.place === (mine(i) ? Math.max(place, before[i].place) : before[i].place)));
+}
+
+// Protobuf, as far as needed: field number -> all its values.
+export function proto(b = NONE) {
+  const r = new Reader(b), fields = {};
+  while (r.more) { const t = r.uint(); (fields[t >> 3] ??= []).push(t & 7 ? r.bytes() : r.big()); }
+  return fields;
+}
+const field = (n, b) => cat(n * 8 + 2, bytes(b));
+const fixed = (n, v) => (v ? cat(n * 8 + 1, u64be(v).reverse()) : NONE);
+function rfc6962(items) {
+  if (items.length === 1) return H(0, items[0]);
+  const k = 2 ** Math.ceil(Math.log2(items.length) - 1);
+  return H(1, rfc6962(items.slice(0, k)), rfc6962(items.slice(k)));
+}
+
+// Checks a certificate against the genesis. Returns its manifest, block hash, and who signed when.
+const goodVotes = new Set();
+export function readCertificate(b, genesis, genesisHash) {
+  const r = new Reader(b).tag("C"), signedHeader = proto(r.bytes()), raw = r.end(r.bytes()), manifest = readManifest(raw);
+  const h = proto(signedHeader[1][0]), commit = proto(signedHeader[2][0]), chain = genesisHash.slice(0, 50), blockId = commit[3][0];
+  const wrapped = (n) => (h[n]?.[0].length ? field(1, h[n][0]) : NONE);
+  const block = rfc6962([h[1][0], wrapped(2), cat(8, uint(h[3][0])), h[4][0], h[5][0], ...[6, 7, 8, 9, 10, 11, 12, 13, 14].map(wrapped)]);
+  need(h[2][0].toString() === chain, "another chain");
+  need(Number(h[3][0]) === manifest.height && Number(commit[1][0]) === manifest.height, "heights differ");
+  need(h[7][0].equals(rfc6962([H(raw)])), "the header does not name the manifest");
+  need(proto(blockId)[1][0].equals(block), "the commit is for another header");
+  const signers = new Map(), address = (v) => H(unhex(v.consensus_key)).subarray(0, 20), ms = (t) => Number(t[1][0]) * 1000 + Math.floor(Number(t[2]?.[0] ?? 0) / 1e6);
+  const roster = genesis.validators.toSorted((a, b) => b.power - a.power || address(a).compare(address(b)));
+  need(commit[4].length === roster.length, "not one entry for each validator");
+  for (const [i, s] of commit[4].map(proto).entries()) {
+    if (s[1][0] !== 2n) continue;
+    const v = roster[i];
+    need(address(v).equals(s[2][0]), "a stranger's precommit, or one out of order");
+    const vote = bytes(cat(8, 2, fixed(2, commit[1][0]), fixed(3, commit[2]?.[0]), field(4, blockId), field(5, s[3][0]), field(6, chain)));
+    const memo = H(v.consensus_key, vote, s[4][0]).toString("latin1");
+    need(goodVotes.has(memo) || signedBy(v.consensus_key, vote, s[4][0]), "a bad precommit");
+    goodVotes.add(memo);
+    signers.set(v, ms(proto(s[3][0])));
+  }
+  const power = (vs) => [...vs].reduce((n, v) => n + v.power, 0);
+  need(3 * power(signers.keys()) > 2 * power(genesis.validators), "precommits of no more than two thirds");
+  return { ...manifest, block: hex(block), parent: hex(proto(h[5][0])[1]?.[0] ?? NONE), headerTime: ms(proto(h[4][0])), signers };
+}
+
+// The trie of "State proofs". Its `chunks` are zero "in a small subtree", and no document says how small: these states have been small enough.
+export const trieLeaf = (key, val) => H(0, H(key), H(val));
+export const triePrefix = (bit) => cat(1, bit, Buffer.alloc(8));
+function existence(b, root) {
+  const p = proto(b), key = p[1][0], val = p[2][0];
+  let hash = trieLeaf(key, val), sides = ""; // from the root down
+  for (const op of (p[4] ?? []).map(proto)) {
+    const prefix = op[2][0], suffix = op[3]?.[0] ?? NONE;
+    need(prefix[0] === 1 && prefix.length + suffix.length === 42 && suffix.length % 32 === 0, "an inner node of unknown shape");
+    hash = H(prefix, hash, suffix);
+    sides = (suffix.length ? "L" : "R") + sides;
+  }
+  need(hex(hash) === root, "the proof leads to another root");
+  return { key, val, sides };
+}
+export function checkRead(key, val, proof, root) {
+  const p = proto(proof);
+  if (val.length) { const e = existence(p[1][0], root); return need(e.key.equals(key) && e.val.equals(val), "the proof is of another key or value"); }
+  need(p[2], "no proof of absence");
+  const n = proto(p[2][0]), left = n[2] && existence(n[2][0], root), right = n[3] && existence(n[3][0], root);
+  need((left || right) && (!left || H(left.key).compare(H(key)) < 0) && (!right || H(key).compare(H(right.key)) < 0), "the key is not between its neighbours");
+  need(left && right ? /^([LR]*)LR* \1RL*$/.test(`${left.sides} ${right.sides}`) : left ? /^R*$/.test(left.sides) : /^L*$/.test(right.sides), "the neighbours are not adjacent");
+}
