@@ -63,7 +63,7 @@ func dependOnSources() error {
 			return err
 		}
 		switch strings.TrimPrefix(path, root) {
-		case "/.git", "/bin", "/docs", "/e2e", "/journal":
+		case "/.git", "/audit", "/bin", "/docs", "/e2e", "/journal", "/node_modules":
 			if entry.IsDir() {
 				return fs.SkipDir
 			}
