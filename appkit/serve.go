@@ -20,8 +20,8 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/logqueue"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // Main is the whole of an application's main function. It serves app as the

@@ -16,8 +16,8 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/wait"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 func (c *cli) charterCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 

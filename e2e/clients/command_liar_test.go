@@ -16,8 +16,8 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 func TestAnErrorWithANullDetailDoesNotCrashTheCommand(t *testing.T) {

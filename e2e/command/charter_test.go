@@ -7,9 +7,9 @@ import (
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 

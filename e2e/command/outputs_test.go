@@ -10,7 +10,7 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format/schema"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/node/keyfile"
+	"tidewater.example/megablock/internal/base/keyfile"
 )
 
 func TestATraderSeesWhatASwapBrought(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/knownbug"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // Under nohup a node outlives its terminal. Otherwise it fails, so that its supervisor starts it again.

@@ -25,11 +25,11 @@ import (
 	typespb "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // Wipe kills validators, and deletes all that they have stored.

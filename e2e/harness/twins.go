@@ -10,10 +10,10 @@ import (
 	"regexp"
 	"sync"
 
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/consensus/signer"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 	"tidewater.example/megablock/internal/node/testnet"
 )
 

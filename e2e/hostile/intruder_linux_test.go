@@ -17,10 +17,10 @@ import (
 	"time"
 
 	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // The kinds of the mesh's frames.

@@ -7,11 +7,11 @@ import (
 	"io/fs"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/node/adoption"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // addAdoption has a validator vote for the first charter. One that cannot goes on validating.

@@ -6,8 +6,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 func layOut(t *testing.T, seed string) *Network {

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
@@ -33,7 +34,6 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"tidewater.example/megablock/cmd/trial/internal/schedule"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
-	"tidewater.example/megablock/internal/node/keyfile"
 )
 
 // remote returns where a validator's application listens on its own machine,
