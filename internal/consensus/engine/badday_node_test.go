@@ -143,6 +143,7 @@ func (h dayHistory) AddResults(height format.Height, part format.Part, results f
 //
 //	paused    it is cut off
 //	waking    the same, for a while
+//	outage    the same, and it is one of half, so that a backlog grows
 //	restart   it is killed, and starts from its disk after a while
 //	withhold  as in cmd/trial: all that it sends goes to some only, and it answers no call
 //	stingy    the same, but it answers calls
