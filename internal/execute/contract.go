@@ -60,7 +60,7 @@ type Lanes interface {
 	Cut(round, failed int, below []*format.Batch) format.Cut
 
 	// Waiting returns about how many transactions Cut would name in a round, at most.
-	Waiting(round int, below []*format.Batch) int
+	Waiting(round, failed int, below []*format.Batch) int
 
 	// Coming returns the batches that Cut would name now in a first round, in no order.
 	Coming(below []*format.Batch) []*format.Batch

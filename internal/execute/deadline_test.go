@@ -15,7 +15,7 @@ import (
 func (c *cluster) proposeOnBudget(proposer int) *format.Manifest {
 	c.t.Helper()
 	round := c.round(proposer)
-	work := max(c.nodes[proposer].Work(round.Height, round.Number), c.genesis.BlockInterval.Duration/4)
+	work := max(c.nodes[proposer].Work(round.Height, round.Number, round.Failed), c.genesis.BlockInterval.Duration/4)
 	round.Budget = budget.For(budget.Measures{Trip: linkDelay, Work: work}, 0)
 	round.Deadline = time.Now().Add(round.Budget.Build)
 	manifest := must.Get(c.nodes[proposer].Propose(context.Background(), round))

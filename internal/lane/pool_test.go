@@ -129,6 +129,9 @@ func TestCutIsFair(t *testing.T) {
 		p.addValid(newChain(lane, length, txs)...)
 	}
 	p.limits.cut = 23 * p.lanes[0].unordered[0].weight
+	for range usualOf {
+		p.sizes.note(p.limits.cut)
+	}
 	counts := func(cut format.Cut) (counts []int) {
 		for _, run := range cut {
 			counts = append(counts, run.Count)
@@ -159,10 +162,36 @@ func TestTheWorkOfARoundIsThatOfItsOwnCut(t *testing.T) {
 	for round, batches := range []int{32, 32, 16, 8, 4, 2, 2} {
 		// The rounds before were passed, so the newest batches are taken too.
 		cut := len(p.named(p.cut(round, 0, nil, rs, epoch)))
-		if waiting := l.Waiting(round, nil); cut != batches || waiting != batches*weight/txWeight {
+		if waiting := l.Waiting(round, 0, nil); cut != batches || waiting != batches*weight/txWeight {
 			t.Errorf("round %d cuts %d batches, and expects %d transactions", round, cut, waiting)
 		}
 	}
+}
+
+// Voters wait for as long as the cut may need, so a silent successor would otherwise double a stall.
+func TestABacklogIsTakenInStepsAndASuccessorBeginsWithAUsualCut(t *testing.T) {
+	p, _ := testPool(4)
+	p.limits.cut, p.limits.step = 1600, 400
+	decide := func(heights, weight int) {
+		for range heights {
+			p.sizes.note(weight)
+		}
+	}
+	expect := func(when string, step, first int) {
+		t.Helper()
+		if got := [...]int{p.cutWeight(0, 0), p.cutWeight(1, 0), p.cutWeight(1, 1)}; got != [...]int{step, step, first} {
+			t.Errorf("%s the first round, one after a skipped and one after a failed round take %v", when, got)
+		}
+	}
+	expect("at the start", 400, 100)
+	decide(usualOf, 150)
+	expect("in calm", 400, 150)
+	decide(usualOf/2, 400)
+	expect("while a backlog drains", 400, 150)
+	decide(1, 400)
+	expect("once that goes on", 800, 400)
+	decide(usualOf, 1000)
+	expect("at last", 1600, 1000)
 }
 
 func TestStuckLanesLeaveTheOthersTheirCredit(t *testing.T) {

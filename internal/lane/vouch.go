@@ -57,17 +57,36 @@ func (p *pool) skipped(now time.Time) (weight int) {
 
 func (h *held) isUnjudged() bool { return h.status == unchecked || h.status == checking }
 
-// Behind reports whether this node has lately fallen behind with signatures, and so should not propose.
+// Behind reports whether this node has lately fallen behind with signatures and has little to cut, and so
+// should not propose. After an outage all are behind, and must not hand the turn on at every height.
 func (l *Lanes) Behind() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pool.isStarved(time.Now()) && l.pool.verified() < l.pool.limits.step
+}
+
+func (l *Lanes) isStarved() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.pool.isStarved(time.Now())
 }
 
-// UncheckedBatches is [Lanes.Batches] for running ahead of a vote. A node that is [Lanes.Behind] returns
+// verified returns the weight of the unordered batches that are valid.
+func (p *pool) verified() (weight int) {
+	for i := range p.lanes {
+		for _, h := range p.lanes[i].unordered {
+			if h.status == valid {
+				weight += h.weight
+			}
+		}
+	}
+	return weight
+}
+
+// UncheckedBatches is [Lanes.Batches] for running ahead of a vote. A starved node returns
 // them as soon as it holds them, neither verified nor logged, so nothing may be signed on its strength.
 func (l *Lanes) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
-	if !l.Behind() {
+	if !l.isStarved() {
 		return l.Batches(ctx, cut, proposer)
 	}
 	if err := checkRuns(cut, len(l.genesis.Validators)); err != nil {

@@ -81,7 +81,7 @@ func TestAStarvedVoterTakesSignaturesOnOthersWordAndChecksThemLater(t *testing.T
 		go func() { must.Do(s.payDebt(t.Context())) }()
 		cut := s.deliver(1, newTxsFor(s.genesisHash, 3)...)
 		time.Sleep(spread)
-		if s.Waiting(0, nil) < 3 {
+		if s.Waiting(0, 0, nil) < 3 {
 			t.Error("its waits do not allow for what it has skipped")
 		}
 		must.Get(s.UncheckedBatches(t.Context(), cut, proposer))

@@ -17,10 +17,10 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	return l.pool.leftOut(taken)
 }
 
-// leftOut looks at the front of each lane, up to a quarter of an equal share. Even a full cut has room for that.
+// leftOut looks at the front of each lane, up to a quarter of an equal share of a step. Even a full cut has room for that.
 func (p *pool) leftOut(taken map[format.Hash]bool) (since time.Time) {
 	for i := range p.lanes {
-		lane, room := &p.lanes[i], p.limits.cut/len(p.lanes)/4
+		lane, room := &p.lanes[i], p.limits.step/len(p.lanes)/4
 		for _, h := range lane.unordered {
 			if lane.restricted || room < 0 {
 				break

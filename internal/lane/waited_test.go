@@ -24,7 +24,7 @@ func TestACutLeavesOutOnlyWhatItHadRoomFor(t *testing.T) {
 		"the oldest has expired":   {func(lane *laneState) { lane.unordered[0].expiry = 0 }, nil, 2},
 		"the lane is restricted":   {func(lane *laneState) { lane.restricted = true }, nil, 0},
 	} {
-		p := pool{limits: limits{cut: 2 * 4 * room}, lanes: make([]laneState, 2)}
+		p := pool{limits: limits{step: 2 * 4 * room}, lanes: make([]laneState, 2)}
 		for i := range byte(3) {
 			h := &held{Batch: &format.Batch{Digest: format.Hash{i + 1}}, weight: 10, expiry: 1, arrived: time.Unix(int64(i+1), 0)}
 			p.lanes[1].unordered = append(p.lanes[1].unordered, h)

@@ -237,7 +237,7 @@ type crookedChain struct {
 	executor *execute.Executor
 }
 
-func (crookedChain) Work(format.Height, int) time.Duration { return 0 }
+func (crookedChain) Work(format.Height, int, int) time.Duration { return 0 }
 
 func (crookedChain) LeftOut(format.Height) time.Time { return time.Time{} }
 

@@ -173,25 +173,3 @@ func (c *dayClients) figures(from, to time.Time) string {
 	return fmt.Sprintf("p50 %d p99 %d (honest entry %d), %.2f attempts, %d unanswered",
 		percentile(all, 50).Milliseconds(), c.day.p99.Milliseconds(), percentile(honest, 99).Milliseconds(), float64(attempts)/float64(len(all)), open)
 }
-
-// drain returns how long it took from a moment until under a second's requests were open, and the rate of receipts meanwhile.
-func (c *dayClients) drain(from time.Time) (took time.Duration, rate int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for {
-		took += 50 * time.Millisecond
-		at, open, settled := from.Add(took), 0, 0
-		for _, r := range c.all {
-			switch {
-			case r.first.After(at):
-			case r.answer.IsZero() || r.answer.After(at):
-				open++
-			case r.answer.After(from):
-				settled++
-			}
-		}
-		if open < dayRate || time.Until(at) > 0 {
-			return took, int(float64(settled**txScale) / took.Seconds())
-		}
-	}
-}

@@ -333,6 +333,8 @@ func (p *outlet) carry(ctx context.Context, to int, topic mesh.Topic, message []
 	select {
 	case <-arrived:
 		return nil
+	case <-time.After(3 * time.Second): // The mesh then gives up on a silent connection.
+		return mesh.ErrDown
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -97,8 +97,8 @@ type dayLanes struct {
 	node *dayNode
 }
 
-func (l dayLanes) Waiting(round int, below []*format.Batch) int {
-	return l.Lanes.Waiting(round, below) * *txScale * 4 / 5 // A fifth of the rig's weight is batches' headers.
+func (l dayLanes) Waiting(round, failed int, below []*format.Batch) int {
+	return l.Lanes.Waiting(round, failed, below) * *txScale * 4 / 5 // A fifth of the rig's weight is batches' headers.
 }
 
 func (l dayLanes) Ordered(height format.Height, batches []*format.Batch) {

@@ -22,7 +22,7 @@ func TestEarlyBuildEndsAtTheDecision(t *testing.T) {
 		{"a first turn under load", 0, 240 * ms, 45 * ms, -15 * ms},
 	} {
 		e := early{decision: time.Unix(1, 0), trip: 40 * ms, took: c.took, period: c.period}
-		if got := e.begin(e.decision.Add(c.accepted), false).Sub(e.decision); got != c.begin {
+		if got := e.begin(e.decision.Add(c.accepted), false, 0).Sub(e.decision); got != c.begin {
 			t.Errorf("%s: the build begins at %v, want %v", c.name, got, c.begin)
 		}
 	}
@@ -35,7 +35,7 @@ func TestSkippedTurnsDoNotAdvanceTheNextEarlyBuild(t *testing.T) {
 	for skipped := range 3 {
 		e := early{decision: time.Unix(1, 0), trip: rigTrip}
 		e.decided(wire.Turn{Height: 1, Round: skipped}, e.decision.Add(calm+time.Duration(skipped)*rigTrip))
-		begins = append(begins, e.begin(e.decision, false).Sub(e.decision))
+		begins = append(begins, e.begin(e.decision, false, 0).Sub(e.decision))
 	}
 	if slices.Min(begins) != slices.Max(begins) {
 		t.Errorf("after 0, 1 and 2 skipped turns the build begins at %v", begins)

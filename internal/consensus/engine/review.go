@@ -66,6 +66,9 @@ func (s *session) reviewProposer() {
 		took += waits.Trip
 	}
 	seen := showing{s.proposers.post(turn), p.arrived, took > waits.Prompt, s.chain.LeftOut(turn.Height), waits.Trip}
+	if s.inbox.failedBefore(turn) > 0 {
+		seen.leftOut = time.Time{} // A successor's first cut is small.
+	}
 	if complaint := s.review.note(seen); complaint != "" {
 		s.complain(turn, complaint)
 	}

@@ -192,3 +192,21 @@ func TestAStarvedVoterThatIsNeededKeepsUp(t *testing.T) {
 		t.Errorf("the p99 is %v", d.p99)
 	}
 }
+
+// Two proposers in a row answer the roll call and propose nothing, while 30,000 transactions come a second.
+func TestASilentSuccessorCostsNoMoreThanTheFirst(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "silent", leaders: 2, seconds: 3, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	i := slices.IndexFunc(d.decided, func(h dayHeight) bool { return h.replaced })
+	if i < 0 || d.decided[i].after > 2*time.Second {
+		t.Errorf("the heights were %+v", d.decided)
+	}
+}
+
+func TestABacklogDrainsAtTwiceTheRateAtWhichItCame(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "outage", away: 4 * time.Second, seconds: 8, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	if rate := d.drained(); rate < 2*dayRate**txScale {
+		t.Errorf("it drains at %d a second", rate)
+	}
+}

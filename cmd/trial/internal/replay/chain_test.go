@@ -97,7 +97,7 @@ type stage struct {
 	newest     atomic.Uint64
 }
 
-func (*stage) Waiting(int, []*format.Batch) int { return 0 }
+func (*stage) Waiting(int, int, []*format.Batch) int { return 0 }
 
 func (*stage) Coming([]*format.Batch) []*format.Batch { return nil }
 
