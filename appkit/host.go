@@ -24,6 +24,8 @@ const (
 	leastKept = 64
 	// defaultReads is how far back heights can be read, unless [Options.Reads] says otherwise.
 	defaultReads = 10 * time.Minute
+	// defaultMemory holds 2.5 million accounts, or the hot ones among any number. See journal/decisions/pages.md.
+	defaultMemory = 512 << 20
 	// maxLogRate is the bytes that each second of that may take on disk. 27,000 writes a second to accounts take a sixth of it.
 	maxLogRate = 8 << 20
 	// newestRules differ from rules 0 only in that outputs are kept, and all of a request is heeded.
@@ -50,6 +52,9 @@ type Options struct {
 	// cost that grows with their writes. Zero means 64, or up to as
 	// many as are due in 30 seconds if that is more.
 	Keep int
+	// Memory is how many MiB of the newest state stay in memory. The rest stays on the disk, and
+	// takes 6 bytes of memory a record. Zero means 512. It changes no result.
+	Memory uint32
 	// Reads is how far back older heights can be read and proved, from the disk, at
 	// the genesis's block interval. Zero means ten minutes. Each second takes at most 8 MiB.
 	Reads time.Duration
@@ -127,6 +132,10 @@ func Open(app App, options Options) (*Host, error) {
 		most := int(options.Genesis.ReadHeights())
 		keep = store.Retention{Least: min(leastKept, most), Most: most, For: time.Duration(most) * options.Genesis.BlockInterval.Duration}
 	}
+	var memory int64
+	if options.Dir != "" {
+		memory = cmp.Or(int64(options.Memory)<<20, defaultMemory)
+	}
 	var reach store.Reach
 	if reads := cmp.Or(options.Reads, defaultReads); !options.Archive && options.Dir != "" {
 		reach = store.Reach{Heights: int(reads / max(options.Genesis.BlockInterval.Duration, genesis.MinBlockInterval)), Bytes: int64(reads.Seconds() * maxLogRate)}
@@ -138,6 +147,7 @@ func Open(app App, options Options) (*Host, error) {
 		Genesis:   func(g *store.Genesis) error { return h.writeGenesis(g, options) },
 		Keep:      keep,
 		Reach:     reach,
+		Memory:    memory,
 		Archive:   options.Archive,
 		SaveEvery: saveEvery,
 		Halt:      options.halt,

@@ -11,7 +11,7 @@ import (
 // the bytes of its encoded key and value.
 const RecordOverhead = trie.RecordOverhead
 
-// A sizeLimit bounds an application's state, which every validator keeps in memory.
+// A sizeLimit bounds an application's state, which every validator keeps.
 type sizeLimit uint64
 
 // limitOf returns an application's limit, unless a request names another growth. It depends on

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -78,6 +79,11 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.StringVar(&keyFile, "key", "", "with tls, the `file` of its private key, which is made if it is missing")
 	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
 	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` stay in memory (default: 64, or 30 seconds' worth if more)")
+	flags.Func("memory", "how many `MiB` of the state stay in memory; the rest stays on the disk (default 512)", func(text string) error {
+		size, err := strconv.ParseUint(text, 10, 32)
+		options.Memory = uint32(size)
+		return err
+	})
 	flags.DurationVar(&options.Reads, "reads", defaultReads, "the `time` for which past heights can be read from the disk")
 	// Off by default, since only a release that changes results needs it: set it then, to spare a wiped node a
 	// false dissent. See journal/bugs/kit/built-in-results-changed-silently.md.

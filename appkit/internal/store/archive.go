@@ -126,6 +126,9 @@ func (a *archive) add(states []state) error {
 				batch.Reset()
 			}
 		}
+		if err := s.tree.Err(); err != nil {
+			return err
+		}
 		root := s.tree.Hash()
 		if err := batch.Set(heightKey(heightPrefix, s.height), root[:], nil); err != nil {
 			return err

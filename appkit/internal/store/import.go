@@ -17,7 +17,7 @@ import (
 	"tidewater.example/megablock/internal/base/durable"
 )
 
-// maxChunks is beyond any state that fits in memory. It bounds what the root of
+// maxChunks is beyond any state: a tebibyte. It bounds what the root of
 // a faulty application could make an importer allocate.
 const maxChunks = 1 << 20
 
@@ -70,22 +70,21 @@ func parseChunk(root trie.Hash, data []byte) (trie.Chunk, error) {
 	return chunk, err
 }
 
+var errMisshapen = errors.New("the root is not that of a well-formed state")
+
 // install makes the importer's complete snapshot the committed state.
 func (s *Store) install(height format.Height) error {
-	forest := trie.NewForest()
-	for index := range s.importer.have {
-		chunk, err := s.importer.read(strconv.Itoa(index))
-		if err != nil {
-			forest.Close()
-			return err
-		}
-		forest.Extend(chunk.Changes)
+	defer s.sweeper.pause()()
+	b := s.saver.newBuilder(s.options)
+	forest, err := b.finish(s.importer.build(b))
+	if err != nil {
+		return err
 	}
 	head := forest.Head()
 	defer head.Release()
-	if head.Hash() != s.importer.root {
+	if anchor := trie.Anchor(); head.Hash() != s.importer.root || !bytes.Equal(forest.Get(anchor.Key), anchor.Value) {
 		forest.Close()
-		return errors.New("the root is not that of a well-formed state")
+		return errMisshapen
 	}
 
 	s.commitMu.Lock()
@@ -152,6 +151,25 @@ func (m *importer) resume(height format.Height, root trie.Hash) error {
 	for _, file := range files {
 		if chunk, err := m.read(file); err == nil {
 			m.note(chunk)
+		}
+	}
+	return nil
+}
+
+// build gives a builder the whole snapshot, a chunk at a time.
+func (m *importer) build(b *builder) error {
+	var last []byte
+	for index := range m.have {
+		chunk, err := m.read(strconv.Itoa(index))
+		if err != nil {
+			return err
+		}
+		if bytes.Compare(last, chunk.Changes[0].Path[:]) >= 0 {
+			return errMisshapen
+		}
+		last = chunk.Changes[len(chunk.Changes)-1].Path[:]
+		if err := b.add(chunk.Changes...); err != nil {
+			return err
 		}
 	}
 	return nil

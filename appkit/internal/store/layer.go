@@ -186,6 +186,14 @@ func (s stack) size() (keys, bytes int) {
 	return keys, bytes
 }
 
+// bytes returns the memory that the layers take.
+func (s stack) bytes() (size int) {
+	for _, l := range s {
+		size += l.bytes()
+	}
+	return size
+}
+
 // merge returns one layer with the effect of all.
 func (s stack) merge() *layer {
 	const ahead = 16

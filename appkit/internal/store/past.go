@@ -107,7 +107,9 @@ func (s *Store) Writes(from, to format.Height, page int) ([]trie.Change, error) 
 		for key, old := range olds {
 			value, changedLater := news[key]
 			if !changedLater {
-				value, _ = newest.Get([]byte(key)) // A tree's reader never fails.
+				if value, err = newest.Get([]byte(key)); err != nil {
+					return nil, err
+				}
 			}
 			if !bytes.Equal(old, value) {
 				writes = append(writes, trie.Change{Key: []byte(key), Value: value})

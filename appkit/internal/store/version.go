@@ -213,16 +213,24 @@ func (s *Store) seal(v *version) error {
 	case v:
 		return nil
 	}
-	base, layers := ancestor.tree.Hold(), s.since(ancestor, v)
+	// The base extends the head at this moment, so it descends from whatever tree the folds were made from.
+	base, layers, folds := ancestor.tree.Hold(), s.since(ancestor, v), s.sweeper.pending()
 	v.sealing = make(chan struct{})
 	s.mu.Unlock()
-	tree := base.Apply(layers.changes())
+	folded := base.Folded(folds)
+	tree := folded.Apply(layers.changes())
+	folded.Release()
 	base.Release()
 	s.mu.Lock()
+	close(v.sealing)
+	v.sealing = nil
+	if err := tree.Err(); err != nil {
+		tree.Release()
+		return err
+	}
 	if v.tree != nil {
 		v.tree.Release()
 	}
-	close(v.sealing)
-	v.tree, v.sealing = tree, nil
+	v.tree = tree
 	return nil
 }

@@ -21,7 +21,7 @@ type Chunk struct {
 // Chunks returns the number of chunks in t.
 func (t *Tree) Chunks() int { return int(t.forest.arena.node(t.root).extent().chunks()) }
 
-// Chunk encodes the chunk with an index below [Tree.Chunks], in about 1 MiB at most.
+// Chunk encodes the chunk with an index below [Tree.Chunks], in about 1 MiB at most. See [Forest.Err].
 func (t *Tree) Chunk(index int) []byte {
 	a := &t.forest.arena
 	r, position := t.root, uint32(index)
@@ -32,7 +32,7 @@ func (t *Tree) Chunk(index int) []byte {
 		r = n.refs[n.sideOfChunk(&position)]
 	}
 	b = append(append(make([]byte, 0, len(b)+17*int(a.node(r).extent())), b...), proof.LeafDomain)
-	for key, value := range a.leaves(r) {
+	for key, value := range t.leaves(r) {
 		b = AppendEntry(b, key, value)
 	}
 	return b

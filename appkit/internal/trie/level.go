@@ -10,8 +10,9 @@ import (
 // groups below it, and each of those as many buckets. A proof needs the leaves of one bucket, and only
 // the summaries of that bucket's siblings, and of its group's.
 const (
-	levelBits = 6
-	Fanout    = 1 << levelBits
+	levelBits  = 6
+	Fanout     = 1 << levelBits
+	bucketBits = 2 * levelBits
 )
 
 // A Region is all the paths that begin with some bits: the root, a group or a bucket, numbered in that order.
@@ -25,7 +26,7 @@ const (
 
 // Bucket returns the bucket of a path.
 func (p *Path) Bucket() Region {
-	return FirstBucket + Region(binary.BigEndian.Uint16(p[:])>>(16-2*levelBits))
+	return FirstBucket + Region(binary.BigEndian.Uint16(p[:])>>(16-bucketBits))
 }
 
 // Child returns one of the regions that the root or a group consists of.
@@ -59,10 +60,7 @@ func (a *arena) halves(r ref, bit int) (halves [2]ref) {
 	if n.bit() == bit {
 		return n.child
 	}
-	for !n.isLeaf() {
-		n = a.node(n.child[0])
-	}
-	path := PathOf(n.key())
+	path := a.firstPath(r)
 	halves[path.side(bit)] = r
 	return halves
 }
@@ -125,7 +123,12 @@ func (t *Tree) Rewind(past Past, from, to Region) (*Tree, error) {
 		}
 	}
 	SetPaths(changes)
-	return t.Apply(Sorted(changes)), nil
+	earlier := t.Apply(Sorted(changes))
+	if err := t.Err(); err != nil {
+		earlier.Release()
+		return nil, err
+	}
+	return earlier, nil
 }
 
 // Recall returns a reader of the earlier tree that had a root. It is for one goroutine, and is good
@@ -167,7 +170,7 @@ func (r *recollection) child(parent *Node, side int) (Node, error) {
 	if parent.recalled {
 		return r.open(parent.refs[side])
 	}
-	return r.later.forest.arena.describe(parent.refs[side]), nil
+	return r.later.child(parent, side) // The rewound trees have its files.
 }
 
 // open returns the topmost node of a part.
@@ -201,7 +204,8 @@ func (r *recollection) openBucket(bucket Region) (Node, Hash, error) {
 	if top == 0 {
 		return Node{}, Hash{}, ErrWrongPast
 	}
-	return t.forest.arena.describe(top), t.forest.arena.node(top).hash, nil
+	node, err := t.describe(top)
+	return node, t.forest.arena.node(top).hash, err
 }
 
 func (r *recollection) openAboveBuckets(region Region) (Node, Hash, error) {

@@ -17,8 +17,9 @@ type Node struct {
 	Fork
 	Children [2]Hash
 
-	refs     [2]ref // where the children lie, if in an arena
-	recalled bool   // they lie among the parts of a [recollection] instead
+	refs     [2]ref   // where the children lie, if in an arena
+	recalled bool     // they lie among the parts of a [recollection] instead
+	part     pagePart // the node itself, if it lies in a page instead
 }
 
 // IsLeaf tells a leaf from an inner node.
@@ -27,17 +28,34 @@ func (n *Node) IsLeaf() bool { return len(n.Key) > 0 }
 // A Reader reads and proves the keys of one state.
 type Reader struct {
 	root  Node
+	err   error // in reading that
 	child func(parent *Node, side int) (Node, error)
 }
 
-// Reader returns a reader of t, which is good until t is released and never
-// fails.
+// Reader returns a reader of t, which is good until t is released.
 func (t *Tree) Reader() *Reader {
-	a := &t.forest.arena
-	return &Reader{
-		root:  a.describe(t.root),
-		child: func(parent *Node, side int) (Node, error) { return a.describe(parent.refs[side]), nil },
+	root, err := t.describe(t.root)
+	return &Reader{root: root, err: err, child: t.child}
+}
+
+func (t *Tree) child(parent *Node, side int) (Node, error) {
+	if parent.part.page != nil {
+		return parent.part.halves()[side].describe(), nil
 	}
+	return t.describe(parent.refs[side])
+}
+
+// describe reads the disk if the node is a stub.
+func (t *Tree) describe(r ref) (Node, error) {
+	n := t.forest.arena.node(r)
+	if !n.isStub() {
+		return t.forest.arena.describe(r), nil
+	}
+	part, err := t.read(n)
+	if err != nil {
+		return Node{}, err
+	}
+	return part.describe(), nil
 }
 
 // NewReader returns a reader of a tree whose nodes are found by their hashes.
@@ -104,6 +122,9 @@ type step struct {
 
 // search goes down from n to a leaf, adding to the steps that led to n.
 func (r *Reader) search(steps []step, n Node, side func(bit int) int) ([]step, Node, error) {
+	if r.err != nil {
+		return nil, Node{}, r.err
+	}
 	steps = slices.Grow(slices.Clip(steps), 32)
 	for !n.IsLeaf() {
 		steps = append(steps, step{n, side(int(n.Bit))})

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"tidewater.example/megablock/appkit/internal/trie"
+)
+
+// A builder makes a forest from the tips of a state, in the order of their paths: from a genesis, a snapshot
+// or the saved state. A shard that is too large for its share of the memory goes straight into
+// pages, so no state is ever whole in memory unless it fits.
+type builder struct {
+	restorer  *trie.Restorer
+	files     *pageFiles
+	share     int64 // of a shard, or zero for no limit
+	saved     *paging
+	size      trie.Size
+	paginated bool // it has written pages
+
+	shard []trie.Change // the tips of the current one
+}
+
+func newBuilder(files *pageFiles, memory int64, failed func(error)) *builder {
+	// Shards differ by chance, and the quarter more keeps a state that just fits from being paged here and there.
+	return &builder{restorer: trie.Restore(int(memory/8), failed), files: files, share: (memory + memory/4 + trie.Shards - 1) / trie.Shards}
+}
+
+// resume opens the files of a saved state, before its tips are added.
+func (b *builder) resume(saved *paging) error {
+	b.saved = saved
+	for index, id := range saved.Shards {
+		if id == 0 {
+			continue
+		}
+		shard, err := b.files.open(index, id)
+		if err != nil {
+			return err
+		}
+		b.restorer.Shelve(index, shard)
+	}
+	return nil
+}
+
+// add keeps the bytes of the tips for a while.
+func (b *builder) add(tips ...trie.Change) error {
+	for i := range tips {
+		if len(b.shard) > 0 && tips[i].Path.Shard() != b.shard[0].Path.Shard() {
+			if err := b.endShard(); err != nil {
+				return err
+			}
+		}
+		b.shard = append(b.shard, tips[i])
+	}
+	return nil
+}
+
+func (b *builder) endShard() error {
+	tips, index := b.shard, b.shard[0].Path.Shard()
+	b.shard = b.shard[:0]
+	var size trie.Size
+	stubs := false
+	for i := range tips {
+		size, stubs = size.Plus(trie.SizeOf(tips[i].Key, tips[i].Value)), stubs || tips[i].IsStub()
+	}
+	b.size = b.size.Plus(size)
+	if b.share > 0 && size.Bytes > b.share && !stubs {
+		var file []byte
+		file, tips = trie.Paginate(tips)
+		shard, err := b.files.write(index, file)
+		if err != nil {
+			return err
+		}
+		b.restorer.Shelve(index, shard)
+		b.paginated = true
+	}
+	b.restorer.Add(tips)
+	return nil
+}
+
+// finish returns the forest, unless whoever gave it the tips has failed.
+func (b *builder) finish(err error) (*trie.Forest, error) {
+	if err == nil && len(b.shard) > 0 {
+		err = b.endShard()
+	}
+	if err != nil {
+		b.restorer.Abandon()
+		return nil, err
+	}
+	if b.saved != nil {
+		b.size = b.saved.Size
+	}
+	forest, err := b.restorer.Finish(b.size)
+	if err != nil {
+		return nil, explain(err)
+	}
+	return forest, nil
+}

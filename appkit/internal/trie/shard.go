@@ -1,0 +1,260 @@
+package trie
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"runtime"
+	"sort"
+)
+
+// Pages lie in the order of their paths, in one file for each of Shards equal parts of all paths.
+const (
+	shardBits = 10
+	Shards    = 1 << shardBits
+)
+
+// Shard returns the index of the shard that a path belongs to.
+func (p *Path) Shard() int { return int(p.start() >> (64 - shardBits)) }
+
+func (p *Path) start() uint64 { return binary.BigEndian.Uint64(p[:]) }
+
+// A Shard is a file of pages, which never changes. It has blocks, then a table with a row for each, and then a
+// footer. A block is the entries of a page, or of all the pages whose paths begin with the same eight bytes.
+// A row has those bytes, and where the block ends. The footer has the number of rows, the checksum of the
+// blocks, and the checksum of the table and of those two.
+type Shard struct {
+	// ID is unique among all the shards that a forest ever has.
+	ID       uint64
+	file     io.ReaderAt
+	table    []byte
+	checksum uint32
+}
+
+const (
+	rowBytes    = 16
+	footerBytes = 12
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// OpenShard reads the table of a file, and none of its pages.
+func OpenShard(id uint64, file io.ReaderAt, size int64) (*Shard, error) {
+	var footer [footerBytes]byte
+	if size < footerBytes {
+		return nil, errMalformed
+	}
+	if _, err := file.ReadAt(footer[:], size-footerBytes); err != nil {
+		return nil, err
+	}
+	tableBytes := rowBytes * int64(binary.BigEndian.Uint32(footer[:]))
+	if tableBytes > size-footerBytes {
+		return nil, errMalformed
+	}
+	table := make([]byte, tableBytes)
+	if _, err := file.ReadAt(table, size-footerBytes-tableBytes); err != nil {
+		return nil, err
+	}
+	if crc32.Update(crc32.Checksum(table, castagnoli), castagnoli, footer[:8]) != binary.BigEndian.Uint32(footer[8:]) {
+		return nil, errMalformed
+	}
+	return &Shard{id, file, table, binary.BigEndian.Uint32(footer[4:])}, nil
+}
+
+func (s *Shard) blocks() int {
+	if s == nil {
+		return 0
+	}
+	return len(s.table) / rowBytes
+}
+
+// block returns the index of the block that may hold a path, or -1.
+func (s *Shard) block(path *Path) int {
+	start := path.start()
+	return sort.Search(s.blocks(), func(i int) bool { return binary.BigEndian.Uint64(s.table[i*rowBytes:]) > start }) - 1
+}
+
+// end returns where a block ends, and so where the next begins.
+func (s *Shard) end(block int) int64 {
+	if block < 0 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(s.table[block*rowBytes+8:]))
+}
+
+// readAt keeps the shard alive meanwhile, since its file may be closed once it is collected.
+func (s *Shard) readAt(b []byte, offset int64) error {
+	_, err := s.file.ReadAt(b, offset)
+	runtime.KeepAlive(s)
+	return err
+}
+
+func (s *Shard) load(block int) (*page, error) {
+	data := make([]byte, s.end(block)-s.end(block-1))
+	if err := s.readAt(data, s.end(block-1)); err != nil {
+		return nil, err
+	}
+	return parsePage(data)
+}
+
+// A shardWriter encodes a [Shard].
+type shardWriter struct{ data, table []byte }
+
+// endPage is called after a page's entries have been appended to data.
+func (w *shardWriter) endPage(s *stub) {
+	if last := len(w.table) - rowBytes; last >= 0 && binary.BigEndian.Uint64(w.table[last:]) == s.path.start() {
+		w.table = w.table[:last]
+	}
+	w.table = binary.BigEndian.AppendUint64(append(w.table, s.path[:8]...), uint64(len(w.data)))
+}
+
+func (w *shardWriter) finish() []byte {
+	w.table = binary.BigEndian.AppendUint32(w.table, uint32(len(w.table)/rowBytes))
+	w.table = binary.BigEndian.AppendUint32(w.table, crc32.Checksum(w.data, castagnoli))
+	w.data = binary.BigEndian.AppendUint32(append(w.data, w.table...), crc32.Checksum(w.table, castagnoli))
+	return w.data
+}
+
+// Paginate returns the file of a shard with some sorted entries, at least one, and the stubs that stand for them.
+func Paginate(entries []Change) (file []byte, stubs []Change) {
+	size := 0
+	for i := range entries {
+		size += len(entries[i].Key) + len(entries[i].Value) + 4
+	}
+	w := shardWriter{data: make([]byte, 0, size)}
+	var visit func([]Change)
+	visit = func(entries []Change) {
+		first := &entries[0].Path
+		s := stub{bit: first.fork(&entries[len(entries)-1].Path)}
+		for i := 0; i < len(entries) && s.extent <= pageWeight; i++ {
+			s.extent += leafExtent(len(entries[i].Key) + len(entries[i].Value))
+		}
+		if !isPage(s.bit, s.extent) {
+			left, right := split(entries, s.bit)
+			visit(left)
+			visit(right)
+			return
+		}
+		for i := range entries {
+			w.data = AppendEntry(w.data, entries[i].Key, entries[i].Value)
+		}
+		s.path, s.hash = first.prefix(s.bit), hashSmall(entries)
+		w.endPage(&s)
+		stubs = append(stubs, s.change())
+	}
+	visit(entries)
+	return w.finish(), stubs
+}
+
+// A shelf is the files in which a tree's stubs are found. That of a tree which is wholly in memory is nil.
+// A stub names no file, so a newer one takes over all the stubs of its shard without touching any.
+type shelf struct {
+	shards [Shards]*Shard
+	pages  int
+}
+
+func (s *shelf) of(path *Path) *Shard { return s.at(path.Shard()) }
+
+func (s *shelf) at(index int) *Shard {
+	if s == nil {
+		return nil
+	}
+	return s.shards[index]
+}
+
+func (s *shelf) put(index int, shard *Shard) {
+	s.pages += shard.blocks() - s.shards[index].blocks()
+	s.shards[index] = shard
+}
+
+// Shard returns the file that t has for a shard, or nil.
+func (t *Tree) Shard(index int) *Shard { return t.shards.at(index) }
+
+// Paged reports whether any of t may be on disk.
+func (t *Tree) Paged() bool { return t.shards != nil }
+
+// Hot returns about how much memory t takes, beside one stub for each page. Sweeps can bring that to nothing.
+func (t *Tree) Hot() int64 {
+	if t.shards == nil {
+		return t.resident
+	}
+	return t.resident - int64(t.shards.pages*stubBytes)
+}
+
+// read returns the checked part of a page that a stub stands for. A failure is the forest's too.
+func (f *Forest) read(shard *Shard, s *stub) (part pagePart, err error) {
+	block := shard.block(&s.path)
+	if block < 0 {
+		return pagePart{}, f.fail(&s.path, ErrBadPage)
+	}
+	id := pageID{shard.ID, block}
+	p := f.cache.get(id)
+	if p == nil {
+		if p, err = shard.load(block); err != nil {
+			return pagePart{}, f.fail(&s.path, err)
+		}
+		f.cache.add(id, p)
+	}
+	if part, err = p.find(s); err != nil {
+		return pagePart{}, f.fail(&s.path, err)
+	}
+	return part, nil
+}
+
+func (f *Forest) fail(at *Path, cause error) error {
+	err := fmt.Errorf("read shard %03x: %w", at.Shard(), cause)
+	if f.failure.CompareAndSwap(nil, &err) && f.failed != nil {
+		f.failed(err)
+	}
+	return err
+}
+
+// Err returns the first failure to read a page. A call that can return no error carries on after one, so what
+// any call has returned counts only if Err is nil afterwards. That is how damage never reads as absence.
+func (f *Forest) Err() error {
+	if err := f.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Err is [Forest.Err] of its forest.
+func (t *Tree) Err() error { return t.forest.Err() }
+
+// A place is where on disk a key would lie. It is nowhere if its shard is nil.
+type place struct {
+	path  Path
+	shard *Shard
+	stub  stub
+}
+
+// locate takes a key that is in none of t's leaves.
+func (t *Tree) locate(key []byte) (at place) {
+	if t.shards == nil {
+		return at
+	}
+	at.path = PathOf(key)
+	n := t.forest.arena.node(t.root)
+	for !n.isLeaf() {
+		n = t.forest.arena.node(n.child[at.path.side(n.bit())])
+	}
+	if n.isStub() {
+		if at.stub = n.stub(); at.stub.covers(&at.path) {
+			at.shard = t.shards.of(&at.path)
+		}
+	}
+	return at
+}
+
+// valueAt lends the value of a key at its place, or returns nil.
+func (f *Forest) valueAt(at *place, key []byte) []byte {
+	if at.shard == nil {
+		return nil
+	}
+	part, err := f.read(at.shard, &at.stub)
+	if err != nil {
+		return nil
+	}
+	return part.get(&at.path, key)
+}

@@ -1,0 +1,149 @@
+package trie
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A stub stands in a tree for a small subtree whose leaves are on disk, within one [page]. In the arena it
+// is a leaf without a key, so it is shared, dropped and freed as any leaf is. Leaves and stubs are a tree's tips.
+type stub struct {
+	path   Path // what the paths under it begin with, and then zeros
+	bit    int  // where they fork, which for a single leaf is pathBits
+	hash   Hash
+	extent extent
+}
+
+const (
+	// stubBytes is about the memory that a stub takes, with its inner node.
+	stubBytes = 2*nodeBytes + unitBytes
+	// encodedStubBytes is the size of a stub as the value of a [Change].
+	encodedStubBytes = summaryBytes + 2
+)
+
+// prefix returns the first bits of a path, and then zeros.
+func (p Path) prefix(bits int) Path {
+	if bits < pathBits {
+		p[bits/8] &^= 0xff >> (bits % 8)
+		clear(p[bits/8+1:])
+	}
+	return p
+}
+
+func (s *stub) covers(p *Path) bool { return s.path.fork(p) >= s.bit }
+
+func (n *node) isStub() bool { return n.isLeaf() && n.child[0] == 0 }
+
+// span returns the number of bits in which all the paths under n agree.
+func (n *node) span() int {
+	if n.isStub() {
+		return int(binary.BigEndian.Uint16(n.value()))
+	}
+	return n.bit()
+}
+
+func (n *node) stub() stub {
+	s := stub{bit: n.span(), hash: n.hash, extent: n.extent()}
+	copy(s.path[:], n.value()[2:])
+	return s
+}
+
+// path returns the path of a tip.
+func (n *node) path() Path {
+	if n.isStub() {
+		return n.stub().path
+	}
+	return PathOf(n.key())
+}
+
+// change returns the stub in the form in which it is saved, and in which [Restore] takes it.
+func (s stub) change() Change {
+	value := append(make([]byte, 0, encodedStubBytes), s.hash[:]...)
+	value = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(value, uint32(s.extent)), uint16(s.bit))
+	return Change{Path: s.path, Value: value}
+}
+
+// IsStub reports whether a tip is a stub. It then has no key.
+func (c *Change) IsStub() bool { return len(c.Key) == 0 && len(c.Value) > 0 }
+
+func (c *Change) stub() stub {
+	sizes := c.Value[len(Hash{}):]
+	return stub{c.Path, int(binary.BigEndian.Uint16(sizes[4:])), Hash(c.Value), extent(binary.BigEndian.Uint32(sizes))}
+}
+
+// ParseTip decodes what [AppendEntry] wrote of the tip at a path, without copying it.
+func ParseTip(path, b []byte) (Change, error) {
+	if len(path) == len(Path{}) && len(b) == 2+encodedStubBytes && b[0] == 0 {
+		c := Change{Path: Path(path), Value: b[2:]}
+		if s := c.stub(); s.bit < bucketBits || s.bit > pathBits || s.extent >= chunkWeight || s.path.prefix(s.bit) != s.path {
+			return Change{}, errMalformed
+		}
+		return c, nil
+	}
+	c, _, err := CutEntry(b)
+	if err == nil && !slices.Equal(c.Path[:], path) {
+		err = errMalformed
+	}
+	return c, err
+}
+
+func (w *writer) newStub(s stub) ref {
+	size := 2 + (s.bit+7)/8
+	r, n := w.allocator.allocate(leafUnits(size))
+	n.hash, n.birth, n.shape, n.child = s.hash, w.generation, shapeOf(pathBits, s.extent), [2]ref{0, ref(size)}
+	binary.BigEndian.PutUint16(n.value(), uint16(s.bit))
+	copy(n.value()[2:], s.path[:])
+	w.diff.made.leaves = append(w.diff.made.leaves, r)
+	w.diff.resident += int64(stubBytes)
+	return r
+}
+
+// drop takes a subtree out of memory. It stays in the state.
+func (w *writer) drop(r ref) {
+	switch n := w.arena.node(r); {
+	case !n.isLeaf():
+		w.arena.expect(n.child[1])
+		w.drop(n.child[0])
+		w.drop(n.child[1])
+		w.diff.dropped.inner = append(w.diff.dropped.inner, r)
+		return
+	case n.isStub():
+		w.diff.resident -= int64(stubBytes)
+	default:
+		w.diff.edits = append(w.diff.edits, edit{w.forest.index.tag(n.key()), r, 0})
+		w.diff.resident -= SizeOf(n.key(), n.value()).Bytes
+	}
+	w.diff.dropped.leaves = append(w.diff.dropped.leaves, r)
+}
+
+// open applies changes that all fall within a stub. Only the ways to their keys
+// come into memory, and what lies beside those becomes smaller stubs.
+func (w *writer) open(r ref, depth int, changes []Change) ref {
+	s := w.arena.node(r).stub()
+	part, err := w.forest.read(w.shards.of(&s.path), &s)
+	if err != nil {
+		return r // The forest has failed, so the new tree counts for nothing.
+	}
+	w.drop(r)
+	return w.apply(w.expand(part, changes), depth, changes, true)
+}
+
+// expand makes the nodes of a part of a page, down to stubs that none of the changes falls within.
+func (w *writer) expand(part pagePart, changes []Change) ref {
+	if part.first == part.last {
+		key, value := part.entry(part.first)
+		r, n := w.newLeaf(key, value)
+		n.hash = part.hash()
+		w.diff.edits = append(w.diff.edits, edit{w.forest.index.tag(key), 0, r})
+		w.diff.resident += SizeOf(key, value).Bytes
+		return r
+	}
+	s := part.stub()
+	if !slices.ContainsFunc(changes, func(c Change) bool { return s.covers(&c.Path) }) {
+		return w.newStub(s)
+	}
+	halves := part.halves()
+	r, n := w.newInner(s.bit, pair{w.expand(halves[0], changes), w.expand(halves[1], changes)})
+	n.hash = s.hash
+	return r
+}
