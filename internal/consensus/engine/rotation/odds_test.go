@@ -145,7 +145,7 @@ func (c tactic) play(heights int) (interval, longest time.Duration) {
 	return total / time.Duration(max(long, 1)), longest
 }
 
-// These are the figures of journal/decisions/proposers.md. They are for terms of one height.
+// These figures are for terms of one height, without deputies. journal/decisions/proposers.md explains them.
 func Example_longWaitsForAnHonestBuilder() {
 	silent, late, splitting := tactic{outwaiting, promptly}, tactic{outwaiting, outwaiting}, tactic{usingEveryWait, usingEveryWait}
 	for _, c := range []tactic{silent, late, splitting} {
@@ -157,9 +157,9 @@ func Example_longWaitsForAnHonestBuilder() {
 		fmt.Println("bent: one in", interval.Round(10*time.Second), "and at most", longest.Round(time.Second))
 	}
 	// Output:
-	// one in 5h55m20s
-	// one in 1h14m30s
-	// one in 3m10s
-	// bent: one in 8m10s and at most 23s
-	// bent: one in 1m10s and at most 1m9s
+	// one in 10h40m10s
+	// one in 2h51m30s
+	// one in 3m40s
+	// bent: one in 12m40s and at most 20s
+	// bent: one in 1m10s and at most 1m2s
 }
