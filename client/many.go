@@ -26,20 +26,54 @@ const (
 func (c *Client) SignAll(ts []Transaction) (signed []*format.Tx, _ error) {
 	var drafts []format.Draft
 	for i, t := range ts {
-		draft, err := c.draft(t)
+		draft, sender, err := c.sealed(t)
 		if err != nil {
 			return nil, fmt.Errorf("transaction %d: %w", i, err)
 		}
-		if drafts = append(drafts, draft); len(drafts) < gathered && i+1 < len(ts) && t.Key.Equal(ts[i+1].Key) {
-			continue
+		if drafts = append(drafts, draft); len(drafts) < gathered && i+1 < len(ts) {
+			if next, _ := ts[i+1].sender(); next == sender {
+				continue
+			}
 		}
-		group, err := format.SignAll(t.Key, drafts)
+		group, err := format.SignAllWith(sender, drafts, func(message []byte) ([]byte, error) { return t.sign(sender, message) })
 		if err != nil {
 			return nil, fmt.Errorf("counting from transaction %d, %w", len(signed), err)
 		}
 		signed, drafts = append(signed, group...), drafts[:0]
 	}
 	return signed, nil
+}
+
+// A wave counts each account's references that are under way. They settle in any order, and a row
+// that had more ranges than it may would forget the lowest numbers, used or not.
+type wave struct {
+	client       *Client
+	sent, ranges map[format.Address]int
+}
+
+// add counts a group's references, and reports whether the rows have room for them.
+func (w *wave) add(ctx context.Context, group []Transaction) (fits bool) {
+	fits = true
+	for _, t := range group {
+		if t.Reference == 0 {
+			continue
+		}
+		holder, _ := t.sender()
+		if t.Parties != nil {
+			holder = t.Parties[0].Account
+		}
+		if w.sent[holder]++; w.sent[holder] <= format.DefaultRanges {
+			continue
+		}
+		if w.ranges[holder] == 0 {
+			w.ranges[holder] = format.DefaultRanges
+			if row, _, _ := w.client.Row(ctx, holder, ReadOptions{}); row != nil {
+				w.ranges[holder] = row.MaxRanges
+			}
+		}
+		fits = fits && w.sent[holder] <= w.ranges[holder]
+	}
+	return fits
 }
 
 // A Submitted is what [Client.Submit] would have returned for one transaction.
@@ -49,7 +83,8 @@ type Submitted struct {
 }
 
 // SubmitAll is [Client.Submit] for many transactions, which share signatures if the network allows. They are
-// independent, and run in any order. It returns what became of each, and all their errors joined.
+// independent, and run in any order. It returns what became of each, and all their errors joined. One account's
+// references should rise. Only as many of those are under way at once as its row has ranges.
 func (c *Client) SubmitAll(ctx context.Context, ts []Transaction) ([]Submitted, error) {
 	all := make([]Submitted, len(ts))
 	terms, err := c.Terms(ctx, ReadOptions{})
@@ -62,8 +97,14 @@ func (c *Client) SubmitAll(ctx context.Context, ts []Transaction) ([]Submitted, 
 	}
 	var sending errgroup.Group
 	sending.SetLimit(maxUnsettled)
+	references := wave{c, map[format.Address]int{}, map[format.Address]int{}}
 	for first := 0; first < len(ts); first += gathered {
 		group := ts[first:min(first+gathered, len(ts))]
+		if !references.add(ctx, group) {
+			_ = sending.Wait()
+			clear(references.sent)
+			references.add(ctx, group)
+		}
 		var signed []*format.Tx
 		if terms.InForce.Adopted() {
 			signed, _ = c.SignAll(group) // If one is at fault, signing each alone tells which.

@@ -215,13 +215,12 @@ type LegTrace struct {
 type Write struct{ Key, Value []byte }
 
 // DryRun runs a transaction on the newest state, and keeps nothing. The node is
-// sent no signature, so it cannot submit what it was only asked to try.
+// sent no signature or seal, so it cannot submit what it was only asked to try.
 func (c *Client) DryRun(ctx context.Context, t Transaction, o ReadOptions) (*Trace, error) {
-	tx, err := c.Sign(t)
+	tx, err := c.unsigned(t)
 	if err != nil {
 		return nil, err
 	}
-	clear(tx.Signature())
 	r := reading{least: max(o.MinHeight, c.minHeight, c.Height())}
 	request := &apiv1.DryRunRequest{Transaction: tx.Bytes, MinHeight: uint64(r.least)}
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Trace, error) {

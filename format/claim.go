@@ -112,7 +112,17 @@ func Gather(messages [][]byte) (sign []byte, paths [][]Sibling, err error) {
 // SignAll returns up to [MaxGathered] drafts as transactions with one signature, which
 // validators check once for all. Each has its own ID and receipt, and can be sent alone.
 func SignAll(key ed25519.PrivateKey, drafts []Draft) ([]*Tx, error) {
-	sender, messages := AddressOf(key), make([][]byte, len(drafts))
+	return SignAllWith(AddressOf(key), drafts, func(message []byte) ([]byte, error) { return Sign(key, message), nil })
+}
+
+// Sign is [ed25519.Sign], but quicker.
+func Sign(key ed25519.PrivateKey, message []byte) []byte {
+	return voi.Sign(voi.PrivateKey(key), message)
+}
+
+// SignAllWith is [SignAll] for a key that is kept elsewhere.
+func SignAllWith(sender Address, drafts []Draft, sign func(message []byte) ([]byte, error)) ([]*Tx, error) {
+	messages := make([][]byte, len(drafts))
 	for i, d := range drafts {
 		messages[i] = d.Unsigned(sender)
 	}
@@ -120,7 +130,11 @@ func SignAll(key ed25519.PrivateKey, drafts []Draft) ([]*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	signature, txs := voi.Sign(voi.PrivateKey(key), message), make([]*Tx, len(drafts))
+	signature, err := sign(message)
+	if err != nil {
+		return nil, err
+	}
+	txs := make([]*Tx, len(drafts))
 	for i, d := range drafts {
 		if txs[i], err = d.assemble(messages[i], paths[i], signature); err != nil {
 			return nil, fmt.Errorf("draft %d: %w", i, err)

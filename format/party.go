@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"tidewater.example/megablock/internal/base/codec"
 )
 
@@ -20,8 +18,8 @@ const (
 
 // A Policy says whose signatures act for an account: any Threshold of the Keys.
 type Policy struct {
-	Threshold int
-	Keys      []Address // sorted, with none twice
+	Threshold int       `json:"threshold"`
+	Keys      []Address `json:"keys"` // sorted, with none twice
 }
 
 func compareAddresses(a, b Address) int { return bytes.Compare(a[:], b[:]) }
@@ -81,6 +79,12 @@ type Party struct {
 	Policy  Policy
 }
 
+// OneKey returns the policy of a single key.
+func OneKey(key Address) Policy { return Policy{1, []Address{key}} }
+
+// Party returns the account that has the policy's address, and has not replaced its keys.
+func (p Policy) Party() Party { return Party{p.Lock(), p} }
+
 func (p Party) append(b []byte) []byte { return p.Policy.Append(append(b, p.Account[:]...)) }
 
 func readParty(r *codec.Reader) Party { return Party{readAddress(r), readPolicy(r)} }
@@ -114,7 +118,7 @@ func (d Draft) Unsealed(party int, sender Address) []byte {
 
 // Seal returns a key's seal for a party, to be added to [Draft.Seals].
 func (d Draft) Seal(party int, sender Address, key ed25519.PrivateKey) Seal {
-	signature := voi.Sign(voi.PrivateKey(key), d.Unsealed(party, sender))
+	signature := Sign(key, d.Unsealed(party, sender))
 	return Seal{Party: party, Key: AddressOf(key), Signature: [ed25519.SignatureSize]byte(signature)}
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -17,9 +16,9 @@ import (
 func (c *cli) accountCommand() *cobra.Command {
 	cmd := c.asks(&cobra.Command{
 		Use:   "account @ACCOUNT",
-		Short: "Show an account's credit with the network, open a row, or give credit",
-		Long: `The network keeps a row for an account that has credit or a quota. Balances are the applications' own: see 'megablock query'.
-The council grants the first rows and all credit: see 'megablock charter vote'.`,
+		Short: "Show an account's keys, references and credit, replace its keys, open a row, or give credit",
+		Long: `The network keeps a row for an account that has credit, a quota, references or new keys. Balances are the applications' own: see 'megablock query'.
+The council grants all credit: see 'megablock charter vote'.`,
 		Example: `  megablock account @alice
   megablock account open --from alice @bob
   megablock account give --from alice @bob 100`,
@@ -37,6 +36,7 @@ The council grants the first rows and all credit: see 'megablock charter vote'.`
 	})
 	cmd.AddCommand(
 		c.rowCommand("open --from NAME @ACCOUNT", "Open a row for another account, at the charter's row_price", 1),
+		c.rowCommand("lock --from NAME @KEYS", "Replace an account's keys by a key, or by several that 'keys join' has named", 1),
 		c.rowCommand("give --from NAME @ACCOUNT CREDIT", "Give credit to another account that has a row", 2),
 	)
 	return cmd
@@ -44,18 +44,14 @@ The council grants the first rows and all credit: see 'megablock charter vote'.`
 
 // rowCommand sends the node leg of the command's name, which takes an account and perhaps some credit.
 func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
-	var from string
+	var flags signingFlags
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments)}
 	c.asks(cmd, func(ctx context.Context, s *session, args []string) (view, error) {
-		if from == "" {
-			return nil, errors.New("name the sender with --from: 'megablock keys' lists the names")
-		}
-		key, err := loadAccountKey(s.home, from)
+		account, err := s.readAccount(args[0])
 		if err != nil {
 			return nil, err
 		}
-		account, err := s.readAccount(args[0])
-		if err != nil {
+		if err := s.accounts.checkPayees([]string{"@" + strings.TrimPrefix(args[0], "@")}); err != nil {
 			return nil, err
 		}
 		values := format.Values{account}
@@ -66,10 +62,9 @@ func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
 			}
 			values = append(values, format.Uint(credit))
 		}
-		return c.send(ctx, s, client.Transaction{Key: key, Legs: []format.Leg{client.NodeLeg(cmd.Name(), values...)}})
+		return c.deliver(ctx, s, flags, []format.Leg{client.NodeLeg(cmd.Name(), values...)})
 	})
-	cmd.Flags().StringVar(&from, "from", "", "the `name` of the key that signs")
-	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
+	flags.register(c, cmd)
 	return cmd
 }
 
@@ -91,6 +86,12 @@ func (v rowView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "row\tnone\n")
 	} else {
 		fmt.Fprintf(w, "row\t%d\ncredit\t%d\nquota\t%d, refilled by %d a height\n", v.Row.Slot, v.Row.Credit, v.Row.Quota, v.Row.Rate)
+		if v.Row.Lock != v.Account {
+			fmt.Fprintf(w, "keys\treplaced by %s\n", v.Row.Lock.Checksummed())
+		}
+		if highest := v.Row.Highest(); highest > 0 {
+			fmt.Fprintf(w, "references\tnone above %d, known from %d, in %d of %d ranges\n", highest, max(v.Row.Floor, 1), len(v.Row.Used), v.Row.MaxRanges)
+		}
 	}
 	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
 }

@@ -41,7 +41,7 @@ func (v effectView) writeText(w io.Writer) {
 
 // explain returns a receipt with what its legs did. It fetches the legs if they are nil. What cannot
 // be fetched in time is left out, since nothing may keep a receipt from being shown.
-func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.Leg) receiptView {
+func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.Leg, sections format.Sections) receiptView {
 	var (
 		purses  []format.Purse
 		lacking string
@@ -52,10 +52,11 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.
 		if details, err := s.Inspect(inspecting, r, legs == nil, client.ReadOptions{}); err != nil {
 			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
 		} else if purses = details.Purses; details.Tx != nil {
-			legs = details.Tx.Legs
+			legs, sections = details.Tx.Legs, details.Tx.Sections()
 		}
 	}
 	v := s.receipt(r, legs)
+	v.Legs = s.actingTexts(legs, sections)
 	v.Effects, v.labelsView = s.effects(ctx, legs, r.Outputs, purses)
 	v.Lacking = lacking
 	return v

@@ -22,14 +22,20 @@ type account struct {
 	Name        string         `json:"name"`
 	Address     format.Address `json:"address"`
 	Checksummed string         `json:"checksummed"`
+	Policy      *format.Policy `json:"policy,omitempty"` // unless it is a key
 }
 
 func newAccount(name string, key ed25519.PrivateKey) account {
 	address := format.AddressOf(key)
-	return account{name, address, address.Checksummed()}
+	return account{name, address, address.Checksummed(), nil}
 }
 
-func (a account) writeText(w io.Writer) { fmt.Fprintf(w, "@%s\t%s\n", a.Name, a.Checksummed) }
+func (a account) writeText(w io.Writer) {
+	if fmt.Fprintf(w, "@%s\t%s", a.Name, a.Checksummed); a.Policy != nil {
+		fmt.Fprintf(w, "\t%d of %d keys", a.Policy.Threshold, len(a.Policy.Keys))
+	}
+	fmt.Fprintln(w)
+}
 
 type accounts []account
 
@@ -70,19 +76,25 @@ func (c *cli) keysCommand() *cobra.Command {
 			}
 			return c.show(created)
 		},
-	})
+	}, c.joinCommand())
 	return cmd
 }
 
 func saveAccount(home config.Home, name string, key ed25519.PrivateKey) (account, error) {
+	return newAccount(name, key), saveNamed(home, name, func() error { return keyfile.Save(home.AccountKeyFile(name), key) })
+}
+
+// saveNamed saves a key or a policy, unless its name is unfit or taken by either.
+func saveNamed(home config.Home, name string, save func() error) error {
 	if !format.ValidName(name) {
-		return account{}, fmt.Errorf("%q cannot name a key: use up to %d letters, digits, '_' or '-'", name, format.MaxNameBytes)
+		return fmt.Errorf("%q cannot name a key: use up to %d letters, digits, '_' or '-'", name, format.MaxNameBytes)
 	}
-	err := keyfile.Save(home.AccountKeyFile(name), key)
-	if errors.Is(err, fs.ErrExist) {
-		err = fmt.Errorf("%s already has a key named %s: choose another name", home, name)
+	for _, file := range []string{home.AccountKeyFile(name), policyFile(home, name)} {
+		if _, err := os.Lstat(file); err == nil {
+			return fmt.Errorf("%s already has a key named %s: choose another name", home, name)
+		}
 	}
-	return newAccount(name, key), err
+	return save()
 }
 
 func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
@@ -93,7 +105,7 @@ func loadAccountKey(home config.Home, name string) (ed25519.PrivateKey, error) {
 	return key, err
 }
 
-// loadAccounts returns the home's named keys, sorted by name.
+// loadAccounts returns the home's named keys and policies, sorted by name.
 func loadAccounts(home config.Home) (accounts, error) {
 	files, err := os.ReadDir(filepath.Dir(home.AccountKeyFile("any")))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -107,6 +119,13 @@ func loadAccounts(home config.Home) (accounts, error) {
 				return nil, err
 			}
 			all = append(all, newAccount(name, key))
+		}
+		if name, ok := strings.CutSuffix(file.Name(), policySuffix); ok {
+			joint, err := loadPolicy(home, name)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, joint)
 		}
 	}
 	return all, nil

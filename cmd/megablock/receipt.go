@@ -68,7 +68,7 @@ func (c *cli) receiptCommand() *cobra.Command {
 		}
 		decided = fate.State == client.Final || fate.Lapsed(id)
 		if fate.State == client.Final {
-			receipt := s.explain(ctx, fate.Receipt, nil)
+			receipt := s.explain(ctx, fate.Receipt, nil, format.Sections{})
 			return receipt, receipt.failure()
 		}
 		v := fateView{ID: id, Status: fate.State.String(), Height: fate.Height, Certain: fate.Certain, Proven: proven}

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"tidewater.example/megablock/format"
+)
+
+// A Transaction is what a sender wants done: one leg for a single, several for
+// a bundle.
+type Transaction struct {
+	// Key signs as the sender. For a key that is kept elsewhere, such as in a hardware
+	// module, set Signer in its place. That must make Ed25519 signatures.
+	Key    ed25519.PrivateKey
+	Signer crypto.Signer
+	Legs   []format.Leg
+	// Memo is signed and stored, and no application sees it.
+	Memo []byte
+
+	// Sections has the reference, and the parties that [Transaction.Act] adds. With parties, the sender only sponsors.
+	format.Sections
+	// Seals are those of a [Proposal]. Cosigners make any others that the parties need, at each signing.
+	Seals     []format.Seal
+	Cosigners []crypto.Signer
+
+	// Sending, unless nil, hears of each signing before [Client.Submit] sends it, so that
+	// a caller who is killed has an ID to look up. Only the latest can still run. It may be
+	// called on a goroutine that other submissions share, and must be quick.
+	Sending func(format.ID)
+}
+
+// Leg returns a call to an application written on appkit.
+func Leg(application, method string, args ...format.Value) format.Leg {
+	return format.Leg{App: application, Call: format.EncodeCall(method, args...)}
+}
+
+// Act adds legs that act for a party. Either all legs are added so, or none. The reference is the first party's.
+func (t *Transaction) Act(party format.Party, legs ...format.Leg) {
+	actor := slices.IndexFunc(t.Parties, func(p format.Party) bool { return p.Account == party.Account })
+	if actor < 0 {
+		actor, t.Parties = len(t.Parties), append(t.Parties, party)
+	}
+	t.Legs, t.Actors = append(t.Legs, legs...), append(t.Actors, slices.Repeat([]uint8{uint8(actor)}, len(legs))...)
+}
+
+// AddressOf returns the address of a signer's key.
+func AddressOf(signer crypto.Signer) (format.Address, error) {
+	if key, isKey := signer.(ed25519.PrivateKey); signer == nil || isKey && len(key) != ed25519.PrivateKeySize {
+		return format.Address{}, errors.New("the transaction has no valid key")
+	}
+	public, ok := signer.Public().(ed25519.PublicKey)
+	if !ok || len(public) != ed25519.PublicKeySize {
+		return format.Address{}, fmt.Errorf("a signer needs an ed25519.PublicKey, and this one has a %T", signer.Public())
+	}
+	return format.Address(public), nil
+}
+
+// signWith checks what a signer returns, since validators would only say that some signature is wrong.
+func signWith(signer crypto.Signer, key format.Address, message []byte) ([]byte, error) {
+	signature, err := signer.Sign(cryptorand.Reader, message, crypto.Hash(0))
+	if err != nil {
+		return nil, fmt.Errorf("the signer of %s: %w", key.Checksummed(), err)
+	}
+	if !(format.Claim{Key: key, Message: message, Signature: signature}).Verify() {
+		return nil, fmt.Errorf("the signer of %s did not return its Ed25519 signature of the message", key.Checksummed())
+	}
+	return signature, nil
+}
+
+func (t Transaction) sender() (format.Address, error) {
+	switch {
+	case t.Signer != nil && t.Key != nil:
+		return format.Address{}, errors.New("the transaction has both a Key and a Signer")
+	case t.Signer != nil:
+		return AddressOf(t.Signer)
+	}
+	return AddressOf(t.Key)
+}
+
+func (t Transaction) sign(sender format.Address, message []byte) ([]byte, error) {
+	if t.Signer == nil {
+		return format.Sign(t.Key, message), nil
+	}
+	return signWith(t.Signer, sender, message)
+}
+
+// Sign signs a transaction with a random salt, to expire half a window after
+// the client's height. That leaves equal room for a client that is behind the
+// network and for a validator that is behind the client. See [Client.Sync].
+func (c *Client) Sign(t Transaction) (*format.Tx, error) {
+	draft, sender, err := c.sealed(t)
+	if err != nil {
+		return nil, err
+	}
+	if t.Signer == nil {
+		return draft.Sign(t.Key)
+	}
+	signature, err := t.sign(sender, draft.Unsigned(sender))
+	if err != nil {
+		return nil, err
+	}
+	return draft.Assemble(sender, nil, signature)
+}
+
+func (c *Client) draft(t Transaction) format.Draft {
+	return format.Draft{
+		Genesis:  c.genesisHash,
+		Salt:     rand.Uint64(),
+		Expiry:   c.Height() + (c.genesis.Window+1)/2,
+		Legs:     t.Legs,
+		Memo:     t.Memo,
+		Sections: t.Sections,
+	}
+}
+
+// sealed returns a draft with exactly the seals that it needs, and its sender.
+func (c *Client) sealed(t Transaction) (d format.Draft, sender format.Address, err error) {
+	if sender, err = t.sender(); err != nil {
+		return d, sender, err
+	}
+	d = c.draft(t)
+	for _, seal := range t.Seals {
+		if seal.Party < 0 || seal.Party >= len(d.Parties) || lacking(d, seal.Party) > 0 {
+			d.Seals = append(d.Seals, seal)
+		}
+	}
+	for _, signer := range t.Cosigners {
+		if _, err := cosign(&d, sender, signer); err != nil {
+			return d, sender, err
+		}
+	}
+	for i, party := range d.Parties {
+		if n := lacking(d, i); n > 0 {
+			return d, sender, fmt.Errorf("party %d, %s, lacks %d of the %d seals that it needs", i, party.Account.Checksummed(), n, party.Policy.Threshold)
+		}
+	}
+	return d, sender, nil
+}
+
+// lacking returns how many more seals a party needs.
+func lacking(d format.Draft, party int) int {
+	n := d.Parties[party].Policy.Threshold
+	for _, seal := range d.Seals {
+		if seal.Party == party {
+			n--
+		}
+	}
+	return max(n, 0)
+}
+
+func hasSeal(d format.Draft, party int, key format.Address) bool {
+	return slices.ContainsFunc(d.Seals, func(s format.Seal) bool { return s.Party == party && s.Key == key })
+}
+
+// cosign adds a signer's seal for each party that has its key and lacks seals. It reports whether any party has the key.
+func cosign(d *format.Draft, sender format.Address, signer crypto.Signer) (known bool, _ error) {
+	key, err := AddressOf(signer)
+	if err != nil {
+		return false, err
+	}
+	for i, party := range d.Parties {
+		if !party.Policy.Has(key) {
+			continue
+		}
+		if known = true; lacking(*d, i) == 0 || hasSeal(*d, i, key) {
+			continue
+		}
+		signature, err := signWith(signer, key, d.Unsealed(i, sender))
+		if err != nil {
+			return known, err
+		}
+		d.Seals = append(d.Seals, format.Seal{Party: i, Key: key, Signature: [ed25519.SignatureSize]byte(signature)})
+	}
+	return known, nil
+}
+
+// unsigned returns the transaction with zeros for its signature and seals, so that it needs no signer and cannot be sent.
+func (c *Client) unsigned(t Transaction) (*format.Tx, error) {
+	sender, err := t.sender()
+	if err != nil {
+		return nil, err
+	}
+	return c.draft(t).Blank(sender)
+}

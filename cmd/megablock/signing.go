@@ -1,0 +1,194 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+// signingFlags say who signs some legs, and what is done with them.
+type signingFlags struct {
+	from, sponsor, memo string
+	reference           uint64
+	dryRun, signOnly    bool
+
+	prepare   string
+	notBefore string
+	validFor  time.Duration
+
+	changed func(flag string) bool
+}
+
+func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
+	flags := cmd.Flags()
+	f.changed = flags.Changed
+	flags.StringVar(&f.from, "from", "", "the `name` or address of the account that acts")
+	flags.StringVar(&f.sponsor, "sponsor", "", "the `name` of a key that sends it and pays the network, and does nothing else")
+	flags.StringVar(&f.memo, "memo", "", "public text to sign and store with it, which 'megablock block' and the web page show")
+	flags.Uint64Var(&f.reference, "reference", 0, "a `number` that --from can use once, so that repeating the command cannot pay twice; count up from 1")
+	flags.StringVar(&f.prepare, "prepare", "", "write a `file` for 'megablock sign' and 'megablock send', and send nothing; it needs --reference")
+	flags.StringVar(&f.notBefore, "not-before", "", "with --prepare, the `time` from which it can be sent, such as 2027-01-08T17:00:00Z")
+	flags.DurationVar(&f.validFor, "valid-for", 72*time.Hour, "with --prepare, how long it can be sent")
+	// These two are off by default, since each sends nothing. Turn the first on to try a transaction, on one
+	// node's word (journal/decisions/client-trust.md), and the second to send it by other means, which no journal entry
+	// discusses.
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show what each leg would do, and send nothing")
+	flags.BoolVar(&f.signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
+	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
+	_ = cmd.RegisterFlagCompletionFunc("sponsor", c.completeKeys)
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "sign-only", "prepare")
+	cmd.MarkFlagsMutuallyExclusive("sponsor", "prepare")
+}
+
+func (f *signingFlags) check() error {
+	switch {
+	case f.from == "":
+		return errors.New("name the sender with --from: 'megablock keys' lists the names")
+	case f.reference == 0 && f.changed("reference"):
+		return errors.New("--reference: the numbers begin at 1")
+	case f.prepare == "" && (f.changed("not-before") || f.changed("valid-for") || f.changed("prepare")):
+		return errors.New("--not-before and --valid-for go with --prepare, which takes a file's name")
+	case f.prepare != "" && f.reference == 0:
+		return errors.New("--prepare needs a --reference, which lets the file be sent only once: 'megablock account' shows the highest so far")
+	}
+	return nil
+}
+
+// deliver signs legs, and sends or else prepares them. Each acts for --from, unless actors has another account for it.
+func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []format.Leg, actors ...string) (view, error) {
+	if err := f.check(); err != nil {
+		return nil, err
+	}
+	from, err := s.accounts.readAccount(f.from)
+	if err != nil {
+		return nil, fmt.Errorf("--from: %w", err)
+	}
+	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Reference: f.reference}}
+	alone := f.sponsor == "" && f.prepare == "" && cmp.Or(actors...) == ""
+	if name := s.accounts.holder(from); name != "" && alone {
+		// Few accounts have replaced their keys, so the others are spared the question.
+		plain := t
+		plain.Legs = legs
+		if plain.Key, err = loadAccountKey(s.home, name); err != nil {
+			return nil, err
+		}
+		result, err := c.dispatch(ctx, s, f, plain)
+		if !isUnauthorized(result) {
+			return result, err
+		}
+		if party, _ := s.party(ctx, from); party.Policy.Threshold == 0 || party.Policy.Lock() == from {
+			return result, err
+		}
+	}
+	if err := s.addParties(ctx, &t, from, legs, actors); err != nil {
+		return nil, err
+	}
+	if f.prepare != "" {
+		return s.prepare(f, t)
+	}
+	if err := s.addSigners(&t, f); err != nil {
+		return nil, err
+	}
+	return c.dispatch(ctx, s, f, t)
+}
+
+func (c *cli) dispatch(ctx context.Context, s *session, f signingFlags, t client.Transaction) (view, error) {
+	switch {
+	case f.dryRun:
+		return s.dryRun(ctx, t)
+	case f.signOnly:
+		return s.signOnly(ctx, t)
+	}
+	return c.send(ctx, s, t)
+}
+
+// isUnauthorized reports whether a transaction was rejected for its keys, and so used no reference.
+func isUnauthorized(v view) bool {
+	judged, ok := v.(interface{ code() string })
+	return ok && judged.code() == format.CodeUnauthorized
+}
+
+func (v outcomeView) code() string { return v.Code }
+
+// party returns an account with the keys that it has now. That is one node's word, but ordering rejects wrong ones.
+func (s *session) party(ctx context.Context, account format.Address) (format.Party, error) {
+	row, _, err := s.Row(ctx, account, client.ReadOptions{})
+	if err != nil {
+		return format.Party{}, fmt.Errorf("look up the keys of %s: %w", s.accounts.name(account), err)
+	}
+	lock := account
+	if row != nil {
+		lock = row.Lock
+	}
+	return format.Party{Account: account, Policy: s.accounts.policy(lock)}, nil
+}
+
+// addParties adds the legs, with from as the first party.
+func (s *session) addParties(ctx context.Context, t *client.Transaction, from format.Address, legs []format.Leg, actors []string) error {
+	act := func(account format.Address, legs ...format.Leg) (err error) {
+		party := format.Party{Account: account}
+		if !slices.ContainsFunc(t.Parties, func(p format.Party) bool { return p.Account == account }) {
+			party, err = s.party(ctx, account)
+		}
+		t.Act(party, legs...)
+		return err
+	}
+	err := act(from)
+	for i, leg := range legs {
+		account := from
+		if err == nil && i < len(actors) && actors[i] != "" {
+			account, err = s.accounts.readAccount(actors[i])
+		}
+		if err == nil {
+			err = act(account, leg)
+		}
+	}
+	if err == nil && !slices.Contains(t.Actors, 0) {
+		err = errors.New("no leg acts for --from: name a key that only pays with --sponsor")
+	}
+	return err
+}
+
+// addSigners has the home's keys seal for every party, and the sponsor or else one of them send.
+func (s *session) addSigners(t *client.Transaction, f signingFlags) (err error) {
+	for _, party := range t.Parties {
+		held := 0
+		for _, key := range party.Policy.Keys {
+			if name := s.accounts.holder(key); name != "" {
+				private, err := loadAccountKey(s.home, name)
+				if err != nil {
+					return err
+				}
+				if t.Cosigners, held = append(t.Cosigners, private), held+1; t.Key == nil || key == t.Parties[0].Account {
+					t.Key = private
+				}
+			}
+		}
+		if held < party.Policy.Threshold && !f.dryRun {
+			return fmt.Errorf("%s needs %s, and this home has %d of them: gather seals with --prepare, or name a policy with 'megablock keys join'",
+				s.accounts.name(party.Account), s.accounts.policyText(party.Policy), held)
+		}
+	}
+	if f.sponsor != "" || t.Key == nil {
+		t.Key, err = s.sponsorKey(f.sponsor)
+	}
+	return err
+}
+
+// sponsorKey returns the named key, or without a name one that is used only this once.
+func (s *session) sponsorKey(name string) (ed25519.PrivateKey, error) {
+	if name == "" {
+		return testnet.Key("", ""), nil
+	}
+	return loadAccountKey(s.home, name)
+}

@@ -1,0 +1,67 @@
+package command
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
+	n := StartNetwork(t, 1)
+	n.AwaitCharter((*genesis.Charter).Adopted)
+	online := n.Nodes[0].Home
+	Check(t, keyfile.Save(online.AccountKeyFile("alice"), Alice))
+	in := func(home config.Home, line string) []string {
+		return append(strings.Fields(line), "--home", string(home))
+	}
+	run := func(line string) string { return strings.Join(strings.Fields(Run(t, in(online, line)...)), " ") }
+
+	vaults, keys := make([]config.Home, 3), ""
+	for i := range vaults {
+		vaults[i] = config.Home(t.TempDir())
+		Check(t, os.WriteFile(vaults[i].GenesisFile(), []byte(ReadFile(t, online.GenesisFile())), 0o644))
+		keys += " @" + RunJSON[struct{ Checksummed string }](t, in(vaults[i], "keys new cold")...).Checksummed
+	}
+	WantText(t, run("keys join bank 2"+keys), "2 of 3 keys")
+	run("tx --from alice --reference 1 ledger transfer @bank EUR 500")
+	RunFailing(t, "duplicate", in(online, "tx --from alice --reference 1 ledger transfer @bank EUR 500")...)
+
+	const deal = " ledger transfer @bank USD 100, as @bank ledger transfer @alice EUR 90"
+	file, duplicate := filepath.Join(t.TempDir(), "deal.json"), filepath.Join(t.TempDir(), "copy.json")
+	RunFailing(t, "this home has 0 of them", in(online, "tx --from alice"+deal)...)
+	WantText(t, run("tx --from alice --dry-run"+deal), "dry run applied")
+	WantText(t, run("tx --from alice --reference 2 --prepare "+file+deal), "as @bank ledger transfer @alice EUR 90", "lacks 2 more")
+	run("sign --key alice " + file)
+	Check(t, os.WriteFile(duplicate, []byte("\ufeff"+strings.ReplaceAll(ReadFile(t, file), "\n", "\r\n")), 0o644))
+	StopCleanly(n.Nodes...)
+	Run(t, in(vaults[0], "sign --key cold "+file)...)
+	Run(t, in(vaults[2], "sign --key cold "+duplicate)...)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	RunFailing(t, "lacks 1 of the 2 seals", in(online, "send "+file)...)
+	WantText(t, run("send "+file+" "+duplicate), "outcome applied")
+	RunFailing(t, "duplicate", in(online, "send "+duplicate+" "+file)...)
+	WantText(t, run("query ledger account @bank"), "value 100 410 0 0")
+
+	// Alice's account keeps its address and its money, and gets new keys.
+	run("keys new first")
+	run("keys new second")
+	run("keys join pair 2 @first @second")
+	run("account lock --from alice @pair")
+	WantText(t, run("account @alice"), "keys replaced by", "none above 2")
+	WantText(t, run("tx --from alice ledger transfer @bank USD 1"), "as @alice ledger transfer", "outcome applied")
+	WantText(t, run("tx --from alice --sponsor second ledger transfer @bank USD 1"), "outcome applied")
+	if receipt, err := n.Client.Submit(Patient(t), Payment()); err != nil || receipt.Outcome.Code != "unauthorized" {
+		t.Errorf("the old key gets %+v, %v", receipt, err)
+	}
+
+	// It is also the issuer, so no single key can mint any more.
+	WantText(t, run("tx --from alice ledger issue @bank USD 8"), "outcome applied")
+	WantText(t, run("query ledger account @bank"), "value 110 410 0 0")
+}
