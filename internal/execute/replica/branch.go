@@ -15,14 +15,14 @@ const (
 	maxTracedCalls = 16
 )
 
-// A Branch is a line of versions outside the session's tree, which nobody commits or
-// reports: a proposer tries bundles out on it. Neither it nor its forks are safe for
-// concurrent use.
+// A Branch is a line of versions outside the session's tree: a proposer tries bundles out on it.
+// Neither it nor its forks are safe for concurrent use.
 type Branch struct {
 	session *session
 	version protocol.Version
 	owned   bool  // the version is the branch's own, and not the one it grew from
 	stalled *bool // shared with its forks
+	trail   trail
 }
 
 // Branch returns a branch from the copy's own state after tasks are run on the base, or
@@ -63,13 +63,16 @@ func (b *Branch) Execute(ctx context.Context, request protocol.ExecuteRequest) (
 	if request.Trace {
 		execute = b.session.executeToTheEnd
 	}
+	began := time.Now()
 	response, err := execute(ctx, request)
 	if len(response.Results) == 0 && len(request.Items) > 0 {
 		*b.stalled = true
 	}
 	if err != nil {
+		b.trail.lost = true
 		return nil, err
 	}
+	b.trail.add(request, response.Results, time.Since(began))
 	b.version = response.Version
 	b.owned = true
 	return response.Results, nil

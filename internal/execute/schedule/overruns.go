@@ -27,13 +27,24 @@ func (b Below) isBusy() bool {
 	return b.Settlement != nil && (b.Manifest.Full || len(b.Settlement.Run) >= busyBundles)
 }
 
-// IsWorthRehearsing reports whether a rehearsal pays after the next megablock, if that has so many
-// bundles to choose from. Under a deep backlog it does not. Most of what it scouts would not run
-// at its height, and it would take the cores from what does.
-func (b Below) IsWorthRehearsing(bundles int) bool {
-	isDeep := b.Settlement != nil && b.Settlement.Waiting().Len() > max(len(b.Settlement.Run), busyBundles)
-	return bundles >= busyBundles && !isDeep
+// window returns the size of a height's first window. A pass costs much the same for few bundles as for
+// many, so a steady flow is best taken whole: that is twice what the megablock below has run.
+// If that one was full it is a half, which leaves time for the lines.
+func (b Below) window() (size int) {
+	if b.Settlement == nil {
+		return firstWindow
+	}
+	for _, ran := range b.Settlement.Run {
+		size += 2 * ran.Cost
+	}
+	if b.Manifest.Full {
+		size /= 4
+	}
+	return min(max(size, firstWindow), mostWindow)
 }
+
+// IsWorthRehearsing reports whether a rehearsal pays, where a megablock has so many bundles to choose from.
+func IsWorthRehearsing(bundles int) bool { return bundles >= busyBundles }
 
 // needsTime reports whether the megablock has left bundles that can run, and that are known to
 // need the passes' time.

@@ -45,7 +45,9 @@ func TestRehearsedBundlesTakeOnePassAWindow(t *testing.T) {
 }
 
 func TestBundlesThatMissedTheRehearsalAreScoutedTogether(t *testing.T) {
-	w := busyWorld()
+	w := newWorld()
+	w.crowd(1200, long)
+	w.decide()
 	var ids []format.ID
 	// Each payer is heavier than the last, so the late bundles lie all over the windows.
 	for payer := range 48 {
@@ -55,7 +57,7 @@ func TestBundlesThatMissedTheRehearsalAreScoutedTogether(t *testing.T) {
 	for payer := range 48 {
 		ids = append(ids, w.send(payer, 1, long)...)
 	}
-	if w.decide(); !w.hasSettled(ids...) || w.passes > 5+3 {
+	if w.decide(); !w.hasSettled(ids...) || w.passes > 5+1 {
 		t.Errorf("they took %d passes", w.passes)
 	}
 }
@@ -102,13 +104,16 @@ func TestARehearsalLeavesListedOverrunsAlone(t *testing.T) {
 	}
 }
 
-func TestNothingIsRehearsedUnderADeepBacklog(t *testing.T) {
-	for sent, want := range map[int]bool{1000: true, 30_000: false} {
-		w := newWorld()
-		w.crowd(sent, ordinary)
-		if w.decide(); w.below.IsWorthRehearsing(1000) != want {
-			t.Errorf("after %d bundles it is not %t", sent, want)
-		}
+func TestABundleThatWaitsIsScoutedOnce(t *testing.T) {
+	w := busyWorld()
+	w.crowd(15_000, ordinary)
+	w.rehearse()
+	if left := w.decide().Waiting().Len(); left == 0 {
+		t.Fatal("none waits")
+	}
+	w.rehearsal.Inherit(w.scheduler)
+	if took := w.rehearse(); took > 0 {
+		t.Errorf("the next rehearsal took %v", took)
 	}
 }
 
@@ -120,7 +125,7 @@ func TestThePaceOfASurgeCountsTheConfirmation(t *testing.T) {
 	}
 	w.crowd(15_000, long)
 	w.rehearse()
-	if run := len(w.decide().Run); run < 2000 || run > 5000 {
+	if run := len(w.decide().Run); run < 2000 || run > 7000 {
 		t.Errorf("%d ran", run)
 	}
 }

@@ -83,7 +83,7 @@ type Scheduler struct {
 	elapsed, wasted time.Duration
 	confirming      time.Duration // how long the settled bundles will hold up the chain after the passes
 	size            int           // of a window, where its line allows
-	unitTime        time.Duration // for each unit of that, in the last window that finished
+	unitTime        time.Duration // for each unit of that, in the last turn that was not wasted
 	owed            bundle.Set    // the applications that have had neither a whole turn nor a bundle settled
 	ready           bundle.Set    // those that can run legs
 	servedOldest    bool          // a line with the oldest first has had a turn
@@ -99,16 +99,15 @@ type Scheduler struct {
 
 // A turn is one window of one line.
 type turn struct {
-	line       *line // nil between turns
-	window     []*bundle.Attempt
-	sifted     bool // the window is what a wasted turn left of its own
-	onlyScouts bool // it ends once every leg has been seen, or has taken [Limits.Call]
-	longest    int  // the most legs of any bundle
-	passes     int
-	took       time.Duration
-	paceLeft   time.Duration // at its start
-	lastPass   time.Duration
-	calling    []time.Duration // its passes that made a call
+	line     *line // nil between turns
+	window   []*bundle.Attempt
+	sifted   bool // the window is what a wasted turn left of its own
+	longest  int  // the most legs of any bundle
+	passes   int
+	took     time.Duration
+	paceLeft time.Duration // at its start
+	lastPass time.Duration
+	calling  []time.Duration // its passes that made a call
 }
 
 // variable returns how much of the turn's time a larger window would multiply. That is taken
@@ -131,7 +130,7 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 		limits.LeastPace = limits.Pace
 	}
 	s := &Scheduler{
-		limits: limits, ordering: o, resolver: bundle.NewResolver(o.Holdings), size: firstWindow, owed: ready, ready: ready, waiting: o.Waiting.Len(),
+		limits: limits, ordering: o, resolver: bundle.NewResolver(o.Holdings), size: below.window(), owed: ready, ready: ready, waiting: o.Waiting.Len(),
 		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
 		common:  &line{source: newSource(o.Waiting.Pages(), ready, ready, newest), most: mostWindow},
 		retries: &line{most: mostWindow},
@@ -270,7 +269,7 @@ func (s *Scheduler) paceLeft() time.Duration {
 }
 
 // affordable returns the size of a window that would end with the pace, at the speed of the
-// last one that finished.
+// last turn that was not wasted.
 func (s *Scheduler) affordable() int {
 	if s.unitTime == 0 {
 		return mostWindow
@@ -281,9 +280,14 @@ func (s *Scheduler) affordable() int {
 // groupByLegs puts the bundles with equally many legs together, since those settle in the same
 // pass. The first stays first, so that a window which is cut short still serves it.
 func groupByLegs(window []*bundle.Attempt) {
-	first := len(window[0].Parts)
-	group := func(a *bundle.Attempt) int { return (len(a.Parts) - first + format.MaxLegs) % format.MaxLegs }
-	slices.SortStableFunc(window, func(a, b *bundle.Attempt) int { return group(a) - group(b) })
+	var groups [format.MaxLegs][]*bundle.Attempt
+	for _, a := range window {
+		group := (len(a.Parts) - len(window[0].Parts) + format.MaxLegs) % format.MaxLegs
+		groups[group] = append(groups[group], a)
+	}
+	for _, group := range groups {
+		window = window[copy(window, group):]
+	}
 }
 
 func (s *Scheduler) open(t turn) {
@@ -391,7 +395,7 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 	}
 
 	switch open := s.resolver.Window(); {
-	case failed != 0, t.onlyScouts && (s.resolver.IsScouted() || t.took >= s.limits.Call):
+	case failed != 0:
 		s.turn = turn{}
 	case len(open) == 0 || t.passes == max(leastLap, t.longest+lapSlack):
 		s.endTurn()
@@ -423,10 +427,12 @@ func (s *Scheduler) endTurn() {
 	spent := t.paceLeft - s.paceLeft()
 	finished := settled == len(t.window)
 	wasted := !finished && settled < leastYield*t.passes
+	if !t.sifted && !l.sieve && !wasted {
+		s.unitTime = (spent - t.took + t.variable()) / time.Duration(size)
+	}
 	switch {
 	case t.sifted, l.sieve:
 	case finished:
-		s.unitTime = (spent - t.took + t.variable()) / time.Duration(size)
 		s.size = min(2*s.size, mostWindow)
 		l.most = min(2*l.most, mostWindow)
 	default:
@@ -470,6 +476,9 @@ func (s *Scheduler) sift(first *bundle.Attempt) (others []*bundle.Attempt) {
 
 // Transcript returns the entries of the bundles that have settled.
 func (s *Scheduler) Transcript() format.Transcript { return s.resolver.Transcript() }
+
+// Unsettled returns how many items an application has run beyond those of the transcript.
+func (s *Scheduler) Unsettled(part format.Part) int { return s.resolver.Unsettled(part) }
 
 // Overruns returns the manifest's list of them. If there are too many it keeps those that
 // were listed first, so that they get their retries.

@@ -32,8 +32,9 @@ type world struct {
 	salt      uint64
 	callTime  [4]time.Duration
 	stalled   bundle.Set
-	failing   bundle.Set         // their calls end in an error
-	rehearsal schedule.Rehearsal // for the next height
+	failing   bundle.Set          // their calls end in an error
+	rehearsal schedule.Rehearsal  // for the next height
+	scheduler *schedule.Scheduler // of the last one
 
 	settledAt map[format.ID]format.Height
 	took      time.Duration // by the last height's passes
@@ -115,7 +116,7 @@ func (w *world) decide() *order.Settlement {
 	rehearsal := w.rehearsal
 	s.StartFrom(&rehearsal)
 	toys := []toy{{0}, {0}, {0}, {0}}
-	w.rehearsal, w.took, w.passes = schedule.Rehearsal{}, 0, 0
+	w.rehearsal, w.scheduler, w.took, w.passes = schedule.Rehearsal{}, s, 0, 0
 	for pass, ok := s.Next(); ok; pass, ok = s.Next() {
 		replies, longest := w.run(toys, pass)
 		w.took += longest
