@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,6 +90,7 @@ type Host struct {
 	room      uint64
 	schema    []byte // or nil
 	trials    trials
+	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -166,7 +168,9 @@ func Open(app App, options Options) (*Host, error) {
 func (h *Host) writeGenesis(v view, options Options) (err error) {
 	accounts := options.Accounts
 	if accounts == nil && h.app.Genesis != nil {
-		if accounts, err = options.Genesis.LoadAccounts(); err != nil {
+		var file mappedFile
+		defer file.evict()
+		if accounts, err = options.Genesis.ReadAccounts(file.read); err != nil {
 			return err
 		}
 	}
@@ -181,7 +185,7 @@ func (h *Host) Close() error { return h.store.Close() }
 func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
-	info.Bundles, info.Proofs, info.Snapshots = true, true, true
+	info.Bundles, info.Proofs, info.Snapshots, info.ManyKeys = true, true, true, true
 	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
 	if info.NewestRules = newestRules; h.schema != nil {
 		info.Schema = format.Sum(h.schema)

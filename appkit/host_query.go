@@ -15,7 +15,7 @@ const maxProofBytes = 2 << 20
 
 // Query reads a key, or runs a named query, at a committed height.
 func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protocol.QueryResponse, error) {
-	if len(request.Key) == 0 && request.Height < h.rulesFrom {
+	if len(request.Key) == 0 && len(request.Keys) == 0 && request.Height < h.rulesFrom {
 		return protocol.QueryResponse{}, fmt.Errorf("%w: an earlier release had the rules of that height", protocol.ErrHeightNotKept)
 	}
 	reader, release, err := h.store.Read(request.Height)
@@ -26,6 +26,11 @@ func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protoc
 	if len(request.Key) > 0 {
 		defer release()
 		return r.respond(r.Get(request.Key), nil)
+	}
+
+	if len(request.Keys) > 0 {
+		defer release()
+		return protocol.ReadKeys(request.Keys, r.read)
 	}
 
 	var response protocol.QueryResponse
@@ -78,6 +83,18 @@ func (r *reading) Get(key []byte) (value []byte) {
 		r.err = fmt.Errorf("%w: it reads too much to prove", protocol.ErrBadQuery)
 	}
 	return read.Value
+}
+
+// read reads one of many keys.
+func (r *reading) read(key []byte) (read protocol.Read, err error) {
+	switch read.Key, err = key, r.abandoned(); {
+	case err != nil:
+	case r.prove:
+		read.Value, read.Proof, err = r.reader.Prove(key)
+	default:
+		read.Value, err = r.reader.Get(key)
+	}
+	return read, err
 }
 
 func (r *reading) Set([]byte, []byte) { panic("appkit: a query writes") }

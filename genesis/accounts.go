@@ -34,12 +34,15 @@ func DescribeAccounts(path string, addresses []format.Address) Accounts {
 func (g *Genesis) AccountsPath() string { return filepath.Join(g.dir, g.Accounts.File) }
 
 // LoadAccounts reads and checks the accounts of a genesis that came from [Load].
-func (g *Genesis) LoadAccounts() ([]format.Address, error) {
+func (g *Genesis) LoadAccounts() ([]format.Address, error) { return g.ReadAccounts(os.ReadFile) }
+
+// ReadAccounts is [Genesis.LoadAccounts] with another way to read the file. The list lies in the bytes that read returns.
+func (g *Genesis) ReadAccounts(read func(path string) ([]byte, error)) ([]format.Address, error) {
 	if g.Accounts.Count == 0 {
 		return nil, nil
 	}
 	path := g.AccountsPath()
-	data, err := os.ReadFile(path)
+	data, err := read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the genesis accounts: %w", err)
 	}

@@ -29,6 +29,8 @@ const (
 	// query, or a leg of a dry run, takes on the kit.
 	queryCost = 150 * time.Microsecond
 	legCost   = 500 * time.Microsecond
+	// keyCost is that of proving one of many keys, and of checking the proof.
+	keyCost = 25 * time.Microsecond
 	// pastQueryCost is that of a query at a height which the kit reads from its disk.
 	pastQueryCost = 4 * time.Millisecond
 	// replyByteCost is that of sending a byte, which comes after the turn.

@@ -27,6 +27,8 @@ const (
 	// A client gives an attempt up after three seconds.
 	maxFollowWait, maxFollowHeights = 2 * time.Second, 8
 	maxQuestionBytes                = 16 << 10
+	// maxPastKeys is how many keys one call reads at a height that is on the disk, well within maxApplicationWait.
+	maxPastKeys = 32
 	// A pruned query is tried at so many heights in turn, which spans the gap between two checkpoints of a replay.
 	maxTriesInTurn = 64
 	// maxTextBytes bounds an answer that is also given in readable form, which can take
@@ -158,7 +160,12 @@ func (s *Server) queryNewest(ctx context.Context, part format.Part, question pro
 // The height is exact if the client chose it. Otherwise it was the application's newest
 // a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
-	if err := s.pay(ctx, querying, s.queryCost(question.Height)); err != nil {
+	cost := queryCost + time.Duration(len(question.Keys))*keyCost
+	if question.Height+s.genesis.ReadHeights() < s.height() {
+		question.Keys = question.Keys[:min(len(question.Keys), maxPastKeys)]
+		cost = time.Duration(max(len(question.Keys), 1)) * pastQueryCost
+	}
+	if err := s.pay(ctx, querying, cost); err != nil {
 		return answer, err
 	}
 	if err := s.takeUntilEncoded(ctx, queries(part)); err != nil {
@@ -192,14 +199,10 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	if err == nil && question.Prove && len(question.Key) > 0 {
 		err = checkProof(sub.Root, question.Key, answer)
 	}
-	return answer, s.applicationError(err)
-}
-
-func (s *Server) queryCost(height format.Height) time.Duration {
-	if height+s.genesis.ReadHeights() < s.height() {
-		return pastQueryCost
+	for i := 0; err == nil && question.Prove && len(question.Keys) > 0 && i < len(answer.Reads); i++ {
+		err = proof.Verify(sub.Root, answer.Reads[i].Key, answer.Reads[i].Value, answer.Reads[i].Proof)
 	}
-	return queryCost
+	return answer, s.applicationError(err)
 }
 
 // answering returns the first height from least on at which an application answers a question, or the next to be
@@ -209,7 +212,7 @@ func (s *Server) queryCost(height format.Height) time.Duration {
 // Refusals are quick, so a height at which it takes too long will do.
 func (s *Server) answering(ctx context.Context, part format.Part, question protocol.QueryRequest, least format.Height) format.Height {
 	newest, _ := s.executor.QueryHeight(ctx, part, 0) // The next query meets any fault.
-	question.Prove = false
+	question.Prove, question.Keys = false, question.Keys[:min(len(question.Keys), 1)]
 	for tries, known := 0, newest+1; least < known; tries++ {
 		question.Height = least
 		if tries >= maxTriesInTurn || tries > 0 && s.genesis.Applications[part].SinglesOnly {
@@ -258,12 +261,20 @@ func (s *Server) applicationError(err error) error {
 // readQuestion returns the key or call of a request, and whether it was given
 // in readable form.
 func readQuestion(request *apiv1.QueryRequest) (question protocol.QueryRequest, readable bool, err error) {
-	question = protocol.QueryRequest{Key: request.GetKey(), Call: request.GetCall()}
-	switch size := len(question.Key) + len(question.Call) + len(request.GetKeyText()) + len(request.GetCallText()); {
+	question = protocol.QueryRequest{Key: request.GetKey(), Call: request.GetCall(), Keys: request.GetKeys()}
+	size := len(question.Key) + len(question.Call) + len(request.GetKeyText()) + len(request.GetCallText())
+	for _, key := range question.Keys {
+		if size += len(key); len(key) == 0 || request.GetQuestion() != nil {
+			return question, false, malformed("keys come in place of a key or a call, and none is empty")
+		}
+	}
+	switch {
 	case size == 0:
-		return question, false, malformed("give one of key, call, key_text and call_text")
+		return question, false, malformed("give one of key, keys, call, key_text and call_text")
+	case len(question.Keys) > protocol.MaxKeys:
+		return question, false, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a query has at most %d keys", protocol.MaxKeys)
 	case size > maxQuestionBytes:
-		return question, false, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a key or call has at most %d bytes", maxQuestionBytes)
+		return question, false, refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a call, a key or all the keys have at most %d bytes", maxQuestionBytes)
 	case request.GetKeyText() != "":
 		question.Key, err = readCall(request.GetKeyText())
 	case request.GetCallText() != "":

@@ -4,6 +4,9 @@ import (
 	"tidewater.example/megablock/appkit/internal/trie"
 )
 
+// leastCacheBytes holds the pages of two full heights, from when they are read ahead until they are sealed.
+const leastCacheBytes = 64 << 20
+
 // A builder makes a forest from the tips of a state, in the order of their paths: from a genesis, a snapshot
 // or the saved state. A shard that is too large for its share of the memory goes straight into
 // pages, so no state is ever whole in memory unless it fits.
@@ -20,7 +23,7 @@ type builder struct {
 
 func newBuilder(files *pageFiles, memory int64, failed func(error)) *builder {
 	// Shards differ by chance, and the quarter more keeps a state that just fits from being paged here and there.
-	return &builder{restorer: trie.Restore(int(memory/8), failed), files: files, share: (memory + memory/4 + trie.Shards - 1) / trie.Shards}
+	return &builder{restorer: trie.Restore(int(max(memory/8, leastCacheBytes)), failed), files: files, share: (memory + memory/4 + trie.Shards - 1) / trie.Shards}
 }
 
 // resume opens the files of a saved state, before its tips are added.

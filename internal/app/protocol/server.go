@@ -39,6 +39,7 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 			method("Info", s.info),
 			method("Describe", s.describe),
 			method("Execute", s.execute),
+			method("Expect", s.expect),
 			method("Seal", s.seal),
 			method("Commit", s.commit),
 			method("Query", s.query),
@@ -82,7 +83,7 @@ func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, 
 	}
 	return &pb.InfoResponse{
 		Name: info.Name, Release: info.Release,
-		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots,
+		Bundles: info.Bundles, Proofs: info.Proofs, Snapshots: info.Snapshots, ManyKeys: info.ManyKeys,
 		Version: uint64(info.Version), Height: uint64(info.Height), Root: info.Root[:],
 		DurableHeight: uint64(info.Durable), OldestHeight: uint64(info.Oldest),
 		RulesFrom: uint64(info.RulesFrom), UncheckedChunks: info.UncheckedChunks,
@@ -113,7 +114,7 @@ func (s server) commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResp
 
 func (s server) query(ctx context.Context, r *pb.QueryRequest) (*pb.QueryResponse, error) {
 	answer, err := s.app.Query(ctx, QueryRequest{
-		Height: format.Height(r.Height), Time: r.Time, Key: r.Key, Call: r.Call, Prove: r.Prove,
+		Height: format.Height(r.Height), Time: r.Time, Key: r.Key, Call: r.Call, Prove: r.Prove, Keys: r.Keys,
 	})
 	response := &pb.QueryResponse{Value: answer.Value}
 	for _, read := range answer.Reads {

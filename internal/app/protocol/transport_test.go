@@ -30,7 +30,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+	return Info{"echo", "v1", true, false, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
 }
 
 func (e echo) Describe(_ context.Context, rules uint64) ([]byte, error) {
@@ -113,7 +113,7 @@ func TestCallsCrossUnchanged(t *testing.T) {
 			must.Get(app.Execute(ctx, singles(100_000))),
 			must.Get(app.Seal(ctx, 5)),
 			must.Get(app.Commit(ctx, 5, 7)),
-			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true})),
+			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true, nil})),
 			must.Get(app.Export(ctx, 7, 3, 2)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, nil)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, []byte{})),

@@ -1291,8 +1291,11 @@ type QueryRequest struct {
 	// Reads at exactly this height. Zero means the newest.
 	Height uint64 `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
 	// Never reads below this height. A node that is behind waits briefly.
-	MinHeight     uint64 `protobuf:"varint,7,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	Proof         *Proof `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	MinHeight uint64 `protobuf:"varint,7,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Proof     *Proof `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	// In place of a question: up to 256 keys, of 16 KiB together, which are read at one height.
+	// The reply may cover only the first of them. Ask for the rest at its height.
+	Keys          [][]byte `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1401,13 @@ func (x *QueryRequest) GetProof() *Proof {
 	return nil
 }
 
+func (x *QueryRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type isQueryRequest_Question interface {
 	isQueryRequest_Question()
 }
@@ -1437,7 +1447,7 @@ type QueryResponse struct {
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The value in readable form, if the question was and the value has at most 64 KiB.
 	ValueText string `protobuf:"bytes,3,opt,name=value_text,json=valueText,proto3" json:"value_text,omitempty"`
-	// With proof: every key that was read.
+	// With proof: every key that was read. For keys: one for each of the first, with or without proof.
 	Reads       []*Read      `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	Certificate *Certificate `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// With value_text: its fields, if the application's schema describes them.
@@ -2350,7 +2360,7 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"outputText\"/\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9c\x02\n" +
 	"\fQueryRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x12\n" +
 	"\x03key\x18\x02 \x01(\fH\x00R\x03key\x12\x14\n" +
@@ -2360,7 +2370,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x06 \x01(\x04R\x06height\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\a \x01(\x04R\tminHeight\x12-\n" +
-	"\x05proof\x18\b \x01(\v2\x17.megablock.api.v1.ProofR\x05proofB\n" +
+	"\x05proof\x18\b \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\x12\x12\n" +
+	"\x04keys\x18\t \x03(\fR\x04keysB\n" +
 	"\n" +
 	"\bquestion\"\xfc\x01\n" +
 	"\rQueryResponse\x12\x16\n" +

@@ -96,7 +96,9 @@ type InfoResponse struct {
 	OldestRules uint64 `protobuf:"varint,15,opt,name=oldest_rules,json=oldestRules,proto3" json:"oldest_rules,omitempty"`
 	NewestRules uint64 `protobuf:"varint,16,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// The SHA-256 hash of the schema under newest_rules, or empty if there is none.
-	Schema        []byte `protobuf:"bytes,17,opt,name=schema,proto3" json:"schema,omitempty"`
+	Schema []byte `protobuf:"bytes,17,opt,name=schema,proto3" json:"schema,omitempty"`
+	// Query takes keys. Otherwise the node asks for one key after another.
+	ManyKeys      bool `protobuf:"varint,18,opt,name=many_keys,json=manyKeys,proto3" json:"many_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *InfoResponse) GetSchema() []byte {
 		return x.Schema
 	}
 	return nil
+}
+
+func (x *InfoResponse) GetManyKeys() bool {
+	if x != nil {
+		return x.ManyKeys
+	}
+	return false
 }
 
 type DescribeRequest struct {
@@ -1097,6 +1106,96 @@ func (x *Write) GetValue() []byte {
 	return nil
 }
 
+type ExpectRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has one leg, and no purse.
+	Items         []*Item `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectRequest) Reset() {
+	*x = ExpectRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectRequest) ProtoMessage() {}
+
+func (x *ExpectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectRequest.ProtoReflect.Descriptor instead.
+func (*ExpectRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExpectRequest) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+type ExpectResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether more such calls would help. If not, the node only asks again now and then, with no items.
+	Wanted        bool `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectResponse) Reset() {
+	*x = ExpectResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectResponse) ProtoMessage() {}
+
+func (x *ExpectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectResponse.ProtoReflect.Descriptor instead.
+func (*ExpectResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExpectResponse) GetWanted() bool {
+	if x != nil {
+		return x.Wanted
+	}
+	return false
+}
+
 type SealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1106,7 +1205,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1217,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[15]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1230,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{15}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealRequest) GetVersion() uint64 {
@@ -1150,7 +1249,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1261,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[16]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1274,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{16}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealResponse) GetRoot() []byte {
@@ -1197,7 +1296,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1308,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[17]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1321,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{17}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitRequest) GetVersion() uint64 {
@@ -1249,7 +1348,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1360,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[18]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1373,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{18}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitResponse) GetDurableHeight() uint64 {
@@ -1294,14 +1393,17 @@ type QueryRequest struct {
 	// If there is no key, the named query to run.
 	Call []byte `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	// Asks for a proof of every key that is read.
-	Prove         bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	Prove bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
+	// In place of a key or a call, if InfoResponse.many_keys is set: at most 256 keys. The
+	// reply has a read for each of the first of them, at least one, with or without a proof.
+	Keys          [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1415,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[19]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1428,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{19}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryRequest) GetHeight() uint64 {
@@ -1364,6 +1466,13 @@ func (x *QueryRequest) GetProve() bool {
 	return false
 }
 
+func (x *QueryRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type QueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's value, empty if it is absent, or the named query's answer.
@@ -1376,7 +1485,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1497,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[20]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1510,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{20}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryResponse) GetValue() []byte {
@@ -1431,7 +1540,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1552,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[21]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1565,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{21}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1493,7 +1602,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1614,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[22]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1627,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{22}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportRequest) GetHeight() uint64 {
@@ -1554,7 +1663,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1675,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[23]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1688,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{23}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportResponse) GetChunk() []byte {
@@ -1610,7 +1719,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1731,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[24]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1744,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{24}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportRequest) GetHeight() uint64 {
@@ -1670,7 +1779,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1791,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_megablock_application_v1_application_proto_msgTypes[25]
+	mi := &file_megablock_application_v1_application_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1804,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{25}
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportResponse) GetDone() bool {
@@ -1717,7 +1826,7 @@ var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\x93\x04\n" +
+	"\vInfoRequest\"\xb0\x04\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1738,7 +1847,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x11state_limit_bytes\x18\x0e \x01(\x04R\x0fstateLimitBytes\x12!\n" +
 	"\foldest_rules\x18\x0f \x01(\x04R\voldestRules\x12!\n" +
 	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\x12\x16\n" +
-	"\x06schema\x18\x11 \x01(\fR\x06schema\"'\n" +
+	"\x06schema\x18\x11 \x01(\fR\x06schema\x12\x1b\n" +
+	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
@@ -1797,7 +1907,11 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06writes\x18\x01 \x03(\v2\x1f.megablock.application.v1.WriteR\x06writes\"/\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"'\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"E\n" +
+	"\rExpectRequest\x124\n" +
+	"\x05items\x18\x05 \x03(\v2\x1e.megablock.application.v1.ItemR\x05items\"(\n" +
+	"\x0eExpectResponse\x12\x16\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"'\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\"\n" +
 	"\fSealResponse\x12\x12\n" +
@@ -1806,13 +1920,14 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"7\n" +
 	"\x0eCommitResponse\x12%\n" +
-	"\x0edurable_height\x18\x01 \x01(\x04R\rdurableHeight\"v\n" +
+	"\x0edurable_height\x18\x01 \x01(\x04R\rdurableHeight\"\x8a\x01\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\fR\x04call\x12\x14\n" +
-	"\x05prove\x18\x05 \x01(\bR\x05prove\"[\n" +
+	"\x05prove\x18\x05 \x01(\bR\x05prove\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\fR\x04keys\"[\n" +
 	"\rQueryResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x124\n" +
 	"\x05reads\x18\x02 \x03(\v2\x1e.megablock.application.v1.ReadR\x05reads\"D\n" +
@@ -1834,11 +1949,12 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06_chunk\">\n" +
 	"\x0eImportResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\rR\amissing2\xf6\x05\n" +
+	"\amissing\x18\x02 \x03(\rR\amissing2\xd3\x06\n" +
 	"\x12ApplicationService\x12U\n" +
 	"\x04Info\x12%.megablock.application.v1.InfoRequest\x1a&.megablock.application.v1.InfoResponse\x12a\n" +
 	"\bDescribe\x12).megablock.application.v1.DescribeRequest\x1a*.megablock.application.v1.DescribeResponse\x12^\n" +
-	"\aExecute\x12(.megablock.application.v1.ExecuteRequest\x1a).megablock.application.v1.ExecuteResponse\x12U\n" +
+	"\aExecute\x12(.megablock.application.v1.ExecuteRequest\x1a).megablock.application.v1.ExecuteResponse\x12[\n" +
+	"\x06Expect\x12'.megablock.application.v1.ExpectRequest\x1a(.megablock.application.v1.ExpectResponse\x12U\n" +
 	"\x04Seal\x12%.megablock.application.v1.SealRequest\x1a&.megablock.application.v1.SealResponse\x12[\n" +
 	"\x06Commit\x12'.megablock.application.v1.CommitRequest\x1a(.megablock.application.v1.CommitResponse\x12X\n" +
 	"\x05Query\x12&.megablock.application.v1.QueryRequest\x1a'.megablock.application.v1.QueryResponse\x12[\n" +
@@ -1857,7 +1973,7 @@ func file_megablock_application_v1_application_proto_rawDescGZIP() []byte {
 	return file_megablock_application_v1_application_proto_rawDescData
 }
 
-var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*InfoRequest)(nil),      // 0: megablock.application.v1.InfoRequest
 	(*InfoResponse)(nil),     // 1: megablock.application.v1.InfoResponse
@@ -1874,17 +1990,19 @@ var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*Output)(nil),           // 12: megablock.application.v1.Output
 	(*Writes)(nil),           // 13: megablock.application.v1.Writes
 	(*Write)(nil),            // 14: megablock.application.v1.Write
-	(*SealRequest)(nil),      // 15: megablock.application.v1.SealRequest
-	(*SealResponse)(nil),     // 16: megablock.application.v1.SealResponse
-	(*CommitRequest)(nil),    // 17: megablock.application.v1.CommitRequest
-	(*CommitResponse)(nil),   // 18: megablock.application.v1.CommitResponse
-	(*QueryRequest)(nil),     // 19: megablock.application.v1.QueryRequest
-	(*QueryResponse)(nil),    // 20: megablock.application.v1.QueryResponse
-	(*Read)(nil),             // 21: megablock.application.v1.Read
-	(*ExportRequest)(nil),    // 22: megablock.application.v1.ExportRequest
-	(*ExportResponse)(nil),   // 23: megablock.application.v1.ExportResponse
-	(*ImportRequest)(nil),    // 24: megablock.application.v1.ImportRequest
-	(*ImportResponse)(nil),   // 25: megablock.application.v1.ImportResponse
+	(*ExpectRequest)(nil),    // 15: megablock.application.v1.ExpectRequest
+	(*ExpectResponse)(nil),   // 16: megablock.application.v1.ExpectResponse
+	(*SealRequest)(nil),      // 17: megablock.application.v1.SealRequest
+	(*SealResponse)(nil),     // 18: megablock.application.v1.SealResponse
+	(*CommitRequest)(nil),    // 19: megablock.application.v1.CommitRequest
+	(*CommitResponse)(nil),   // 20: megablock.application.v1.CommitResponse
+	(*QueryRequest)(nil),     // 21: megablock.application.v1.QueryRequest
+	(*QueryResponse)(nil),    // 22: megablock.application.v1.QueryResponse
+	(*Read)(nil),             // 23: megablock.application.v1.Read
+	(*ExportRequest)(nil),    // 24: megablock.application.v1.ExportRequest
+	(*ExportResponse)(nil),   // 25: megablock.application.v1.ExportResponse
+	(*ImportRequest)(nil),    // 26: megablock.application.v1.ImportRequest
+	(*ImportResponse)(nil),   // 27: megablock.application.v1.ImportResponse
 }
 var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	5,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
@@ -1897,28 +2015,31 @@ var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	13, // 7: megablock.application.v1.Result.writes:type_name -> megablock.application.v1.Writes
 	12, // 8: megablock.application.v1.Result.outputs:type_name -> megablock.application.v1.Output
 	14, // 9: megablock.application.v1.Writes.writes:type_name -> megablock.application.v1.Write
-	21, // 10: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
-	0,  // 11: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
-	2,  // 12: megablock.application.v1.ApplicationService.Describe:input_type -> megablock.application.v1.DescribeRequest
-	4,  // 13: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
-	15, // 14: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
-	17, // 15: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
-	19, // 16: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
-	22, // 17: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
-	24, // 18: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
-	1,  // 19: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
-	3,  // 20: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
-	10, // 21: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
-	16, // 22: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
-	18, // 23: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
-	20, // 24: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
-	23, // 25: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
-	25, // 26: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 10: megablock.application.v1.ExpectRequest.items:type_name -> megablock.application.v1.Item
+	23, // 11: megablock.application.v1.QueryResponse.reads:type_name -> megablock.application.v1.Read
+	0,  // 12: megablock.application.v1.ApplicationService.Info:input_type -> megablock.application.v1.InfoRequest
+	2,  // 13: megablock.application.v1.ApplicationService.Describe:input_type -> megablock.application.v1.DescribeRequest
+	4,  // 14: megablock.application.v1.ApplicationService.Execute:input_type -> megablock.application.v1.ExecuteRequest
+	15, // 15: megablock.application.v1.ApplicationService.Expect:input_type -> megablock.application.v1.ExpectRequest
+	17, // 16: megablock.application.v1.ApplicationService.Seal:input_type -> megablock.application.v1.SealRequest
+	19, // 17: megablock.application.v1.ApplicationService.Commit:input_type -> megablock.application.v1.CommitRequest
+	21, // 18: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
+	24, // 19: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
+	26, // 20: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
+	1,  // 21: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
+	3,  // 22: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
+	10, // 23: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
+	16, // 24: megablock.application.v1.ApplicationService.Expect:output_type -> megablock.application.v1.ExpectResponse
+	18, // 25: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
+	20, // 26: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
+	22, // 27: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
+	25, // 28: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
+	27, // 29: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_megablock_application_v1_application_proto_init() }
@@ -1927,14 +2048,14 @@ func file_megablock_application_v1_application_proto_init() {
 		return
 	}
 	file_megablock_application_v1_application_proto_msgTypes[5].OneofWrappers = []any{}
-	file_megablock_application_v1_application_proto_msgTypes[24].OneofWrappers = []any{}
+	file_megablock_application_v1_application_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_application_v1_application_proto_rawDesc), len(file_megablock_application_v1_application_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

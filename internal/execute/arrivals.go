@@ -1,0 +1,72 @@
+package execute
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
+)
+
+const (
+	// announceEvery is how often an application that reads ahead is told of new batches. Those that
+	// come later than this before a cut, it reads during the build.
+	announceEvery = 15 * time.Millisecond
+	// askAgainAfter is when one that has not wanted that is asked again, since its state may have grown.
+	askAgainAfter = 5 * time.Second
+	// maxAnnounced bounds the items of one call. More would push each other out of its cache.
+	maxAnnounced = 1 << 13
+)
+
+// announceArrivals tells each application that wants it of the legs that wait in the lanes, so that it has
+// read their keys from its disk before a build needs them. No result and no wait depends on that.
+func (x *Executor) announceArrivals(ctx context.Context, group *errgroup.Group) {
+	for part, process := range x.processes {
+		app, ok := process.(protocol.Expecter)
+		if !ok || x.lanes == nil {
+			continue
+		}
+		group.Go(func() error {
+			a := announcer{app: x.genesis.Applications[part].Name}
+			for wait.Sleep(ctx, askAgainAfter) {
+				wanted, _ := app.Expect(ctx, nil) // Its replica deals with any fault.
+				for wanted && wait.Sleep(ctx, announceEvery) {
+					if items := a.news(x.lanes.Coming(nil)); len(items) > 0 {
+						wanted, _ = app.Expect(ctx, items)
+					}
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// An announcer remembers the waiting batches that one application has been told of.
+type announcer struct {
+	app  string
+	told map[format.Hash]bool
+}
+
+// news returns an item for each of the application's legs in the batches that are new.
+func (a *announcer) news(waiting []*format.Batch) (items []protocol.Item) {
+	told := make(map[format.Hash]bool, len(waiting))
+	var legs []protocol.Leg
+	for _, batch := range waiting {
+		if told[batch.Digest] = true; a.told[batch.Digest] {
+			continue
+		}
+		for _, tx := range batch.Txs {
+			for i := range tx.Legs {
+				if tx.Legs[i].App == a.app && len(items) < maxAnnounced {
+					legs = append(legs, protocol.Leg{Call: tx.Legs[i].Call})
+					items = append(items, protocol.Item{Sender: tx.Actor(i), Legs: legs[len(legs)-1:]})
+				}
+			}
+		}
+	}
+	a.told = told
+	return items
+}
