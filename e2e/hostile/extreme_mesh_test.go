@@ -304,7 +304,7 @@ func (v *vandal) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer,
 		if err == nil {
 			v.replies[topic.ID].add(reply)
 		}
-		if (topic.ID == 0x25 || topic.ID == 0x28) && len(request) > 33 {
+		if topic.ID == 0x25 && len(request) > 33 {
 			if b, ok := v.invented.Load(format.Hash(request[1:])); ok {
 				return codec.AppendBytes([]byte{1}, b.([]byte)), nil
 			}
@@ -349,7 +349,7 @@ func (v *vandal) falseReply(topic mesh.Topic, reply []byte) []byte {
 		payload = OneOf(payload, v.spoil(payload), v.spoil(payload), v.falseCertificate(payload), nil)
 		header := codec.AppendUint(codec.AppendUint([]byte{OneOf[byte](0, 0, 0, 0, 1, 2)}, OneOf(1, v.number())), OneOf(0, 0, v.upTo(math.MaxInt32)))
 		return append(append(payload, header...), byte(len(header)))
-	case topic.ID == 0x25 || topic.ID == 0x28:
+	case topic.ID == 0x25:
 		offers, _ := codec.Parse(reply, func(r *codec.Reader) [][]byte {
 			return codec.List(r, 1<<15, 1, "", func(r *codec.Reader) []byte { return r.Bytes(1<<20, "") })
 		})
@@ -588,19 +588,22 @@ func (v *vandal) invent(id uint8) []byte {
 		b := v.batch()
 		v.batches.add(b)
 		return b.Bytes
-	case 0x21:
+	case 0x2b:
 		lanes := Dice.Perm(v.validators)[:Dice.IntN(v.validators+1)]
 		slices.Sort(lanes)
-		return codec.AppendList(nil, lanes, func(n int, b []byte) []byte { return codec.AppendUint(b, n) })
+		return codec.AppendList([]byte{byte(Dice.IntN(32))}, lanes, func(n int, b []byte) []byte {
+			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n), v.number()), 1)
+			return append(b, byte(Dice.Uint32()))
+		})
 	case 0x22:
 		return lane.PackTranscript(OneOf(nil, v.batch().Bytes, v.spoil(v.transcripts.any().Encode())))
-	case 0x25, 0x28:
+	case 0x25:
 		return codec.AppendList(nil, some(v.hash), func(h format.Hash, b []byte) []byte {
 			return codec.AppendUint(append(b, h[:]...), v.upTo(format.MaxCutBatches))
 		})
-	case 0x26, 0x27:
+	case 0x27:
 		return codec.AppendList(nil, some(v.hash), func(h format.Hash, b []byte) []byte {
-			return append(codec.AppendUint(b, Dice.IntN(v.validators)), h[:]...)
+			return append(b, h[:]...)
 		})
 	case 0x29:
 		return OneOf(nil, []byte{0}, []byte{1}, []byte{byte(v.number())})
@@ -650,7 +653,7 @@ func (v *vandal) run(ctx context.Context, ids ...uint8) {
 			continue
 		}
 		v.acts.Add(1)
-		if slices.Contains([]uint8{0x10, 0x11, 0x12, 0x20, 0x21, 0x22, 0x23, 0x29, 0x30, 0x31}, id) {
+		if slices.Contains([]uint8{0x10, 0x11, 0x12, 0x20, 0x2b, 0x22, 0x23, 0x29, 0x30, 0x31}, id) {
 			v.Network.Broadcast(topic, message)
 			continue
 		}
@@ -736,7 +739,7 @@ func TestExtremeMessagesOfAFaultyValidatorEndNoNode(t *testing.T) {
 	attacks.Go(func() { follower.run(ctx, 0x13, 0x24, 0x40, 0x41, 0x50) })
 	attacks.Go(func() {
 		// An equivocator loses its turns, so those topics join only for the second half.
-		quiet := []uint8{0x14, 0x13, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x28, 0x29, 0x30, 0x30, 0x31, 0x32, 0x40, 0x41, 0x50}
+		quiet := []uint8{0x14, 0x13, 0x20, 0x2b, 0x23, 0x25, 0x27, 0x29, 0x30, 0x30, 0x31, 0x32, 0x40, 0x41, 0x50}
 		first, cancel := context.WithTimeout(ctx, *ExtremeTime/2)
 		defer cancel()
 		validator.run(first, quiet...)
@@ -810,7 +813,7 @@ func TestExtremeProposalsEndNoNode(t *testing.T) {
 	attacks.Go(func() { x.followAndPay(ctx, honest...) })
 	attacks.Go(func() { x.pester(ctx, honest[0]) })
 	attacks.Go(func() { x.flood(ctx, n.Connect(honest...), 3000) })
-	attacks.Go(func() { v.run(ctx, 0x14, 0x20, 0x21, 0x23, 0x25, 0x26, 0x27, 0x30, 0x31, 0x32) })
+	attacks.Go(func() { v.run(ctx, 0x14, 0x20, 0x2b, 0x23, 0x25, 0x27, 0x30, 0x31, 0x32) })
 	attacks.Wait()
 	t.Logf("%d proposals and %d other messages, up to height %d", spoilt.Load(), v.acts.Load(), x.height.Load())
 	x.wantUndisturbed(honest...)

@@ -43,11 +43,11 @@ var (
 
 	messageTopics = []mesh.Topic{
 		wire.VoteTopic, wire.ProposalTopic, wire.PassTopic,
-		lane.TopicBatch, lane.TopicHints, lane.TopicReport, lane.TopicTranscript, lane.TopicHandOff, lane.TopicPause, noticeTopic, execute.ReportTopic,
+		lane.TopicBatch, lane.TopicHints, lane.TopicHoldings, lane.TopicTranscript, lane.TopicHandOff, lane.TopicPause, noticeTopic, execute.ReportTopic,
 	}
 	callTopics = []mesh.Topic{
 		wire.AskTopic, wire.RollTopic, newestTopic,
-		lane.TopicSubmit, lane.TopicFetch, lane.TopicPoll, lane.TopicReminder, lane.TopicPrefetch, fingerprintTopic, pageTopic, chunkTopic,
+		lane.TopicSubmit, lane.TopicFetch, lane.TopicReminder, fingerprintTopic, pageTopic, chunkTopic,
 	}
 )
 
@@ -145,17 +145,17 @@ func (a *arsenal) greeting(*intruder) meshFrame {
 	return frameOf(wire.AskTopic, wire.Ask{Turn: wire.Turn{Height: anyOf(1, a.height())}, Greeting: anyOf(true, false), ValidRound: -1}.Append(nil))
 }
 
-// hint returns a poll, a reminder, a probe, a pause, a report or a notice.
+// hint returns a reminder, a probe, a pause, holdings, a report or a notice.
 func (a *arsenal) hint(in *intruder) meshFrame {
 	switch rand.N(5) {
 	case 0:
-		return frameOf(anyOf(lane.TopicPoll, lane.TopicReminder), codec.AppendList(nil, make([]int, anyOf(0, 1900)), func(_ int, b []byte) []byte {
-			return binary.BigEndian.AppendUint64(append(codec.AppendUint(b, in.lane), a.zeros[:24]...), rand.Uint64())
+		return frameOf(lane.TopicReminder, codec.AppendList(nil, make([]int, anyOf(0, 1024)), func(_ int, b []byte) []byte {
+			return binary.BigEndian.AppendUint64(append(b, a.zeros[:24]...), rand.Uint64())
 		}))
 	case 1:
 		return frameOf(lane.TopicPause, []byte{anyOf[byte](0, 1)})
 	case 2:
-		return frameOf(lane.TopicReport, []byte{3, 0, 1, 2})
+		return frameOf(lane.TopicHoldings, []byte{3, 1, 0, 1, 1, 2})
 	case 3:
 		standing := report.Standing{Part: anyOf[format.Part](0, 1), Epoch: rand.Uint64(), Late: true, Dissenting: anyOf(true, false)}
 		for range report.MaxReports {
@@ -169,7 +169,7 @@ func (a *arsenal) hint(in *intruder) meshFrame {
 }
 
 func (a *arsenal) fetch(*intruder) meshFrame {
-	return frameOf(anyOf(lane.TopicFetch, lane.TopicPrefetch), codec.AppendList(nil, slices.Repeat(a.tips, 20), func(tip format.Hash, b []byte) []byte {
+	return frameOf(lane.TopicFetch, codec.AppendList(nil, slices.Repeat(a.tips, 20), func(tip format.Hash, b []byte) []byte {
 		return codec.AppendUint(append(b, tip[:]...), 100)
 	}))
 }

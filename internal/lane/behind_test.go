@@ -46,23 +46,6 @@ func TestANodeThatIsBehindKeepsABatchForTheHeightThatOrdersIt(t *testing.T) {
 	})
 }
 
-func TestANodeThatIsFarBehindPrefetchesNothing(t *testing.T) {
-	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
-		synctest.Wait()
-		s.tip.Store(uint64(s.limits.patience + 1))
-		chain, _ := s.withheld(3, 1)
-		s.polledBy(t, proposer, chain...)
-		if time.Sleep(time.Second); len(s.takeAsked()) > 0 {
-			t.Error("it spends its link on a height that it will not vote on")
-		}
-		s.Ordered(1, nil)
-		s.polledBy(t, proposer, chain...)
-		if time.Sleep(time.Second); len(s.takeAsked()) == 0 {
-			t.Error("a height nearer, it still fetches nothing")
-		}
-	})
-}
-
 // Otherwise a long replay would fill every lane, and leave no room for the batches of the tip.
 func TestANodeThatIsFarBehindKeepsNoBatchUntilItHasCaughtUp(t *testing.T) {
 	p, _ := testPool(4)

@@ -199,7 +199,7 @@ func benchmarkOneOf100(b *testing.B, rate int, proposes bool) {
 	running.Wait()
 
 	network := listening{new(stage), map[mesh.Topic]func(mesh.Peer, []byte){}}
-	upcoming := func(_ mesh.Peer, heights int) bool { return proposes && heights < pollHeights }
+	upcoming := func(_ mesh.Peer, heights int) bool { return proposes && heights < tellHeights }
 	l := New(Config{Genesis: g, Network: network, Log: must.Get(batchlog.Open(b.TempDir(), batchlog.Options{})), Upcoming: upcoming})
 	ctx, cancel := context.WithCancel(b.Context())
 	defer running.Wait()

@@ -12,7 +12,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/must"
-	"tidewater.example/megablock/internal/mesh"
 )
 
 // signatureTime is what a signature takes on a core of its own.
@@ -29,12 +28,12 @@ func (m *meter) Add(signatures float64) {
 	time.Sleep(m.last)
 }
 
-// onMeteredStage is a stage on which anyone may poll, and whose one worker needs time.
+// onMeteredStage is a stage whose one worker needs time.
 func onMeteredStage(t *testing.T, test func(t *testing.T, s *stage, m *meter)) {
-	onPrefetchingStage(t, 7, func(t *testing.T, s *stage) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
 		synctest.Wait()
 		m := new(meter)
-		s.metrics.signatures, s.upcoming = m, func(mesh.Peer, int) bool { return true }
+		s.metrics.signatures = m
 		test(t, s, m)
 		time.Sleep(time.Minute)
 	})
@@ -60,53 +59,6 @@ func (s *stage) fullBatches(count int) []*format.Batch {
 	return chain
 }
 
-// arrives gives the stage a new batch of the proposer's lane, and returns a cut of it.
-func (s *stage) arrives() format.Cut {
-	chain, cut := s.withheld(proposer, 1)
-	s.receiveBatch(proposer, chain[0].Bytes)
-	return cut
-}
-
-// The rate of prefetches is paid afterwards, so each coming proposer can have eight at once.
-func TestABurstOfPollsHoldsUpNeitherAVoteNorTheLanes(t *testing.T) {
-	for name, expect := range map[string]func(*testing.T, *stage){
-		"vote": func(t *testing.T, s *stage) { s.vote(t, s.arrives(), budget) },
-		"lanes": func(t *testing.T, s *stage) {
-			cut := s.arrives()
-			if time.Sleep(spread); !slices.Equal(s.Cut(0, 0, nil), cut) {
-				t.Error("an honest batch is still not verified")
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
-				for batches := range slices.Chunk(s.fullBatches(2*maxPrefetches), 2) {
-					s.polledBy(t, 2, batches...)
-				}
-				time.Sleep(budget)
-				expect(t, s)
-			})
-		})
-	}
-}
-
-// A lane can always have a backlog, and what a poll has brought is soon named in a cut.
-func TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified(t *testing.T) {
-	onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
-		for _, b := range s.fullBatches(16) {
-			s.receiveBatch(2, b.Bytes)
-		}
-		for range 2 {
-			chain, _ := s.withheld(3, 1)
-			s.polledBy(t, proposer, chain...)
-			time.Sleep(budget)
-			if _, err := s.log.Get(chain[0].Digest); err != nil {
-				t.Error("it is not verified")
-			}
-		}
-	})
-}
-
 // The proposer of a height's second round may send its notices during the first.
 func TestAnotherProposersNoticeDoesNotHoldUpAVote(t *testing.T) {
 	onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
@@ -128,4 +80,11 @@ func TestAnotherProposersNoticeDoesNotHoldUpAVote(t *testing.T) {
 		}
 		s.vote(t, cut, budget)
 	})
+}
+
+// arrives gives the stage a new batch of the proposer's lane, and returns a cut of it.
+func (s *stage) arrives() format.Cut {
+	chain, cut := s.withheld(proposer, 1)
+	s.receiveBatch(proposer, chain[0].Bytes)
+	return cut
 }

@@ -26,15 +26,12 @@ type ring struct {
 	ordered  map[format.ID]format.Height
 }
 
-// answering is a wired node's network that also carries reminders, polls and fetches.
+// answering is a wired node's network that also carries reminders and fetches.
 type answering struct{ *wiredNode }
 
 func (a answering) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
-	switch topic {
-	case TopicReminder:
+	if topic == TopicReminder {
 		return a.all[to].lanes.answerReminder(ctx, a.self, request)
-	case TopicPoll:
-		return a.all[to].lanes.answerPoll(ctx, a.self, request)
 	}
 	wants := must.Get(parseWants(request))
 	return a.all[to].lanes.collect(wants).encode(wants), nil
@@ -49,7 +46,6 @@ func inRing(t *testing.T, validators int, test func(*ring)) {
 			t.Cleanup(func() { _ = log.Close() })
 			n.lanes = New(Config{
 				Genesis: testGenesis(validators, 125*time.Millisecond), Network: answering{n}, Log: log, Capacity: 1000,
-				Votes: func(mesh.Peer) bool { return true },
 				Upcoming: func(peer mesh.Peer, turns int) bool {
 					return (int(peer)+validators-int(r.proposer.Load()))%validators <= turns
 				},
@@ -65,7 +61,7 @@ func inRing(t *testing.T, validators int, test func(*ring)) {
 			running.Go(func() { _ = n.lanes.send(ctx) })
 			running.Go(func() { _ = n.lanes.verify(ctx) })
 			running.Go(func() { _ = n.lanes.chores(ctx) })
-			running.Go(func() { n.lanes.runPolls(ctx) })
+			running.Go(func() { n.lanes.runHoldings(ctx) })
 			running.Go(func() { n.lanes.runReminders(ctx) })
 		}
 		time.Sleep(resendPeriod)

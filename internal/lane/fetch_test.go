@@ -99,7 +99,7 @@ func (s *stage) Send(to mesh.Peer, _ mesh.Topic, _ []byte) {
 	}
 }
 
-func (s *stage) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, request []byte) ([]byte, error) {
+func (s *stage) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, request []byte) ([]byte, error) {
 	s.guard.Lock()
 	s.asked = append(s.asked, to)
 	manner := s.manners[to]
@@ -116,8 +116,6 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, reques
 	switch {
 	case !wait.Sleep(ctx, roundTrip):
 		return nil, ctx.Err()
-	case topic == TopicPoll:
-		return s.source.answerPoll(ctx, 0, request)
 	case manner == lying:
 		return encodeOffers([][]byte{{1}}, 1), nil
 	case manner == emptyHanded || manner == dawdling:
@@ -125,6 +123,13 @@ func (s *stage) Call(ctx context.Context, to mesh.Peer, topic mesh.Topic, reques
 	}
 	wants := must.Get(parseWants(request))
 	return s.source.collect(wants).encode(wants), nil
+}
+
+func (s *stage) takeAsked() (asked []mesh.Peer) {
+	s.guard.Lock()
+	defer s.guard.Unlock()
+	asked, s.asked = s.asked, nil
+	return asked
 }
 
 // share lets a node serve a batch that is in no lane.
@@ -223,15 +228,19 @@ func TestDistrustedPeerIsAskedLastButNotNever(t *testing.T) {
 	})
 }
 
-func TestPeersThatComplainOfALaneAreAskedForItLater(t *testing.T) {
+func TestANeighbourThatHasHelpedSparesTheProposer(t *testing.T) {
 	onStage(t, 31, func(t *testing.T, s *stage) {
-		s.manners[proposer] = silent
-		for peer := range mesh.Peer(28) {
-			s.receiveReport(peer+2, report{3}.encode())
-		}
-		_, cut := s.withheld(3, 1)
-		if _, asked := s.vote(t, cut, budget); !slices.Equal(asked, []mesh.Peer{proposer, 30}) {
-			t.Errorf("it asked %v", asked)
+		const neighbour = 30
+		s.mu.Lock()
+		s.hintRooms[neighbour].probed(time.Millisecond, false, time.Now())
+		s.mu.Unlock()
+		s.manners[proposer] = distant
+		for _, want := range [][]mesh.Peer{{proposer, neighbour}, {neighbour}} {
+			_, cut := s.withheld(3, 1)
+			if _, asked := s.vote(t, cut, budget); !slices.Equal(slices.Sorted(slices.Values(asked)), want) {
+				t.Errorf("it asked %v, and not %v", asked, want)
+			}
+			time.Sleep(2 * time.Second)
 		}
 	})
 }
@@ -258,25 +267,6 @@ func TestFollowerTurnsAwayFromAValidatorThatFailsIt(t *testing.T) {
 	}
 }
 
-// said returns the lanes of which validator 0 complains, once it has had time to say so.
-func (s *stage) said(after time.Duration) []int {
-	time.Sleep(after + 2*choresPeriod)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.reports.latest[0]
-}
-
-func TestProposerCannotPutMostLanesInDoubtAtOnce(t *testing.T) {
-	onStage(t, 4, func(t *testing.T, s *stage) {
-		_, one := s.withheld(2, 1)
-		_, other := s.withheld(3, 1)
-		s.vote(t, slices.Concat(one, other), budget)
-		if said := s.said(0); said != nil {
-			t.Errorf("it complains of %v", said)
-		}
-	})
-}
-
 func TestLaneThatBehavesAgainIsTrustedAfterOneTerm(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		restricted := func() bool {
@@ -284,14 +274,12 @@ func TestLaneThatBehavesAgainIsTrustedAfterOneTerm(t *testing.T) {
 			defer s.mu.Unlock()
 			return s.pool.lanes[3].restricted
 		}
-		_, cut := s.withheld(3, 1)
-		s.vote(t, cut, budget)
 		s.receiveBatch(3, newChain(3, 1, newTxs(1))[0].Bytes) // for another network
-		if said := s.said(4 * time.Second); said == nil || !restricted() {
-			t.Errorf("within the term it complains of %v, and restricted is %t", said, restricted())
+		if time.Sleep(4*time.Second + 2*choresPeriod); !restricted() {
+			t.Error("within the term it is not restricted")
 		}
-		if said := s.said(time.Second); said != nil || restricted() {
-			t.Errorf("after the term it complains of %v, and restricted is %t", said, restricted())
+		if time.Sleep(time.Second + 2*choresPeriod); restricted() {
+			t.Error("after the term it is restricted")
 		}
 	})
 }
@@ -469,7 +457,7 @@ func TestWhatIsWrittenForAProposerIsCountedOnceEvenIfItsCutFails(t *testing.T) {
 
 func TestNoPeerWaitsForWhatOthersHaveCostTheServer(t *testing.T) {
 	onStage(t, 100, func(t *testing.T, s *stage) {
-		serve := s.source.newServer(newServingRate())
+		serve := s.source.newServer()
 		ctx, cancel := context.WithCancel(t.Context())
 		var hogs sync.WaitGroup
 		defer hogs.Wait()

@@ -36,7 +36,7 @@ type network struct {
 	nodes       []*node
 	height      format.Height
 	ordered     map[format.ID]int // how often
-	polling     atomic.Bool       // whether every validator is about to propose, or none
+	telling     atomic.Bool       // whether every validator is about to propose, or none
 }
 
 type node struct {
@@ -97,7 +97,7 @@ func (n *network) run(i int, dir string) *node {
 	node := &node{dir: dir}
 	node.Lanes = New(Config{
 		Genesis: n.genesis, Network: mutable{n.Mesh(i), &node.mute}, Log: log, Height: n.height, Capacity: n.capacity,
-		Upcoming: func(mesh.Peer, int) bool { return n.polling.Load() },
+		Upcoming: func(mesh.Peer, int) bool { return n.telling.Load() },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 2)
@@ -153,7 +153,7 @@ func (n *network) decide(proposer int) {
 // settle decides heights until all of txs are ordered.
 func (n *network) settle(txs []*format.Tx, proposer int) {
 	n.Helper()
-	n.polling.Store(true)
+	n.telling.Store(true)
 	meshtest.Await(n, "the transactions to be ordered", func() bool {
 		n.decide(proposer)
 		return !slices.ContainsFunc(txs, func(tx *format.Tx) bool { return n.ordered[tx.ID] == 0 })
@@ -167,7 +167,7 @@ func (n *network) awaitCut(i, txs int) {
 		l, count := n.nodes[i], 0
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.reports, time.Now())) {
+		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.roster, time.Now())) {
 			count += len(b.Txs)
 		}
 		return count == txs
@@ -418,13 +418,7 @@ func TestInvalidCuts(t *testing.T) {
 	}
 }
 
-// awaitDoubt waits until a validator has heard a complaint of a lane.
-func (n *network) awaitDoubt(i, lane int) {
-	n.Helper()
-	n.await("a complaint", i, func(l *Lanes) bool { return len(l.reports.complainers(time.Now())[lane]) > 0 })
-}
-
-func TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds(t *testing.T) {
+func TestWithheldLaneIsFetchedInOneRoundAndThenLeftOut(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n := newNetwork(t, 4, 0, 0)
@@ -434,23 +428,32 @@ func TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds(t *testing.T) {
 	}
 	n.awaitCut(0, 3)
 	n.decide(0)
-	n.awaitDoubt(0, 3)
 	for _, b := range chain[3:] {
 		n.nodes[0].receiveBatch(3, b.Bytes)
 	}
-	n.polling.Store(true)
 	n.awaitCut(0, 3)
+	n.awaitTardy(0, 3)
 	for _, b := range chain[3:] {
-		holders := 0
-		for _, node := range n.nodes {
-			if found, _ := node.find(b.Digest, false); found != nil {
-				holders++
-			}
-		}
-		if holders < 3 {
-			t.Errorf("a batch is cut that %d hold", holders)
-		}
+		n.nodes[1].receiveBatch(3, b.Bytes)
+		n.nodes[2].receiveBatch(3, b.Bytes)
 	}
+	n.await("a quorum to hold them", 0, func(l *Lanes) bool {
+		l.pool.judgeLanes(l.roster, time.Now())
+		return !slices.ContainsFunc(chain[3:], func(b *format.Batch) bool { return !l.pool.all[b.Digest].cleared })
+	})
+}
+
+// awaitTardy waits until a validator would cut nothing of a lane whose batches it alone has. It keeps
+// those recent, so that no slow machine outlasts the term.
+func (n *network) awaitTardy(i, lane int) {
+	n.Helper()
+	n.telling.Store(true)
+	n.await("the lane to be left out", i, func(l *Lanes) bool {
+		for j := range l.pool.lanes[lane].delivered {
+			l.pool.lanes[lane].delivered[j].at = time.Now().Add(-tardyTerm / 2)
+		}
+		return len(l.pool.cut(0, 0, nil, l.roster, time.Now())) == 0
+	})
 }
 
 // A lane that withholds more than can be fetched in a round must not fail every round.
@@ -468,7 +471,7 @@ func TestWithheldLaneIsLeftOutThoughNoFetchSucceeds(t *testing.T) {
 			t.Fatal("it was fetched in no time")
 		}
 	}
-	n.await("complaints", 0, func(l *Lanes) bool { return len(l.pool.cut(0, 0, nil, l.reports, time.Now())) == 0 })
+	n.awaitTardy(0, 3)
 }
 
 func TestLaneCatchesUpAfterAPartition(t *testing.T) {

@@ -7,13 +7,6 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-const (
-	// After a reply that took slowReply or longer, prefetches rest from that peer for restFactor times
-	// as long. They would otherwise take all that the lanes leave of its link, and its queue would never drain.
-	slowReply  = time.Second
-	restFactor = 4
-)
-
 // mayAsk reports whether a peer may be sent a request that begins with a want. The caller holds l.mu.
 //
 // A request stays open after its fetch has ended, because nothing can call back a reply that is
@@ -21,18 +14,13 @@ const (
 // those copies would fill the link, and no data would arrive in time again.
 //
 // So a peer is not asked twice at once for the same, nor at all while its reply to another fetch is
-// overdue. Only the requests of the same source count, for the reason given at [claim]. But for a
-// prefetch all do, unless it asks its poller. Otherwise faulty lanes could fill an honest link by
-// giving their batches to one end of it.
+// overdue. Only the requests of the same source count, for the reason given at [claim].
 func (f *fetcher) mayAsk(to mesh.Peer, first want, now time.Time) bool {
-	if f.background && now.Before(f.lanes.resting[to]) {
-		return false
-	}
-	yields, ours := f.background && to != f.holder, 0
+	ours := 0
 	for _, r := range f.lanes.requests[to] {
 		same := r.by.source == f.source
 		overdue := r.by != f && now.Sub(r.began) >= maxHedge
-		if (same || yields) && (overdue || r.wants[0] == first) {
+		if same && (overdue || r.wants[0] == first) {
 			return false
 		}
 		if same {
@@ -65,18 +53,15 @@ func (l *Lanes) leave(r *request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.requests[r.to] = slices.DeleteFunc(l.requests[r.to], func(other *request) bool { return other == r })
-	if took := time.Since(r.began); took >= slowReply && len(r.offered) > 0 {
-		l.resting[r.to] = time.Now().Add(min(restFactor*took, fetchTimeout))
-	}
 }
 
 // keepLate leaves a reply whose fetch has ended to the cache. The next proposal is likely to name the
-// same batches, but not the same transcript. A prefetch may bring only what it has been charged for.
+// same batches, but not the same transcript.
 //
-// The batches are verified once a round or a poll names them. A round has that done ahead of every lane,
+// The batches are verified once a round names them. A round has that done ahead of every lane,
 // so a proposer must not be able to have it go on after its turn.
 func (l *Lanes) keepLate(r *request) {
-	if len(r.offered) == 0 || r.by.background || isForTranscript(r.wants) {
+	if len(r.offered) == 0 || isForTranscript(r.wants) {
 		return
 	}
 	offers := parseBatches(r.offered)

@@ -48,54 +48,17 @@ func TestAPeerWhoseReplyIsOverdueIsAskedForNoMore(t *testing.T) {
 	})
 }
 
-// Whoever can make a request overdue must not thereby keep a round, or a poller, from its own holder.
-func TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest(t *testing.T) {
+// Whoever can make a request overdue must not thereby keep another proposer's round from that peer.
+func TestNoFetchYieldsToAnotherSourcesOverdueRequest(t *testing.T) {
 	const busy = 1
-	for from, asks := range map[source]bool{
-		{holder: 2, background: true}:    false,
-		{holder: 2}:                      true,
-		{holder: busy, background: true}: true,
-	} {
-		onStage(t, 3, func(t *testing.T, s *stage) {
-			s.manners[busy], s.manners[2] = silent, emptyHanded
-			s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{1}, Count: 1}}, source{holder: busy})
-			time.Sleep(maxHedge)
-			s.takeAsked()
-			s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{2}, Count: 1}}, from)
-			if asked := s.takeAsked(); slices.Contains(asked, mesh.Peer(busy)) != asks {
-				t.Errorf("a fetch from %+v asked %v", from, asked)
-			}
-		})
-	}
-}
-
-func TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch(t *testing.T) {
-	onStage(t, 4, func(t *testing.T, s *stage) {
-		s.manners[1] = distant
-		_, cut := s.withheld(1, 1)
-		for _, poller := range []mesh.Peer{2, 3} {
-			f := s.newFetcher(t.Context(), source{holder: poller, background: true})
-			f.send(t.Context(), 1, []want{{lane: 1, digest: cut[0].Tip, count: 1}})
-		}
-		if synctest.Wait(); len(s.takeAsked()) != 1 {
-			t.Error("both have asked")
-		}
-	})
-}
-
-func TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow(t *testing.T) {
-	onStage(t, 2, func(t *testing.T, s *stage) {
-		s.manners[proposer] = distant
-		_, cut := s.withheld(1, 1)
-		took, _ := s.vote(t, cut, time.Minute)
-		asks := func(background bool) bool {
-			return s.newFetcher(t.Context(), source{proposer, background}).isFree(proposer, want{})
-		}
-		if asks(true) || !asks(false) {
-			t.Errorf("a prefetch asks: %t; a round asks: %t", asks(true), asks(false))
-		}
-		if time.Sleep(restFactor * took); !asks(true) {
-			t.Error("the rest does not end")
+	onStage(t, 3, func(t *testing.T, s *stage) {
+		s.manners[busy], s.manners[2] = silent, emptyHanded
+		s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{1}, Count: 1}}, source{holder: busy})
+		time.Sleep(maxHedge)
+		s.takeAsked()
+		s.try(t, format.Cut{{Lane: 1, Tip: format.Hash{2}, Count: 1}}, source{holder: 2})
+		if asked := s.takeAsked(); !slices.Contains(asked, mesh.Peer(busy)) {
+			t.Errorf("it asked %v", asked)
 		}
 	})
 }
@@ -131,28 +94,6 @@ func TestLateRepliesTakeLittleOfTheVerifiers(t *testing.T) {
 	})
 }
 
-// A faulty proposer can leave any batch in the cache unverified. If that passed a poll, an honest
-// proposer would cut it, and every voter would have to verify it within the round, or fetch it again.
-func TestAPollHasABatchVerifiedThatIsOnlyInTheCache(t *testing.T) {
-	onPrefetchingStage(t, 2, func(t *testing.T, s *stage) {
-		s.manners[proposer] = distant
-		chain, cut := s.withheld(1, 1)
-		s.try(t, cut, source{holder: proposer})
-		time.Sleep(2 * time.Second)
-		if holds := s.polledBy(t, proposer, chain...); holds[0] != 1 {
-			t.Fatal("the late reply was not kept")
-		}
-		time.Sleep(time.Second)
-		if _, err := s.log.Get(chain[0].Digest); err != nil {
-			t.Error("it says that it holds a batch which it has neither verified nor logged")
-		}
-		if s.mu.Lock(); s.prefetched[proposer] != len(chain[0].Bytes) {
-			t.Errorf("the poller was charged %d bytes", s.prefetched[proposer])
-		}
-		s.mu.Unlock()
-	})
-}
-
 // The pool counts a batch by its own weight, so that must be all that it keeps alive.
 func TestABatchDoesNotKeepThePaddingOfItsReply(t *testing.T) {
 	padding := slices.Repeat([][]byte{make([]byte, format.MaxBatchBytes)}, 7)
@@ -166,7 +107,7 @@ func TestABatchDoesNotKeepThePaddingOfItsReply(t *testing.T) {
 	} {
 		onStage(t, 2, func(t *testing.T, s *stage) {
 			b := newChain(1, 1, newTxsFor(s.genesisHash, 1))[0]
-			wants := []want{{lane: 1, digest: b.Digest, count: 1}}
+			wants := []want{{digest: b.Digest, count: 1}}
 			reply := encodeOffers(append([][]byte{b.Bytes}, padding...), maxReplyBytes)
 			buffer := weak.Make(&reply[0])
 			take(s, &request{by: new(fetcher), wants: wants, offered: must.Get(parseReply(reply, wants))})
@@ -186,33 +127,12 @@ func TestALateReplyBringsNoEmptyBatchIntoThePool(t *testing.T) {
 		for _, b := range chain {
 			r.offered = append(r.offered, b.Bytes)
 		}
-		r.wants = []want{{lane: 1, digest: chain[len(chain)-1].Digest, count: len(chain)}}
+		r.wants = []want{{digest: chain[len(chain)-1].Digest, count: len(chain)}}
 		s.keepLate(r)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if len(s.pool.all) > 0 {
 			t.Errorf("it has taken in %d", len(s.pool.all))
-		}
-	})
-}
-
-// The faulty can always owe a reply, so that a wave which picks one of them asks nobody.
-func TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking(t *testing.T) {
-	onStage(t, 3, func(t *testing.T, s *stage) {
-		from := source{holder: proposer, background: true}
-		first, second := s.newFetcher(t.Context(), from), s.newFetcher(t.Context(), from)
-		s.manners[2] = silent
-		first.send(t.Context(), 2, []want{{digest: format.Hash{1}, count: 1}})
-		time.Sleep(maxHedge)
-		first.send(t.Context(), proposer, []want{{digest: format.Hash{2}, count: 1}})
-		synctest.Wait()
-		s.takeAsked()
-
-		wants := []want{{digest: format.Hash{3}, count: 1}}
-		first.wave(t.Context(), wants)
-		second.wave(t.Context(), wants)
-		if synctest.Wait(); !slices.Equal(s.takeAsked(), []mesh.Peer{proposer}) {
-			t.Error("the poller is not asked, or not once")
 		}
 	})
 }

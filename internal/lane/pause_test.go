@@ -48,6 +48,7 @@ func (n *wiredNode) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
 	if topic == TopicBatch || topic == TopicTranscript {
 		n.all[to].received.Add(1)
 	}
+	topic.Rides = topic == TopicHints
 	n.all[to].handlers[topic](n.self, message)
 }
 

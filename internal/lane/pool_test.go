@@ -67,8 +67,8 @@ func newChain(lane, length int, txs []*format.Tx) (chain []*format.Batch) {
 	return chain
 }
 
-func testPool(validators int) (*pool, *reports) {
-	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), newReports(testGenesis(validators, time.Second).Roster(), 0)
+func testPool(validators int) (*pool, genesis.Roster) {
+	return newPool(newLimits(validators, time.Second, DefaultCapacity), validators, 0), testGenesis(validators, time.Second).Roster()
 }
 
 func (p *pool) addValid(batches ...*format.Batch) {
@@ -158,7 +158,7 @@ func TestTheWorkOfARoundIsThatOfItsOwnCut(t *testing.T) {
 	p.addValid(newChain(0, 100, newTxs(4))...)
 	weight := p.lanes[0].unordered[0].weight
 	p.limits.cut = 32 * weight
-	l := &Lanes{pool: p, reports: rs}
+	l := &Lanes{pool: p, roster: rs}
 	for round, batches := range []int{32, 32, 16, 8, 4, 2, 2} {
 		// The rounds before were passed, so the newest batches are taken too.
 		cut := len(p.named(p.cut(round, 0, nil, rs, epoch)))
@@ -224,13 +224,13 @@ func TestStrayBatchesDoNotHoldUpALane(t *testing.T) {
 	if !cutsLive() {
 		t.Error("they keep its chain out of a cut")
 	}
-	rs.note(1, report{3}, epoch)
-	for _, h := range p.polled(rs, epoch) {
-		rs.hear(h, 1, slices.Contains(live, h.Batch), epoch)
-		rs.hear(h, 2, slices.Contains(live, h.Batch), epoch)
+	p.limits.windowWeight = 0
+	for teller := range 3 {
+		p.lanes[teller].told = p.holdings(teller, epoch)
 	}
+	p.judged = time.Time{}
 	if !cutsLive() {
-		t.Error("they keep its chain out of polls")
+		t.Error("they keep its chain out of the holdings")
 	}
 }
 
@@ -335,26 +335,24 @@ func TestAFloodShrinksTheCreditAndAStallDoesNot(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	f.Add(report{1, 3}.encode())
 	f.Add(encodeWants([]want{{count: 3}}))
 	f.Add(encodeOffers([][]byte{{1}, {2, 3}}, 3))
 	p, rs := testPool(4)
 	p.addValid(newChain(1, 3, newTxs(1))...)
-	f.Add(encodePoll(p.lanes[1].unordered))
+	f.Add(p.holdings(3, epoch).encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		again := b
-		if r, err := parseReport(b, 4); err == nil {
+		if told, err := parseHoldings(b, 4); err == nil {
+			told.heard, p.judged = epoch, time.Time{}
 			for from := range 3 {
-				rs.note(from, r, epoch)
+				p.lanes[from].told = told
 			}
 			p.named(p.cut(0, 0, nil, rs, epoch))
-			again = r.encode()
+			again = told.encode()
 		} else if wants, err := parseWants(b); err == nil {
 			again = encodeWants(wants)
 		} else if offers, err := parseOffers(b); err == nil {
 			again = encodeOffers(offers, 0)
-		} else if runs, err := parsePoll(b, 4); err == nil && checkRuns(runs[:min(len(runs), maxRuns)], 4) != nil {
-			t.Errorf("%x names a lane that there is not", b)
 		}
 		if !bytes.Equal(again, b) {
 			t.Errorf("%x is also %x", again, b)

@@ -39,7 +39,7 @@ func TestOnlyItsOwnersReminderKeepsABatch(t *testing.T) {
 		onStage(t, 4, func(t *testing.T, s *stage) {
 			chain, _ := s.withheld(3, 2)
 			s.receiveBatch(3, chain[0].Bytes)
-			request := encodePoll([]*held{{Batch: chain[0]}, {Batch: chain[1]}})
+			request := encodeReminder([]*held{{Batch: chain[0]}, {Batch: chain[1]}})
 			for i := range format.Height(20) {
 				must.Get(s.answerReminder(t.Context(), from, request))
 				s.Ordered((i+1)*s.limits.patience, nil)
@@ -93,25 +93,15 @@ func TestAnOwnerLetsGoOfExpiredBatchesButLeavesNoGap(t *testing.T) {
 	})
 }
 
-func TestExpiredBatchesAtTheFrontOfALaneAreNotPolled(t *testing.T) {
-	p, rs := testPool(4)
-	p.addValid(newChain(1, 3, newTxs(1))...)
-	lane := p.lanes[1].unordered
-	p.height, lane[0].expiry, lane[2].expiry = 1, 1, 1
-	if polled := p.polled(rs, epoch.Add(time.Minute)); !slices.Equal(polled, lane[1:]) {
-		t.Errorf("it polls %d batches", len(polled))
-	}
-}
-
 // No rate limits reminders, so each must cost about as little as reading it did.
 func TestTheLargestReminderCostsAboutItsSize(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		const reminders = 100
 		var named []*held
-		for i := range maxPolled {
+		for i := range 2 * maxUnordered {
 			named = append(named, &held{Batch: &format.Batch{Lane: 3, Digest: format.Sum(fmt.Append(nil, i))}})
 		}
-		request := encodePoll(named)
+		request := encodeReminder(named)
 		synctest.Wait() // The stage allocates as it starts.
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -125,10 +115,10 @@ func TestTheLargestReminderCostsAboutItsSize(t *testing.T) {
 		time.Sleep(time.Second)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if asked := s.takeAsked(); len(s.pool.all)+len(asked)+len(s.prefetches) > 0 {
-			t.Errorf("it holds %d batches, has asked %v, and has %d prefetches to make", len(s.pool.all), asked, len(s.prefetches))
+		if asked := s.takeAsked(); len(s.pool.all)+len(asked) > 0 {
+			t.Errorf("it holds %d batches and has asked %v", len(s.pool.all), asked)
 		}
-		if _, err := s.answerReminder(t.Context(), 3, encodePoll(append(named, named[0]))); err == nil {
+		if _, err := s.answerReminder(t.Context(), 3, encodeReminder(append(named, named[0]))); err == nil {
 			t.Error("a larger one is answered")
 		}
 	})

@@ -12,15 +12,14 @@ import (
 )
 
 const (
-	// servedBytesPerSecond bounds what all peers together can fetch from this node, and again what they can
-	// prefetch. It is a quarter of a link of 1 Gbit/s, so that they cannot hold up its own lane or its proposal.
+	// servedBytesPerSecond bounds what all peers together can fetch from this node.
+	// It is a quarter of a link of 1 Gbit/s, so that they cannot hold up its own lane or its proposal.
 	servedBytesPerSecond = 32 << 20
 	// maxWants bounds a request.
 	maxWants = 256
 	// A reply ends with the batch that takes it past replyBytes. A transcript can be larger.
-	replyBytes     = 2 << 20
-	maxOffersBytes = replyBytes + format.MaxBatchBytes + 4*(format.MaxCutBatches+1)
-	maxReplyBytes  = format.MaxTranscriptBytes
+	replyBytes    = 2 << 20
+	maxReplyBytes = format.MaxTranscriptBytes
 	// lookupBytes is charged for each request and each look in the log, so that neither
 	// tiny batches nor those that nobody has are free.
 	lookupBytes = 1 << 10
@@ -33,7 +32,6 @@ const (
 type want struct {
 	digest format.Hash
 	count  int
-	lane   int // not sent
 }
 
 func encodeWants(wants []want) []byte {
@@ -87,20 +85,17 @@ func parseReply(reply []byte, wants []want) (offers [][]byte, err error) {
 	return offers, nil
 }
 
-func newServingRate() *fair.Rate[mesh.Peer] {
-	return fair.NewRate[mesh.Peer](servedBytesPerSecond, 2*maxReplyBytes)
-}
-
 // newServer returns a function that answers fetches. The peers share its rate, and
 // none waits for what another has cost.
-func (l *Lanes) newServer(rate *fair.Rate[mesh.Peer]) func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+func (l *Lanes) newServer() func(context.Context, mesh.Peer, []byte) ([]byte, error) {
+	rate := fair.NewRate[mesh.Peer](servedBytesPerSecond, 2*maxReplyBytes)
 	var turns fair.Turns[mesh.Peer]
 	return func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
 		wants, err := parseWants(request)
 		if err != nil {
 			return nil, err
 		}
-		// One call of a peer holds room in the mesh, so that a prefetch and a fetch always fit together.
+		// One call of a peer holds room in the mesh, so that its fetches leave room for its probes and reminders.
 		var done func()
 		noRoom := mesh.Idle(ctx, func() { done, err = turns.Take(ctx, from, 1) })
 		if err != nil {

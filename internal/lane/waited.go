@@ -6,7 +6,13 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// suspectAfter is how long a batch may have waited when a cut leaves it out, before this node tells everyone its holdings.
+const suspectAfter = spread * 3 / 2
+
 // LeftOut returns when the oldest batch arrived that a cut should have had and has not, or the zero time.
+//
+// Only a batch that a quorum holds counts, or its owner could have honest proposers deposed by withholding it. Voters
+// are not usually told holdings. So each that sees an old batch left out tells them to everyone, in time for the next cut.
 func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	taken := make(map[format.Hash]bool, len(cut))
 	for _, b := range cut {
@@ -14,11 +20,16 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pool.leftOut(taken)
+	now := time.Now()
+	l.pool.judgeLanes(l.roster, now)
+	cleared, all := l.pool.leftOut(taken)
+	l.suspects = !all.IsZero() && now.Sub(all) >= suspectAfter
+	return cleared
 }
 
 // leftOut looks at the front of each lane, up to a quarter of an equal share of a step. Even a full cut has room for that.
-func (p *pool) leftOut(taken map[format.Hash]bool) (since time.Time) {
+// It returns the oldest arrival among the cleared batches, and among all.
+func (p *pool) leftOut(taken map[format.Hash]bool) (cleared, all time.Time) {
 	for i := range p.lanes {
 		lane, room := &p.lanes[i], p.limits.step/len(p.lanes)/4
 		for _, h := range lane.unordered {
@@ -28,10 +39,15 @@ func (p *pool) leftOut(taken map[format.Hash]bool) (since time.Time) {
 			switch {
 			case taken[h.Digest]:
 				room -= h.weight
-			case h.status != invalid && h.expiry > p.height && (since.IsZero() || h.arrived.Before(since)):
-				since = h.arrived
+			case h.status != invalid && h.expiry > p.height:
+				if all.IsZero() || h.arrived.Before(all) {
+					all = h.arrived
+				}
+				if h.cleared && (cleared.IsZero() || h.arrived.Before(cleared)) {
+					cleared = h.arrived
+				}
 			}
 		}
 	}
-	return since
+	return cleared, all
 }

@@ -1,12 +1,12 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/lane/batchlog"
-	"tidewater.example/megablock/internal/mesh/blame"
 )
 
 // A quest is a search for data by digest, which peers can help with.
@@ -24,23 +24,13 @@ type walk struct {
 	lanes *Lanes
 	source
 	runs  []trail
-	found map[*held]origin
+	found map[*held]bool
 
 	bytes, maxBytes int
 
 	vouched <-chan struct{} // see [Lanes.VouchedBatches]
 	defers  bool            // it does not have what it finds verified yet
 }
-
-// An origin is where a walk has found a batch.
-type origin uint8
-
-const (
-	fromMemory origin = iota
-	fromCache         // where it was left unverified
-	fromLog
-	fromPeer
-)
 
 type trail struct {
 	format.Run         // what is left: Tip is the next batch to find
@@ -49,7 +39,7 @@ type trail struct {
 }
 
 func (l *Lanes) newWalk(runs []format.Run, maxBytes int, from source) *walk {
-	w := &walk{lanes: l, source: from, runs: make([]trail, len(runs)), found: make(map[*held]origin), maxBytes: maxBytes}
+	w := &walk{lanes: l, source: from, runs: make([]trail, len(runs)), found: make(map[*held]bool), maxBytes: maxBytes}
 	for i, run := range runs {
 		w.runs[i].Run = run
 	}
@@ -83,13 +73,13 @@ func (w *walk) advance(offered [][]byte) (wants []want, err error) {
 		t := &w.runs[i]
 		for t.Count > 0 {
 			offer := offers[t.Tip]
-			h, from := w.pin(t.Tip, offer, !t.notInLog)
+			h := w.pin(t.Tip, offer, !t.notInLog)
 			if t.notInLog = h == nil; t.notInLog {
-				wants = append(wants, want{lane: t.Lane, digest: t.Tip, count: t.Count})
+				wants = append(wants, want{digest: t.Tip, count: t.Count})
 				break
 			}
 			t.batches = append(t.batches, h)
-			if err := w.add(h, t.Lane, from); err != nil {
+			if err := w.add(h, t.Lane); err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 			}
 			t.Tip, t.Count = h.Prev, t.Count-1
@@ -110,9 +100,9 @@ func parseBatches(offered [][]byte) map[format.Hash]*format.Batch {
 }
 
 // add counts the next batch of a run, and fails if the cut cannot have it.
-func (w *walk) add(h *held, lane int, from origin) error {
-	_, twice := w.found[h]
-	w.found[h] = from
+func (w *walk) add(h *held, lane int) error {
+	twice := w.found[h]
+	w.found[h] = true
 	w.bytes += len(h.Bytes)
 	switch {
 	case h.Lane != lane:
@@ -141,20 +131,15 @@ func (w *walk) batches() (batches []*held) {
 
 // pin returns a batch that is in memory, or offered, or else perhaps in the log, or nil.
 // The caller must unpin the batch.
-func (w *walk) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held, from origin) {
+func (w *walk) pin(digest format.Hash, offer *format.Batch, inLog bool) *held {
 	l := w.lanes
 	b, until := l.find(digest, inLog && offer == nil)
-	if b == nil {
-		b, from = offer, fromPeer
-	}
-	if b == nil {
-		return nil, from
+	arrives := b == nil || until > 0
+	if b = cmp.Or(b, offer); b == nil {
+		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if h := l.pool.all[digest]; h != nil && h.isStray() && from == fromMemory {
-		from = fromCache
-	}
 	pin := l.pool.pin
 	if w.defers {
 		pin = l.pool.pinUnchecked
@@ -163,12 +148,11 @@ func (w *walk) pin(digest format.Hash, offer *format.Batch, inLog bool) (_ *held
 	// What is in the log was verified or decided before it got there.
 	if until > 0 {
 		h.status, h.until = valid, max(h.until, until)
-		from = fromLog
 	}
-	if from != fromMemory {
+	if arrives {
 		l.changed.Fire()
 	}
-	return h, from
+	return h
 }
 
 func (l *Lanes) unpin(batches []*held) {
@@ -195,33 +179,6 @@ func (l *Lanes) find(digest format.Hash, inLog bool) (_ *format.Batch, until for
 		}
 	}
 	return nil, 0
-}
-
-// complain blames the lanes whose batches a walk lacked and still lacks from their
-// owners, whether or not it could fetch them. If that is most lanes, the fault is the
-// proposer's or this node's own. It returns the weight that was blamed and fetched.
-// The caller holds l.mu.
-func (l *Lanes) complain(w *walk) (weight int) {
-	missing := make([]bool, len(l.pool.lanes))
-	for _, t := range w.runs {
-		missing[t.Lane] = missing[t.Lane] || t.notInLog
-		for _, h := range t.batches {
-			if w.found[h] == fromPeer && l.pool.isNew(h.Digest) {
-				missing[t.Lane] = true
-				weight += h.weight
-			}
-		}
-	}
-	missing[l.self] = false
-	if !l.reports.isMinority(missing) {
-		return 0
-	}
-	for lane := range missing {
-		if missing[lane] {
-			l.blame.Charge(lane, blame.MissingBatch)
-		}
-	}
-	return weight
 }
 
 // A search is the quest for a transcript.

@@ -261,7 +261,7 @@ func (f *grid) run(ctx context.Context, meanStall time.Duration) {
 
 // carriesTxs reports whether a topic's bytes are transactions, and so stand for more.
 func carriesTxs(topic mesh.Topic) bool {
-	return topic == lane.TopicBatch || topic == lane.TopicFetch || topic.ID == 0x28 || topic.Class == mesh.Sync
+	return topic == lane.TopicBatch || topic == lane.TopicFetch || topic.Class == mesh.Sync
 }
 
 // post sends a parcel. One that rides shares the write of another, and so costs no CPU.
@@ -307,7 +307,7 @@ func (p *outlet) Up(peer mesh.Peer) bool {
 }
 
 func (p *outlet) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
-	p.post(parcel{from: p.self, to: int(to), topic: topic, message: message}, false)
+	p.post(parcel{from: p.self, to: int(to), topic: topic, message: message}, topic.Rides)
 }
 
 func (p *outlet) broadcast(topic mesh.Topic, message []byte, rides bool) {

@@ -65,7 +65,7 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	}
 	procs := runtime.GOMAXPROCS(2) // See startWhole.
 	lanes := lane.New(lane.Config{
-		Genesis: g, Network: n, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Votes: e.Votes, Newest: e.Newest, Logger: logger,
+		Genesis: g, Network: n, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Newest: e.Newest, Logger: logger,
 		Capacity: lane.DefaultCapacity * 5 / 4 / *txScale, Scale: *txScale, NewVerifier: func() lane.Verifier { return n.machine },
 	})
 	runtime.GOMAXPROCS(procs)
@@ -284,6 +284,13 @@ func (n *dayNode) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
 	})
 }
 
+func (n *dayNode) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	if topic.ID == lane.TopicHoldings.ID && n.attacks("inject") {
+		message = noHoldings
+	}
+	n.outlet.Send(to, topic, message)
+}
+
 func (n *dayNode) Broadcast(topic mesh.Topic, message []byte) {
 	if !n.intercept(topic, message) {
 		n.outlet.Broadcast(topic, message)
@@ -300,9 +307,6 @@ func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 	switch {
 	case n.attacks("silent", "dawdle", "censor"):
 		return topic == wire.PassTopic
-	case n.attacks("inject") && topic == lane.TopicReport:
-		n.outlet.Broadcast(topic, reportOf(len(n.outlets)))
-		return true
 	case n.attacks("frame") && topic == lane.TopicBatch:
 		next := wire.Turn{Height: n.engine.Newest() + 2}
 		victim := n.engine.proposers.expected(n.engine.inbox.firstLive(next))

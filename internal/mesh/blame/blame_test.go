@@ -31,8 +31,8 @@ func TestEveryTermRunsFromTheLatestOffenceAndEnds(t *testing.T) {
 			}
 		}
 		r.Charge(0, Silence)
-		r.Charge(0, MissingBatch)
-		if !r.Cost(0).Has(AskedLast | Reported) {
+		r.Charge(0, UnprovenClaim)
+		if !r.Cost(0).Has(AskedLast | AskedSeldom) {
 			t.Errorf("two offences cost %b", r.Cost(0))
 		}
 	})

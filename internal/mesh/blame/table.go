@@ -34,13 +34,6 @@ const (
 	// Silence is a request that timed out, or that a later one to another peer
 	// overtook. The node that asked sees it.
 	Silence
-	// LatePrefetch is a request for polled batches that a later one overtook. The node that asked
-	// sees it. A faulty poller can bring it about, by running up that node's debt at an honest peer.
-	LatePrefetch
-	// MissingBatch is a batch that a proposer named and that its lane's owner had not
-	// delivered. Each voter that had to fetch it sees it. Batches are not signed,
-	// so the proposer may have invented it, in any lane. That must not decide who gets hand-offs.
-	MissingBatch
 	// LostHandOff is transactions that were handed to a validator and not ordered in
 	// time. The validator that handed them off sees it.
 	LostHandOff
@@ -59,15 +52,11 @@ const (
 	AskedSeldom
 	// NoHandOffs keeps other validators' transactions out of its lane.
 	NoHandOffs
-	// Reported makes this node complain of its lane, which proposers then poll before they cut it.
-	Reported
 	// Restricted has its batches verified apart, keeps them from using up other lanes'
 	// credit, and gives them a small part of each cut.
 	Restricted
 	// NotAwaited makes the engine pass its turns to propose, and wait for none of its votes.
 	NotAwaited
-	// Disbelieved makes the lanes ignore its complaints, and complain of no batch that it names.
-	Disbelieved
 )
 
 // Has reports whether c includes another cost.
@@ -90,13 +79,11 @@ var table = [offences]struct {
 	cost   Cost
 	term   time.Duration
 }{
-	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs | NotAwaited | Disbelieved, peerTerm},
-	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs | NotAwaited | Disbelieved, peerTerm},
-	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited | Disbelieved, laneTerm},
+	Forgery:       {"forgery", true, AskedLast | AskedSeldom | NoHandOffs | NotAwaited, peerTerm},
+	Equivocation:  {"equivocation", true, AskedLast | NoHandOffs | NotAwaited, peerTerm},
+	InvalidBatch:  {"invalid batch", true, AskedLast | NoHandOffs | Restricted | NotAwaited, laneTerm},
 	UnprovenClaim: {"unproven claim", false, AskedSeldom, Pause},
 	Silence:       {"silence", false, AskedLast | NoHandOffs, peerTerm},
-	LatePrefetch:  {"late prefetch", false, AskedLast, peerTerm},
-	MissingBatch:  {"missing batch", false, Reported, laneTerm},
 	// Trying a taker again puts transactions at risk of a delay of seconds.
 	LostHandOff: {"lost hand-off", false, NoHandOffs, 3 * peerTerm},
 }

@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
@@ -107,8 +106,6 @@ func (a *adversary) misreport(topic mesh.Topic, message []byte) bool {
 			}
 		}
 		message = report.Encode(standings)
-	case lane.TopicReport:
-		message = a.slander()
 	default:
 		return false
 	}
@@ -117,11 +114,5 @@ func (a *adversary) misreport(topic mesh.Topic, message []byte) bool {
 	return true
 }
 
-// slander returns a lane report that has had to fetch from everyone.
-func (a *adversary) slander() []byte {
-	b := codec.AppendUint(nil, len(a.genesis.Validators))
-	for lane := range a.genesis.Validators {
-		b = codec.AppendUint(b, lane)
-	}
-	return b
-}
+// slander is holdings that say that no lane has supplied anything.
+var slander = []byte{0, 0}

@@ -26,7 +26,7 @@ func (a *adversary) sendJunk(ctx context.Context) {
 			a.Send(peer, topic, a.junk(topic))
 		}
 		a.Send(peer, wire.VoteTopic, a.strayVote().Append(nil))
-		a.Send(peer, lane.TopicReport, a.slander())
+		a.Send(peer, lane.TopicHoldings, slander)
 		a.panel.Did(workload.Inject)
 	}
 	for _, topic := range a.served {

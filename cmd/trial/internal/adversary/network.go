@@ -12,6 +12,13 @@ import (
 // network is the mesh as the node inside sees it.
 type network struct{ *adversary }
 
+func (n network) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
+	if topic.ID == lane.TopicHoldings.ID && n.panel.In(workload.Inject) {
+		message = slander
+	}
+	n.Network.Send(to, topic, message)
+}
+
 func (n network) Broadcast(topic mesh.Topic, message []byte) {
 	if !n.intercept(topic, message) {
 		n.Network.Broadcast(topic, message)
@@ -55,7 +62,7 @@ func (n network) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer,
 		if n.panel.In(workload.Withhold) {
 			return n.stall(ctx, workload.Withhold)
 		}
-		if topic == lane.TopicFetch || topic == lane.TopicPrefetch {
+		if topic == lane.TopicFetch {
 			if reply := n.offerPlanted(request); reply != nil {
 				return reply, nil
 			}

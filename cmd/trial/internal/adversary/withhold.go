@@ -17,9 +17,9 @@ import (
 // maxStall ends a call whose caller never gives up.
 const maxStall = 20 * time.Second
 
-// withhold sends batches, transcripts, notices, reports, proposals and votes to some
+// withhold sends batches, transcripts, notices, proposals and votes to some
 // peers only. Their number sweeps past each threshold that the system has: one peer,
-// a third, half, and just so many that those left out cannot put the lane in doubt.
+// a third, half, and just so many that they and the owner are a quorum.
 // In every third act the others get a fork of the lane, and every third proposal goes
 // to nobody.
 func (a *adversary) withhold(topic mesh.Topic, message []byte) bool {
