@@ -32,8 +32,8 @@ var (
 
 // SignStatement implements [signer.Remote].
 //
-// A retry differs from the attempt before in its time alone. Signers allow that, since it is no
-// equivocation, and only one of the signatures ever leaves this node.
+// After a reply that was lost it asks for the very same bytes, which may have been signed. After a refusal
+// it changes the time. Signers allow that, and only one of the signatures ever leaves this node.
 func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 	k.signing.Lock()
 	defer k.signing.Unlock()
@@ -52,13 +52,15 @@ func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 		a.from.trust()
 		return a.said, nil
 	}
-	k.proven, k.failures = nil, k.failures+1
+	if k.proven = nil; errors.Is(a.err, errRefused) {
+		k.failures++
+	}
 	k.resting.Store(true)
 	time.AfterFunc(refusalPause, func() { k.resting.Store(false) })
 	return s, a.err
 }
 
-// retimed returns a statement as it is asked for after so many failures. An opening keeps
+// retimed returns a statement as it is asked for after so many refusals. An opening keeps
 // its time, by which it is known.
 func retimed(s signer.Statement, failures int) signer.Statement {
 	if step := int64(failures % retryTimes); step > 0 && !s.IsOpening() {
