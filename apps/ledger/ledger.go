@@ -18,7 +18,7 @@ var App = appkit.App{
 		"burn":     appkit.Method(burn),
 	}.Run,
 	Query:  appkit.Queries{"balance": appkit.Answer(balance)}.Run,
-	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took, appkit.AssetDecimals(6)},
+	Schema: appkit.Schema{accounts, issuer, supply, issuers, holdings, issued, rule.Took, appkit.AssetDecimals(Decimals)},
 }
 
 type payment struct {

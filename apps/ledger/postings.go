@@ -1,0 +1,114 @@
+package ledger
+
+// This file is for programs that follow the chain and keep books of their own.
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"tidewater.example/megablock/apps/internal/asset"
+	"tidewater.example/megablock/format"
+	network "tidewater.example/megablock/genesis"
+)
+
+// Decimals is how many digits of an amount lie behind the point.
+const Decimals = 6
+
+// A Posting is a change of one balance.
+type Posting struct {
+	Account format.Address
+	Asset   string
+	Amount  uint64
+	Debit   bool
+	// Counterparty is the leg's other account, or zero if it has none.
+	Counterparty format.Address
+}
+
+// Postings returns all changes of balances that an applied leg made, given whom it acted for and the
+// purse before and after it. It fails for a call that this release of the ledger would not have applied.
+func Postings(actor format.Address, call format.Call, before, after format.Purse) ([]Posting, error) {
+	is := func(kinds ...format.Kind) bool {
+		return slices.EqualFunc(call.Args, kinds, func(v format.Value, k format.Kind) bool { return v.Kind == k })
+	}
+	paid := func(amount uint64) Posting {
+		p := Posting{Account: call.Args[0].Address(), Asset: call.Args[1].Data, Amount: amount}
+		if p.Account != actor {
+			p.Counterparty = actor
+		}
+		return p
+	}
+	const address, text, number = format.KindAddress, format.KindText, format.KindUint
+	switch m := call.Method; {
+	case m == "transfer" && is(address, text, number):
+		credit := paid(call.Args[2].Uint)
+		return []Posting{{Account: actor, Asset: credit.Asset, Amount: credit.Amount, Debit: true, Counterparty: credit.Account}, credit}, nil
+	case m == "issue" && is(address, text, number):
+		return []Posting{paid(call.Args[2].Uint)}, nil
+	case m == "deposit" && (is(address, text, number) || is(address, text, text)):
+		name := call.Args[1].Data
+		return []Posting{paid(before.Amount(name) - after.Amount(name))}, nil
+	case (m == "withdraw" || m == "burn") && is(text, number):
+		return []Posting{{Account: actor, Asset: call.Args[0].Data, Amount: call.Args[1].Uint, Debit: true}}, nil
+	}
+	return nil, fmt.Errorf("this release does not know what the ledger's %s does to balances", call.Method)
+}
+
+// Opening returns an account's balances at genesis, by asset.
+func Opening(g *network.Genesis, account format.Address) (map[string]uint64, error) {
+	var config Config
+	if part, ok := g.Part(App.Name); ok && len(g.Applications[part].Config) > 0 {
+		if err := json.Unmarshal(g.Applications[part].Config, &config); err != nil {
+			return nil, err
+		}
+	}
+	balances := map[string]uint64{}
+	for _, a := range config.Assets {
+		for _, b := range a.Balances {
+			if b.Account == account {
+				balances[a.Name] = b.Amount
+			}
+		}
+	}
+	if len(config.Assets) > 0 {
+		return balances, nil
+	}
+	funded, err := g.LoadAccounts()
+	if slices.Contains(funded, account) {
+		for _, name := range asset.Names {
+			balances[name] = asset.Funding
+		}
+	}
+	return balances, err
+}
+
+// Assets returns the names of the four currencies, and of all else that the genesis lets the ledger issue.
+func Assets(g *network.Genesis) []string {
+	names := slices.Clone(asset.Names[:])
+	if part, ok := g.Part(App.Name); ok {
+		names = append(names, g.Applications[part].Issues...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// BalanceKey returns the key under which a balance can be proven, and how to read it from that key's value.
+func BalanceKey(account format.Address, name string) (key []byte, read func(value []byte) (uint64, error)) {
+	u := unitOf(name)
+	if u.id < 0 {
+		return holdings.Key(holder{account, name}), func(value []byte) (uint64, error) {
+			if value == nil {
+				return 0, nil
+			}
+			amount, err := holdings.Parse(value)
+			return uint64(amount), err
+		}
+	}
+	return accounts.Key(account), func(value []byte) (uint64, error) {
+		if value == nil {
+			return 0, nil
+		}
+		amounts, err := accounts.Parse(value)
+		return amounts[u.id], err
+	}
+}

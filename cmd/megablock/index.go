@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/megablock/internal/sqlindex"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+// A databaseFlag names an index.
+type databaseFlag string
+
+func (f *databaseFlag) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(f), "database", "",
+		"a `file` of SQLite, or a postgres:// URL; or set MEGABLOCK_DATABASE (default index.db in the home)")
+}
+
+func (f databaseFlag) open(s *session, create bool) (*sqlindex.Database, error) {
+	place := cmp.Or(string(f), os.Getenv("MEGABLOCK_DATABASE"), s.home.Path("index.db"))
+	return sqlindex.Open(place, s.genesis.Hash(), create)
+}
+
+type indexView struct {
+	First format.Height `json:"first_height"`
+	Last  format.Height `json:"height"`
+}
+
+func (v indexView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "indexed\theights %d to %d\n", v.First, v.Last)
+}
+
+type indexFlags struct {
+	dialFlags
+	database databaseFlag
+	first    uint64
+	once     bool
+}
+
+func (c *cli) indexCommand() *cobra.Command {
+	var f indexFlags
+	cmd := &cobra.Command{
+		Use:   "index",
+		Short: "Follow the chain, verify it, and write it to SQLite or PostgreSQL",
+		Long: "It writes transactions, legs, movements and events, and after a crash goes on exactly where it was.\n" +
+			"Give PostgreSQL's password in PGPASSWORD or ~/.pgpass, since other users can read a command's arguments.",
+		Example: `  megablock index --once
+  megablock index --database postgres://books@db.example/tidewater --node archive.example:26657`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return c.index(cmd.Context(), f) },
+	}
+	f.register(cmd)
+	f.database.register(cmd)
+	cmd.Flags().Lookup("timeout").Usage = "how long to wait for the nodes and the database at the start"
+	cmd.Flags().Uint64Var(&f.first, "first-height", 0, "begin a new index at this `height`, and not at 1")
+	// Off by default, so the index stays current. Turn it on in a job that runs now and then. See journal/decisions/sql-index.md.
+	cmd.Flags().BoolVar(&f.once, "once", false, "exit at the height that the network has now")
+	return cmd
+}
+
+func (c *cli) index(ctx context.Context, f indexFlags) error {
+	s, err := openSession(c.home, f.dialFlags)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	db, err := f.database.open(s, true)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	until, err := beginIndex(ctx, s, db, f)
+	if err != nil {
+		return err
+	}
+	if !f.once {
+		until = 0
+	}
+	if err := db.Follow(ctx, s, until, c.logger(config.Default().Log)); err != nil && (f.once || !errors.Is(context.Cause(ctx), context.Canceled)) {
+		return err
+	}
+	progress, err := db.Progress(context.WithoutCancel(ctx))
+	if err != nil {
+		return err
+	}
+	return c.show(indexView(progress))
+}
+
+// beginIndex sees that the nodes answer and that the database holds their index. It returns their height.
+func beginIndex(ctx context.Context, s *session, db *sqlindex.Database, f indexFlags) (format.Height, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	progress, err := db.Progress(ctx)
+	fresh := errors.Is(err, sqlindex.ErrNoIndex)
+	switch {
+	case err != nil && !fresh:
+		return 0, err
+	case !fresh && f.first != 0 && format.Height(f.first) != progress.First:
+		return 0, fmt.Errorf("this index began at height %d: leave out --first-height, or name another database", progress.First)
+	}
+	if err := s.diagnose(ctx); err != nil {
+		return 0, err
+	}
+	height, err := s.Sync(ctx)
+	if err != nil || !fresh {
+		return height, err
+	}
+	// An index is bound to its first height, so make none that could never be filled.
+	first := format.Height(max(f.first, 1))
+	if first > height {
+		return 0, fmt.Errorf("--first-height: there is no height %d yet: the newest is %d", first, height)
+	}
+	if _, err := s.Megablock(ctx, false, client.ReadOptions{Height: first}); err != nil {
+		return 0, fmt.Errorf("height %d: %w: name an archive with --node, or choose a later --first-height", first, err)
+	}
+	return height, db.Create(ctx, first)
+}

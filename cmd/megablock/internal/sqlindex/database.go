@@ -1,0 +1,134 @@
+package sqlindex
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+
+	"tidewater.example/megablock/format"
+)
+
+// A dialect is what differs between the two databases.
+type dialect interface {
+	// tableNames is a query for the tables that there are.
+	tableNames() string
+	create(t table) string
+	// insert adds rows within a transaction on conn.
+	insert(ctx context.Context, conn *sql.Conn, tx *sql.Tx, t table, rows [][]any) error
+}
+
+// A Database is the index of one network.
+type Database struct {
+	db      *sql.DB
+	dialect dialect
+	genesis format.Hash
+}
+
+// Progress says which heights an index has. Last is First-1 while it has none.
+type Progress struct{ First, Last format.Height }
+
+// ErrNoIndex means that a database has not been given to [Database.Create].
+var ErrNoIndex = errors.New("the database holds no index")
+
+// errOvertaken ends one of two indexers that write to the same database.
+var errOvertaken = errors.New("another indexer is writing to this database")
+
+// Open connects to a PostgreSQL URL, or else opens a file of SQLite, which it creates only if asked.
+func Open(place string, genesis format.Hash, create bool) (d *Database, err error) {
+	d = &Database{genesis: genesis}
+	switch scheme, _, isURL := strings.Cut(place, "://"); {
+	case !isURL:
+		d.dialect = sqlite{}
+		d.db, err = openSQLite(place, create)
+	case scheme == "postgres" || scheme == "postgresql":
+		d.dialect = postgres{}
+		d.db, err = sql.Open("pgx", place)
+	default:
+		err = fmt.Errorf("want a file's name or a postgres:// URL, not %s://", scheme)
+	}
+	return d, err
+}
+
+// Close ends the connections.
+func (d *Database) Close() error { return d.db.Close() }
+
+// Progress returns which heights the index has. It fails for that of another network or a later release.
+func (d *Database) Progress(ctx context.Context) (p Progress, err error) {
+	var found int
+	if err := d.db.QueryRowContext(ctx, "SELECT count(*) FROM ("+d.dialect.tableNames()+") t WHERE name = 'progress'").Scan(&found); err != nil {
+		return p, err
+	} else if found == 0 {
+		return p, ErrNoIndex
+	}
+	var genesis string
+	switch err := d.db.QueryRowContext(ctx, "SELECT genesis, layout, first_height, height FROM progress").Scan(&genesis, &found, &p.First, &p.Last); {
+	case err != nil:
+		return p, fmt.Errorf("the table progress is not an index's: %w", err)
+	case genesis != d.genesis.String():
+		return p, fmt.Errorf("the database holds the index of another network, whose genesis is %.12s: name another database", genesis)
+	case found != layout:
+		return p, fmt.Errorf("the index has layout %d, which a later release wrote: upgrade this program", found)
+	}
+	return p, nil
+}
+
+// Create makes an empty index that will begin at a height. It fails if any of its tables' names is taken.
+func (d *Database) Create(ctx context.Context, first format.Height) error {
+	return d.transact(ctx, func(_ *sql.Conn, tx *sql.Tx) error {
+		var statements []string
+		for _, t := range append(tables[:], progressTable) {
+			statements = append(statements, d.dialect.create(t))
+		}
+		for _, index := range indexes {
+			statements = append(statements, "CREATE INDEX "+index)
+		}
+		for _, statement := range statements {
+			if _, err := tx.ExecContext(ctx, statement); err != nil {
+				return fmt.Errorf("create the index: %w", err)
+			}
+		}
+		_, err := tx.ExecContext(ctx, "INSERT INTO progress VALUES ($1, $2, $3, $4)", d.genesis.String(), layout, int64(first), int64(first)-1)
+		return err
+	})
+}
+
+// write stores the heights that follow the progress.
+func (d *Database) write(ctx context.Context, b *batch) error {
+	return d.transact(ctx, func(conn *sql.Conn, tx *sql.Tx) error {
+		result, err := tx.ExecContext(ctx, "UPDATE progress SET height = $1 WHERE height = $2", int64(b.last), int64(b.first)-1)
+		if err != nil {
+			return err
+		}
+		if changed, err := result.RowsAffected(); err != nil || changed != 1 {
+			return errors.Join(errOvertaken, err)
+		}
+		for i, rows := range b.rows {
+			if len(rows) == 0 {
+				continue
+			}
+			if err := d.dialect.insert(ctx, conn, tx, tables[i], rows); err != nil {
+				return fmt.Errorf("write to %s: %w", tables[i].name, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (d *Database) transact(ctx context.Context, work func(*sql.Conn, *sql.Tx) error) error {
+	conn, err := d.db.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	tx, err := conn.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }() // which does nothing after a commit
+	if err := work(conn, tx); err != nil {
+		return err
+	}
+	return tx.Commit()
+}

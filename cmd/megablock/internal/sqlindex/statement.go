@@ -1,0 +1,235 @@
+package sqlindex
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/apps/ledger"
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// A Period runs from Since up to but not including Until. A zero time is no bound.
+type Period struct{ Since, Until time.Time }
+
+func (p Period) isBefore(t time.Time) bool { return !p.Until.IsZero() && !t.Before(p.Until) }
+func (p Period) isAfter(t time.Time) bool  { return t.Before(p.Since) }
+
+// A Movement is a change of one of an account's balances in the ledger.
+type Movement struct {
+	Time         time.Time
+	Height       format.Height
+	Transaction  string
+	Leg          int
+	Method       string
+	Asset        string
+	Amount       *big.Int
+	Counterparty string // hexadecimal, or empty
+	Reference    string
+	Memo         string
+}
+
+// A Balance is that of one asset, before and after a period.
+type Balance struct {
+	Asset            string
+	Opening, Closing *big.Int
+}
+
+// A Statement is an account's balances around a period.
+type Statement struct {
+	Progress
+	// Began and Ended are the times of the first and the last height of the index.
+	Began, Ended time.Time
+	Balances     []Balance
+	// Certificate proves the balances of the index's last height, from which the others follow by the movements.
+	Certificate *client.Certificate
+	// Unreconciled, unless nil, says why the movements could not also be added to the balances before the index's first height.
+	Unreconciled error
+
+	account format.Address
+	period  Period
+}
+
+// ErrStale means that the index's last height cannot be read from the nodes.
+var ErrStale = errors.New("no balance can be proven at the index's last height")
+
+// Statement draws up an account's statement. It fails if the index's movements do not lead to the proven balances.
+func (d *Database) Statement(ctx context.Context, chain Chain, g *genesis.Genesis, account format.Address, period Period) (*Statement, error) {
+	progress, err := d.Progress(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if progress.Last < progress.First {
+		return nil, ErrNoIndex
+	}
+	s := &Statement{Progress: progress, account: account, period: period}
+	const ends = "SELECT a.time, b.time FROM megablocks a, megablocks b WHERE a.height = $1 AND b.height = $2"
+	if err := d.db.QueryRowContext(ctx, ends, int64(s.First), int64(s.Last)).Scan(timeScanner{&s.Began}, timeScanner{&s.Ended}); err != nil {
+		return nil, err
+	}
+	if s.First > 1 && !period.Since.IsZero() && !period.Since.After(s.Began) {
+		return nil, fmt.Errorf("the index begins at %s, and so lacks the start of that period", s.Began.Format(time.RFC3339Nano))
+	}
+
+	sums := map[string]*sums{}
+	for _, asset := range ledger.Assets(g) {
+		sumsOf(sums, asset)
+	}
+	for m, err := range d.movements(ctx, account, s.Last) {
+		if err != nil {
+			return nil, err
+		}
+		sumsOf(sums, m.Asset).add(m, period)
+	}
+	assets := slices.Sorted(maps.Keys(sums))
+	var last, first map[string]uint64
+	if last, s.Certificate, err = proveBalances(ctx, chain, account, assets, s.Last); err != nil {
+		return nil, fmt.Errorf("%w, which is %d: %w", ErrStale, s.Last, err)
+	}
+	if s.First == 1 {
+		first, s.Unreconciled = ledger.Opening(g, account)
+	} else {
+		first, _, s.Unreconciled = proveBalances(ctx, chain, account, assets, s.First-1)
+	}
+	for _, asset := range assets {
+		t, b := sums[asset], Balance{Asset: asset, Opening: new(big.Int), Closing: new(big.Int).SetUint64(last[asset])}
+		b.Opening.Sub(b.Closing.Sub(b.Closing, &t.after), &t.within)
+		if start := new(big.Int).Sub(b.Opening, &t.before); s.Unreconciled == nil && start.Cmp(new(big.Int).SetUint64(first[asset])) != 0 {
+			return nil, fmt.Errorf("the index's movements of %s do not lead from %d to the proven balance of %d at height %d: "+
+				"its tables have been changed, or this network's ledger is not this program's", asset, first[asset], last[asset], s.Last)
+		}
+		if t.moved || b.Closing.Sign() != 0 {
+			s.Balances = append(s.Balances, b)
+		}
+	}
+	return s, nil
+}
+
+// sums add up an asset's movements, by how they lie to a period.
+type sums struct {
+	before, within, after big.Int
+	moved                 bool // within it
+}
+
+func sumsOf(all map[string]*sums, asset string) *sums {
+	all[asset] = cmp.Or(all[asset], new(sums))
+	return all[asset]
+}
+
+func (s *sums) add(m Movement, p Period) {
+	switch {
+	case p.isAfter(m.Time):
+		s.before.Add(&s.before, m.Amount)
+	case p.isBefore(m.Time):
+		s.after.Add(&s.after, m.Amount)
+	default:
+		s.within.Add(&s.within, m.Amount)
+		s.moved = true
+	}
+}
+
+func proveBalances(ctx context.Context, chain Chain, account format.Address, assets []string, height format.Height) (map[string]uint64, *client.Certificate, error) {
+	var answer *client.Answer
+	balances, answers := map[string]uint64{}, map[string]*client.Answer{}
+	for _, asset := range assets {
+		key, read := ledger.BalanceKey(account, asset)
+		var err error
+		if answer = answers[string(key)]; answer == nil {
+			if answer, err = chain.Query(ctx, client.Query{Application: ledger.App.Name, Key: key}, client.ReadOptions{Height: height}); err != nil {
+				return nil, nil, err
+			}
+			answers[string(key)] = answer
+		}
+		if balances[asset], err = read(answer.Value); err != nil {
+			return nil, nil, err
+		}
+	}
+	return balances, answer.Certificate, nil
+}
+
+// A Line is a movement, with the balance of its asset after it.
+type Line struct {
+	Movement
+	Balance *big.Int
+}
+
+// Lines yields the movements of a statement's period, in the order in which they happened.
+func (d *Database) Lines(ctx context.Context, s *Statement) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		balances := map[string]*big.Int{}
+		for _, b := range s.Balances {
+			balances[b.Asset] = b.Opening
+		}
+		for m, err := range d.movements(ctx, s.account, s.Last) {
+			if err != nil {
+				yield(Line{}, err)
+				return
+			}
+			if s.period.isAfter(m.Time) || s.period.isBefore(m.Time) {
+				continue
+			}
+			balances[m.Asset] = new(big.Int).Add(cmp.Or(balances[m.Asset], new(big.Int)), m.Amount)
+			if !yield(Line{m, balances[m.Asset]}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (d *Database) movements(ctx context.Context, account format.Address, last format.Height) iter.Seq2[Movement, error] {
+	const query = `
+		SELECT b.time, m.height, t.id, m.leg, l.method, m.asset, CAST(m.amount AS text),
+			coalesce(m.counterparty, ''), coalesce(CAST(t.reference AS text), ''), coalesce(t.memo, '')
+		FROM movements m
+		JOIN megablocks b ON b.height = m.height
+		JOIN transactions t ON t.height = m.height AND t.position = m.position
+		JOIN legs l ON l.height = m.height AND l.position = m.position AND l.leg = m.leg
+		WHERE m.account = $1 AND m.height <= $2
+		ORDER BY m.height, m.position, m.leg, m.number`
+	return func(yield func(Movement, error) bool) {
+		rows, err := d.db.QueryContext(ctx, query, account.String(), int64(last))
+		if err != nil {
+			yield(Movement{}, err)
+			return
+		}
+		defer rows.Close()
+		for rows.Next() {
+			if m, err := scanMovement(rows); !yield(m, err) || err != nil {
+				return
+			}
+		}
+		if err := rows.Err(); err != nil {
+			yield(Movement{}, err)
+		}
+	}
+}
+
+func scanMovement(rows *sql.Rows) (m Movement, err error) {
+	var digits string
+	if err := rows.Scan(timeScanner{&m.Time}, &m.Height, &m.Transaction, &m.Leg, &m.Method, &m.Asset, &digits, &m.Counterparty, &m.Reference, &m.Memo); err != nil {
+		return m, err
+	}
+	m.Amount = new(big.Int)
+	return m, m.Amount.UnmarshalText([]byte(digits))
+}
+
+// A timeScanner reads a column of the kind instant.
+type timeScanner struct{ into *time.Time }
+
+func (s timeScanner) Scan(value any) (err error) {
+	if at, ok := value.(time.Time); ok {
+		*s.into = at.UTC()
+		return nil
+	}
+	*s.into, err = time.Parse(sqliteTime, fmt.Sprint(value))
+	return err
+}
