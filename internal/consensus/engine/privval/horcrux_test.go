@@ -70,7 +70,7 @@ func (c *cosigner) serve(conn net.Conn, chainID string) {
 	}
 }
 
-func TestAnInterruptedThresholdSignatureIsMadeOnTheNextAttempt(t *testing.T) {
+func TestAnInterruptedThresholdSignatureIsMadeOnceItsBytesAreKnownToBeSpoilt(t *testing.T) {
 	for _, step := range []signer.Step{signer.Propose, signer.Prevote, signer.Precommit} {
 		synctest.Test(t, func(t *testing.T) {
 			k, connect := inPipes(t)
@@ -86,6 +86,9 @@ func TestAnInterruptedThresholdSignatureIsMadeOnTheNextAttempt(t *testing.T) {
 			other := want
 			other.Block.Hash = format.Hash{'b'}
 			said, err := s.Sign(other, false)
+			if step != signer.Propose && err != nil && saysSpoilt(err.Error()) {
+				said, err = s.Sign(other, false) // only that refusal changes the time
+			}
 			if err != nil || said.Block != want.Block || !consensusKey.PubKey().VerifySignature(wire.SignBytes(k.chainID, said), said.Signature[:]) {
 				t.Errorf("the second %v is %+v: %v", step, said, err)
 			}

@@ -32,8 +32,8 @@ var (
 
 // SignStatement implements [signer.Remote].
 //
-// After a reply that was lost it asks for the very same bytes, which may have been signed. After a refusal
-// it changes the time. Signers allow that, and only one of the signatures ever leaves this node.
+// After a failure it asks for the very same bytes, which may have been signed. Only if the signer says
+// that those can never be signed does it change the time.
 func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 	k.signing.Lock()
 	defer k.signing.Unlock()
@@ -52,7 +52,7 @@ func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 		a.from.trust()
 		return a.said, nil
 	}
-	if k.proven = nil; errors.Is(a.err, errRefused) {
+	if k.proven = nil; saysSpoilt(a.err.Error()) {
 		k.failures++
 	}
 	k.resting.Store(true)
@@ -60,7 +60,7 @@ func (k *Key) SignStatement(s signer.Statement) (signer.Statement, error) {
 	return s, a.err
 }
 
-// retimed returns a statement as it is asked for after so many refusals. An opening keeps
+// retimed returns a statement as it is asked for after so many times were spoilt. An opening keeps
 // its time, by which it is known.
 func retimed(s signer.Statement, failures int) signer.Statement {
 	if step := int64(failures % retryTimes); step > 0 && !s.IsOpening() {
@@ -190,5 +190,10 @@ func saysRoundUsed(refusal string, s signer.Statement) bool {
 	says := func(words string) bool { return strings.Contains(refusal, words) }
 	return says("round regression") || says("conflicting data") || // CometBFT's signer
 		says(fmt.Sprintf("Progress already started on block %d.", s.Height)) || says("differing block IDs") || // Horcrux
-		says("already signed vote with") || s.IsOpening() && says("ephemeral public keys do not match")
+		says("already signed vote with") || s.IsOpening() && saysSpoilt(refusal)
+}
+
+// saysSpoilt recognizes Horcrux's refusal of bytes whose first attempt has failed.
+func saysSpoilt(refusal string) bool {
+	return strings.Contains(refusal, "ephemeral public keys do not match")
 }
