@@ -32,6 +32,9 @@ func (v *Verifier) Links(first int, links ...[]byte) error {
 		if err != nil {
 			return unverifiable("link %d: %w", first+i, err)
 		}
+		if v.entered != nil {
+			v.unsaved = append(v.unsaved, slices.Clone(link))
+		}
 	}
 	return nil
 }
@@ -61,6 +64,7 @@ func (c *Client) Terms(ctx context.Context, o ReadOptions) (*Terms, error) {
 				return nil, err
 			}
 			if terms, err := r.terms(response.Msg); len(links) == 0 || !errors.Is(err, errLinkMissing) {
+				c.followRoster()
 				return terms, err
 			}
 		}

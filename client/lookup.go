@@ -44,11 +44,10 @@ func (f *Fate) claimsLapse(id format.ID) bool { return f.State == Unknown && f.H
 // checkLapse fails unless the validator behind an endpoint has signed that
 // transactions lapsed. The word of any other endpoint weighs nothing anyway.
 func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
-	validator := c.router.members[l.index].validator
-	if len(ids) == 0 || validator == none {
+	v := c.router.validatorAt(l.index)
+	if len(ids) == 0 || v.IsVacant() {
 		return nil
 	}
-	v := c.genesis.Validators[validator]
 	if !(format.Lapse{Genesis: c.genesisHash, IDs: ids}).Verify(v.NodeKey, signature) {
 		return unverifiable("%s has not signed that the transactions lapsed", v.Name)
 	}
@@ -61,6 +60,7 @@ func (c *Client) checkLapse(l *link, ids [][]byte, signature []byte) error {
 // [ReadOptions.Height].
 func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate, error) {
 	o.Height = 0
+	era := c.verifier.book.Era(c.Height())
 	fate, err := c.inquire(ctx, id, o)
 	if err != nil || fate.Height <= c.Height() {
 		return fate, err
@@ -69,6 +69,9 @@ func (c *Client) Lookup(ctx context.Context, id format.ID, o ReadOptions) (*Fate
 	o.MinHeight = fate.Height
 	if _, err := c.Roots(ctx, o); err != nil {
 		return nil, err
+	}
+	if c.verifier.book.Era(c.Height()) != era { // The witnesses may have been retired.
+		return c.Lookup(ctx, id, o)
 	}
 	return fate, nil
 }

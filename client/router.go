@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater.example/megablock/genesis"
 )
 
 // none stands where an endpoint's index is wanted and there is no such
@@ -53,8 +55,12 @@ const (
 // soon, which a faulty one can make look as good as it likes. Its penalty says how
 // it has lately served real requests, which it cannot.
 type router struct {
+	everyone []int
+
+	weights    sync.RWMutex // guards these, and each member's validator and power; they change under mu too
+	roster     genesis.Roster
 	totalPower int64
-	everyone   []int
+	era        int // counts the rosters
 
 	mu       sync.Mutex // guards the rest, but for each member's validator and power
 	members  []member
@@ -69,7 +75,7 @@ type router struct {
 }
 
 type member struct {
-	// validator is the index in the genesis, or none for a node without power.
+	// validator is the slot, or none for a node without power.
 	validator int
 	power     int64
 

@@ -114,7 +114,7 @@ func (r *router) probed(endpoint int, s *survey, status *apiv1.GetStatusResponse
 		if int(place) >= len(s.samples) {
 			continue
 		}
-		if s.lacking[place].add(r, endpoint); s.lacking[place].power > r.totalPower/2 {
+		if s.lacking[place].add(r, endpoint); s.lacking[place].power > r.total()/2 {
 			loser := &r.members[s.samples[place].endpoint]
 			loser.lostAt = now
 			loser.penalty[singles] = maxPenalty

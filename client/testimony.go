@@ -7,6 +7,7 @@ import "slices"
 type testimony struct {
 	witnesses []int
 	power     int64
+	era       int // the router's, when they spoke
 }
 
 func (t *testimony) includes(endpoint int) bool {
@@ -15,6 +16,11 @@ func (t *testimony) includes(endpoint int) bool {
 
 // add records an endpoint's word. A validator with two endpoints weighs once.
 func (t *testimony) add(r *router, endpoint int) {
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	if t.era != r.era {
+		*t = testimony{era: r.era}
+	}
 	if t.includes(endpoint) {
 		return
 	}
@@ -31,7 +37,9 @@ func (t *testimony) add(r *router, endpoint int) {
 // convincing reports whether the witnesses hold more than a third of the
 // power, so that at least one of them is honest.
 func (t *testimony) convincing(r *router) bool {
-	return t.power > r.totalPower/3
+	r.weights.RLock()
+	defer r.weights.RUnlock()
+	return t.era == r.era && t.power > r.totalPower/3
 }
 
 // unanimous reports whether there is nobody left to ask.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -18,7 +19,7 @@ const keptCertificates = 1024
 // precommitted. It is shared, and must not be changed.
 type Certificate struct {
 	Manifest *format.Manifest
-	// Signers lists whose precommits it holds, by index in the genesis.
+	// Signers lists whose precommits it holds, by slot in the roster of its height.
 	Signers []int
 	// Bytes is the evidence: the manifest with its header and signatures.
 	Bytes []byte
@@ -44,11 +45,15 @@ type Verifier struct {
 
 	book    *genesis.Book
 	linking sync.Mutex // held while links are added to it
+	unsaved [][]byte   // the last of its links; guarded by linking
+	// lacking is called when a certificate names an unknown roster, and entered for each new highest height. Either may be nil.
+	lacking, entered func()
 }
 
-// NewVerifier returns a verifier for a network.
+// NewVerifier returns a verifier for a network. For the heights after a change of validators it needs [Verifier.Links].
 func NewVerifier(g *genesis.Genesis) *Verifier {
-	return &Verifier{signatures: certificate.NewVerifier(g), book: genesis.NewBook(g)}
+	book := genesis.NewBook(g)
+	return &Verifier{signatures: certificate.Following(book), book: book}
 }
 
 // Height returns the highest height whose certificate has been verified.
@@ -60,6 +65,22 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 	if known := v.known(height); known != nil {
 		return known, nil
 	}
+	charters := len(v.book.Charters())
+	verified, err := v.verify(height, evidence)
+	for v.lacking != nil && errors.Is(err, certificate.ErrUnknownRoster) {
+		if len(v.book.Charters()) == charters {
+			v.lacking()
+		}
+		if len(v.book.Charters()) == charters {
+			break
+		}
+		charters = len(v.book.Charters())
+		verified, err = v.verify(height, evidence)
+	}
+	return verified, err
+}
+
+func (v *Verifier) verify(height format.Height, evidence []byte) (*Certificate, error) {
 	v.verifying.Lock()
 	defer v.verifying.Unlock()
 	if known := v.known(height); known != nil {
@@ -75,6 +96,9 @@ func (v *Verifier) Certificate(height format.Height, evidence []byte) (*Certific
 	verified := &Certificate{Manifest: decided.Manifest, Signers: decided.Signers, Bytes: evidence}
 	// The height rises first: whoever finds the certificate may read at once.
 	if height > v.Height() {
+		if v.book.Reach(height); v.entered != nil {
+			v.entered()
+		}
 		v.highest.Store(uint64(height))
 	}
 	v.kept[height%keptCertificates].Store(verified)

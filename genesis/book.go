@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 )
 
 // A Book is a genesis and the charters that have followed it, as far as they are known. A charter
@@ -16,6 +17,10 @@ type Book struct {
 	genesis  *Genesis
 	adding   sync.Mutex
 	charters atomic.Pointer[[]*Charter] // the first is the terms of the genesis
+	eras     atomic.Pointer[[]*Era]
+	room     int // see [Book.Reserve]; zero is no bound
+	reached  atomic.Uint64
+	changed  wait.Change // guarded by adding
 }
 
 // How many heights after its announcement a charter starts.
@@ -31,6 +36,7 @@ const (
 func NewBook(g *Genesis) *Book {
 	b := &Book{genesis: g}
 	b.charters.Store(&[]*Charter{g.Charter()})
+	b.eras.Store(&[]*Era{{Roster: g.Roster()}})
 	return b
 }
 
@@ -77,7 +83,11 @@ func (b *Book) Add(c *Charter) error {
 		return nil
 	case c.Start <= newest.Start || c.Previous != b.HashOf(newest):
 		return fmt.Errorf("the charter from height %d does not follow that from height %d", c.Start, newest.Start)
+	case b.room > 0 && len(c.Roster) > b.room:
+		return ErrNoRoom
 	}
+	b.addEra(c)
+	defer b.changed.Fire()
 	charters := append(slices.Clip(*b.charters.Load()), c)
 	b.charters.Store(&charters)
 	return nil

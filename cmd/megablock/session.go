@@ -58,15 +58,15 @@ func (f *dialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "how long to wait")
 }
 
-// urls returns the nodes that were named, or else the validators of the genesis.
-func (f *dialFlags) urls(g *genesis.Genesis) (urls []string) {
+// urls returns the nodes that were named, or else the validators.
+func (f *dialFlags) urls(roster genesis.Roster) (urls []string) {
 	for _, node := range f.nodes {
 		urls = append(urls, withScheme(strings.TrimSpace(node)))
 	}
 	if urls != nil {
 		return urls
 	}
-	for _, v := range g.Validators {
+	for _, v := range roster {
 		if v.API != "" {
 			urls = append(urls, v.API)
 		}
@@ -145,6 +145,11 @@ func loadGenesis(home config.Home) (*genesis.Genesis, error) {
 	return g, err
 }
 
+// clientConfig has a client keep the changes of validators in the home, beside the heights that it has seen.
+func clientConfig(home config.Home, g *genesis.Genesis) client.Config {
+	return client.Config{Genesis: g, Dir: home.SeenDir("")}
+}
+
 func openSession(home config.Home, flags dialFlags) (*session, error) {
 	s := &session{home: home}
 	var err error
@@ -158,8 +163,9 @@ func openSession(home config.Home, flags dialFlags) (*session, error) {
 	if s.floor, err = s.seen.height(vfs.Default); err != nil {
 		return nil, err
 	}
-	options := client.Config{Genesis: s.genesis, MinHeight: s.floor}
-	if s.prober, err = newProber(flags.urls(s.genesis), flags); err != nil {
+	options := clientConfig(home, s.genesis)
+	options.MinHeight = s.floor
+	if s.prober, err = newProber(flags.urls(options.Roster()), flags); err != nil {
 		return nil, err
 	}
 	options.TLS = s.prober.tls
@@ -294,10 +300,11 @@ func (s *session) proof(certificate *client.Certificate) *proofView {
 	if certificate == nil {
 		return nil
 	}
-	proof := &proofView{Root: certificate.Manifest.Root, TotalPower: s.genesis.Roster().Total()}
+	roster := s.Roster(certificate.Manifest.Height)
+	proof := &proofView{Root: certificate.Manifest.Root, TotalPower: roster.Total()}
 	for _, i := range certificate.Signers {
-		proof.Signers = append(proof.Signers, s.genesis.Validators[i].Name)
-		proof.Power += s.genesis.Roster().Power(i)
+		proof.Signers = append(proof.Signers, roster[i].Name)
+		proof.Power += roster.Power(i)
 	}
 	return proof
 }

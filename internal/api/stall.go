@@ -24,7 +24,10 @@ func (s *Server) stall(consensus engine.Status) *apiv1.Stall {
 	}
 	stall := &apiv1.Stall{Height: uint64(consensus.Height), Round: uint32(consensus.Round), WaitedMs: uint64(waited.Milliseconds())}
 	for i, voter := range consensus.Voters {
-		validator := s.genesis.Validators[i]
+		validator := s.history.Book().Era(consensus.Height).Roster[i]
+		if validator.Power == 0 {
+			continue
+		}
 		stall.Voters = append(stall.Voters, &apiv1.Voter{
 			Validator: validator.Name, Power: validator.Power, Connected: s.config.Network.Up(mesh.Peer(i)),
 			Prevote: vote(voter.Prevote), Precommit: vote(voter.Precommit), Lock: vote(voter.Lock),

@@ -45,7 +45,7 @@ func (s staged) Record(height format.Height) (*order.Record, error) {
 	return s.snapshot[height].Record, nil
 }
 
-func (s staged) Book() *genesis.Book { return s.store.book }
+func (s staged) Book() *genesis.Book { return s.store.Book() }
 
 func (s staged) Batches(height format.Height) ([]*format.Batch, error) {
 	return loadBatches(s.store.logs, s.snapshot[height].Batches)

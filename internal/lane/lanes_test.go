@@ -167,7 +167,7 @@ func (n *network) awaitCut(i, txs int) {
 		l, count := n.nodes[i], 0
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.roster, time.Now())) {
+		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.book.Now(), time.Now())) {
 			count += len(b.Txs)
 		}
 		return count == txs
@@ -438,7 +438,7 @@ func TestWithheldLaneIsFetchedInOneRoundAndThenLeftOut(t *testing.T) {
 		n.nodes[2].receiveBatch(3, b.Bytes)
 	}
 	n.await("a quorum to hold them", 0, func(l *Lanes) bool {
-		l.pool.judgeLanes(l.roster, time.Now())
+		l.pool.judgeLanes(l.book.Now(), time.Now())
 		return !slices.ContainsFunc(chain[3:], func(b *format.Batch) bool { return !l.pool.all[b.Digest].cleared })
 	})
 }
@@ -452,7 +452,7 @@ func (n *network) awaitTardy(i, lane int) {
 		for j := range l.pool.lanes[lane].delivered {
 			l.pool.lanes[lane].delivered[j].at = time.Now().Add(-tardyTerm / 2)
 		}
-		return len(l.pool.cut(0, 0, nil, l.roster, time.Now())) == 0
+		return len(l.pool.cut(0, 0, nil, l.book.Now(), time.Now())) == 0
 	})
 }
 

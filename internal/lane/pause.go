@@ -67,7 +67,7 @@ func (l *Lanes) paused() (peers []mesh.Peer) {
 
 // broadcast sends a batch or a transcript to the validators that have not asked for a pause, and are not excepted.
 func (l *Lanes) broadcast(topic mesh.Topic, message []byte, except ...mesh.Peer) {
-	paused, all := append(l.paused(), except...), len(l.genesis.Validators)
+	paused, all := append(l.paused(), except...), l.book.Slots()
 	if len(paused) == 0 {
 		l.network.Broadcast(topic, message)
 		return

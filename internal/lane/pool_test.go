@@ -158,7 +158,7 @@ func TestTheWorkOfARoundIsThatOfItsOwnCut(t *testing.T) {
 	p.addValid(newChain(0, 100, newTxs(4))...)
 	weight := p.lanes[0].unordered[0].weight
 	p.limits.cut = 32 * weight
-	l := &Lanes{pool: p, roster: rs}
+	l := &Lanes{pool: p, book: genesis.NewBook(&genesis.Genesis{Validators: rs})}
 	for round, batches := range []int{32, 32, 16, 8, 4, 2, 2} {
 		// The rounds before were passed, so the newest batches are taken too.
 		cut := len(p.named(p.cut(round, 0, nil, rs, epoch)))

@@ -59,7 +59,7 @@ func (l *Lanes) runHoldings(ctx context.Context) {
 }
 
 func (l *Lanes) receiveHoldings(from mesh.Peer, message []byte) {
-	told, err := parseHoldings(message, len(l.genesis.Validators))
+	told, err := parseHoldings(message, l.book.Slots())
 	if err != nil {
 		return
 	}

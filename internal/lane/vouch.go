@@ -89,7 +89,7 @@ func (l *Lanes) UncheckedBatches(ctx context.Context, cut format.Cut, proposer m
 	if !l.isStarved() {
 		return l.Batches(ctx, cut, proposer)
 	}
-	if err := checkRuns(cut, len(l.genesis.Validators)); err != nil {
+	if err := checkRuns(cut, l.book.Slots()); err != nil {
 		return nil, err
 	}
 	w := l.newWalk(cut, format.MaxCutBytes, source{holder: proposer})

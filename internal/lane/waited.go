@@ -21,7 +21,7 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.pool.judgeLanes(l.roster, now)
+	l.pool.judgeLanes(l.book.Now(), now)
 	cleared, all := l.pool.leftOut(taken)
 	l.suspects = !all.IsZero() && now.Sub(all) >= suspectAfter
 	return cleared
@@ -31,7 +31,7 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 // It returns the oldest arrival among the cleared batches, and among all.
 func (p *pool) leftOut(taken map[format.Hash]bool) (cleared, all time.Time) {
 	for i := range p.lanes {
-		lane, room := &p.lanes[i], p.limits.step/len(p.lanes)/4
+		lane, room := &p.lanes[i], p.limits.step/p.seated/4
 		for _, h := range lane.unordered {
 			if lane.restricted || room < 0 {
 				break

@@ -100,6 +100,7 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 	}
 	limitRetransmission(socket)
 	c := newConn(l, socket, stream)
+	c.key = keyOf(stream.ConnectionState())
 	c.openingTicks = m.now.Load() - began
 	return c, nil
 }
@@ -109,7 +110,7 @@ func (m *Mesh) welcome(ctx context.Context, c *conn, host string) error {
 	p := c.link.peer
 	p.cameFrom.Store(host)
 	if m.isValidator(p.id) {
-		return c.link.listen(ctx, c)
+		return m.whileAdmitted(ctx, c, c.link.listen)
 	}
-	return m.carryWhileListed(ctx, c)
+	return m.whileAdmitted(ctx, c, c.link.carry)
 }

@@ -160,7 +160,7 @@ func TestTheHostOfAPeersNameIsFamiliarOnceDialled(t *testing.T) {
 		}
 	}()
 	m, host := hundred(), fair.HostOf(listener.Addr().String())
-	m.peers[0].address = listener.Addr().String() // as if that were what its name stands for
+	m.peers[0].at.Store(listener.Addr().String()) // as if that were what its name stands for
 	before := m.lobbyFor(host)
 	_, _ = m.peers[0].links[Votes].dial(t.Context(), dialTimeout)
 	if before != m.strangers || m.lobbyFor(host) != m.familiar {

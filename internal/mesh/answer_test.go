@@ -22,7 +22,7 @@ func hundred() *Mesh {
 	var config Config
 	for i := range byte(100) {
 		config.Key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{i}, ed25519.SeedSize))
-		config.Validators = append(config.Validators, Validator{config.Key.Public().(ed25519.PublicKey), "192.0.2.1:1"})
+		config.Validators = append(config.Validators, Validator{Key: config.Key.Public().(ed25519.PublicKey), Address: "192.0.2.1:1"})
 	}
 	return must.Get(New(config))
 }

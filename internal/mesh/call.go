@@ -88,9 +88,24 @@ func (m *Mesh) Call(ctx context.Context, to Peer, topic Topic, request []byte) (
 // The peer goes on taking this node for down, and cannot reach its handlers.
 func (m *Mesh) CallEarly(ctx context.Context, to Peer, topic Topic, request []byte) ([]byte, error) {
 	p := m.peer(to)
-	if p == nil || !m.isValidator(to) {
+	if p == nil || p.address() == "" {
 		return nil, ErrDown
 	}
+	return p.callOnce(ctx, topic, request)
+}
+
+// anybody is whoever listens at an address.
+const anybody Peer = -1
+
+// CallAt is [Mesh.CallEarly] to whoever listens at an address, also while the mesh runs. That may
+// have any key, so the reply must prove itself. It must admit this node's.
+func (m *Mesh) CallAt(ctx context.Context, address string, topic Topic, request []byte) ([]byte, error) {
+	p := newPeer(m, anybody, nil)
+	p.at.Store(address)
+	return p.callOnce(ctx, topic, request)
+}
+
+func (p *peer) callOnce(ctx context.Context, topic Topic, request []byte) ([]byte, error) {
 	c, err := p.links[topic.Class].dial(ctx, farDialTimeout)
 	if err != nil {
 		return nil, err
@@ -100,15 +115,22 @@ func (m *Mesh) CallEarly(ctx context.Context, to Peer, topic Topic, request []by
 	if !c.write(frame{kind: kindRequest, topic: topic.ID, body: request}) {
 		return nil, ErrDown
 	}
-	var raw [headerBytes]byte
-	if _, err := io.ReadFull(c.stream, raw[:]); err != nil {
-		return nil, err
+	for {
+		var raw [headerBytes]byte
+		if _, err := io.ReadFull(c.stream, raw[:]); err != nil {
+			return nil, err
+		}
+		switch h := parseHeader(&raw); h.kind {
+		case kindReply:
+			return h.readBody(c.stream, topic.MaxBytes)
+		case kindFailure:
+			return nil, errNoReply
+		default: // A follower is sent everything on its own connections.
+			if err := h.skipBody(c.stream); err != nil {
+				return nil, err
+			}
+		}
 	}
-	h := parseHeader(&raw)
-	if h.kind != kindReply {
-		return nil, errNoReply
-	}
-	return h.readBody(c.stream, topic.MaxBytes)
 }
 
 func (l *link) addCall(c *call) uint32 {

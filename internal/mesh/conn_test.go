@@ -16,7 +16,7 @@ func pair(t testing.TB) (*Mesh, *peer) {
 	var config Config
 	for i := range byte(2) {
 		config.Key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{i}, ed25519.SeedSize))
-		config.Validators = append(config.Validators, Validator{config.Key.Public().(ed25519.PublicKey), "127.0.0.1:1"})
+		config.Validators = append(config.Validators, Validator{Key: config.Key.Public().(ed25519.PublicKey), Address: "127.0.0.1:1"})
 	}
 	m, err := New(config)
 	if err != nil {

@@ -21,9 +21,10 @@ type Follower struct {
 type directory struct {
 	// followers has all that have been listed since the start, in the order of their numbers. No
 	// number passes to another key, so what other packages remember of a peer stays true.
-	followers []*peer
-	listed    []Follower
-	admitted  map[string]admission // by key, with the validators
+	followers  []*peer
+	listed     []Follower
+	validators []Validator
+	admitted   map[string]admission // by key, with the validators
 }
 
 // An admission lasts until its peer is taken off the list.
@@ -34,19 +35,19 @@ type admission struct {
 }
 
 // admit lets a peer dial in, under the admission that it had before, if any.
-func (d *directory) admit(p *peer, before *directory) error {
-	if len(p.key) != ed25519.PublicKeySize {
-		return fmt.Errorf("the key of peer %d has %d bytes, not %d", p.id, len(p.key), ed25519.PublicKeySize)
+func (d *directory) admit(p *peer, key ed25519.PublicKey, before *directory) error {
+	if len(key) != ed25519.PublicKeySize {
+		return fmt.Errorf("the key of peer %d has %d bytes, not %d", p.id, len(key), ed25519.PublicKeySize)
 	}
-	if other, taken := d.admitted[string(p.key)]; taken {
-		return fmt.Errorf("peer %d and another have the same key, %x", other.id, p.key)
+	if other, taken := d.admitted[string(key)]; taken {
+		return fmt.Errorf("peer %d and another have the same key, %x", other.id, key)
 	}
-	a, kept := before.admitted[string(p.key)]
-	if !kept {
+	a, kept := before.admitted[string(key)]
+	if !kept || a.peer != p {
 		a.peer = p
 		a.life, a.end = context.WithCancel(context.Background())
 	}
-	d.admitted[string(p.key)] = a
+	d.admitted[string(key)] = a
 	return nil
 }
 
@@ -63,8 +64,7 @@ func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 	m.listing.Lock()
 	defer m.listing.Unlock()
 	before := m.identity.directory.Load()
-	d := &directory{followers: slices.Clone(before.followers), admitted: map[string]admission{}}
-	peers := slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return p == nil })
+	d := &directory{followers: slices.Clone(before.followers), validators: before.validators}
 	for _, key := range keys {
 		i := slices.IndexFunc(d.followers, func(p *peer) bool { return p.key.Equal(key) })
 		if i < 0 {
@@ -72,31 +72,66 @@ func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 			if i == MaxFollowers {
 				return fmt.Errorf("a node can list at most %d different followers between two starts", MaxFollowers)
 			}
-			d.followers = append(d.followers, newPeer(m, Peer(m.validators+i), key, ""))
+			d.followers = append(d.followers, newPeer(m, Peer(m.validators+i), key))
 		}
-		peers, d.listed = append(peers, d.followers[i]), append(d.listed, Follower{d.followers[i].id, key})
+		d.listed = append(d.listed, Follower{d.followers[i].id, key})
 	}
-	for _, p := range peers {
-		if err := d.admit(p, before); err != nil {
+	return m.publish(d, before, false)
+}
+
+// SetValidators replaces the validators' keys and addresses, in as many slots as there were at first. It hangs up
+// on keys that have left, and dials those that have come. A listed follower whose key has joined them is a follower no more.
+func (m *Mesh) SetValidators(validators []Validator) error {
+	m.listing.Lock()
+	defer m.listing.Unlock()
+	before := m.identity.directory.Load()
+	if err := m.publish(&directory{followers: before.followers, listed: before.listed, validators: validators}, before, true); err != nil {
+		return err
+	}
+	for slot, p := range m.peers {
+		if p != nil {
+			p.move(validators[slot].Address)
+		}
+	}
+	return nil
+}
+
+// publish makes d the directory. If a follower has a validator's key it drops the follower, or else fails.
+func (m *Mesh) publish(d, before *directory, promotes bool) error {
+	d.admitted = map[string]admission{}
+	for slot, v := range d.validators {
+		for _, key := range []ed25519.PublicKey{v.Key, v.Next} {
+			if p := m.peers[slot]; p != nil && key != nil {
+				if err := d.admit(p, key, before); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if promotes {
+		d.listed = slices.DeleteFunc(slices.Clone(d.listed), func(f Follower) bool { return d.admitted[string(f.Key)].peer != nil })
+	}
+	for _, f := range d.listed {
+		if err := d.admit(d.followers[int(f.Peer)-m.validators], f.Key, before); err != nil {
 			return err
 		}
 	}
 	m.identity.directory.Store(d)
-	for _, a := range before.admitted {
-		if _, kept := d.admitted[string(a.key)]; !kept {
+	for key, a := range before.admitted {
+		if d.admitted[key].peer != a.peer {
 			a.end()
 		}
 	}
 	return nil
 }
 
-// carryWhileListed serves a follower's connection until it fails, or the follower is taken off the list.
-func (m *Mesh) carryWhileListed(ctx context.Context, c *conn) error {
-	a, listed := m.identity.directory.Load().admitted[string(c.link.peer.key)]
-	if !listed {
+// whileAdmitted serves a connection until it fails, or its key no longer stands for the peer.
+func (m *Mesh) whileAdmitted(ctx context.Context, c *conn, serve func(context.Context, *conn) error) error {
+	a := m.identity.directory.Load().admitted[c.key]
+	if a.peer != c.link.peer {
 		c.close()
 		return errUnknownKey
 	}
 	defer context.AfterFunc(a.life, c.close)()
-	return c.link.carry(ctx, c)
+	return serve(ctx, c)
 }

@@ -52,12 +52,17 @@ func (id *identity) identify(state tls.ConnectionState) (*link, error) {
 	if len(state.PeerCertificates) == 0 {
 		return nil, errUnknownKey
 	}
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	p := id.directory.Load().admitted[string(key)].peer
+	p := id.directory.Load().admitted[keyOf(state)].peer
 	if p == nil {
 		return nil, errUnknownKey
 	}
 	return p.links[class], nil
+}
+
+// keyOf returns the node key that a connection has proven.
+func keyOf(state tls.ConnectionState) string {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return string(key)
 }
 
 func (id *identity) baseConfig() *tls.Config {
@@ -74,6 +79,9 @@ func (id *identity) dialConfig(l *link) *tls.Config {
 	config.NextProtos = []string{id.protocols[l.class]}
 	config.InsecureSkipVerify = true //nolint:gosec // There is no authority to ask; VerifyConnection pins the key.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if l.peer.id == anybody {
+			return nil
+		}
 		found, err := id.identify(state)
 		if err == nil && found != l {
 			return errUnknownKey

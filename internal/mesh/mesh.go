@@ -32,11 +32,13 @@ var classNames = [classCount]string{"votes", "batches", "sync"}
 // String returns the class's name in logs and metrics.
 func (c Class) String() string { return classNames[c] }
 
-// A Validator is a node that every other node dials.
+// A Validator is a node that every other node dials. The zero value is a vacant slot.
 type Validator struct {
 	Key ed25519.PublicKey
 	// Address is the host and port at which this node dials it.
 	Address string
+	// Next may be set while the key is being replaced. Either then stands for the validator.
+	Next ed25519.PublicKey
 }
 
 // Config describes one node's place in the mesh.
@@ -45,7 +47,7 @@ type Config struct {
 	Genesis [32]byte
 	// Key identifies this node. If it is no validator's, the node is a follower.
 	Key ed25519.PrivateKey
-	// Validators are in genesis order.
+	// Validators are by slot. See [Mesh.SetValidators].
 	Validators []Validator
 	// Followers may dial this node. Follower i is peer len(Validators)+i. See [Mesh.SetFollowers].
 	Followers []ed25519.PublicKey
@@ -67,7 +69,7 @@ type Mesh struct {
 	self       Peer
 	validators int
 	peers      []*peer    // the validators; nil for this node
-	listing    sync.Mutex // held while the followers are replaced
+	listing    sync.Mutex // held while the directory is replaced
 	identity   *identity
 	log        *slog.Logger
 	metrics    *metrics
@@ -107,15 +109,18 @@ func New(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	for i, validator := range config.Validators {
-		if validator.Key.Equal(config.Key.Public()) {
+		if validator.Key.Equal(config.Key.Public()) || validator.Next.Equal(config.Key.Public()) {
 			m.self = Peer(i)
 			m.peers = append(m.peers, nil)
 			continue
 		}
-		if _, _, err := net.SplitHostPort(validator.Address); err != nil {
+		if _, _, err := net.SplitHostPort(validator.Address); err != nil && validator.Address != "" {
 			return nil, fmt.Errorf("address of validator %d: %w", i, err)
 		}
-		m.peers = append(m.peers, newPeer(m, Peer(i), validator.Key, validator.Address))
+		m.peers = append(m.peers, newPeer(m, Peer(i), nil))
+	}
+	if err := m.SetValidators(config.Validators); err != nil {
+		return nil, err
 	}
 	if err := m.SetFollowers(config.Followers); err != nil {
 		return nil, err
@@ -203,7 +208,7 @@ func (m *Mesh) Connections(id Peer, class Class) uint64 {
 
 // Send implements [Network]. A message to this node itself is dropped.
 func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
-	if p := m.peer(to); p != nil && p.mayUse(topic) && m.fits(topic, message) {
+	if p := m.peer(to); p != nil && !p.isVacant() && p.mayUse(topic) && m.fits(topic, message) {
 		p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, !topic.Rides)
 	}
 }
@@ -220,7 +225,7 @@ func (m *Mesh) broadcast(topic Topic, message []byte, urgent bool) {
 	}
 	// Each node starts at its successor, so that no validator is last for all.
 	for i := range m.validators {
-		if p := m.peers[(int(m.self)+1+i)%m.validators]; p != nil {
+		if p := m.peers[(int(m.self)+1+i)%m.validators]; p != nil && !p.isVacant() {
 			p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, urgent)
 		}
 	}

@@ -6,8 +6,8 @@ package mesh
 
 import "context"
 
-// A Peer is a node. Validators are numbered as in the genesis, and followers
-// from there upward.
+// A Peer is a node. Validators are numbered by slot, and followers
+// from the last slot upward.
 type Peer int
 
 // A Class is a kind of traffic with connections and queues of its own, so that
@@ -23,7 +23,7 @@ const (
 
 // A Topic is one kind of message or call. The package that uses a topic
 // declares it, with an ID from its own range: engine 0x10, lane 0x20,
-// execute 0x30, catchup 0x40, standing 0x50.
+// execute 0x30, catchup 0x40, standing 0x50, links 0x60.
 type Topic struct {
 	ID    uint8
 	Class Class

@@ -90,7 +90,7 @@ func (n *node) guard(server *api.Server) {
 	} else {
 		d.terms.network = n.recallNetwork()
 		n.add("openness", func(ctx context.Context) error {
-			return openness.Follow(ctx, n.network, len(n.genesis.Validators), func(open bool) error { return n.noteNetwork(d, open) })
+			return openness.Follow(ctx, n.network, n.book.Slots(), func(open bool) error { return n.noteNetwork(d, open) })
 		})
 	}
 	server.SetAudience(d.terms.audience())

@@ -37,7 +37,7 @@ func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbo
 	if !s.isValidator() {
 		return errors.New("a follower signs nothing, and has no record to recover")
 	}
-	recovery, err := planRecovery(s.genesis, s.validator.Name, gone)
+	recovery, err := planRecovery(s.book.Coming(), s.validator.Name, gone)
 	if err != nil {
 		return err
 	}
@@ -56,13 +56,13 @@ func RecoverSigner(ctx context.Context, home config.Home, gone []string, voidAbo
 	return signer.Void(nil, s.signerDir, *voidAbove)
 }
 
-func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, error) {
+func planRecovery(roster genesis.Roster, self string, gone []string) (Recovery, error) {
 	for _, name := range gone {
-		if name == self || !slices.ContainsFunc(g.Validators, func(v genesis.Validator) bool { return v.Name == name }) {
+		if name == self || roster.Slot(name) < 0 {
 			return Recovery{}, fmt.Errorf("%q is not another validator of this genesis", name)
 		}
 	}
-	r, roster := Recovery{Validator: self}, g.Roster()
+	r := Recovery{Validator: self}
 	var gonePower, awaitedPower int64
 	for i, v := range roster {
 		switch {
@@ -70,7 +70,7 @@ func planRecovery(g *genesis.Genesis, self string, gone []string) (Recovery, err
 			r.Gone = append(r.Gone, v.Name)
 			r.gone = append(r.gone, i)
 			gonePower += v.Power
-		case v.Name != self:
+		case v.Name != self && v.Power > 0:
 			r.Awaited = append(r.Awaited, v.Name)
 			awaitedPower += v.Power
 		}

@@ -22,7 +22,7 @@ func TestARecoveryCountsPower(t *testing.T) {
 		{self: "a", gone: "a", refusal: "not another validator"},
 		{self: "a", gone: "e", refusal: "not another validator"},
 	} {
-		r, err := planRecovery(g, c.self, strings.Fields(c.gone))
+		r, err := planRecovery(g.Roster(), c.self, strings.Fields(c.gone))
 		if (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%+v: %v", c, err)
 		}

@@ -70,7 +70,7 @@ type page struct {
 // New returns the handler of "/" and of all under "/page/".
 func New(config Config) http.Handler {
 	p := &page{
-		Config: config, verifier: certificate.NewVerifier(config.Genesis),
+		Config: config, verifier: certificate.Following(config.History.Book()),
 		faultLog: rate.Sometimes{Interval: time.Minute}, turn: make(chan struct{}, 1),
 	}
 	mux := http.NewServeMux()
@@ -181,8 +181,10 @@ func (p *page) network(*http.Request) (network, error) {
 			n.SinglesOnly = append(n.SinglesOnly, app.Name)
 		}
 	}
-	for _, v := range p.Genesis.Validators {
-		n.Validators = append(n.Validators, validator{v.Name, v.Power})
+	for _, v := range p.History.Book().Now() {
+		if v.Name != "" || !v.IsVacant() { // One that has been removed keeps its slot.
+			n.Validators = append(n.Validators, validator{v.Name, v.Power})
+		}
 	}
 	return n, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -42,6 +43,7 @@ type verdict struct {
 // A witness is what one validator has answered.
 type witness struct {
 	power int64
+	key   format.Address
 	// confirmed is when the latest answer was asked for whose height this node knows of.
 	confirmed time.Time
 	// ahead has the answers whose heights are still on their way here.
@@ -65,6 +67,20 @@ type sighting struct {
 	newest   format.Height
 	header   time.Time // of the newest megablock that the node serves
 	reached  int64     // the power of the other validators whose links are up
+}
+
+// weigh counts by a roster from now on. What a key that has left has answered counts no more.
+func (l *lease) weigh(roster genesis.Roster) {
+	l.needed, l.follower = roster.Quorum(), int(l.self) >= len(roster)
+	if !l.follower {
+		l.needed -= roster.Power(int(l.self))
+	}
+	for i, v := range roster {
+		if l.witnesses[i].key != v.NodeKey {
+			l.witnesses[i] = witness{key: v.NodeKey}
+		}
+		l.witnesses[i].power = v.Power
+	}
 }
 
 // hear notes an answer, which counts from the next sighting on.

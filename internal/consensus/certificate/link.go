@@ -5,7 +5,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/consensus/certificate/comet"
 )
 
 // MaxLinkBytes bounds a link.
@@ -19,7 +18,7 @@ func VerifyLink(book *genesis.Book, encoded []byte) (*genesis.Charter, error) {
 	}
 	// No charter is announced before the last has started, so the last one's validators must have signed.
 	last := book.Newest()
-	c, err := (&Verifier{comet.NetworkOf(book.Genesis(), last.Roster)}).Verify(link.Certificate)
+	c, err := Following(book).Verify(link.Certificate)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	last, _ := store.Last()
 	key := certificatetest.Key(i)
 	e := must.Get(New(Config{Genesis: g, FS: fs, Dir: "engine", SignerDir: "signer", Key: key, NodeKey: key, Memo: &n.memo, Network: n, Blame: record, Logger: logger}))
-	for seat, validator := range e.roster.checking.Validators {
+	for seat, validator := range e.roster().checking.Validators {
 		validator.PubKey = d.roster.checking.Validators[seat].PubKey // One check does for all engines.
 	}
 	procs := runtime.GOMAXPROCS(2) // See startWhole.

@@ -36,9 +36,9 @@ type Signed struct {
 // One is proof enough, and an offender must not be able to fill the disk. Nothing
 // in the protocol punishes it, so evidence is for operators and stays out of blocks.
 type evidence struct {
-	fs      vfs.FS
-	dir     string
-	roster  *roster
+	fs  vfs.FS
+	dir string
+	*rosters
 	blame   *blame.Record
 	log     *slog.Logger
 	metrics *metrics
@@ -58,13 +58,13 @@ func appendBounded[T any](list []T, element T, limit int) []T {
 	return append(list[max(len(list)+1-limit, 0):], element)
 }
 
-func openEvidence(fs vfs.FS, dir string, roster *roster, record *blame.Record, log *slog.Logger, metrics *metrics) (*evidence, error) {
-	e := &evidence{fs: fs, dir: dir, roster: roster, blame: record, log: log, metrics: metrics}
-	e.heard, e.proven = make([][]signer.Statement, roster.size()), make([][]signer.Position, roster.size())
+func openEvidence(fs vfs.FS, dir string, rosters *rosters, record *blame.Record, log *slog.Logger, metrics *metrics) (*evidence, error) {
+	e := &evidence{fs: fs, dir: dir, rosters: rosters, blame: record, log: log, metrics: metrics}
+	e.heard, e.proven = make([][]signer.Statement, rosters.size()), make([][]signer.Position, rosters.size())
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	for validator := range roster.size() {
+	for validator := range rosters.size() {
 		var saved Equivocation
 		data, err := durable.ReadFile(fs, e.path(validator))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -112,7 +112,7 @@ func (e *evidence) report(validator int, at signer.Position, proof [2]Signed) {
 	offence := Equivocation{Validator: validator, Height: at.Height, Round: at.Round, Step: at.Step.String(), Proof: proof}
 	e.caught = append(e.caught, offence)
 	e.log.Error("a validator has signed two different blocks: its key is stolen, or runs twice",
-		"validator", e.roster.genesis.Validators[validator].Name, "position", at, "proof", e.path(validator))
+		"validator", e.at(at.Height).members[validator].Name, "position", at, "proof", e.path(validator))
 
 	data, err := json.MarshalIndent(offence, "", "  ")
 	if err == nil {

@@ -33,13 +33,13 @@ func (r *roster) hidesNoQuorum(heard func(validator int) bool) bool {
 func (v *voter) credibleClaims(height format.Height) []int {
 	e, heard := v.engine, v.heardSince(signer.Position{Height: height})
 	var answered wire.Voters // before their votes are read
-	for validator := range e.roster.size() {
+	for validator := range e.size() {
 		if heard(validator) {
 			answered.Add(validator)
 		}
 	}
 	claims := claimedRounds(e.inbox.voters(height), nil)
-	limit := max(e.roster.sharedRound(func(validator int) int { return claims[validator] })+unattendedLead, claims[v.self])
+	limit := max(e.roster().sharedRound(func(validator int) int { return claims[validator] })+unattendedLead, claims[v.self])
 	for validator, claim := range claims {
 		if !answered.Has(validator) || claim > limit {
 			claims[validator] = -1
@@ -61,7 +61,7 @@ func (r *roster) lastQuorumRound(claims []int) (round int, known bool) {
 // namesBut returns the names of the validators that do not meet a condition.
 func (r *roster) namesBut(condition func(validator int) bool) (names []string) {
 	for validator, about := range r.members {
-		if !condition(validator) {
+		if about.Power > 0 && !condition(validator) {
 			names = append(names, about.Name)
 		}
 	}
@@ -87,7 +87,7 @@ func (v *voter) dispel() error {
 		e.greeting.limitWitnesses(e.Newest() + blindHeights)
 	}
 	height := e.Newest() + 1
-	round, known := e.roster.lastQuorumRound(v.credibleClaims(height))
+	round, known := e.roster().lastQuorumRound(v.credibleClaims(height))
 	// An answer with a certificate shows no votes, and may have come just now.
 	if e.Newest() >= height {
 		return nil
@@ -134,10 +134,10 @@ func (v *voter) awaitedAfterReboot() []string {
 		claims := v.credibleClaims(e.Newest() + 1)
 		heard = func(validator int) bool { return claims[validator] >= 0 }
 	}
-	if e.roster.hidesNoQuorum(heard) || e.roster.weigh(heard) < e.roster.quorum {
+	if e.roster().hidesNoQuorum(heard) || e.roster().weigh(heard) < e.roster().quorum {
 		return nil
 	}
-	return e.roster.namesBut(heard)
+	return e.roster().namesBut(heard)
 }
 
 func whyRebooted(awaited []string) string {
@@ -155,9 +155,9 @@ func (v *voter) warnings() (warnings []string) {
 			"give it a /dev/shm, or a RUNTIME_DIRECTORY on a tmpfs")
 	}
 	up := func(validator int) bool { return validator == v.self || e.network.Up(mesh.Peer(validator)) }
-	if power := e.roster.weigh(up); e.roster.hidesNoQuorum(up) || power < e.roster.quorum || power-e.roster.power(v.self) >= e.roster.quorum {
+	if power := e.roster().weigh(up); e.roster().hidesNoQuorum(up) || power < e.roster().quorum || power-e.roster().power(v.self) >= e.roster().quorum {
 		return warnings
 	}
 	return append(warnings, fmt.Sprintf("do not %s while it cannot reach %s: the chain would halt until they are back, or an operator acts",
-		event, strings.Join(e.roster.namesBut(up), ", ")))
+		event, strings.Join(e.roster().namesBut(up), ", ")))
 }

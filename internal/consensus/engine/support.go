@@ -57,8 +57,8 @@ func (in *inbox) watch(block signer.Block, polka bool) contract.Support {
 		in.count.vouched()
 	}
 	for validator, voter := range in.shelf(in.now.Height).voters {
-		in.count.note(in.roster, validator, voter.Prevote)
-		in.count.note(in.roster, validator, voter.Precommit)
+		in.count.note(in.at(in.now.Height), validator, voter.Prevote)
+		in.count.note(in.at(in.now.Height), validator, voter.Precommit)
 	}
 	return contract.Support{Vouched: vouched, Prevoted: prevoted}
 }

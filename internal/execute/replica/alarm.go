@@ -50,7 +50,7 @@ func (r *Replica) WatchReports() {
 
 // watchAlarm needs the lock held.
 func (r *Replica) watchAlarm() {
-	inputs := r.tally.Disputed()
+	inputs := r.tally().Disputed()
 	message := disputeMessage
 	if len(inputs) > 0 && r.alarm != nil && r.alarm.ofSplit {
 		r.alarm = nil // The dispute may be on another step, and a liar may have staged the split.
@@ -113,7 +113,7 @@ const (
 func (r *Replica) keepLeftOut(s *session, head *step, height format.Height) {
 	r.forgetLeftOut(s)
 	for _, own := range s.reports() {
-		if _, agreed := r.tally.Agreed(own.Input); agreed {
+		if _, agreed := r.tally().Agreed(own.Input); agreed {
 			continue
 		}
 		steps := s.head.path(own.Input)
@@ -128,7 +128,7 @@ func (r *Replica) keepLeftOut(s *session, head *step, height format.Height) {
 // forgetLeftOut drops the copies that are old, or that can no longer be disputed. It needs the lock held.
 func (r *Replica) forgetLeftOut(s *session) {
 	s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOut) bool {
-		_, agreed := r.tally.Agreed(l.input)
+		_, agreed := r.tally().Agreed(l.input)
 		return agreed || time.Now().After(l.until)
 	})
 }
@@ -201,11 +201,11 @@ func (r *Replica) firstDifference(ctx context.Context, steps []step) format.ID {
 	for _, st := range steps {
 		var witnesses []int
 		r.changed.Await(reporting, &r.mu, func() bool {
-			result, agreed := r.tally.Agreed(st.input)
+			result, agreed := r.tally().Agreed(st.input)
 			if agreed && result == st.Result {
 				return true // Whoever contradicts a quorum has nothing to say of this copy.
 			}
-			witnesses = r.tally.Opponents(st.input, st.Result)
+			witnesses = r.tally().Opponents(st.input, st.Result)
 			return agreed || len(witnesses) > 0
 		})
 		if id := r.differenceIn(ctx, &st, witnesses); id != (format.ID{}) || ctx.Err() != nil {

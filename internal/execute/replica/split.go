@@ -41,7 +41,7 @@ func (r *Replica) watchSplit() {
 	case now.Sub(p.since) >= splitAfter:
 		p.input, p.until = input, now.Add(splitKept)
 	}
-	p.shown = now.Before(p.until) && r.tally.Split(p.input)
+	p.shown = now.Before(p.until) && r.tally().Split(p.input)
 }
 
 // splitStep returns the input of the copy's first unsettled step on which the reports are split.
@@ -52,11 +52,11 @@ func (r *Replica) splitStep() (input format.Hash, found bool) {
 		return format.Hash{}, false
 	}
 	for _, own := range r.session.reports() {
-		if !r.tally.Split(own.Input) {
+		if !r.tally().Split(own.Input) {
 			continue
 		}
 		st := last(nil, r.session.head.path(own.Input))
-		if st.public || r.tally.NeedsAbsentees(own.Input, st.task.height, r.isUp) {
+		if st.public || r.tally().NeedsAbsentees(own.Input, st.task.height, r.isUp) {
 			return own.Input, true
 		}
 	}

@@ -25,10 +25,10 @@ func (p *peers) confirm(ctx context.Context, q request) (format.Hash, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q.kind = kindChunkDigest
-	answers := make(chan answer, len(p.genesis.Validators))
+	answers := make(chan answer, p.book.Slots())
 	pending := map[mesh.Peer]bool{}
-	for i := range p.genesis.Validators {
-		if peer := mesh.Peer(i); peer != p.network.Self() {
+	for i, v := range p.book.Now() {
+		if peer := mesh.Peer(i); v.Power > 0 && peer != p.network.Self() {
 			pending[peer] = true
 			calls.Go(func() {
 				digest, ok := p.digestFrom(ctx, peer, q)

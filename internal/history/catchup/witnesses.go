@@ -25,6 +25,7 @@ type peers struct {
 	declined atomic.Uint64 // how often enough peers have said that what a vital request asked for is gone
 
 	genesis      *genesis.Genesis
+	book         *genesis.Book
 	verifier     *certificate.Verifier
 	network      mesh.Network
 	engine       Engine      // may be nil
@@ -49,13 +50,13 @@ type peers struct {
 }
 
 func newPeers(config Config, metrics *metrics) *peers {
-	validators := len(config.Genesis.Validators)
+	validators := config.book().Slots()
 	order := scatter(config.Network.Self(), validators)
 	if config.Followers == nil {
 		config.Followers = func() []string { return nil }
 	}
 	return &peers{
-		genesis: config.Genesis, verifier: certificate.NewVerifier(config.Genesis),
+		genesis: config.Genesis, book: config.book(), verifier: certificate.Following(config.book()),
 		network: config.Network, engine: config.Engine, record: config.Blame, metrics: metrics,
 		linger: func(call func(context.Context)) { go call(context.Background()) },
 		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
@@ -121,7 +122,8 @@ func (p *peers) candidates() []pull.Candidate {
 // blame charges a validator, if err says that it lied or stalled.
 func (p *peers) blame(peer mesh.Peer, err error) {
 	switch {
-	case int(peer) >= len(p.genesis.Validators): // A follower is here by the operator's choice, and has no record.
+	case int(peer) >= p.book.Slots(): // A follower is here by the operator's choice, and has no record.
+	case errors.Is(err, certificate.ErrUnknownRoster): // The links are fetched meanwhile.
 	case errors.Is(err, errStalled), errors.Is(err, context.DeadlineExceeded):
 		p.record.Charge(int(peer), blame.Silence, "error", err)
 	case errors.Is(err, errLied):
@@ -134,12 +136,12 @@ func (p *peers) blame(peer mesh.Peer, err error) {
 // nobody else to ask, as for a follower that only a few validators admit.
 func (p *peers) credible(some map[mesh.Peer]bool) bool {
 	power, rest := p.weigh(some)
-	return power >= p.genesis.Roster().Credible() || power > 0 && rest == 0
+	return power >= p.book.Now().Credible() || power > 0 && rest == 0
 }
 
 // weigh returns the power of some peers, and that of the other validators. A follower counts only those that it is connected to.
 func (p *peers) weigh(some map[mesh.Peer]bool) (power, rest int64) {
-	roster, self := p.genesis.Roster(), p.network.Self()
+	roster, self := p.book.Now(), p.network.Self()
 	return roster.Sum(func(slot int) bool { return some[mesh.Peer(slot)] }), roster.Sum(func(slot int) bool {
 		peer := mesh.Peer(slot)
 		return !some[peer] && peer != self && (int(self) < len(roster) || p.network.Up(peer))
@@ -161,8 +163,8 @@ func (p *peers) whoHasPruned(height format.Height) map[mesh.Peer]bool {
 
 // unreachable returns the names of the validators that cannot be asked at present.
 func (p *peers) unreachable() (names []string) {
-	for i, v := range p.genesis.Validators {
-		if !p.network.Up(mesh.Peer(i)) {
+	for i, v := range p.book.Now() {
+		if !v.IsVacant() && !p.network.Up(mesh.Peer(i)) {
 			names = append(names, v.Name)
 		}
 	}
@@ -171,14 +173,16 @@ func (p *peers) unreachable() (names []string) {
 
 // others returns the validators and the followers, but for this node.
 func (p *peers) others() []mesh.Peer {
-	return append(slices.Sorted(slices.Values(p.order)), p.followers()...)
+	roster := p.book.Now()
+	validators := slices.DeleteFunc(slices.Sorted(slices.Values(p.order)), func(peer mesh.Peer) bool { return roster[peer].IsVacant() })
+	return append(validators, p.followers()...)
 }
 
 // followers returns those that are listed at present.
 func (p *peers) followers() (listed []mesh.Peer) {
 	for i, key := range p.followerKeys() {
 		if key != "" {
-			listed = append(listed, mesh.Peer(len(p.genesis.Validators)+i))
+			listed = append(listed, mesh.Peer(p.book.Slots()+i))
 		}
 	}
 	return listed
@@ -188,7 +192,7 @@ func (p *peers) followers() (listed []mesh.Peer) {
 func (p *peers) names(some []mesh.Peer) string {
 	var names []string
 	for _, peer := range some {
-		if validators := p.genesis.Validators; int(peer) < len(validators) {
+		if validators := p.book.Now(); int(peer) < len(validators) {
 			names = append(names, validators[peer].Name)
 		} else {
 			names = append(names, "follower "+p.followerKeys()[int(peer)-len(validators)])

@@ -13,10 +13,10 @@ import (
 	"tidewater.example/megablock/genesis"
 )
 
-// A Record holds the offences of every validator, which it knows by its index in
-// the genesis. It is safe for concurrent use, and may be called under any lock.
+// A Record holds the offences of every validator, which it knows by its
+// slot. It is safe for concurrent use, and may be called under any lock.
 type Record struct {
-	genesis *genesis.Genesis
+	book    *genesis.Book
 	logger  *slog.Logger
 	counted *prometheus.CounterVec
 
@@ -26,13 +26,18 @@ type Record struct {
 
 // New returns a record in which everyone is trusted. The logger and the registerer may be nil.
 func New(g *genesis.Genesis, logger *slog.Logger, registerer prometheus.Registerer) *Record {
+	return Following(genesis.NewBook(g), logger, registerer)
+}
+
+// Following is [New] for validators that may change.
+func Following(book *genesis.Book, logger *slog.Logger, registerer prometheus.Registerer) *Record {
 	return &Record{
-		genesis: g,
-		logger:  cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		book:   book,
+		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)),
 		counted: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "megablock_blame_offences_total", Help: "Offences that this node has seen other validators commit.",
 		}, []string{"offence"}),
-		sheets: make([]sheet, len(g.Validators)),
+		sheets: make([]sheet, book.Slots()),
 	}
 }
 
@@ -49,8 +54,15 @@ func (r *Record) Charge(validator int, o Offence, details ...any) {
 	if table[o].faulty {
 		level = slog.LevelWarn
 	}
-	logger := r.logger.With("validator", r.genesis.Validators[validator].Name, "offence", o.String())
+	logger := r.logger.With("validator", r.book.Coming()[validator].Name, "offence", o.String())
 	logger.Log(context.Background(), level, "distrusting a validator for a while", details...)
+}
+
+// Pardon forgets a validator's offences, which were those of keys that it no longer has.
+func (r *Record) Pardon(validator int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sheets[validator] = sheet{}
 }
 
 // Cost returns what a validator's offences cost it now. It is zero for one that is trusted.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"slices"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -45,9 +44,9 @@ type Config struct {
 // Run votes until a charter has the validator's operator, or ctx ends. It fails if it has no operator to name.
 func Run(ctx context.Context, c Config) error {
 	self := format.AddressOf(c.NodeKey)
-	slot := slices.IndexFunc(c.Book.Newest().Roster, func(v genesis.Validator) bool { return v.NodeKey == self })
+	slot := c.Book.Newest().Roster.SlotOf(self)
 	named := func() bool { return c.Book.Newest().Operators[slot].Key != format.Address{} }
-	if named() {
+	if slot < 0 || named() {
 		return nil
 	}
 	operator, err := c.Operator()

@@ -74,7 +74,9 @@ type Mesh struct {
 	// you run or agree to serve: they may pass submissions on, and one that is down holds up recover-signer.
 	// See journal/decisions/backfill.md and journal/bugs/consensus/recovery-past-a-follower.md.
 	Followers []format.Address  `toml:"followers" comment:"Public keys of the nodes without voting power that may connect."`
-	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the genesis gives."`
+	Dial      map[string]string `toml:"dial,omitempty" comment:"Validators, by name, to dial at another address than the charter gives."`
+	// Seeds are needed only if every validator that this node knows of has since left or moved.
+	Seeds []string `toml:"seeds,omitempty" comment:"Mesh addresses at which to ask who the validators are now."`
 }
 
 // API configures the public service.

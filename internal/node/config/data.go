@@ -36,3 +36,6 @@ func (d Data) Application(name string) string { return d.path("applications/" + 
 func (d Data) Dirs() []string {
 	return []string{d.Engine(), d.Batches(), d.History(), d.Evidence(), d.Application("")}
 }
+
+// Links holds the proofs of the charters.
+func (d Data) Links() string { return d.path("links") }

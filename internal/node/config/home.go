@@ -121,3 +121,6 @@ func makePrivateDir(dir string) error {
 	}
 	return nil
 }
+
+// Successor returns where the keys wait that are to replace the node's. It has the layout of a home.
+func (h Home) Successor() Home { return Home(h.Path("next")) }

@@ -102,9 +102,10 @@ func readTail(r *codec.Reader) (a affairs, p Progress) {
 // A sitting runs the node legs of one cut, in its order.
 type sitting struct {
 	affairs
-	genesis *genesis.Genesis
-	height  format.Height
-	time    int64
+	genesis   *genesis.Genesis
+	height    format.Height
+	time      int64
+	asCouncil bool // the leg that is running is the council's
 
 	draft   *genesis.Charter              // what this height will announce, or nil
 	changed map[format.Address]format.Row // by the transactions that have applied
@@ -168,7 +169,9 @@ func (t *sitting) close() (affairs, []format.Row) {
 	}
 	if c := t.draft; c != nil {
 		for _, n := range t.namings {
-			c.Operators[n.slot].Key = n.operator
+			if o := &c.Operators[n.slot]; o.Key == (format.Address{}) && !c.Roster[n.slot].IsVacant() {
+				o.Key = n.operator
+			}
 		}
 		c.Previous, c.Start = t.newestHash, t.height+notice
 		if !t.newest.Adopted() {

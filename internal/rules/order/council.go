@@ -37,7 +37,7 @@ func parsePrograms(encoded []byte) ([]Program, error) {
 // adopt names a validator's operator, which a node key may do only until a charter has one.
 // While there is no charter it also votes for the first.
 func (t *sitting) adopt(actor format.Address, args format.Values) fault {
-	slot := slices.IndexFunc(t.newest.Roster, func(v genesis.Validator) bool { return v.NodeKey == actor })
+	slot := t.newest.Roster.SlotOf(actor)
 	if slot < 0 {
 		return reject(format.CodeUnauthorized, "only a validator's node key may call adopt")
 	}
@@ -74,12 +74,12 @@ func (t *sitting) cast(motion format.Hash, slots ...int) (passed bool) {
 	roster := t.charter(t.height).Roster
 	power, voters := int64(0), 0
 	for _, v := range t.votes {
-		if v.Motion == motion {
+		if v.Motion == motion && roster.Power(v.Slot) > 0 {
 			power += roster.Power(v.Slot)
 			voters++
 		}
 	}
-	return power >= roster.Quorum() && voters >= min(2, len(roster))
+	return power >= roster.Quorum() && voters >= min(2, roster.Voters())
 }
 
 // vote counts an operator's vote for the legs after the first, and if it is the last that they need,

@@ -53,6 +53,11 @@ var methods = map[string]method{
 	"grant":       {"account, rate, credit, max_ranges", []format.Kind{address, number, number, number}, true, (*sitting).grant},
 	"set":         {"parameter, value", []format.Kind{text, anyKind}, true, (*sitting).set},
 	"application": {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).application},
+	"add":         {"name, consensus key, node key, operator, mesh, api", []format.Kind{text, address, address, address, text, text}, true, (*sitting).add},
+	"remove":      {"name", []format.Kind{text}, true, (*sitting).remove},
+	"validator":   {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).validator},
+	"rotate":      {"name, consensus key, node key", []format.Kind{text, address, address}, false, (*sitting).rotate},
+	"move":        {"name, mesh, api", []format.Kind{text, text, text}, false, (*sitting).move},
 }
 
 // runLegs may leave the sitting half changed, unless the transaction applies.
@@ -83,7 +88,7 @@ func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fau
 	name, rest, _ := format.CutMethod(encoded)
 	m, known := methods[name]
 	if !known {
-		return reject(format.CodeBadCall, "a node leg calls adopt, open, lock, give, grant, set or application, or as the first leg vote")
+		return reject(format.CodeBadCall, "the node has no such call, and vote must be the first leg")
 	}
 	args, ok := arguments(rest, m.kinds)
 	switch {
@@ -92,6 +97,7 @@ func (t *sitting) call(actor format.Address, isCouncil bool, encoded []byte) fau
 	case m.council && !isCouncil:
 		return reject(format.CodeUnauthorized, "only the council may call %s", name)
 	}
+	t.asCouncil = isCouncil
 	return m.run(t, actor, args)
 }
 

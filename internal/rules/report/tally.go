@@ -14,6 +14,7 @@ const remembered = 2 * MaxReports
 
 // A Tally counts the reports about one application.
 type Tally struct {
+	roster  genesis.Roster
 	quorum  int64
 	senders []sender
 	polls   map[format.Hash]*poll
@@ -38,16 +39,33 @@ type poll struct {
 
 type option struct {
 	Result
-	power int64
+	power  int64
+	voters int
 }
 
 // NewTally returns an empty tally.
 func NewTally(roster genesis.Roster) *Tally {
-	t := &Tally{quorum: roster.Quorum(), senders: make([]sender, len(roster)), polls: map[format.Hash]*poll{}}
-	for i, v := range roster {
-		t.senders[i].power = v.Power
-	}
+	t := &Tally{senders: make([]sender, len(roster)), polls: map[format.Hash]*poll{}}
+	t.Reweigh(roster)
 	return t
+}
+
+// Reweigh counts by another roster of as many slots. It forgets the reports of every key that has left.
+func (t *Tally) Reweigh(roster genesis.Roster) {
+	for i, v := range roster {
+		s := &t.senders[i]
+		if t.roster != nil && v.NodeKey != t.roster[i].NodeKey {
+			for len(s.polls) > 0 {
+				t.forgetOldest(i)
+			}
+			*s = sender{}
+		}
+		for _, p := range s.polls {
+			p.options[p.choices[i]-1].power += v.Power - s.power
+		}
+		s.power = v.Power
+	}
+	t.roster, t.quorum = roster, roster.Quorum()
 }
 
 // Add counts a validator's standing, and reports whether it gave some result a
@@ -84,12 +102,13 @@ func (p *poll) join(validator int, power int64, result Result) int64 {
 	i := slices.IndexFunc(p.options, func(o option) bool { return o.Result == result })
 	if i < 0 {
 		// An abandoned option is used again, so there are never more options than validators.
-		if i = slices.IndexFunc(p.options, func(o option) bool { return o.power == 0 }); i < 0 {
+		if i = slices.IndexFunc(p.options, func(o option) bool { return o.voters == 0 }); i < 0 {
 			i, p.options = len(p.options), append(p.options, option{})
 		}
 		p.options[i].Result = result
 	}
 	p.options[i].power += power
+	p.options[i].voters++
 	p.choices[validator] = uint16(i + 1)
 	p.voters++
 	return p.options[i].power
@@ -100,6 +119,7 @@ func (t *Tally) forgetOldest(validator int) {
 	p := s.polls[0]
 	s.polls = s.polls[1:]
 	p.options[p.choices[validator]-1].power -= s.power
+	p.options[p.choices[validator]-1].voters--
 	p.choices[validator] = 0
 	if p.voters--; p.voters == 0 {
 		delete(t.polls, p.input)

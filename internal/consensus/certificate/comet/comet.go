@@ -6,6 +6,9 @@ package comet
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -32,39 +35,102 @@ type Network struct {
 	ChainID string
 	// Validators must be copied before it is changed.
 	Validators *types.ValidatorSet
-	Seat       []int32 // by index in the genesis
+	Hash       []byte  // of Validators, as a header has it
+	Seat       []int32 // by slot; -1 for one without power
 	Index      []int   // by seat
 }
+
+// ChainID returns [Network.ChainID].
+func ChainID(g *genesis.Genesis) string { return g.Hash().String()[:types.MaxChainIDLen] }
 
 // NewNetwork translates a valid genesis.
 func NewNetwork(g *genesis.Genesis) *Network { return NetworkOf(g, g.Roster()) }
 
 // NetworkOf translates one of a network's rosters.
 func NetworkOf(g *genesis.Genesis, roster genesis.Roster) *Network {
-	validators := make([]*types.Validator, len(roster))
-	for i, v := range roster {
-		validators[i] = types.NewValidator(ed25519.PubKey(v.ConsensusKey[:]), v.Power)
+	var validators []*types.Validator
+	var slots []int
+	for slot, v := range roster {
+		if v.Power > 0 {
+			validators, slots = append(validators, types.NewValidator(ed25519.PubKey(v.ConsensusKey[:]), v.Power)), append(slots, slot)
+		}
 	}
 	n := &Network{
-		ChainID:    g.Hash().String()[:types.MaxChainIDLen],
+		ChainID:    ChainID(g),
 		Validators: types.NewValidatorSet(validators),
-		Seat:       make([]int32, len(validators)),
+		Seat:       slices.Repeat([]int32{-1}, len(roster)),
 		Index:      make([]int, len(validators)),
 	}
-	for i, v := range validators {
-		n.Seat[i], _ = n.Validators.GetByAddress(v.Address)
-		n.Index[n.Seat[i]] = i
+	n.Hash = n.Validators.Hash()
+	for i, slot := range slots {
+		n.Seat[slot], _ = n.Validators.GetByAddress(validators[i].Address)
+		n.Index[n.Seat[slot]] = slot
 	}
 	return n
 }
 
-// Fits reports whether a certificate's signed header is small enough for this network. One
+// Eras keeps something that is costly to make for each of the last few eras that were asked about. The zero value is ready.
+type Eras[T any] struct {
+	mu   sync.Mutex
+	kept atomic.Pointer[[]ofEra[T]]
+}
+
+type ofEra[T any] struct {
+	era   *genesis.Era
+	value T
+}
+
+const keptEras = 8
+
+// Get returns an era's value.
+func (e *Eras[T]) Get(era *genesis.Era, build func(*genesis.Era) T) T {
+	if value, ok := e.find(era); ok {
+		return value
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	value, ok := e.find(era)
+	if !ok {
+		value = build(era)
+		kept := []ofEra[T]{{era, value}}
+		if before := e.kept.Load(); before != nil {
+			kept = append(kept, (*before)[:min(len(*before), keptEras-1)]...)
+		}
+		e.kept.Store(&kept)
+	}
+	return value
+}
+
+func (e *Eras[T]) find(era *genesis.Era) (value T, ok bool) {
+	if kept := e.kept.Load(); kept != nil {
+		for _, k := range *kept {
+			if k.era == era {
+				return k.value, true
+			}
+		}
+	}
+	return value, false
+}
+
+// Fits reports whether a certificate's signed header is small enough for so many validators. One
 // that is padded with absent precommits takes fifty times its size to decode.
-func (n *Network) Fits(certificate []byte) bool {
+func Fits(certificate []byte, validators int) bool {
 	r := codec.NewReader(certificate)
 	r.Tag(tagCertificate, "a certificate")
-	r.Bytes(headerBytes+precommitBytes*len(n.Index), "signed header")
+	r.Bytes(headerBytes+precommitBytes*validators, "signed header")
 	return r.Err() == nil
+}
+
+// HeightOf returns the height that a certificate's manifest claims, or zero. It does not decode the signed header.
+func HeightOf(certificate []byte) format.Height {
+	r := codec.NewReader(certificate)
+	r.Tag(tagCertificate, "a certificate")
+	r.Bytes(MaxSignedHeaderBytes, "signed header")
+	m, err := format.ParseManifest(r.Bytes(format.MaxManifestBytes, "manifest"))
+	if err != nil {
+		return 0
+	}
+	return m.Height
 }
 
 // A Decision is the content of a certificate.

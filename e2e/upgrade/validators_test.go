@@ -1,0 +1,178 @@
+package upgrade
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/megablock/client"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+// A council passes motions with the keys of the operators that it has.
+type council struct {
+	*Books
+	operators []*Node
+}
+
+// startCouncil starts a network of the ledger and the exchange, whose client follows the validators by itself.
+func startCouncil(t *testing.T, powers ...int64) *council {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), powers...)
+	n.SetBlockInterval(genesis.MinBlockInterval)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.AwaitCharter(HasEveryOperator)
+	c := &council{Books: &Books{Network: n}, operators: slices.DeleteFunc(slices.Clone(n.Nodes), func(v *Node) bool { return v.Power == 0 })}
+	n.Client = c.connect(t.TempDir())
+	return c
+}
+
+func (c *council) connect(dir string, endpoints ...client.Endpoint) *client.Client {
+	made := must.Get(client.New(client.Config{Genesis: c.Genesis, Dir: dir, Endpoints: endpoints}))
+	c.T.Cleanup(func() { made.Close() })
+	return made
+}
+
+// pass returns the charter that a motion has announced.
+func (c *council) pass(motion ...format.Leg) *genesis.Charter {
+	c.T.Helper()
+	ctx := Patient(c.T)
+	number := must.Get(c.Client.Votes(ctx, client.ReadOptions{})).Number
+	for _, v := range c.operators {
+		receipt, err := c.Client.Submit(ctx, SignedBy(v.Key(v.Home.OperatorKeyFile()), client.Vote(number, motion...)...))
+		if err != nil || receipt.Outcome.Status != format.Applied {
+			c.T.Fatalf("the vote of %s: %+v, %v", v.Name, receipt, err)
+		}
+		if must.Get(c.Client.Votes(ctx, client.ReadOptions{})).Number > number {
+			must.Get(c.Client.Terms(ctx, client.ReadOptions{}))
+			return c.Client.Charters()[len(c.Client.Charters())-1]
+		}
+	}
+	c.T.Fatal("the motion has not passed")
+	return nil
+}
+
+func (c *council) awaitStart(charter *genesis.Charter) {
+	Await(c.T, "the charter to start", func() bool {
+		height, _ := c.Client.Sync(Patient(c.T))
+		return height > charter.Start
+	})
+}
+
+// recruit lays out the home of a validator that the network does not know.
+func (c *council) recruit(name string) (*Node, format.Leg) {
+	spec := must.Get(testnet.LocalNodes(1))[0]
+	v := &Node{Network: c.Network, NodeSpec: spec, Name: name, Home: config.Home(filepath.Join(filepath.Dir(string(c.Nodes[0].Home)), name)), Raw: RawClient(spec.API)}
+	keys := testnet.Node{Config: spec.Config(), NodeKey: testnet.Key("", ""), ConsensusKey: testnet.Key("", ""), OperatorKey: testnet.Key("", "")}
+	Check(c.T, keys.Write(v.Home))
+	Check(c.T, c.Genesis.Save(v.Home.GenesisFile()))
+	Check(c.T, os.Link(c.Nodes[0].Home.Path(testnet.AccountsFile), v.Home.Path(testnet.AccountsFile)))
+	c.Nodes = append(c.Nodes, v)
+	return v, client.NodeLeg("add", format.Text(name), public(keys.ConsensusKey), public(keys.NodeKey), public(keys.OperatorKey),
+		format.Text(spec.Mesh), format.Text("http://"+spec.API))
+}
+
+func public(key ed25519.PrivateKey) format.Value { return format.AddressOf(key).Value() }
+
+func power(v *Node, power uint64) format.Leg {
+	return client.NodeLeg("validator", format.Text(v.Name), format.Text("power"), format.Uint(power))
+}
+
+// nextKeys gives a validator's home the keys that are to replace its own.
+func nextKeys(v *Node) format.Leg {
+	consensus, node := testnet.Key("", ""), testnet.Key("", "")
+	Check(v.T, errors.Join(keyfile.Save(v.Home.Successor().NodeKeyFile(), node), keyfile.Save(v.Home.Successor().ConsensusKeyFile(), consensus)))
+	return client.NodeLeg("rotate", format.Text(v.Name), public(consensus), public(node))
+}
+
+func (c *council) awaitSignature(v *Node) {
+	c.T.Helper()
+	Await(c.T, v.Name+" to sign a certificate", func() bool {
+		terms, err := c.Client.Terms(Patient(c.T), client.ReadOptions{})
+		return err == nil && slices.Contains(terms.Certificate.Signers, terms.InForce.Roster.Slot(v.Name))
+	})
+}
+
+func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1)
+	founders, stop := slices.Clone(c.Nodes), c.KeepPaying()
+
+	t.Log("three join, without power")
+	var recruits []*Node
+	var motion []format.Leg
+	for i := range founders {
+		v, add := c.recruit(fmt.Sprint("recruit", i))
+		recruits, motion = append(recruits, v), append(motion, add)
+	}
+	charter := c.pass(motion...)
+	Start(recruits...)
+	c.awaitStart(charter)
+	AwaitReady(recruits...)
+
+	t.Log("they take over at one height")
+	motion = nil
+	for i, v := range recruits {
+		motion = append(motion, power(v, uint64(2+i)), client.NodeLeg("remove", format.Text(founders[i].Name)))
+	}
+	c.awaitStart(c.pass(motion...))
+	c.AwaitMore(20)
+	for _, v := range founders {
+		Await(t, v.Name+" to see that it has left", func() bool { return !v.Status().GetReady() })
+	}
+	StopCleanly(founders...)
+	c.operators = recruits
+
+	t.Log("one that every quorum needs replaces its own keys")
+	needed := recruits[2]
+	old := needed.Key(needed.Home.NodeKeyFile())
+	receipt := must.Get(c.Client.Submit(Patient(t), SignedBy(needed.Key(needed.Home.OperatorKeyFile()), nextKeys(needed))))
+	if receipt.Outcome.Status != format.Applied {
+		t.Fatalf("the rotation: %+v", receipt.Outcome)
+	}
+	c.awaitStart(&genesis.Charter{Start: receipt.Height + genesis.Notice})
+	c.awaitSignature(needed)
+	if old.Equal(needed.Key(needed.Home.NodeKeyFile())) {
+		t.Error("the old key is still there")
+	}
+	c.AwaitMore(20)
+	stop()
+
+	t.Log("a wiped validator and a new client have only the genesis and one address")
+	wiped := recruits[0]
+	StopCleanly(wiped)
+	Check(t, os.RemoveAll(wiped.DataDir()))
+	wiped.Configure(func(settings *config.Config) { settings.Mesh.Seeds = []string{recruits[1].Mesh} })
+	Start(wiped)
+	AwaitReady(wiped)
+	c.awaitSignature(wiped)
+	dir := t.TempDir()
+	newcomer := c.connect(dir, client.Endpoint{URL: "http://" + wiped.API})
+	c.CheckState(newcomer, c.Pay(newcomer))
+
+	t.Log("the next run of that client knows the validators")
+	c.Pay(c.connect(dir))
+}
+
+func TestADeadValidatorIsRemovedAndOneThatWasAwayTakesItsNewKeys(t *testing.T) {
+	c := startCouncil(t, 3, 3, 3, 1, 1, 0)
+	dead, away, follower := c.Nodes[3], c.Nodes[4], c.Nodes[5]
+	stop := c.KeepPaying()
+	Kill(dead, away, follower)
+	c.awaitStart(c.pass(client.NodeLeg("remove", format.Text(dead.Name)), nextKeys(away), power(c.Nodes[0], 2)))
+	c.AwaitMore(20)
+	Start(away, follower)
+	AwaitReady(away, follower)
+	c.awaitSignature(away)
+	stop()
+	c.CheckNewest(away, follower)
+}

@@ -1,0 +1,90 @@
+// Package links keeps the proofs of a network's charters for ever, and exchanges them with peers.
+//
+// They are apart from the rest of history, because a node needs them first: they say who its peers are, and who it is.
+package links
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/durable"
+)
+
+// A Store is a directory with a file for each link, and the book of their charters. It is safe for concurrent use.
+type Store struct {
+	fs     vfs.FS
+	dir    string
+	book   *genesis.Book
+	adding sync.Mutex
+}
+
+// Open reads a directory, which need not exist. A nil fs is the real disk.
+func Open(fs vfs.FS, dir string, g *genesis.Genesis) (*Store, error) {
+	s := &Store{fs: cmp.Or(fs, vfs.Default), dir: dir, book: genesis.NewBook(g)}
+	for index := 0; ; index++ {
+		if err := s.load(index); errors.Is(err, os.ErrNotExist) {
+			return s, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("read %s: %w", s.path(index), err)
+		}
+	}
+}
+
+func (s *Store) path(index int) string { return s.fs.PathJoin(s.dir, fmt.Sprintf("%06d.link", index)) }
+
+func (s *Store) load(index int) error {
+	encoded, err := s.Link(index)
+	if err != nil {
+		return err
+	}
+	link, err := format.ParseLink(encoded)
+	if err != nil {
+		return err
+	}
+	charter, err := genesis.ParseCharter(link.Charter)
+	if err != nil {
+		return err
+	}
+	return s.book.Add(charter)
+}
+
+// Book returns the charters of the links. Only the store may add to it.
+func (s *Store) Book() *genesis.Book { return s.book }
+
+// Link returns an encoded link, counted from 0.
+func (s *Store) Link(index int) ([]byte, error) {
+	content, err := durable.ReadFile(s.fs, s.path(index))
+	if err != nil {
+		return nil, err
+	}
+	link := content[min(len(content), len(format.Hash{})):]
+	if sum := format.Sum(link); !bytes.HasPrefix(content, sum[:]) {
+		return nil, errors.New("it is damaged")
+	}
+	return link, nil
+}
+
+// Add keeps a verified link, unless the store has one to its charter. That must otherwise
+// follow the newest. After [genesis.ErrNoRoom] the link is kept for the next [Open].
+func (s *Store) Add(encoded []byte, charter *genesis.Charter) error {
+	s.adding.Lock()
+	defer s.adding.Unlock()
+	if charter.Previous == s.book.HashOf(s.book.Newest()) {
+		if err := durable.MakeDir(s.fs, s.dir); err != nil {
+			return err
+		}
+		sum := format.Sum(encoded)
+		if err := durable.ReplaceFile(s.fs, s.path(len(s.book.Charters())), append(sum[:], encoded...)); err != nil {
+			return err
+		}
+	}
+	return s.book.Add(charter)
+}

@@ -1,0 +1,213 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/execute"
+	"tidewater.example/megablock/internal/history/links"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+const (
+	// spareSlots is how many validators can be added during one run. The next has the node open itself again.
+	spareSlots = 16
+	// seekTimeout bounds the search for links before a start.
+	seekTimeout = 10 * time.Second
+)
+
+var errNewKeys = errors.New("the charter has replaced this validator's keys by those that were waiting")
+
+// reopens reports whether a run has ended only because the node must be put together anew.
+func reopens(err error) bool { return errors.Is(err, errNewKeys) || errors.Is(err, genesis.ErrNoRoom) }
+
+// A strangerError says that the home names a validator of which it has no charter.
+type strangerError struct{ error }
+
+// findSettings is [loadSettings], for a home that may lack the links which explain it.
+func findSettings(ctx context.Context, home config.Home) (*settings, error) {
+	s, err := loadSettings(home)
+	if _, stranger := errors.AsType[strangerError](err); !stranger {
+		return s, err
+	}
+	if err := s.fetchLinks(ctx); err != nil {
+		return nil, err
+	}
+	return loadSettings(home)
+}
+
+// fetchLinks asks at every address that the node knows, until one has shown links that explain its certificate and this node.
+func (s *settings) fetchLinks(ctx context.Context) error {
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	var asking errgroup.Group
+	for _, source := range s.sourcesAs(s.nodeKey, s.addresses()) {
+		asking.Go(func() error {
+			c, err := s.links.Fetch(ctx, source)
+			if slot, _ := s.book.Holder(format.AddressOf(s.nodeKey)); c != nil && (slot >= 0 || s.consensusKey == nil) {
+				cancel()
+			}
+			return err
+		})
+	}
+	if err = asking.Wait(); reopens(err) {
+		err = nil
+	}
+	return errors.Join(err, unlock())
+}
+
+// addresses returns all at which a validator may be, but for this one.
+func (s *settings) addresses() []string {
+	all := slices.Concat(s.config.Mesh.Seeds, slices.Collect(maps.Values(s.config.Mesh.Dial)))
+	for _, v := range slices.Concat(s.book.Now(), s.book.Coming()) {
+		if !v.IsVacant() && v.Name != s.validator.Name && s.config.Mesh.Dial[v.Name] == "" {
+			all = append(all, v.Mesh)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// sourcesAs returns callers that present a key, each over a connection of its own.
+func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) (sources []links.Source) {
+	caller, err := mesh.New(mesh.Config{Genesis: s.genesis.Hash(), Key: key})
+	if err != nil {
+		return nil // There is no such key.
+	}
+	for _, address := range addresses {
+		sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
+			return caller.CallAt(ctx, address, topic, request)
+		})
+	}
+	return sources
+}
+
+// peers returns the validators as the mesh should see them now. New ones, and new keys, are admitted from
+// their announcement, so that they are connected when they start. Old ones are admitted until then.
+func (s *settings) peers() []mesh.Validator {
+	now, coming := s.book.Now(), s.book.Coming()
+	peers := make([]mesh.Validator, len(now))
+	own, _ := s.book.Holder(format.AddressOf(s.nodeKey))
+	for slot, v := range now {
+		next := coming[slot]
+		if now.SlotOf(next.NodeKey) >= 0 {
+			next = genesis.Validator{}
+		}
+		if slot == own {
+			v, next = s.validator, genesis.Validator{}
+		} else if v.IsVacant() {
+			v, next = next, v
+		}
+		if !v.IsVacant() {
+			peers[slot] = mesh.Validator{Key: v.NodeKey[:], Address: cmp.Or(s.config.Mesh.Dial[v.Name], v.Mesh)}
+		}
+		if !next.IsVacant() {
+			peers[slot].Next = next.NodeKey[:]
+		}
+	}
+	return peers
+}
+
+// addHandover has the node follow the changes of validators.
+func (n *node) addHandover(executor *execute.Executor) {
+	n.links.Serve(n.network, func() []byte {
+		if c, err := n.consensus.Certificate(n.consensus.Newest()); err == nil {
+			return c.Bytes
+		}
+		return nil
+	})
+	n.add("links", links.Follower{
+		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
+		Sources: n.linkSources, Learn: n.consensus.Learn,
+	}.Run)
+	n.add("handover", n.followRosters)
+}
+
+// linkSources returns the peers that are up, and the addresses at which none is: a validator with another key may be there.
+func (n *node) linkSources() (sources []links.Source) {
+	addresses := n.addresses()
+	for slot, v := range n.peers() {
+		if peer := mesh.Peer(slot); peer != n.network.Self() && n.network.Up(peer) {
+			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == v.Address })
+			sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
+				return n.network.Call(ctx, peer, topic, request)
+			})
+		}
+	}
+	// A node that was away while its keys were replaced is admitted only with the next.
+	next, _ := keyfile.Load(n.home.Successor().NodeKeyFile())
+	return slices.Concat(sources, n.sourcesAs(n.nodeKey, addresses), n.sourcesAs(next, addresses))
+}
+
+// followRosters keeps the mesh to the book. It fails with [errNewKeys] once it has put the next keys in place.
+func (n *node) followRosters(ctx context.Context) error {
+	slot, _ := n.book.Holder(n.validator.NodeKey)
+	for told := false; ; {
+		changed := n.book.Changed()
+		if err := n.mesh.SetValidators(n.peers()); err != nil {
+			return err
+		}
+		if n.book.IsRetired(n.validator.NodeKey) {
+			if next, err := keyfile.Load(n.home.Successor().NodeKeyFile()); err == nil && format.AddressOf(next) == n.book.Now()[slot].NodeKey {
+				return cmp.Or(promoteKeys(n.home), errNewKeys)
+			}
+			// It goes on, since the others may yet need its last votes.
+			if !told {
+				told = true
+				n.log.Warn("the charter has removed this validator, or replaced its keys: stop this node once the others have gone on, and destroy its keys")
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// promoteKeys moves the waiting keys over the node's, and so destroys those. The node key goes first: see [finishPromotion].
+func promoteKeys(home config.Home) error {
+	if err := moveKey(home.Successor().NodeKeyFile(), home.NodeKeyFile()); err != nil {
+		return err
+	}
+	return finishPromotion(home)
+}
+
+// finishPromotion moves a consensus key that waits without its node key.
+func finishPromotion(home config.Home) error {
+	next := home.Successor()
+	if _, err := os.Stat(next.NodeKeyFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := moveKey(next.ConsensusKeyFile(), home.ConsensusKeyFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func moveKey(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(to))
+}
