@@ -184,9 +184,9 @@ func (p *pool) judgeLanes(roster genesis.Roster, now time.Time) {
 		p.clearLane(lane, tellers, quorum, now)
 	}
 	// A slow validator is late with all lanes alike, so it is compared with itself.
-	supplied, vacant := make([]int64, len(p.lanes)), len(p.lanes)-p.seated
+	supplied := make([]int64, len(p.lanes))
 	for _, t := range tellers {
-		usual := slices.Sorted(slices.Values(t.lacks))[vacant+(p.seated-1)/2] // Nothing is lacked of a vacant slot.
+		usual := slices.Sorted(slices.Values(t.lacks))[p.vacant+(p.seated()-1)/2] // Nothing is lacked of a vacant slot.
 		for lane, lack := range t.lacks {
 			if lack < usual+tardyAfter {
 				supplied[lane] += t.power

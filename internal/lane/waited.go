@@ -31,7 +31,7 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 // It returns the oldest arrival among the cleared batches, and among all.
 func (p *pool) leftOut(taken map[format.Hash]bool) (cleared, all time.Time) {
 	for i := range p.lanes {
-		lane, room := &p.lanes[i], p.limits.step/p.seated/4
+		lane, room := &p.lanes[i], p.limits.step/p.seated()/4
 		for _, h := range lane.unordered {
 			if lane.restricted || room < 0 {
 				break
