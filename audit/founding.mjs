@@ -14,7 +14,7 @@ export async function found({ binary, home: dir }, port) {
   const [operator, stranger] = [0, 1].map(() => W.account(randomBytes(32))), treasurer = operator.address.slice(1);
   const run = async (...args) => { const { exit, output } = await node.command(args, 20000); W.need(exit === 0, `megablock ${args[0]}: ${output}`); };
   const reply = async (call, request) => { const answer = await node.post(call, request, 10000); W.need(answer.reply, `${call}: ${JSON.stringify(answer)}`); return answer.reply; };
-  await run("init", "--mesh", `127.0.0.1:${port}`, "--api", `127.0.0.1:${port + 1}`, "--admin", `127.0.0.1:${port + 4}`);
+  await run("init", "--mesh", `127.0.0.1:${port}`, "--api", `127.0.0.1:${port + 1}`, "--admin", `127.0.0.1:${port + 2}`);
   fs.writeFileSync(`${dir}/balances.csv`, `account,asset,millionths\n${treasurer},USD,${OPENING}\n`);
   await run("genesis", "--network", "founded", "--operator", treasurer, "--balances", `${dir}/balances.csv`, "--out", `${dir}/founded-genesis`, `${node.home}/validator.json`);
   fs.cpSync(`${dir}/founded-genesis`, node.home, { recursive: true });

@@ -189,10 +189,13 @@ export class Node {
 }
 
 async function freePorts(n, slot) { // below the ephemeral range, so that nothing takes one while its node is down
-  const free = (port) => new Promise((done) => { const s = createServer().on("error", () => done(false)).listen(port, "127.0.0.1", () => s.close(() => done(true))); });
+  const take = (port) => new Promise((done) => { const s = createServer().on("error", () => done(false)).listen(port, "127.0.0.1", () => done(s.unref())); });
+  const free = async (port) => { const s = await take(port); return s && new Promise((done) => s.close(() => done(true))); };
   for (let tries = 0; tries < 50; tries++) {
     const base = 11000 + 100 * (8 * Math.floor(Math.random() * 10) + slot);
-    if ((await Promise.all(Array.from({ length: n }, (_, i) => free(base + i)))).every(Boolean)) return base;
+    const claim = await take(base + n - 1); // The last port stays taken, so that no other audit chooses these before the nodes have started.
+    if (claim && (await Promise.all(Array.from({ length: n - 1 }, (_, i) => free(base + i)))).every(Boolean)) return base;
+    if (claim) claim.close();
   }
   throw new Error("no free ports");
 }
