@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // The first validator has the defaults of init, and so the mesh address 127.0.0.1:26656.
@@ -23,9 +22,8 @@ func TestAValidatorThatNobodyCanNameOrDialIsRefused(t *testing.T) {
 		"another's address": `"name": "south", "mesh": "127.0.0.1:26656"`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, "genesis takes a validator with "+name)
 			if join(t, fields) == nil {
-				bug.Errorf("it takes %s", fields)
+				t.Errorf("it takes %s", fields)
 			}
 		})
 	}

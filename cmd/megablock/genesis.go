@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,9 @@ func (c *cli) genesisCommand() *cobra.Command {
 		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, entries []string) (err error) {
+			if spec.BlockInterval < genesis.MinBlockInterval {
+				return fmt.Errorf("--block-interval must be at least %v", genesis.MinBlockInterval)
+			}
 			if spec.Applications, spec.Accounts, err = money.applications(); err != nil {
 				return err
 			}
@@ -91,10 +95,14 @@ func assemble(spec testnet.Spec, entries, added []string) (*genesis.Genesis, err
 		if err := readJSON(file, &entry); err != nil {
 			return nil, fmt.Errorf("want a %s from 'megablock init': %w", entryFile, err)
 		}
-		g.Validators = append(g.Validators, entry)
-		if err := checkEntry(entry); err != nil {
+		err := checkEntry(entry)
+		if err == nil && len(entries) > 1 {
+			err = checkDialable(entry, g.Validators)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
+		g.Validators = append(g.Validators, entry)
 	}
 	return g, g.Validate()
 }
@@ -104,10 +112,29 @@ func checkEntry(v genesis.Validator) error {
 	if strings.TrimSpace(printable.Line(v.Name)) != v.Name {
 		return fmt.Errorf("name %q has a space at its end or start, or a character that cannot be printed", v.Name)
 	}
-	if err := v.CheckAddresses(); err != nil || v.Power > 0 {
+	switch err := v.CheckAddresses(); {
+	case err != nil:
 		return err
+	case v.Power <= 0:
+		return errors.New("power must be positive")
+	case v.Name == "":
+		return errors.New("the validator has no name")
 	}
-	return errors.New("power must be positive")
+	return nil
+}
+
+// checkDialable refuses an address at which others would not reach a validator.
+func checkDialable(v genesis.Validator, others []genesis.Validator) error {
+	host, port, _ := net.SplitHostPort(v.Mesh) // checkEntry has seen to that
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("mesh %q is no address that peers can dial: give this machine's name and port", v.Mesh)
+	}
+	for _, other := range others {
+		if strings.EqualFold(other.Mesh, v.Mesh) && other.NodeKey != v.NodeKey {
+			return fmt.Errorf("mesh %q is also the address of %s: give each its own, as 'megablock init --mesh' does", v.Mesh, other.Name)
+		}
+	}
+	return nil
 }
 
 func readJSON(file string, into any) error {

@@ -84,6 +84,9 @@ func (f moneyFlags) readAssets(operator format.Address, funded []format.Address)
 	for _, text := range f.assets {
 		name, issuer, named := strings.Cut(text, "=")
 		a := ledger.Asset{Name: strings.TrimSpace(name), Issuer: operator}
+		if upper := strings.ToUpper(a.Name); upper != a.Name && slices.Contains(apps.Assets(), upper) {
+			return nil, fmt.Errorf("--asset %s would be another asset than %s, which the exchange and lending take: write it in capitals", a.Name, upper)
+		}
 		if named {
 			if a.Issuer, err = readPayee(issuer); err != nil {
 				return nil, fmt.Errorf("--asset %s: %w", name, err)
