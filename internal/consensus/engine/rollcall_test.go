@@ -76,8 +76,9 @@ func TestAnAbsentProposerCostsOneTrip(t *testing.T) {
 					}
 					longest = max(longest, h.round)
 				}
-				if longest < 2 {
-					t.Error("no two absent proposers came in a row")
+				// The next is a deputy, so runs are left to TestPausedProposersAreFoundOutTogether.
+				if longest == 0 {
+					t.Error("no absent proposer has had a turn")
 				}
 			})
 		})

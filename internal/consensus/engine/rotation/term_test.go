@@ -40,6 +40,47 @@ func TestAProposerStaysUntilItsRoundFailsOrTheTermEnds(t *testing.T) {
 	}
 }
 
+// A third never builds. Without deputies, one term in 27 would begin with three of them.
+func TestAThirdThatIsSilentCostsOneRoundOfATerm(t *testing.T) {
+	o := orderOf(slices.Repeat([]int64{1}, 100)...)
+	var tip *format.Manifest
+	failed := 0
+	for height := format.Height(1); height < 100*TermHeights; height++ {
+		round := 0
+		for o.Proposer(tip, height, round) < 33 {
+			round++
+		}
+		if failed += round; round > 1 && height >= TermHeights {
+			t.Fatalf("height %d takes %d rounds", height, round+1)
+		}
+		tip, _ = o.build(tip, round)
+	}
+	if failed == 0 {
+		t.Error("they have drawn no term")
+	}
+}
+
+// Whoever holds a term, its successor's first place is drawn as if by nobody's doing.
+func TestADeputyCannotKeepATerm(t *testing.T) {
+	const terms = 200
+	o := orderOf(slices.Repeat([]int64{1}, 9)...)
+	var tip *format.Manifest
+	theirs := 0
+	for height := format.Height(1); height < terms*TermHeights; height++ {
+		// The faulty hand a term to each other where they can, and never give one up.
+		round, builder := 0, 0
+		if o.Proposer(tip, height, 0) < 3 && o.Proposer(tip, height, 1) < 3 {
+			round = 1
+		}
+		if tip, builder = o.build(tip, round); builder < 3 {
+			theirs++
+		}
+	}
+	if share := float64(theirs) / (terms * TermHeights); share > 0.42 {
+		t.Errorf("a third has built %.0f%% of the heights", 100*share)
+	}
+}
+
 func TestWhicheverRoundsFailSettledTurnsStayAndAllHaveOne(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		o := orderOf(rapid.SliceOfN(rapid.Int64Range(1, 9), 1, 5).Draw(t, "powers")...)
