@@ -60,7 +60,8 @@ func (s *session) reviewProposer() {
 		return
 	}
 	waits, _ := s.pacer.current()
-	took := time.Since(s.pacer.opening())
+	// If every disk stutters, the next proposer will do no better.
+	took := time.Since(s.pacer.opening()) - s.store.saving.expected()
 	// While a third is away the others are no quorum, so a proposer must see its lateness as they do.
 	if s.proposers.of(turn) == s.voter.self {
 		took += waits.Trip

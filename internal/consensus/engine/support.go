@@ -44,6 +44,14 @@ func (c *count) note(r *roster, validator int, vote signer.Statement) {
 	}
 }
 
+// isOutrun reports whether over two thirds of the power that takes part have voted for the block that is watched.
+func (in *inbox) isOutrun() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	active := in.roster().weigh(func(validator int) bool { return in.activeNear(validator, in.count.turn.Height) })
+	return 3*in.count.backers.power > 2*max(active, in.roster().quorum)
+}
+
 // watch begins the count for a block of the current turn, and ends the one before.
 func (in *inbox) watch(block signer.Block, polka bool) contract.Support {
 	vouched, prevoted := make(chan struct{}), make(chan struct{})

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -205,8 +206,63 @@ func TestASilentSuccessorCostsNoMoreThanTheFirst(t *testing.T) {
 
 func TestABacklogDrainsAtTwiceTheRateAtWhichItCame(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	d := dayPlan{validators: 7, fault: "outage", away: 4 * time.Second, seconds: 8, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	d := dayPlan{validators: 7, fault: "outage", away: 4 * time.Second, seconds: 9, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
 	if rate := d.drained(); rate < 2*dayRate**txScale {
 		t.Errorf("it drains at %d a second", rate)
 	}
+}
+
+// Its verifications take two trips longer than the others', so it is never needed, and its builds would be as slow.
+func TestAValidatorThatLagsLeavesItsTermsToTheirDeputies(t *testing.T) {
+	onRig(t, heavyFirst, func(t *testing.T, r *rig) {
+		r.strike(fault{verifying: 2 * rigTrip}, 0)
+		r.watch(3 * time.Second)
+		drawn := 0
+		for _, h := range r.watch(15 * time.Second) {
+			if slices.Contains(h.failed, 0) {
+				drawn++
+			}
+			if h.builder == 0 && h.round == 0 {
+				t.Fatalf("it has built height %d", h.height)
+			}
+		}
+		if drawn == 0 {
+			t.Error("it has drawn no term")
+		}
+	})
+}
+
+func TestALoadThatSlowsAllMakesNoneLag(t *testing.T) {
+	inRegions(t, 4, slices.Repeat([]int64{1}, 8), func(t *testing.T, r *rig) {
+		r.strike(fault{verifying: rigTrip}, 1, 2, 3, 4, 5, 6, 7) // and one to watch
+		r.watch(5 * time.Second)
+		for i, seat := range r.seats {
+			if seat.rollCall.lag.isLong() {
+				t.Errorf("validator %d lags", i)
+			}
+		}
+	})
+}
+
+// All others decline the terms that they draw, so each falls to the one deputy.
+func TestADeputyCannotKeepTermAfterTerm(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		var heights []outcome
+		for len(heights) < 15*rotation.TermHeights {
+			for _, seat := range r.seats {
+				seat.rollCall.lag.outrun.Store(math.MaxUint64)
+			}
+			heights = append(heights, r.watch(time.Nanosecond)...)
+		}
+		began, longest := heights[0].decided, time.Duration(0)
+		for i, h := range heights[1:] {
+			if h.builder != heights[i].builder {
+				began = heights[i].decided
+			}
+			longest = max(longest, h.decided.Sub(began))
+		}
+		if longest < longestTenure || longest > 2*longestTenure {
+			t.Errorf("one validator has built for %v on end", longest)
+		}
+	})
 }
