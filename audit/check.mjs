@@ -71,7 +71,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     if (!m || !e.scribe) continue;
     expect(m.time === (h === 1 ? Date.parse(genesis.time) : manifests.get(top).headerTime), "proof", `the time of ${h} is not that of the header before it`, e);
     expect(h === 1 || m.parent === manifests.get(top).block, "roots", `height ${h} does not follow the one before`, e);
-    expect(W.seedsFollow(h === 1 ? W.firstSeeds(genesisHash) : manifests.get(top).seeds, m), "proof", `the seeds of ${h} do not follow those before`, e);
+    expect(W.seedsFollow(h === 1 ? W.firstSeeds(genesisHash) : manifests.get(top).seeds, m, genesis), "proof", `the seeds of ${h} do not follow those before`, e);
     top = h;
     verified(e, () => {
       const raw = W.b64(transcript), bundles = W.readTranscript(raw), cut = W.readCut(batches.map(W.b64), m);

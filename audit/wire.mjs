@@ -162,22 +162,25 @@ function readManifest(b) {
   return r.end({ height, time, cut, transcript, seeds, parts, combined });
 }
 
-const termOf = (seed) => (/^.{40}0{16}/.test(seed) ? { line: seed.slice(0, 56) + "00000000", place: parseInt(seed.slice(56), 16), drawn: true } : { line: seed, place: 0 });
+const termOf = (seed) => (/^.{40}0{12}/.test(seed) ? { line: seed.slice(0, 40).padEnd(64, "0"), deputy: parseInt(seed.slice(52, 56), 16), place: parseInt(seed.slice(56), 16), drawn: true } : { line: seed, deputy: 0, place: 0 });
 export function firstProposer({ validators }, manifestBelow) { // of round 0
-  const { line, place } = termOf(manifestBelow.seeds[0]), left = [...validators];
+  const { line, deputy, place } = termOf(manifestBelow.seeds[0]), left = [...validators];
   for (let i = 0; ; i++) {
     let at = (H(unhex(line), uint(i)).readBigUInt64BE() * BigInt(left.reduce((n, v) => n + v.power, 0))) >> 64n;
-    const [drawn] = left.splice(left.findIndex((v) => (at -= BigInt(v.power)) < 0n), 1);
+    const second = i === 1 ? left.indexOf(validators[deputy - 1]) : -1, [drawn] = left.splice(second >= 0 ? second : left.findIndex((v) => (at -= BigInt(v.power)) < 0n), 1);
     if (i === place % validators.length) return drawn.name;
   }
 }
 export const firstSeeds = (genesisHash) => Array.from({ length: 7 }, (_, i) => hex(H("draw", unhex(genesisHash), uint(i + 1))));
 const TERM = 8; // heights, at the block interval that `testnet` chooses
-// Whether a manifest's seeds are those below it, moved on by one. Only the builder's line may change its place, and a new line begins only with a term.
-export function seedsFollow(below, { height, seeds }) {
+// Whether a manifest's seeds are those below it, moved on by one. Only the builder's line may change its place, a new line begins only with a term,
+// and a line gets one deputy for good, when it comes third.
+export function seedsFollow(below, { height, seeds }, { validators }) {
   const [builder, ...before] = [...below, below[6]].map(termOf), now = seeds.map(termOf), fresh = (height + 7) % TERM === 0 || !before[6].drawn;
   const mine = (i) => i > 0 && before[i].line === builder.line && !(i === 6 && fresh), place = Math.max(builder.place, ...now.filter((s, i) => mine(i) && s.place > before[i].place).map((s) => s.place));
-  return now.every((s, i) => (i === 6 && fresh ? s.drawn && !s.place && s.line !== before[6].line : s.line === before[i].line && s.place === (mine(i) ? Math.max(place, before[i].place) : before[i].place)));
+  const deputy = (i) => (before[2].drawn && !before[2].deputy && before[i].line === before[2].line ? now[2].deputy : before[i].deputy);
+  if (now[2].drawn && !validators[now[2].deputy - 1]) return false;
+  return now.every((s, i) => (i === 6 && fresh ? s.drawn && !s.place && !s.deputy && s.line !== before[6].line : s.line === before[i].line && s.deputy === deputy(i) && s.place === (mine(i) ? Math.max(place, before[i].place) : before[i].place)));
 }
 
 // Protobuf, as far as needed: field number -> all its values.
