@@ -47,7 +47,7 @@ func (c *cli) finish(err error) {
 
 // exitStatus tells a transaction that may yet settle from any other failure. Go takes 2 for a crash.
 func exitStatus(err error) int {
-	if errors.Is(err, errInDoubt) || errors.Is(err, errUndecided) {
+	if errors.Is(err, errInDoubt) || errors.Is(err, errUndecided) || errors.Is(err, errNoNewReference) {
 		return 3
 	}
 	return 1
@@ -116,7 +116,7 @@ func (c *cli) command() *cobra.Command {
 		}
 	}
 	group("Try it:", c.devCommand())
-	group("Use a network:", c.txCommand(), c.signCommand(), c.sendCommand(), c.queryCommand(), c.schemaCommand(), c.receiptCommand(), c.rootsCommand(), c.blockCommand(), c.accountCommand(), c.charterCommand(), c.keysCommand())
+	group("Use a network:", c.txCommand(), c.signCommand(), c.sendCommand(), c.queryCommand(), c.schemaCommand(), c.receiptCommand(), c.referenceCommand(), c.historyCommand(), c.rootsCommand(), c.blockCommand(), c.accountCommand(), c.charterCommand(), c.keysCommand())
 	group("Keep books:", c.indexCommand(), c.statementCommand())
 	group("Run a node:", c.initCommand(), c.genesisCommand(), c.testnetCommand(), c.startCommand(), c.statusCommand(), c.appCommand(), c.abciCommand(), c.replayCommand(), c.recoverCommand())
 	group("Write an application:", c.conformCommand())

@@ -83,11 +83,16 @@ func (c *cli) receiptCommand() *cobra.Command {
 		}
 		return v, nil
 	})
+	return orUndecided(&decided, errUndecided, cmd)
+}
+
+// orUndecided has a command fail with doubt unless it sets decided. A script must not take a failure to ask for leave to pay again.
+func orUndecided(decided *bool, doubt error, cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
-		if !decided { // A script must not take a failure to ask for leave to pay again.
-			return errors.Join(err, errUndecided)
+		if !*decided {
+			return errors.Join(err, doubt)
 		}
 		return err
 	}

@@ -145,7 +145,8 @@ func (s *session) catalog(ctx context.Context, applications ...string) catalog {
 	var fetching sync.WaitGroup
 	for i, application := range applications {
 		if !isABCI(s.genesis, application) {
-			fetching.Go(func() { found[i], _ = s.fetchSchema(ctx, application) })
+			fetch, _ := s.schemas.LoadOrStore(application, sync.OnceValues(func() (*client.Schema, error) { return s.fetchSchema(ctx, application) }))
+			fetching.Go(func() { found[i], _ = fetch.(func() (*client.Schema, error))() })
 		}
 	}
 	fetching.Wait()

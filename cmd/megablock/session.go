@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,9 @@ type session struct {
 	accounts accounts
 	prober   prober
 	seen     seenDir
-	floor    format.Height // what was seen when the session began
+	schemas  sync.Map        // by application: a function that fetches its schema once
+	lasting  context.Context // ends with the command, and not with its --timeout
+	floor    format.Height   // what was seen when the session began
 
 	// The question and its diagnosis, which run at once, share these.
 	wanted     atomic.Uint64 // the height that a read names, or zero
@@ -187,6 +190,7 @@ func (c *cli) asks(cmd *cobra.Command, ask func(ctx context.Context, s *session,
 			return err
 		}
 		defer func() { go s.Close() }() // nothing may hold up the report
+		s.lasting = cmd.Context()
 		ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
 		defer cancel()
 		ctx, giveUp := context.WithCancelCause(ctx)

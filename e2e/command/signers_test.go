@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,6 +49,21 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	WantText(t, run("send "+file+" "+duplicate), "outcome applied")
 	RunFailing(t, "duplicate", in(online, "send "+duplicate+" "+file)...)
 	WantText(t, run("query ledger account @bank"), "value 100 410 0 0")
+
+	WantText(t, run("reference @alice 2"), "as @bank ledger transfer @alice EUR 90", "outcome applied")
+	if unused, _, err := Try(t, in(online, "reference @alice 3")...); !strings.Contains(unused, "unused") || fmt.Sprint(err) != "exit status 3" {
+		t.Errorf("an unused reference gives %q, %v", unused, err)
+	}
+	type page struct {
+		Entries []struct{ Status, Reference string }
+		Next    string
+	}
+	first := RunJSON[page](t, in(online, "history @bank --after 0 --limit 1")...)
+	rest := RunJSON[page](t, in(online, "history @bank --after "+first.Next)...)
+	if got := fmt.Sprint(first.Entries, rest.Entries); got != "[{applied 1}] [{applied 2} {rejected 2}]" {
+		t.Errorf("the bank's history is %s", got)
+	}
+	WantText(t, run("history ledger"), "as @alice ledger transfer @bank EUR 500")
 
 	// Alice's account keeps its address and its money, and gets new keys.
 	run("keys new first")

@@ -189,16 +189,20 @@ func (s *Server) describeFate(id format.ID, f history.Fate, prove bool) *apiv1.F
 	if f.State != history.Final {
 		return described
 	}
-	r := f.Receipt(prove)
-	described.Receipt = &apiv1.Receipt{
+	described.Receipt = s.describeReceipt(f.Receipt(prove), prove)
+	return described
+}
+
+func (s *Server) describeReceipt(r format.Receipt, prove bool) *apiv1.Receipt {
+	described := &apiv1.Receipt{
 		Outcome: describeOutcome(r.Outcome), Height: uint64(r.Height), Application: s.application(r.Part),
 		Ordered: uint64(r.Ordered), Index: uint32(r.Index), Outputs: r.Outputs.Append(nil),
 	}
 	if prove {
-		described.Receipt.Proof = r.Append(nil)
+		described.Proof = r.Append(nil)
 	} else if r.Outputs.Size() <= maxReadableOutputBytes {
 		for _, output := range r.Outputs {
-			described.Receipt.OutputsText = append(described.Receipt.OutputsText, output.String())
+			described.OutputsText = append(described.OutputsText, output.String())
 		}
 	}
 	return described

@@ -20,6 +20,9 @@ func (d Data) Batches() string { return d.path("batches") }
 // History returns the directory of results, receipts and certificates.
 func (d Data) History() string { return d.path("history") }
 
+// Activity returns the directory of the index of accounts' histories, which is made again if it is lost.
+func (d Data) Activity() string { return d.path("activity") }
+
 // ArchiveMark returns the file that keeps an archive's history from being pruned.
 func (d Data) ArchiveMark() string { return d.path("history/ARCHIVE") }
 
@@ -34,7 +37,7 @@ func (d Data) Application(name string) string { return d.path("applications/" + 
 
 // Dirs returns the directories that lie directly in d.
 func (d Data) Dirs() []string {
-	return []string{d.Engine(), d.Batches(), d.History(), d.Evidence(), d.Application("")}
+	return []string{d.Engine(), d.Batches(), d.History(), d.Activity(), d.Evidence(), d.Application("")}
 }
 
 // Links holds the proofs of the charters.

@@ -2263,6 +2263,279 @@ func (x *Segment) GetTransactions() [][]byte {
 	return nil
 }
 
+type GetHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An address in hexadecimal, or else an application's name.
+	Account     string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Application string `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	// With account: only the transaction that used this reference of it.
+	Reference uint64 `protobuf:"varint,3,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Where to begin: a height, or the next of an earlier reply from any node.
+	// Empty is the oldest height that the node keeps, or with newest_first the newest.
+	Cursor      string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	NewestFirst bool   `protobuf:"varint,5,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// 20 by default, and at most 200.
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If there is nothing after the cursor yet, waits up to 2 seconds for that.
+	Wait bool `protobuf:"varint,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	// As in QueryRequest.
+	MinHeight     uint64 `protobuf:"varint,8,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	Proof         *Proof `protobuf:"bytes,9,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetHistoryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetReference() uint64 {
+	if x != nil {
+		return x.Reference
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *GetHistoryRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+func (x *GetHistoryRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type GetHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has the heights from oldest_height to height.
+	Height       uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	OldestHeight uint64 `protobuf:"varint,2,opt,name=oldest_height,json=oldestHeight,proto3" json:"oldest_height,omitempty"`
+	// All that lies between the cursor and next. There may be few or none, even if it is not done.
+	Entries []*HistoryEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Next    string          `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// Whether next is the end of what the node has.
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// With proof: those of the entries' heights.
+	Certificates  []*Certificate `protobuf:"bytes,6,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetHistoryResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetOldestHeight() uint64 {
+	if x != nil {
+		return x.OldestHeight
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetEntries() []*HistoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *GetHistoryResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *GetHistoryResponse) GetCertificates() []*Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+type HistoryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The canonical transaction.
+	Transaction []byte   `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Receipt     *Receipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Of the megablock that settled it.
+	TimeUnixMs    int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEntry) Reset() {
+	*x = HistoryEntry{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEntry) ProtoMessage() {}
+
+func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
+func (*HistoryEntry) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *HistoryEntry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *HistoryEntry) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
 var File_megablock_api_v1_api_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_api_proto_rawDesc = "" +
@@ -2441,7 +2714,32 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12\"\n" +
-	"\ftransactions\x18\x03 \x03(\fR\ftransactions2\xb1\t\n" +
+	"\ftransactions\x18\x03 \x03(\fR\ftransactions\"\xa0\x02\n" +
+	"\x11GetHistoryRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12 \n" +
+	"\vapplication\x18\x02 \x01(\tR\vapplication\x12\x1c\n" +
+	"\treference\x18\x03 \x01(\x04R\treference\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12!\n" +
+	"\fnewest_first\x18\x05 \x01(\bR\vnewestFirst\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04wait\x18\a \x01(\bR\x04wait\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\b \x01(\x04R\tminHeight\x12-\n" +
+	"\x05proof\x18\t \x01(\v2\x17.megablock.api.v1.ProofR\x05proof\"\xf6\x01\n" +
+	"\x12GetHistoryResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
+	"\roldest_height\x18\x02 \x01(\x04R\foldestHeight\x128\n" +
+	"\aentries\x18\x03 \x03(\v2\x1e.megablock.api.v1.HistoryEntryR\aentries\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12A\n" +
+	"\fcertificates\x18\x06 \x03(\v2\x1d.megablock.api.v1.CertificateR\fcertificates\"\x97\x01\n" +
+	"\fHistoryEntry\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x123\n" +
+	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\x12 \n" +
+	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"timeUnixMs2\x8f\n" +
+	"\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\fSubmitStream\x12%.megablock.api.v1.SubmitStreamRequest\x1a&.megablock.api.v1.SubmitStreamResponse(\x010\x01\x12_\n" +
@@ -2451,7 +2749,9 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\tGetSchema\x12\".megablock.api.v1.GetSchemaRequest\x1a#.megablock.api.v1.GetSchemaResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetRoots\x12!.megablock.api.v1.GetRootsRequest\x1a\".megablock.api.v1.GetRootsResponse\"\x03\x90\x02\x01\x12b\n" +
 	"\fGetMegablock\x12%.megablock.api.v1.GetMegablockRequest\x1a&.megablock.api.v1.GetMegablockResponse\"\x03\x90\x02\x01\x12k\n" +
-	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12V\n" +
+	"\x10StreamMegablocks\x12).megablock.api.v1.StreamMegablocksRequest\x1a*.megablock.api.v1.StreamMegablocksResponse0\x01\x12\\\n" +
+	"\n" +
+	"GetHistory\x12#.megablock.api.v1.GetHistoryRequest\x1a$.megablock.api.v1.GetHistoryResponse\"\x03\x90\x02\x01\x12V\n" +
 	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\n" +
 	"GetAccount\x12#.megablock.api.v1.GetAccountRequest\x1a$.megablock.api.v1.GetAccountResponse\"\x03\x90\x02\x01\x12V\n" +
@@ -2471,7 +2771,7 @@ func file_megablock_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_megablock_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_megablock_api_v1_api_proto_goTypes = []any{
 	(Outcome_Status)(0),              // 0: megablock.api.v1.Outcome.Status
 	(Fate_State)(0),                  // 1: megablock.api.v1.Fate.State
@@ -2505,18 +2805,21 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*Megablock)(nil),                // 29: megablock.api.v1.Megablock
 	(*SubBlock)(nil),                 // 30: megablock.api.v1.SubBlock
 	(*Segment)(nil),                  // 31: megablock.api.v1.Segment
-	(*Error)(nil),                    // 32: megablock.api.v1.Error
-	(*Field)(nil),                    // 33: megablock.api.v1.Field
-	(*GetSchemaRequest)(nil),         // 34: megablock.api.v1.GetSchemaRequest
-	(*GetLinksRequest)(nil),          // 35: megablock.api.v1.GetLinksRequest
-	(*GetAccountRequest)(nil),        // 36: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 37: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 38: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 39: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 40: megablock.api.v1.GetLinksResponse
-	(*GetAccountResponse)(nil),       // 41: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 42: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 43: megablock.api.v1.GetStatusResponse
+	(*GetHistoryRequest)(nil),        // 32: megablock.api.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),       // 33: megablock.api.v1.GetHistoryResponse
+	(*HistoryEntry)(nil),             // 34: megablock.api.v1.HistoryEntry
+	(*Error)(nil),                    // 35: megablock.api.v1.Error
+	(*Field)(nil),                    // 36: megablock.api.v1.Field
+	(*GetSchemaRequest)(nil),         // 37: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 38: megablock.api.v1.GetLinksRequest
+	(*GetAccountRequest)(nil),        // 39: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 40: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 41: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 42: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 43: megablock.api.v1.GetLinksResponse
+	(*GetAccountResponse)(nil),       // 44: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 45: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 46: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2528,7 +2831,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	5,  // 6: megablock.api.v1.SubmitResponse.certificate:type_name -> megablock.api.v1.Certificate
 	11, // 7: megablock.api.v1.SubmitStreamResponse.refusals:type_name -> megablock.api.v1.Refusal
 	12, // 8: megablock.api.v1.SubmitStreamResponse.settlements:type_name -> megablock.api.v1.Settlement
-	32, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
+	35, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
 	6,  // 10: megablock.api.v1.GetReceiptsRequest.proof:type_name -> megablock.api.v1.Proof
 	3,  // 11: megablock.api.v1.GetReceiptsResponse.fates:type_name -> megablock.api.v1.Fate
 	5,  // 12: megablock.api.v1.GetReceiptsResponse.certificates:type_name -> megablock.api.v1.Certificate
@@ -2538,7 +2841,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	6,  // 16: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
 	21, // 17: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
 	5,  // 18: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
-	33, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
+	36, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
 	6,  // 20: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
 	24, // 21: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
 	5,  // 22: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
@@ -2546,37 +2849,43 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	29, // 24: megablock.api.v1.StreamMegablocksResponse.megablock:type_name -> megablock.api.v1.Megablock
 	30, // 25: megablock.api.v1.Megablock.parts:type_name -> megablock.api.v1.SubBlock
 	31, // 26: megablock.api.v1.SubBlock.segments:type_name -> megablock.api.v1.Segment
-	7,  // 27: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
-	9,  // 28: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
-	13, // 29: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
-	15, // 30: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
-	19, // 31: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	34, // 32: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
-	22, // 33: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
-	25, // 34: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
-	27, // 35: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
-	35, // 36: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	36, // 37: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	37, // 38: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	38, // 39: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 40: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 41: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 42: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 43: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 44: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	39, // 45: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	23, // 46: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 47: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 48: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	40, // 49: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	41, // 50: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	42, // 51: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	43, // 52: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	40, // [40:53] is the sub-list for method output_type
-	27, // [27:40] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 27: megablock.api.v1.GetHistoryRequest.proof:type_name -> megablock.api.v1.Proof
+	34, // 28: megablock.api.v1.GetHistoryResponse.entries:type_name -> megablock.api.v1.HistoryEntry
+	5,  // 29: megablock.api.v1.GetHistoryResponse.certificates:type_name -> megablock.api.v1.Certificate
+	4,  // 30: megablock.api.v1.HistoryEntry.receipt:type_name -> megablock.api.v1.Receipt
+	7,  // 31: megablock.api.v1.NodeService.Submit:input_type -> megablock.api.v1.SubmitRequest
+	9,  // 32: megablock.api.v1.NodeService.SubmitStream:input_type -> megablock.api.v1.SubmitStreamRequest
+	13, // 33: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
+	15, // 34: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
+	19, // 35: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
+	37, // 36: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	22, // 37: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
+	25, // 38: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
+	27, // 39: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
+	32, // 40: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
+	38, // 41: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	39, // 42: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	40, // 43: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	41, // 44: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 45: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 46: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 47: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 48: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 49: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	42, // 50: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	23, // 51: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 52: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 53: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	33, // 54: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	43, // 55: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	44, // 56: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	45, // 57: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	46, // 58: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_megablock_api_v1_api_proto_init() }
@@ -2600,7 +2909,7 @@ func file_megablock_api_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_api_proto_rawDesc), len(file_megablock_api_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

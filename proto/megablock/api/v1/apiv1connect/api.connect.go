@@ -59,6 +59,8 @@ const (
 	// NodeServiceStreamMegablocksProcedure is the fully-qualified name of the NodeService's
 	// StreamMegablocks RPC.
 	NodeServiceStreamMegablocksProcedure = "/megablock.api.v1.NodeService/StreamMegablocks"
+	// NodeServiceGetHistoryProcedure is the fully-qualified name of the NodeService's GetHistory RPC.
+	NodeServiceGetHistoryProcedure = "/megablock.api.v1.NodeService/GetHistory"
 	// NodeServiceGetLinksProcedure is the fully-qualified name of the NodeService's GetLinks RPC.
 	NodeServiceGetLinksProcedure = "/megablock.api.v1.NodeService/GetLinks"
 	// NodeServiceGetAccountProcedure is the fully-qualified name of the NodeService's GetAccount RPC.
@@ -94,6 +96,9 @@ type NodeServiceClient interface {
 	// StreamMegablocks returns every megablock from a height on, in order and
 	// without gaps. To resume, ask any node for the height after the last.
 	StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest]) (*connect.ServerStreamForClient[v1.StreamMegablocksResponse], error)
+	// GetHistory returns a page of the transactions that touched an account or
+	// an application. To subscribe, call it again and again with wait.
+	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
 	// GetAccount returns an account's row, without proof.
@@ -176,6 +181,13 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("StreamMegablocks")),
 			connect.WithClientOptions(opts...),
 		),
+		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+NodeServiceGetHistoryProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetHistory")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getLinks: connect.NewClient[v1.GetLinksRequest, v1.GetLinksResponse](
 			httpClient,
 			baseURL+NodeServiceGetLinksProcedure,
@@ -218,6 +230,7 @@ type nodeServiceClient struct {
 	getRoots         *connect.Client[v1.GetRootsRequest, v1.GetRootsResponse]
 	getMegablock     *connect.Client[v1.GetMegablockRequest, v1.GetMegablockResponse]
 	streamMegablocks *connect.Client[v1.StreamMegablocksRequest, v1.StreamMegablocksResponse]
+	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	getLinks         *connect.Client[v1.GetLinksRequest, v1.GetLinksResponse]
 	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	getVotes         *connect.Client[v1.GetVotesRequest, v1.GetVotesResponse]
@@ -269,6 +282,11 @@ func (c *nodeServiceClient) StreamMegablocks(ctx context.Context, req *connect.R
 	return c.streamMegablocks.CallServerStream(ctx, req)
 }
 
+// GetHistory calls megablock.api.v1.NodeService.GetHistory.
+func (c *nodeServiceClient) GetHistory(ctx context.Context, req *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
+	return c.getHistory.CallUnary(ctx, req)
+}
+
 // GetLinks calls megablock.api.v1.NodeService.GetLinks.
 func (c *nodeServiceClient) GetLinks(ctx context.Context, req *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {
 	return c.getLinks.CallUnary(ctx, req)
@@ -314,6 +332,9 @@ type NodeServiceHandler interface {
 	// StreamMegablocks returns every megablock from a height on, in order and
 	// without gaps. To resume, ask any node for the height after the last.
 	StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest], *connect.ServerStream[v1.StreamMegablocksResponse]) error
+	// GetHistory returns a page of the transactions that touched an account or
+	// an application. To subscribe, call it again and again with wait.
+	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
 	// GetLinks returns the links that lead from the genesis to the newest charter.
 	GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error)
 	// GetAccount returns an account's row, without proof.
@@ -392,6 +413,13 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("StreamMegablocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceGetHistoryHandler := connect.NewUnaryHandler(
+		NodeServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(nodeServiceMethods.ByName("GetHistory")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetLinksHandler := connect.NewUnaryHandler(
 		NodeServiceGetLinksProcedure,
 		svc.GetLinks,
@@ -440,6 +468,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetMegablockHandler.ServeHTTP(w, r)
 		case NodeServiceStreamMegablocksProcedure:
 			nodeServiceStreamMegablocksHandler.ServeHTTP(w, r)
+		case NodeServiceGetHistoryProcedure:
+			nodeServiceGetHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceGetLinksProcedure:
 			nodeServiceGetLinksHandler.ServeHTTP(w, r)
 		case NodeServiceGetAccountProcedure:
@@ -491,6 +521,10 @@ func (UnimplementedNodeServiceHandler) GetMegablock(context.Context, *connect.Re
 
 func (UnimplementedNodeServiceHandler) StreamMegablocks(context.Context, *connect.Request[v1.StreamMegablocksRequest], *connect.ServerStream[v1.StreamMegablocksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.StreamMegablocks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetHistory is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetLinks(context.Context, *connect.Request[v1.GetLinksRequest]) (*connect.Response[v1.GetLinksResponse], error) {

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// MaxHistoryEntries bounds [HistoryQuery.Limit].
+const MaxHistoryEntries = 200
+
+// A HistoryQuery asks for a page of the history of an account, an application or a reference.
+// [format.Tx.Subjects] says which transactions that has.
+type HistoryQuery struct {
+	format.Subject
+	// Cursor is where the page begins, usually the Next of the page before. Zero is the oldest
+	// height that the node keeps, or with NewestFirst the newest.
+	Cursor      format.Cursor
+	NewestFirst bool
+	Limit       int // 20 by default
+}
+
+// An Entry is a transaction in a history, with its verified receipt. Its signatures are not checked again.
+type Entry struct {
+	*Receipt
+	Tx *format.Tx
+}
+
+// A HistoryPage is a history from a query's cursor to Next. Each entry is verified, belongs there and is in
+// order. That none is left out is one node's word.
+type HistoryPage struct {
+	Entries []Entry
+	Next    format.Cursor
+	// Done means that Next is the end of what the node has, which is the heights from Oldest to Height.
+	// A page that is not done may yet be short, or empty.
+	Done           bool
+	Oldest, Height format.Height
+}
+
+// History returns a page of a history. Any node can go on from any other's. It ignores [ReadOptions.Height].
+func (c *Client) History(ctx context.Context, q HistoryQuery, o ReadOptions) (*HistoryPage, error) {
+	return c.history(ctx, q, false, o)
+}
+
+func (c *Client) history(ctx context.Context, q HistoryQuery, wait bool, o ReadOptions) (*HistoryPage, error) {
+	o.Height, o.large = 0, wait // A call that waits must not be hedged.
+	r := c.newReading(o)
+	request := &apiv1.GetHistoryRequest{
+		Application: q.Application, Reference: q.Reference, Cursor: q.Cursor.String(), NewestFirst: q.NewestFirst,
+		Limit: uint32(max(q.Limit, 0)), Wait: wait, MinHeight: uint64(r.least), Proof: r.proof(),
+	}
+	if q.Application == "" || q.Account != (format.Address{}) {
+		request.Account = q.Account.String()
+	}
+	return ask(ctx, c, o, func(ctx context.Context, l *link) (*HistoryPage, error) {
+		response, err := l.bulk.GetHistory(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		page, err := r.historyPage(q, response.Msg)
+		if err != nil {
+			return nil, err
+		}
+		return page, c.confirmUnproven(ctx, l, r, page.Height)
+	})
+}
+
+func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*HistoryPage, error) {
+	page := &HistoryPage{Done: reply.GetDone(), Oldest: format.Height(reply.GetOldestHeight()), Height: format.Height(reply.GetHeight())}
+	if page.Next.UnmarshalText([]byte(reply.GetNext())) != nil || page.Next.Height == 0 || len(reply.GetEntries()) > MaxHistoryEntries {
+		return nil, unverifiable("a page of a history without a cursor, or with too many entries")
+	}
+	evidence := map[uint64][]*apiv1.Certificate{}
+	for _, c := range reply.GetCertificates() {
+		evidence[c.GetHeight()] = []*apiv1.Certificate{c}
+	}
+	end, direction := format.Cursor{Height: page.Height + 1}, 1
+	at := q.Cursor
+	if q.NewestFirst {
+		if direction = -1; at == (format.Cursor{}) {
+			at = end
+		}
+	}
+	for _, told := range reply.GetEntries() {
+		tx, err := format.ParseTx(told.GetTransaction())
+		if err != nil {
+			return nil, unverifiable("an entry of a history: %w", err)
+		}
+		receipt, err := r.receipt(tx.ID, told.GetReceipt(), evidence[told.GetReceipt().GetHeight()])
+		if err != nil {
+			return nil, err
+		}
+		near, far := receipt.Before(), receipt.After()
+		if q.NewestFirst {
+			near, far = far, near
+		}
+		if near.Compare(at)*direction < 0 || !tx.Concerns(q.Subject, receipt.Receipt) {
+			return nil, unverifiable("transaction %s is out of order, or not in that history", tx.ID)
+		}
+		page.Entries, at = append(page.Entries, Entry{receipt, tx}), far
+	}
+	if page.Next.Compare(at)*direction < 0 || page.Next.Compare(end) > 0 || page.Next == q.Cursor && !page.Done {
+		return nil, unverifiable("a page of a history ends at %s", page.Next)
+	}
+	return page, nil
+}
+
+// Subscribe yields a history from a cursor on, oldest first, and then each entry as it is settled. It moves between
+// endpoints as they fail, without a gap or a repeat. To resume later, keep the last entry's After. To begin now, give
+// the height after that of [Client.Sync]. It ends with an error when ctx does, or when the tries run out.
+func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from format.Cursor, o ReadOptions) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for q := (HistoryQuery{Subject: subject, Cursor: from, Limit: MaxHistoryEntries}); ; {
+			page, err := c.history(ctx, q, true, o)
+			if hasCode(err, apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED) && ctx.Err() == nil {
+				continue // the chain stands still, which is no reason to stop following it
+			}
+			if err != nil {
+				yield(Entry{}, err)
+				return
+			}
+			for _, e := range page.Entries {
+				if !yield(e, nil) {
+					return
+				}
+			}
+			q.Cursor = page.Next
+		}
+	}
+}
+
+// A ReferenceFate is what has become of an account's reference.
+type ReferenceFate struct {
+	// Entry is the one transaction that used the number. If it is nil, Use is one node's word as of Height.
+	// A number that is used or forgotten then belongs to a transaction that still waits, or one below Oldest, or to none.
+	Entry          *Entry
+	Use            format.Use
+	Oldest, Height format.Height
+}
+
+// Reference finds what has become of a reference. Sending it again is always safe, whatever this says.
+func (c *Client) Reference(ctx context.Context, account format.Address, reference uint64, o ReadOptions) (*ReferenceFate, error) {
+	row, height, err := c.Row(ctx, account, o)
+	if err != nil {
+		return nil, err
+	}
+	fate := &ReferenceFate{Height: height}
+	if row != nil && reference != 0 {
+		fate.Use = row.Use(reference)
+	}
+	q := HistoryQuery{Subject: format.Subject{Account: account, Reference: reference}, NewestFirst: true, Limit: 1}
+	for done := fate.Use == format.Unused; !done; {
+		page, err := c.History(ctx, q, o)
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Entries) > 0 {
+			fate.Entry, fate.Use = &page.Entries[0], format.Used
+		}
+		done, q.Cursor, fate.Oldest = page.Done || fate.Entry != nil, page.Next, page.Oldest
+	}
+	return fate, nil
+}

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+)
+
+type historyFlags struct {
+	after, before string
+	limit         int
+	follow        bool
+}
+
+func (c *cli) historyCommand() *cobra.Command {
+	var f historyFlags
+	cmd := c.asks(&cobra.Command{
+		Use:   "history @ACCOUNT|APPLICATION",
+		Short: "List or follow the transactions that touched an account or an application",
+		Long: `It lists the newest first, or with --after the oldest first, and ends with the cursor to go on from. A height is a cursor too.
+An account's history has what it sent or was a party to, and what applied with its address in a call, a value or an event.
+Each entry is verified. That none is left out is one node's word.`,
+		Example: "  megablock history @alice\n  megablock history @alice --after 1 --follow",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		q, err := s.historyQuery(args[0], f)
+		if err != nil {
+			return nil, err
+		}
+		if f.follow {
+			return nil, c.followHistory(ctx, s, q)
+		}
+		return s.listHistory(ctx, q, f.limit)
+	})
+	cmd.Flags().StringVar(&f.after, "after", "", "list from this `cursor` on, oldest first; 0 is the oldest that the node keeps")
+	cmd.Flags().StringVar(&f.before, "before", "", "list what lies before this `cursor`")
+	cmd.Flags().IntVar(&f.limit, "limit", 20, "list at most this `number`")
+	cmd.Flags().BoolVar(&f.follow, "follow", false, "print each as it is settled, until interrupted")
+	cmd.MarkFlagsMutuallyExclusive("before", "after")
+	cmd.MarkFlagsMutuallyExclusive("before", "follow")
+	cmd.MarkFlagsMutuallyExclusive("limit", "follow")
+	return cmd
+}
+
+func (s *session) historyQuery(word string, f historyFlags) (q client.HistoryQuery, err error) {
+	if strings.HasPrefix(word, "@") {
+		q.Account, err = s.accounts.readAccount(word)
+	} else if q.Application, err = word, s.checkApplication(word); err != nil {
+		err = fmt.Errorf("%w, or write @ before an account", err)
+	}
+	if f.limit < 1 {
+		return q, errors.New("--limit is at least 1")
+	}
+	q.NewestFirst = f.after == ""
+	return q, errors.Join(err, q.Cursor.UnmarshalText([]byte(strings.TrimSpace(f.after+f.before))))
+}
+
+func (s *session) listHistory(ctx context.Context, q client.HistoryQuery, limit int) (view, error) {
+	v := historyView{Entries: []entryView{}, newestFirst: q.NewestFirst}
+	for !v.Done && len(v.Entries) < limit {
+		q.Limit = min(limit-len(v.Entries), client.MaxHistoryEntries)
+		page, err := s.History(ctx, q, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Entries {
+			v.Entries = append(v.Entries, s.viewEntry(ctx, e))
+		}
+		q.Cursor, v.Next, v.Done, v.Oldest, v.Height = page.Next, page.Next, page.Done, page.Oldest, page.Height
+	}
+	return v, nil
+}
+
+// followHistory allows only its start the time of one question.
+func (c *cli) followHistory(starting context.Context, s *session, q client.HistoryQuery) error {
+	if _, err := s.Sync(starting); err != nil {
+		return err
+	}
+	if q.NewestFirst {
+		q.Cursor.Height = s.Height() + 1
+	}
+	c.note("following from %s", q.Cursor)
+	for e, err := range s.Subscribe(s.lasting, q.Subject, q.Cursor, client.ReadOptions{}) {
+		if s.lasting.Err() != nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%w\nGo on with --after %s", err, q.Cursor)
+		}
+		if err := c.show(s.viewEntry(s.lasting, e)); err != nil {
+			return err
+		}
+		q.Cursor = e.After()
+	}
+	return nil
+}
+
+type entryView struct {
+	receiptView
+	Time      time.Time     `json:"time"`
+	Reference uint64        `json:"reference,omitempty,string"`
+	Memo      string        `json:"memo,omitempty"`
+	After     format.Cursor `json:"after"`
+}
+
+func (s *session) viewEntry(ctx context.Context, e client.Entry) entryView {
+	v := entryView{receiptView: s.receipt(e.Receipt, nil), Time: time.UnixMilli(e.Certificate.Manifest.Time).UTC(), Memo: string(e.Tx.Memo()), After: e.After()}
+	v.Legs, v.Reference = s.actingTexts(e.Tx.Legs, e.Tx.Sections()), e.Tx.Sections().Reference
+	if e.Tx.Sections().Parties == nil {
+		for i, leg := range v.Legs {
+			v.Legs[i] = "as " + s.accounts.name(e.Tx.Sender()) + " " + leg
+		}
+	}
+	v.Effects, v.labelsView = s.effects(ctx, e.Tx.Legs, e.Outputs, nil)
+	return v
+}
+
+func (v entryView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "%s\t%s, %s\n  id\t%s\n", v.After, v.Time.Format(time.RFC3339), v.outcomeText(), v.ID)
+	for i, leg := range v.Legs {
+		if fmt.Fprintf(w, "  leg %d\t%s\n", i, leg); i < len(v.Effects) {
+			v.Effects[i].writeText(w)
+		}
+	}
+	if v.Reference != 0 {
+		fmt.Fprintf(w, "  reference\t%d\n", v.Reference)
+	}
+	if v.Memo != "" {
+		fmt.Fprintf(w, "  memo\t%s\n", strconv.Quote(v.Memo))
+	}
+}
+
+type historyView struct {
+	Entries []entryView   `json:"entries"`
+	Next    format.Cursor `json:"next"`
+	Done    bool          `json:"done"`
+	Oldest  format.Height `json:"oldest_height"`
+	Height  format.Height `json:"height"`
+
+	newestFirst bool
+}
+
+func (v historyView) writeText(w io.Writer) {
+	for _, e := range v.Entries {
+		e.writeText(w)
+	}
+	switch {
+	case !v.newestFirst:
+		fmt.Fprintf(w, "go on with\t--after %s\n", v.Next)
+	case !v.Done:
+		fmt.Fprintf(w, "go on with\t--before %s\n", v.Next)
+	}
+	fmt.Fprintf(w, "the node has\theights %d to %d\nverified\teach entry; that none is left out is one node's word\n", v.Oldest, v.Height)
+}
+
+func (c *cli) referenceCommand() *cobra.Command {
+	decided := false
+	return orUndecided(&decided, errNoNewReference, c.asks(&cobra.Command{
+		Use:   "reference @ACCOUNT NUMBER",
+		Short: "Find out what has become of a reference",
+		Long: `It exits with status 0 if a transaction with that reference applied, 1 if one was rejected, and 3 otherwise.
+To send the same reference again is always safe. Only after a rejection does a payment need a new number.`,
+		Args: cobra.ExactArgs(2),
+	}, func(ctx context.Context, s *session, args []string) (view, error) {
+		account, err := s.accounts.readAccount(args[0])
+		if err != nil {
+			return nil, err
+		}
+		number, err := strconv.ParseUint(strings.TrimSpace(args[1]), 10, 64)
+		if err != nil || number == 0 {
+			return nil, fmt.Errorf("a reference is a whole number from 1 to below 2^64, not %q", args[1])
+		}
+		fate, err := s.Reference(ctx, account, number, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		if e := fate.Entry; e != nil {
+			decided = true
+			receipt := s.explain(ctx, e.Receipt, e.Tx.Legs, e.Tx.Sections())
+			return receipt, receipt.failure()
+		}
+		v := referenceView{Status: fate.Use.String(), Height: fate.Height, Advice: "send it with this same reference, which cannot pay twice"}
+		if fate.Use != format.Unused {
+			v.Advice = fmt.Sprintf("no application has run it since height %d. Ask again, or ask an archive with --node", fate.Oldest)
+		}
+		return v, nil
+	}))
+}
+
+var errNoNewReference = errors.New("there is no receipt, so do not send it with another reference")
+
+type referenceView struct {
+	Status   string        `json:"status"`
+	Height   format.Height `json:"height"`
+	Advice   string        `json:"advice"`
+	Verified *proofView    `json:"verified"` // always nil
+}
+
+func (v referenceView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "status\t%s as of height %d\nverified\t%s\nadvice\t%s\n", v.Status, v.Height, v.Verified, v.Advice)
+}

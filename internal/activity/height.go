@@ -1,0 +1,201 @@
+package activity
+
+import (
+	"fmt"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// A scan collects the postings of one height.
+type scan struct {
+	index    *Index
+	height   format.Height
+	postings []posting
+}
+
+// A queue is the results of a segment that its own height settled, as far as the cut has yet to come to them.
+type queue struct {
+	results []format.Result
+	next    place
+}
+
+// postingsOf returns the postings of a height, in scratch if they fit.
+func (x *Index) postingsOf(height format.Height, scratch []posting) ([]posting, error) {
+	c, err := x.history.Certificate(height)
+	if err != nil {
+		return nil, err
+	}
+	s := scan{x, height, scratch[:0]}
+	results := make([]format.Results, len(c.Manifest.Apps)) // These come first, since they are what is waited for.
+	for part := range results {
+		if results[part], err = x.history.Results(height, format.Part(part)); err != nil {
+			return nil, err
+		}
+	}
+	queues := map[string]*queue{}
+	for part, segments := range results {
+		q, err := s.addLateSegments(format.Part(part), segments)
+		if err != nil {
+			return nil, err
+		}
+		queues[x.history.Book().At(height).Applications[part].Name] = q
+	}
+	err = s.addCut(queues)
+	return s.postings, err
+}
+
+func (s *scan) add(tx *format.Tx, result *format.Result, at place, batch int) {
+	for subject := range tx.Subjects(at.part(), result) {
+		s.postings = append(s.postings, posting{keyOf(hashOf(subject), 0), at, uint16(batch)})
+	}
+}
+
+// addLateSegments adds the segments that earlier heights ordered, and returns the one that is left.
+func (s *scan) addLateSegments(part format.Part, segments format.Results) (*queue, error) {
+	q := &queue{next: placeOf(part, 0)}
+	for _, segment := range segments {
+		if segment.Ordered == s.height {
+			q.results = segment.List
+			break
+		}
+		left, err := order.ReadLeftover(s.index.history, segment.Ordered, order.Slot{Part: part})
+		if err != nil {
+			return nil, err
+		}
+		if len(left.Txs) != len(segment.List) {
+			return nil, fmt.Errorf("a segment of height %d has %d transactions and %d results", segment.Ordered, len(left.Txs), len(segment.List))
+		}
+		for i, tx := range left.Txs {
+			s.add(tx, &segment.List[i], q.next, noBatch)
+			q.next++
+		}
+	}
+	return q, nil
+}
+
+// addCut adds what the height both ordered and settled, and the bundles that had waited.
+func (s *scan) addCut(queues map[string]*queue) error {
+	own, err := s.index.history.Results(s.height, format.NodePart)
+	if err != nil {
+		return err
+	}
+	batches, err := s.index.history.Batches(s.height)
+	if err != nil {
+		return err
+	}
+	var results []format.Result
+	if len(own) > 0 {
+		results = own[0].List
+	}
+	unseen := make(map[format.ID]int, len(results))
+	for i := range results {
+		if results[i].Outcome.Status <= format.Rejected {
+			unseen[results[i].ID] = i
+		}
+	}
+	for number, batch := range batches {
+		for _, tx := range batch.Txs {
+			if q := queues[tx.Legs[0].App]; q != nil && len(q.results) > 0 && q.results[0].ID == tx.ID {
+				s.add(tx, &q.results[0], q.next, number)
+				q.results, q.next = q.results[1:], q.next+1
+			} else if i, ok := unseen[tx.ID]; ok {
+				s.add(tx, &results[i], placeOf(format.NodePart, i), number)
+				delete(unseen, tx.ID)
+			}
+		}
+	}
+	if len(unseen) == 0 {
+		return nil
+	}
+	late, err := s.index.lateBundles(s.height, len(results))
+	if err != nil {
+		return err
+	}
+	for _, i := range unseen {
+		tx, err := late(i)
+		if err != nil {
+			return err
+		}
+		s.add(tx, &results[i], placeOf(format.NodePart, i), noBatch)
+	}
+	return nil
+}
+
+// lateBundles returns a function that finds a bundle which had waited, by its index among the node's results of a height.
+func (x *Index) lateBundles(height format.Height, results int) (func(index int) (*format.Tx, error), error) {
+	encoded, err := x.history.Transcript(height)
+	if err != nil {
+		return nil, err
+	}
+	transcript, err := format.ParseTranscript(encoded)
+	return func(index int) (*format.Tx, error) {
+		entry := index - (results - len(transcript)) // The bundles that ran come last.
+		if entry < 0 {
+			return nil, fmt.Errorf("height %d has a result of no transaction", height)
+		}
+		at := transcript[entry].Bundle
+		left, err := order.ReadLeftover(x.history, at.Ordered, order.Slot{Part: format.NodePart, Index: at.Index})
+		if err != nil {
+			return nil, err
+		}
+		return left.Txs[0], nil
+	}, err
+}
+
+// load returns the transaction at a place, with its receipt.
+func (x *Index) load(height format.Height, p posting) (e Entry, _ error) {
+	part, index := p.place.part(), p.place.index()
+	results, err := x.history.Results(height, part)
+	if err != nil {
+		return e, err
+	}
+	segment := 0
+	for ; segment < len(results) && index >= len(results[segment].List); segment++ {
+		index -= len(results[segment].List)
+	}
+	if segment == len(results) {
+		return e, errDamaged
+	}
+	e.Receipt = results.Receipt(height, part, segment, index)
+	switch {
+	case p.batch != noBatch:
+		e.Tx, err = x.fromBatch(height, int(p.batch), e.Receipt.ID)
+	case part == format.NodePart:
+		var late func(int) (*format.Tx, error)
+		if late, err = x.lateBundles(height, len(results[0].List)); err == nil {
+			e.Tx, err = late(index)
+		}
+	default:
+		var left order.Leftover
+		if left, err = order.ReadLeftover(x.history, e.Receipt.Ordered, order.Slot{Part: part}); err == nil {
+			e.Tx = left.Txs[index]
+		}
+	}
+	return e, err
+}
+
+func (x *Index) fromBatch(height format.Height, number int, id format.ID) (*format.Tx, error) {
+	digests, err := x.history.Digests(height)
+	if err != nil {
+		return nil, err
+	}
+	if number >= len(digests) {
+		return nil, errDamaged
+	}
+	entry, err := x.history.Logs().Get(digests[number])
+	if err != nil {
+		_, why := x.history.Batches(height) // which tells pruning from damage
+		return nil, fmt.Errorf("%w (%w)", why, err)
+	}
+	batch, err := format.ParseBatch(entry.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	for _, tx := range batch.Txs {
+		if tx.ID == id {
+			return tx, nil
+		}
+	}
+	return nil, errDamaged
+}

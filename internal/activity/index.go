@@ -1,0 +1,214 @@
+// Package activity finds the transactions in the history of an account, an application or a reference.
+//
+// Its index is a cache of [history.Store], and holds only where each transaction lies. It follows the
+// newest height, and beside that fills whatever it lacks of the heights that the store keeps: after an upgrade,
+// a crash, a backfill or damage. A page never passes over a height that the index lacks. No failure here ends the node.
+package activity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history"
+)
+
+// tendEvery is the time between two looks for runs to delete and gaps to fill. A backfill
+// makes its gap a little at a time, and each piece that is filled becomes a file.
+const tendEvery = 5 * time.Second
+
+// An Index is safe for concurrent use.
+type Index struct {
+	dir     string
+	history *history.Store
+	log     *slog.Logger
+	writing sync.WaitGroup
+
+	runPostings int // which tests lower
+
+	mu    sync.RWMutex
+	runs  []*run        // by height, with none in two; the last is the one that grows
+	grown chan struct{} // closed when next that one does
+}
+
+// Open opens the index in a directory, creating that if need be.
+func Open(dir string, store *history.Store, log *slog.Logger) (*Index, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	x := &Index{dir: dir, history: store, log: log, runPostings: runPostings, grown: make(chan struct{})}
+	var covered format.Height
+	for _, file := range files {
+		r := new(run)
+		if _, err := fmt.Sscanf(file.Name(), runName, &r.first, &r.last, &r.count); err != nil {
+			continue
+		}
+		if r.first <= covered {
+			_ = os.Remove(filepath.Join(dir, file.Name())) // It is tried again at the next start.
+			continue
+		}
+		x.runs, covered = append(x.runs, r), r.last
+	}
+	last, _ := store.Last()
+	x.runs = append(x.runs, newRun(max(last, covered)+1))
+	return x, nil
+}
+
+// Run keeps the index up to date until ctx ends.
+func (x *Index) Run(ctx context.Context) error {
+	var tending sync.WaitGroup
+	tending.Go(func() {
+		for tick := time.Tick(tendEvery); ctx.Err() == nil; {
+			x.tend(ctx)
+			select {
+			case <-tick:
+			case <-ctx.Done():
+			}
+		}
+	})
+	x.follow(ctx)
+	tending.Wait()
+	x.writing.Wait()
+	return nil
+}
+
+func (x *Index) tip() *run {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.runs[len(x.runs)-1]
+}
+
+// follow adds each new height.
+func (x *Index) follow(ctx context.Context) {
+	var (
+		tip      = x.tip()
+		postings []posting
+	)
+	for ctx.Err() == nil {
+		grown, height := x.history.Grown(), tip.last+1
+		found, err := x.postingsOf(height, postings)
+		if errors.Is(err, history.ErrNotYet) {
+			select {
+			case <-grown:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		x.mu.Lock()
+		if err == nil {
+			postings = found
+			tip.add(postings)
+		}
+		if err != nil || tip.full(x.runPostings) {
+			x.retire(tip)
+			tip = newRun(max(height+1, x.history.Oldest()))
+			x.runs = append(x.runs, tip)
+		}
+		close(x.grown)
+		x.grown = make(chan struct{})
+		x.mu.Unlock()
+	}
+	x.save(tip)
+}
+
+// retire has a run written, which no longer grows. The lock is held.
+func (x *Index) retire(r *run) {
+	if r.last < r.first {
+		x.runs = slices.DeleteFunc(slices.Clone(x.runs), func(other *run) bool { return other == r })
+		return
+	}
+	x.writing.Go(func() {
+		if !x.save(r) {
+			x.drop(r)
+		}
+	})
+}
+
+// save turns a run into a file, and reports whether it has.
+func (x *Index) save(r *run) bool {
+	if r.last < r.first {
+		return false
+	}
+	if err := r.write(x.dir); err != nil {
+		x.log.Warn("the index of accounts' histories cannot be written", "error", err)
+		_ = os.Remove(r.path(x.dir)) // A part of a file reads as damaged.
+		return false
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r.buckets = nil
+	return true
+}
+
+// drop forgets a run that no longer grows, and deletes its file.
+func (x *Index) drop(r *run) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if i := slices.Index(x.runs, r); i >= 0 && i < len(x.runs)-1 {
+		x.runs = slices.Concat(x.runs[:i], x.runs[i+1:])
+		_ = os.Remove(r.path(x.dir)) // If it stays, the next start takes it for what it is.
+	}
+}
+
+// tend deletes the runs of pruned heights, and fills the gaps between the others.
+func (x *Index) tend(ctx context.Context) {
+	type bounds struct{ first, last format.Height }
+	var (
+		pruned []*run
+		gaps   []bounds
+	)
+	first, next := x.history.First(), max(x.history.Oldest(), 1)
+	x.mu.RLock()
+	for _, r := range x.runs {
+		if r.buckets == nil && r.last < first {
+			pruned = append(pruned, r)
+		}
+		if r.first > next {
+			gaps = append(gaps, bounds{next, r.first - 1})
+		}
+		next = max(next, r.last+1)
+	}
+	x.mu.RUnlock()
+	for _, r := range pruned {
+		x.drop(r)
+	}
+	for _, gap := range slices.Backward(gaps) {
+		for next := gap.first; next <= gap.last && ctx.Err() == nil; {
+			next = max(x.fill(ctx, next, gap.last), x.history.Oldest())
+		}
+	}
+}
+
+// fill makes one run of the heights from first on, and returns the height to go on with.
+// It passes over one that history cannot give yet.
+func (x *Index) fill(ctx context.Context, first, last format.Height) (next format.Height) {
+	var (
+		r        = newRun(first)
+		postings []posting
+		err      error
+	)
+	for next = first; next <= last && err == nil && !r.full(x.runPostings) && ctx.Err() == nil; next++ {
+		if postings, err = x.postingsOf(next, postings); err == nil {
+			r.add(postings)
+		}
+	}
+	if x.save(r) {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		i := sort.Search(len(x.runs), func(i int) bool { return x.runs[i].first > first })
+		x.runs = slices.Concat(x.runs[:i], []*run{r}, x.runs[i:])
+	}
+	return next
+}
