@@ -12,6 +12,8 @@ import (
 const (
 	// probePeriod spaces out the probes of one link.
 	probePeriod = time.Second
+	// Among many validators, a link that has taken under probeWeight since is probed only every quietProbePeriod.
+	probeWeight, quietProbePeriod = 128 << 10, 8 * time.Second
 	// lateProbe is longer than any round trip at which a node stays current, so distance alone makes no probe late.
 	lateProbe = 5 * time.Second
 	// leastCarriedPart is the part of a lane's most credit that any link is taken to carry.

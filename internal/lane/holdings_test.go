@@ -209,12 +209,13 @@ func TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets(t *testing.T) 
 	onStage(t, 100, func(t *testing.T, s *stage) {
 		network := listener{s, map[mesh.Peer]int{}, map[mesh.Peer]int{}}
 		l := New(Config{Genesis: s.genesis, Network: network, Log: s.log, Upcoming: func(peer mesh.Peer, _ int) bool { return peer == 7 }})
+		l.findListeners()
 		for _, b := range newChain(1, 20, newTxs(1)) {
 			l.receiveBatch(1, b.Bytes)
 			l.tellWithBatch()
 			for range 2 {
 				time.Sleep(l.limits.period / 2)
-				l.tell(TopicHoldings, l.tellPeriod()*5/4)
+				l.tell(TopicHoldings, l.tellPeriod()*7/4)
 			}
 		}
 		if len(network.told) != 1 || network.told[7] != 20 || len(network.alone) > 0 {

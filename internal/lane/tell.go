@@ -33,15 +33,33 @@ func (l *Lanes) tell(topic mesh.Topic, period time.Duration) {
 		return
 	}
 	*own = l.pool.holdings(rand.IntN(len(format.Hash{})), now)
-	told, validators, toAll := *own, len(l.pool.lanes), l.suspects
+	told, listeners, toAll := *own, l.listeners, l.suspects
 	l.suspects = false
 	l.mu.Unlock()
 	message := told.encode()
-	for peer := range mesh.Peer(validators) {
-		if int(peer) != l.self && (toAll || l.upcoming(peer, tellHeights)) {
-			l.network.Send(peer, topic, message)
+	if topic.Class == mesh.Votes && len(message) > mesh.LightBytes {
+		topic = TopicHoldings
+	}
+	if toAll {
+		l.network.Broadcast(topic, message)
+		return
+	}
+	for _, peer := range listeners {
+		l.network.Send(peer, topic, message)
+	}
+}
+
+// findListeners is apart from [Lanes.tell], which must not call the engine while that sends a vote.
+func (l *Lanes) findListeners() {
+	var listeners []mesh.Peer
+	for peer := range mesh.Peer(l.book.Slots()) {
+		if int(peer) != l.self && l.upcoming(peer, tellHeights) {
+			listeners = append(listeners, peer)
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.listeners = listeners
 }
 
 // tellWithBatch is called just before one of our batches leaves, so that the holdings share its packet.
@@ -51,10 +69,10 @@ func (l *Lanes) tellWithBatch() {
 	l.tell(riding, l.tellPeriod()*3/4)
 }
 
-// runHoldings tells them while our lane is idle.
+// runHoldings tells them while there is no packet to share.
 func (l *Lanes) runHoldings(ctx context.Context) {
-	for wait.Sleep(ctx, l.tellPeriod()/2) {
-		l.tell(TopicHoldings, l.tellPeriod()*5/4)
+	for l.findListeners(); wait.Sleep(ctx, l.tellPeriod()); l.findListeners() {
+		l.tell(TopicHoldings, l.tellPeriod()*7/4)
 	}
 }
 

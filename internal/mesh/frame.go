@@ -31,6 +31,11 @@ type frame struct {
 	topic uint8
 	call  uint32 // pairs a request with its reply, failure or cancellation
 	body  []byte
+	guest bool // it is of another class than its link, whose own frames go first
+}
+
+func (t Topic) frame(message []byte) frame {
+	return frame{kind: kindMessage, topic: t.ID, body: message, guest: t.Light && t.Class == Votes}
 }
 
 // A header precedes a frame's body.

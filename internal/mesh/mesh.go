@@ -209,7 +209,7 @@ func (m *Mesh) Connections(id Peer, class Class) uint64 {
 // Send implements [Network]. A message to this node itself is dropped.
 func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
 	if p := m.peer(to); p != nil && !p.isVacant() && p.mayUse(topic) && m.fits(topic, message) {
-		p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, !topic.Rides)
+		p.links[topic.Class].push(topic.frame(message), !topic.Rides)
 	}
 }
 
@@ -217,7 +217,22 @@ func (m *Mesh) Send(to Peer, topic Topic, message []byte) {
 func (m *Mesh) Broadcast(topic Topic, message []byte) { m.broadcast(topic, message, !topic.Rides) }
 
 // BroadcastSoon implements [Network].
-func (m *Mesh) BroadcastSoon(topic Topic, message []byte) { m.broadcast(topic, message, false) }
+func (m *Mesh) BroadcastSoon(topic Topic, message []byte) {
+	if topic.Light && len(message) <= LightBytes && m.seated() >= ManyValidators {
+		topic = topic.WithVotes()
+	}
+	m.broadcast(topic, message, false)
+}
+
+// seated counts the validators, whose slots may be many more.
+func (m *Mesh) seated() (validators int) {
+	for _, p := range m.peers {
+		if p == nil || !p.isVacant() {
+			validators++
+		}
+	}
+	return validators
+}
 
 func (m *Mesh) broadcast(topic Topic, message []byte, urgent bool) {
 	if !m.fits(topic, message) {
@@ -226,7 +241,7 @@ func (m *Mesh) broadcast(topic Topic, message []byte, urgent bool) {
 	// Each node starts at its successor, so that no validator is last for all.
 	for i := range m.validators {
 		if p := m.peers[(int(m.self)+1+i)%m.validators]; p != nil && !p.isVacant() {
-			p.links[topic.Class].push(frame{kind: kindMessage, topic: topic.ID, body: message}, urgent)
+			p.links[topic.Class].push(topic.frame(message), urgent)
 		}
 	}
 }

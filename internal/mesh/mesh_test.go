@@ -93,6 +93,33 @@ func TestBroadcastsArriveWholeAndInOrder(t *testing.T) {
 	meshtest.Await(t, "every message", func() bool { return received.Load() == 2*(nodes-1)*messages })
 }
 
+func TestOnlyLightMessagesTravelAmongTheVotesAndAVoteGoesFirst(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.New(t, 2, 0)
+	vote := mesh.Topic{ID: 0xe0, Class: mesh.Votes, MaxBytes: 1}
+	light := mesh.Topic{ID: 0xe1, Class: mesh.Batches, MaxBytes: 1 << 20, Light: true}
+	heavy := mesh.Topic{ID: 0xe2, Class: mesh.Batches, MaxBytes: 1 << 20}
+	arrived := make(chan byte, 1000)
+	for _, topic := range []mesh.Topic{vote, light, heavy} {
+		cluster.Mesh(1).Handle(topic, func(_ mesh.Peer, message []byte) { arrived <- message[0] })
+	}
+	cluster.Start()
+	oversized := light.WithVotes()
+	oversized.MaxBytes++
+	// A tick of the mesh's clock may part any two of them.
+	meshtest.Await(t, "a vote to pass what rides with it", func() bool {
+		cluster.Mesh(0).Send(1, heavy.WithVotes(), []byte{'h'})
+		cluster.Mesh(0).Send(1, oversized, make([]byte, mesh.LightBytes+1))
+		cluster.Mesh(0).Send(1, light.WithVotes(), []byte{'l'})
+		cluster.Mesh(0).Send(1, vote, []byte{'v'})
+		got := string([]byte{<-arrived, <-arrived})
+		if got != "vl" && got != "lv" {
+			t.Fatalf("it has handled %q", got)
+		}
+		return got == "vl"
+	})
+}
+
 func TestCalls(t *testing.T) {
 	t.Parallel()
 	cluster := meshtest.New(t, 2, 0)

@@ -34,6 +34,22 @@ type Topic struct {
 	Followers bool
 	// Rides has every message wait for the next one of its class, as those of [Network.BroadcastSoon] do.
 	Rides bool
+	// Light lets messages of up to [LightBytes] travel among the votes instead: see [Topic.WithVotes]. They may then
+	// pass others of their class, and the handler may be called for two of one peer at once.
+	Light bool
+}
+
+const (
+	// LightBytes bounds a message that travels among the votes and is of another class.
+	LightBytes = 16 << 10
+	// ManyValidators is from where packets cost a validator so much that messages should share the votes'.
+	ManyValidators = 16
+)
+
+// WithVotes returns the topic on which a light message waits for the next vote, and shares its packets.
+func (t Topic) WithVotes() Topic {
+	t.Class, t.Rides, t.MaxBytes = Votes, true, min(t.MaxBytes, LightBytes)
+	return t
 }
 
 // A Network is one node's view of the mesh. It is safe for concurrent use.
@@ -61,7 +77,8 @@ type Network interface {
 	Broadcast(topic Topic, message []byte)
 
 	// BroadcastSoon is Broadcast for a message that can wait some tens of
-	// milliseconds to share a write with the next one of its class.
+	// milliseconds to share a write with the next one of its class, or among
+	// [ManyValidators] with the next vote if it is light.
 	BroadcastSoon(topic Topic, message []byte)
 
 	// Handle sets a topic's handler, before the network runs. The handler is

@@ -181,10 +181,11 @@ type grid struct {
 	outlets []*outlet
 	epoch   time.Time
 
-	mu    sync.Mutex
-	dice  *rand.Rand
-	wheel map[int64][]parcel
-	sent  [256]int // messages and calls, by topic
+	mu     sync.Mutex
+	dice   *rand.Rand
+	wheel  map[int64][]parcel
+	sent   [256]int // messages and calls, by topic
+	writes int      // of those, the ones that did not ride
 }
 
 // A parcel is a message on its way, or else the turn of a call or of its reply.
@@ -261,7 +262,7 @@ func (f *grid) run(ctx context.Context, meanStall time.Duration) {
 
 // carriesTxs reports whether a topic's bytes are transactions, and so stand for more.
 func carriesTxs(topic mesh.Topic) bool {
-	return topic == lane.TopicBatch || topic == lane.TopicFetch || topic.Class == mesh.Sync
+	return topic.ID == lane.TopicBatch.ID || topic == lane.TopicFetch || topic.Class == mesh.Sync
 }
 
 // post sends a parcel. One that rides shares the write of another, and so costs no CPU.
@@ -295,7 +296,9 @@ func (p *outlet) post(m parcel, rides bool) {
 	last := &p.lastSent[m.to][m.topic.Class]
 	*last = max(*last, tick)
 	f.wheel[*last] = append(f.wheel[*last], m)
-	f.sent[m.topic.ID]++
+	if f.sent[m.topic.ID]++; !rides {
+		f.writes++
+	}
 }
 
 func (p *outlet) Self() mesh.Peer                        { return mesh.Peer(p.self) }
@@ -316,7 +319,9 @@ func (p *outlet) broadcast(topic mesh.Topic, message []byte, rides bool) {
 	}
 }
 
-func (p *outlet) Broadcast(topic mesh.Topic, message []byte)     { p.broadcast(topic, message, false) }
+func (p *outlet) Broadcast(topic mesh.Topic, message []byte) {
+	p.broadcast(topic, message, topic.Rides)
+}
 func (p *outlet) BroadcastSoon(topic mesh.Topic, message []byte) { p.broadcast(topic, message, true) }
 
 func (p *outlet) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {

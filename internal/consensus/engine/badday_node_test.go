@@ -59,13 +59,14 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	store := must.Get(history.Open(history.Config{Genesis: g, Dir: "history", Log: log, FS: fs, Logger: logger}))
 	last, _ := store.Last()
 	key := certificatetest.Key(i)
-	e := must.Get(New(Config{Genesis: g, FS: fs, Dir: "engine", SignerDir: "signer", Key: key, NodeKey: key, Memo: &n.memo, Network: n, Blame: record, Logger: logger}))
+	escort := &lane.Escort{Network: n}
+	e := must.Get(New(Config{Genesis: g, FS: fs, Dir: "engine", SignerDir: "signer", Key: key, NodeKey: key, Memo: &n.memo, Network: escort, Blame: record, Logger: logger}))
 	for seat, validator := range e.roster().checking.Validators {
 		validator.PubKey = d.roster.checking.Validators[seat].PubKey // One check does for all engines.
 	}
 	procs := runtime.GOMAXPROCS(2) // See startWhole.
 	lanes := lane.New(lane.Config{
-		Genesis: g, Network: n, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Newest: e.Newest, Logger: logger,
+		Genesis: g, Network: n, Escort: escort, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Newest: e.Newest, Logger: logger,
 		Capacity: lane.DefaultCapacity * 5 / 4 / *txScale, Scale: *txScale, NewVerifier: func() lane.Verifier { return n.machine },
 	})
 	runtime.GOMAXPROCS(procs)
@@ -307,7 +308,7 @@ func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 	switch {
 	case n.attacks("silent", "dawdle", "censor"):
 		return topic == wire.PassTopic
-	case n.attacks("frame") && topic == lane.TopicBatch:
+	case n.attacks("frame") && topic.ID == lane.TopicBatch.ID:
 		next := wire.Turn{Height: n.engine.Newest() + 2}
 		victim := n.engine.proposers.expected(n.engine.inbox.firstLive(next))
 		for to := range n.outlets {
@@ -325,7 +326,7 @@ func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 	switch {
 	case topic == wire.PassTopic, topic == wire.ProposalTopic && n.turns.Add(1)%3 == 0:
 		favoured = 0
-	case topic == lane.TopicBatch && act%3 == 1:
+	case topic.ID == lane.TopicBatch.ID && act%3 == 1:
 		b := must.Get(format.ParseBatch(message))
 		b = format.NewBatch(b.Lane, b.Seq, n.fork, b.Txs)
 		n.fork, fork = b.Digest, b.Bytes

@@ -20,6 +20,9 @@ func (n network) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
 }
 
 func (n network) Broadcast(topic mesh.Topic, message []byte) {
+	if topic.ID == lane.TopicHoldings.ID && n.panel.In(workload.Inject) {
+		message = slander
+	}
 	if !n.intercept(topic, message) {
 		n.Network.Broadcast(topic, message)
 	}

@@ -29,7 +29,7 @@ func (a *adversary) withhold(topic mesh.Topic, message []byte) bool {
 	switch {
 	case topic == wire.PassTopic, topic == wire.ProposalTopic && a.turns.Add(1)%3 == 0:
 		favoured = 0
-	case topic == lane.TopicBatch && act%3 == 1:
+	case topic.ID == lane.TopicBatch.ID && act%3 == 1:
 		fork = a.forkBatch(message)
 	}
 	for i, peer := range a.peers(act) {

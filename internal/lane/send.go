@@ -1,0 +1,192 @@
+package lane
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// Among many validators a packet costs more than the few transactions in it. Each sends two votes a height to
+// all the others anyway, so whatever little waits for a batch then leaves in the vote's packets.
+const (
+	// escortWeight is the most that does so. With its hints it delays the last copy of a vote by milliseconds.
+	escortWeight = 32 * txWeight
+	// Under packetWeight is not worth packets of its own, and waits for a vote for a second period.
+	packetWeight = 8 * txWeight
+	// idleAfter is after how long a lane is so quiet that its packets do not matter.
+	idleAfter = 250 * time.Millisecond
+)
+
+// An Escort is the network that consensus should use. It lets a small batch leave with each vote.
+// It is an ordinary network until it is part of a [Config].
+type Escort struct {
+	mesh.Network
+	lanes atomic.Pointer[Lanes]
+}
+
+// Broadcast implements [mesh.Network].
+func (e *Escort) Broadcast(topic mesh.Topic, message []byte) {
+	if l := e.lanes.Load(); l != nil && topic.Class == mesh.Votes {
+		l.sendWithVote()
+	}
+	e.Network.Broadcast(topic, message)
+}
+
+// A sender is the end of our lane.
+type sender struct {
+	escorted bool
+
+	mu       sync.Mutex // held while batches leave, and taken before the lanes' own
+	last     *format.Batch
+	turn     int       // who was last given a hand-off
+	left     time.Time // when something last did
+	voted    time.Time
+	unstored []*held
+}
+
+// newSender begins a fresh chain, because the last one's tip may be lost.
+func newSender(self int, escorted bool) *sender {
+	s := &sender{escorted: escorted, last: new(format.Batch), turn: self}
+	rand.Read(s.last.Digest[:])
+	return s
+}
+
+// due returns when some weight should leave without a vote. A transaction that finds the lane idle leaves at once.
+func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time {
+	if !s.escorted || weight >= packetWeight || now.Sub(s.left) >= idleAfter {
+		return s.left.Add(period)
+	}
+	if s.voted.After(s.left) {
+		return s.voted.Add(2 * period)
+	}
+	return s.left.Add(2 * period)
+}
+
+// send makes our lane.
+func (l *Lanes) send(ctx context.Context) error {
+	s := l.sender
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for woken := l.sealable; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-woken:
+		case <-timer.C:
+		}
+		s.mu.Lock()
+		now, weight := time.Now(), l.waiting()
+		wait := s.due(weight, l.limits.period, now).Sub(now)
+		if woken = l.sealable; wait <= 0 {
+			l.depart(false)
+		} else if weight > 0 {
+			timer.Reset(wait)
+			if !s.escorted {
+				woken = nil // Nothing can bring that forward.
+			}
+		}
+		made := s.unstored
+		s.unstored = nil
+		s.mu.Unlock()
+		if len(made) == 0 {
+			continue
+		}
+		if err := l.store(made); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Lanes) waiting() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.intake.waiting * max(l.pool.scale, 1)
+}
+
+// sendWithVote is called just before a vote leaves, which does not wait for the sender.
+func (l *Lanes) sendWithVote() {
+	s := l.sender
+	if !s.mu.TryLock() {
+		return
+	}
+	defer s.mu.Unlock()
+	s.voted = time.Now()
+	weight := l.waiting()
+	l.mu.Lock()
+	full := l.book.Now().Sum(func(peer int) bool { return !l.hintRooms[peer].isOpen(s.voted) })
+	l.mu.Unlock()
+	// If our links are full, votes must not queue behind the lane.
+	if weight > escortWeight || full >= l.book.Now().Blocking() {
+		return
+	}
+	if weight > 0 && s.voted.Sub(s.left) >= l.limits.period/4 {
+		l.depart(true)
+		l.sealable.Ring() // for the log
+	}
+	l.tell(TopicHoldings.WithVotes(), l.tellPeriod()/2)
+}
+
+// depart hands off what exceeds our share, and sends the rest in batches. The sender's lock is held.
+func (l *Lanes) depart(withVote bool) {
+	s, now := l.sender, time.Now()
+	l.mu.Lock()
+	handOffs := l.intake.divide(now, l.pool.height, func() int { return l.nextTaker(&s.turn) })
+	l.mu.Unlock()
+	for _, h := range handOffs {
+		l.network.Send(mesh.Peer(h.to), TopicHandOff, encodeTxs(h.txs))
+		l.metrics.handedOff.Add(float64(len(h.txs)))
+		s.left = now
+	}
+	for h, hints := l.seal(s.last); h != nil; h, hints = l.seal(s.last) {
+		batchTopic, hintsTopic := TopicBatch, TopicHints
+		if withVote && len(h.Bytes) <= mesh.LightBytes {
+			batchTopic, hintsTopic = batchTopic.WithVotes(), hintsTopic.WithVotes()
+		} else {
+			l.tellWithBatch()
+		}
+		if hints != nil {
+			l.broadcast(hintsTopic, hints, l.fullLinks()...)
+		}
+		l.broadcast(batchTopic, h.Bytes)
+		s.last, s.left, s.unstored = h.Batch, now, append(s.unstored, h)
+		if withVote {
+			return
+		}
+	}
+}
+
+// seal puts the batch after last in our lane, and returns it with its hints, or nil if there is none to make.
+func (l *Lanes) seal(last *format.Batch) (_ *held, hints []byte) {
+	l.mu.Lock()
+	txs := l.intake.nextBatch(&l.pool.lanes[l.self])
+	l.mu.Unlock()
+	if len(txs) == 0 {
+		return nil, nil
+	}
+	b := format.NewBatch(l.self, last.Seq+1, last.Digest, txs)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.intake.batched(txs)
+	h := l.pool.extend(b, time.Now())
+	h.status, h.own = valid, true
+	return h, l.intake.takeHints(b)
+}
+
+// nextTaker returns the next validator after turn whose lane has room to spare
+// and has given no trouble, or -1. The caller holds l.mu.
+func (l *Lanes) nextTaker(turn *int) int {
+	for range l.pool.lanes {
+		*turn = (*turn + 1) % len(l.pool.lanes)
+		roomy := l.pool.lanes[*turn].weight < l.intake.share()/2
+		if *turn != l.self && roomy && l.network.Up(mesh.Peer(*turn)) && !l.blame.Cost(*turn).Has(blame.NoHandOffs) {
+			return *turn
+		}
+	}
+	return -1
+}
