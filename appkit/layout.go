@@ -25,6 +25,7 @@ type field struct {
 	shape      shape
 	offset     uintptr
 	size       int // of an address or byte array
+	list       *list
 	annotation *annotation
 }
 
@@ -37,13 +38,16 @@ const (
 	shapeArray
 	shapeSlice
 	shapePortion
+	shapeBool
+	shapeInt
+	shapeList
 )
 
 func layoutOf[T any]() layout[T] { return appendFields(nil, reflect.TypeFor[T](), "", 0, annotation{}) }
 
 func appendFields(fields []field, t reflect.Type, name string, offset uintptr, n annotation) []field {
 	n = n.ofType(t)
-	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size()), &n}) }
+	leaf := func(s shape) []field { return append(fields, field{name, s, offset, int(t.Size()), nil, &n}) }
 	switch kind := t.Kind(); {
 	case t == reflect.TypeFor[Address]():
 		return leaf(shapeAddress)
@@ -51,12 +55,19 @@ func appendFields(fields []field, t reflect.Type, name string, offset uintptr, n
 		return leaf(shapePortion)
 	case kind == reflect.Uint64:
 		return leaf(shapeUint)
+	case kind == reflect.Int64:
+		return leaf(shapeInt)
+	case kind == reflect.Bool:
+		return leaf(shapeBool)
 	case kind == reflect.String:
 		return leaf(shapeText)
 	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
 		return leaf(shapeSlice)
 	case kind == reflect.Array && t.Elem().Kind() == reflect.Uint8:
 		return leaf(shapeArray)
+	case kind == reflect.Slice && n.depth < maxListDepth && t.Elem().Size() > 0:
+		fields = leaf(shapeList)
+		fields[len(fields)-1].list = &list{t, appendFields(nil, t.Elem(), "", 0, annotation{tags: n.tags, depth: n.depth + 1}), t.Elem().Size()}
 	case kind == reflect.Array:
 		for i := range uintptr(t.Len()) {
 			fields = appendFields(fields, t.Elem(), name, offset+i*t.Elem().Size(), n.ofElement(int(i), t.Len()))
@@ -75,7 +86,10 @@ func appendFields(fields []field, t reflect.Type, name string, offset uintptr, n
 func (l layout[T]) String() string {
 	var b strings.Builder
 	for _, f := range l {
-		kind := [...]string{"number", "text", "address", fmt.Sprint(f.size, "bytes"), "bytes", "number|all"}[f.shape]
+		kind := [...]string{"number", "text", "address", fmt.Sprint(f.size, "bytes"), "bytes", "number|all", "true|false", "integer", "list"}[f.shape]
+		if f.list != nil {
+			kind += "(" + layout[T](f.list.fields).String()[1:] + ")"
+		}
 		b.WriteString(" " + strings.TrimPrefix(strings.ToLower(f.name)+":"+kind, ":"))
 	}
 	return b.String()
@@ -83,9 +97,13 @@ func (l layout[T]) String() string {
 
 // append appends what [format.Values.Append] would.
 func (l layout[T]) append(b []byte, record *T) []byte {
-	for i := range l {
-		f := &l[i]
-		switch at := unsafe.Add(unsafe.Pointer(record), f.offset); f.shape {
+	return appendValues(b, l, unsafe.Pointer(record))
+}
+
+func appendValues(b []byte, fields []field, record unsafe.Pointer) []byte {
+	for i := range fields {
+		f := &fields[i]
+		switch at := unsafe.Add(record, f.offset); f.shape {
 		case shapeUint:
 			b = codec.AppendUint(append(b, byte(format.KindUint)), *(*uint64)(at))
 		case shapeText:
@@ -101,6 +119,12 @@ func (l layout[T]) append(b []byte, record *T) []byte {
 			b = codec.AppendBytes(append(b, byte(format.KindBytes)), *(*[]byte)(at))
 		case shapePortion:
 			b = (*Portion)(at).Value().Append(b)
+		case shapeBool:
+			b = Bool(*(*bool)(at)).Append(b)
+		case shapeInt:
+			b = Int(*(*int64)(at)).Append(b)
+		case shapeList:
+			b = f.list.append(b, at)
 		}
 	}
 	return b
@@ -108,15 +132,15 @@ func (l layout[T]) append(b []byte, record *T) []byte {
 
 // decode reports whether b holds exactly a T. Its strings share memory with b.
 func (l layout[T]) decode(b []byte) (record T, ok bool) {
-	if !decodeFields(l, unsafe.Pointer(&record), b) {
+	if rest, ok := cutFields(l, unsafe.Pointer(&record), b); !ok || len(rest) > 0 {
 		return *new(T), false
 	}
 	return record, true
 }
 
-// decodeFields is not generic, so that its reader stays on the stack wherever a
+// cutFields decodes the front of b. It is not generic, so that its reader stays on the stack wherever a
 // layout is instantiated.
-func decodeFields(fields []field, record unsafe.Pointer, b []byte) bool {
+func cutFields(fields []field, record unsafe.Pointer, b []byte) (_ []byte, ok bool) {
 	for i := range fields {
 		f := &fields[i]
 		at := unsafe.Add(record, f.offset)
@@ -124,18 +148,22 @@ func decodeFields(fields []field, record unsafe.Pointer, b []byte) bool {
 		if f.shape == shapeUint && len(b) > 0 && format.Kind(b[0]) == format.KindUint {
 			n, size := codec.CutUint(b[1:])
 			if size == 0 {
-				return false
+				return nil, false
 			}
 			*(*uint64)(at), b = n, b[1+size:]
 			continue
 		}
 		value, rest, err := format.CutValue(b)
-		if err != nil || !f.store(at, &value) {
-			return false
+		if f.shape == shapeList && err == nil && value.Kind == format.KindUint {
+			b, ok = f.list.decode(at, value.Uint, rest)
+		} else {
+			b, ok = rest, err == nil && f.store(at, &value)
 		}
-		b = rest
+		if !ok {
+			return nil, false
+		}
 	}
-	return len(b) == 0
+	return b, true
 }
 
 // store reports whether v is of the field's kind, and if so writes it at its place.
@@ -152,6 +180,12 @@ func (f *field) store(at unsafe.Pointer, v *format.Value) bool {
 		*(*Portion)(at) = Exactly(v.Uint)
 	case f.shape == shapePortion && *v == All().Value():
 		*(*Portion)(at) = All()
+	case f.shape == shapeBool && (*v == Bool(true) || *v == Bool(false)):
+		*(*bool)(at) = *v == Bool(true)
+	case f.shape == shapeInt:
+		n, ok := intOf(v)
+		*(*int64)(at) = n
+		return ok
 	default:
 		return false
 	}

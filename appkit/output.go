@@ -59,15 +59,27 @@ func Returning[A, R any](run func(*Leg, A) (R, error)) func(*Leg) error {
 			return Reject(CodeMalformed, "want %s%s", leg.Method, takes)
 		}
 		result, err := run(leg, args)
-		if o := &leg.output; err == nil && o.call != nil {
-			for i := range gives {
-				if !o.keep(&o.values, gives[i:i+1].append(o.data, &result)) {
-					return o.overflow(fmt.Sprint("value ", i)).Rejection
-				}
-			}
+		if err != nil || leg.output.call == nil || len(gives) == 0 {
+			return err
 		}
-		return err
+		leg.scratch = gives.append(leg.scratch[:0], &result)
+		return leg.output.keepValues(leg.scratch)
 	}
+}
+
+// keepValues returns encoded values, of which a list has made several.
+func (o *output) keepValues(encoded []byte) error {
+	for len(encoded) > 0 {
+		_, rest, _ := format.CutValue(encoded)
+		switch fits := o.keep(&o.values, append(o.data, encoded[:len(encoded)-len(rest)]...)); {
+		case len(o.values) > format.MaxValues:
+			return Reject(CodeOutput, "with its lists the method returns over %d values", format.MaxValues)
+		case !fits:
+			return o.overflow(fmt.Sprint("value ", len(o.values)-1)).Rejection
+		}
+		encoded = rest
+	}
+	return nil
 }
 
 // An Event is a kind of fact that legs report, with the fields of E. Like a [Table] it is

@@ -45,7 +45,7 @@ func (r *runner) runLeg(v view, sender Address, in protocol.Leg, single bool) (f
 		leg.output.reset(in.Call)
 	}
 	*leg = Leg{
-		Method: method, Sender: sender, Height: r.height, Now: r.now,
+		Method: method, Sender: sender, Height: r.height, Now: r.now, Rules: r.rules,
 		app: r.app.Name, args: args, purse: in.Purse, output: leg.output,
 		state: state{view: v, budget: MeterLimit, scratch: leg.scratch},
 	}

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/megablock/format/schema"
 )
 
-// A Declaration is a [Table], a [Cell], an [Event] or [AssetDecimals], for [App.Schema].
+// A Declaration is a [Table], a [SortedTable], a [Cell], an [Agenda], an [Event] or [AssetDecimals], for [App.Schema].
 type Declaration interface{ declare(*schema.Schema) }
 
 // A Schema lists all the tables, cells and events of an application.
@@ -121,6 +121,7 @@ type annotation struct {
 	name    string
 	suffix  string // the elements of the arrays on the way, each after a dot
 	element string // the last of those
+	depth   int    // how many lists are on the way
 }
 
 // ofType adds a type's tags, which yield to those of a field. A struct has none,
@@ -150,12 +151,15 @@ func (n annotation) ofElement(i, count int) annotation {
 }
 
 func (n annotation) describe(f field) schema.Field {
-	d := schema.Field{Type: [...]schema.Type{schema.Number, schema.Text, schema.Address, schema.Bytes, schema.Bytes, schema.Portion}[f.shape]}
+	d := schema.Field{Type: [...]schema.Type{schema.Number, schema.Text, schema.Address, schema.Bytes, schema.Bytes, schema.Portion, schema.Bool, schema.Integer, schema.List}[f.shape]}
 	d.Name = cmp.Or(strings.TrimPrefix(n.name+n.suffix, "."), string(d.Type))
 	if f.shape == shapeArray {
 		d.Size = f.size
 	}
-	if f.shape != shapeUint && f.shape != shapePortion {
+	if f.list != nil {
+		d.Of = describeFields(f.list.fields)
+	}
+	if f.shape != shapeUint && f.shape != shapePortion && f.shape != shapeInt {
 		return d
 	}
 	var err error

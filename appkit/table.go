@@ -93,13 +93,15 @@ type Table[K, R any] struct {
 	prefix []byte
 	key    layout[K]
 	record layout[R]
+
+	formers []former[R]
 }
 
 // NewTable returns the table called name, which must be unique in its
 // application. It panics unless name is a [format.ValidName], K and R are record
 // types, and R has a field.
 func NewTable[K, R any](name string) *Table[K, R] {
-	t := &Table[K, R]{name, format.EncodeCall(name), layoutOf[K](), layoutOf[R]()}
+	t := &Table[K, R]{name, format.EncodeCall(name), layoutOf[K](), layoutOf[R](), nil}
 	if !format.ValidName(name) || len(t.record) == 0 {
 		panic(fmt.Sprintf("appkit: table %q needs a valid name and a record with a field", name))
 	}
@@ -120,7 +122,7 @@ func (t *Table[K, R]) Lookup(r Reader, key K) (record R, ok bool) {
 	if value == nil {
 		return record, false
 	}
-	if record, ok = t.record.decode(value); !ok {
+	if record, ok = t.decode(value); !ok {
 		panic(fmt.Sprintf("appkit: table %s holds a record that is not%s", t.name, t.record))
 	}
 	return record, true
@@ -147,7 +149,7 @@ func (t *Table[K, R]) Key(key K) []byte { return t.appendKey(nil, &key) }
 
 // Parse decodes a value that a client has read.
 func (t *Table[K, R]) Parse(value []byte) (R, error) {
-	record, ok := t.record.decode(value)
+	record, ok := t.decode(value)
 	if !ok {
 		return record, fmt.Errorf("%w: a record of table %s is%s", format.ErrMalformed, t.name, t.record)
 	}

@@ -145,3 +145,12 @@ func readPurse(r *codec.Reader) Purse {
 	}
 	return p
 }
+
+// IssuerOf returns the name of the application that issues an asset which the genesis does not list. That is what
+// comes before the last hyphen, as bonds in bonds-XS2, or "" if there is nothing before or after one.
+func IssuerOf(asset string) string {
+	if hyphen := strings.LastIndexByte(asset, '-'); hyphen > 0 && hyphen < len(asset)-1 {
+		return asset[:hyphen]
+	}
+	return ""
+}

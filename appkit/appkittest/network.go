@@ -90,7 +90,11 @@ func New(config Config) (*Network, error) {
 		info := must(opened.Info(context.Background()))
 		n.apps = append(n.apps, &instance{Host: opened, schema: app.Describe(), rules: info.NewestRules, version: info.Version})
 	}
-	n.holdings = bundle.NewHoldings(n.genesis)
+	charter := n.genesis.Charter()
+	for part, app := range n.apps {
+		charter.Applications[part].Rules = app.rules
+	}
+	n.holdings = bundle.NewHoldings(n.genesis).Under(charter)
 	return n, nil
 }
 

@@ -5,6 +5,7 @@ package escrow
 
 import (
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/apps/internal/owned"
 	"tidewater.example/megablock/apps/internal/rule"
 	"tidewater.example/megablock/apps/internal/till"
@@ -19,9 +20,11 @@ var App = appkit.App{
 		"release": owned.Method(deals, release),
 		"refund":  owned.Method(deals, refund),
 		"collect": owned.Returning(deals, collect),
+		"pledge":  appkit.Since(1, owned.Method(deals, pledge)),
+		"claim":   appkit.Since(1, owned.Returning(deals, claim)),
 		"tidy":    appkit.Method(deals.Tidy),
 	}).Run,
-	Schema: appkit.Schema{deals.Schema(), till.Schema},
+	Schema: appkit.Schema{deals.Schema(), pledges, till.Schema},
 }
 
 const (
@@ -69,15 +72,76 @@ func fund(leg *appkit.Leg, o *owned.Object[deal], a struct {
 	portion        appkit.Portion `decimals:"6" unit:"USD"`
 }) error {
 	d := &o.Value
-	if d.payee != a.payee || d.arbiter != a.arbiter {
+	if err := d.checkOpen(a.payee, a.arbiter); err != nil {
+		return err
+	}
+	amount, err := o.Take(leg, till.Asset, a.portion)
+	rule.Credit(&d.held, amount)
+	return err
+}
+
+func (d *deal) checkOpen(payee, arbiter appkit.Address) error {
+	if d.payee != payee || d.arbiter != arbiter {
 		return appkit.Reject(rule.Changed, "the deal has another payee or arbiter")
 	}
 	if d.state != undecided {
 		return errDecided
 	}
-	amount, err := o.Take(leg, till.Asset, a.portion)
-	rule.Credit(&d.held, amount)
+	return nil
+}
+
+// pledges has what each deal holds of any asset, beside its dollars.
+var pledges = appkit.NewTable[pledged, amount]("pledge")
+
+type pledged struct {
+	owned.ID
+	asset string
+}
+
+type amount struct {
+	amount uint64 `decimals:"6" unit_of:"asset"`
+}
+
+// pledge is [fund] for any asset.
+func pledge(leg *appkit.Leg, o *owned.Object[deal], a struct {
+	payee, arbiter appkit.Address
+	asset.Draw
+}) error {
+	if err := o.Value.checkOpen(a.payee, a.arbiter); err != nil {
+		return err
+	}
+	taken, err := o.Take(leg, a.Asset, a.Portion)
+	if err == nil {
+		key := pledged{o.ID, a.Asset}
+		pledges.Set(leg, key, amount{appkit.Add(pledges.Get(leg, key).amount, taken)})
+	}
 	return err
+}
+
+// claim is [collect] for what was pledged of one asset.
+func claim(leg *appkit.Leg, o *owned.Object[deal], a struct{ asset string }) (amount, error) {
+	if err := o.Value.checkWinner(leg); err != nil {
+		return amount{}, err
+	}
+	key := pledged{o.ID, a.asset}
+	held, ok := pledges.Lookup(leg, key)
+	if !ok {
+		return held, appkit.Reject(rule.Funds, "there is nothing to claim")
+	}
+	pledges.Delete(leg, key)
+	leg.Give(a.asset, held.amount)
+	return held, nil
+}
+
+// checkWinner rejects a leg unless the deal has been decided for its sender.
+func (d *deal) checkWinner(leg *appkit.Leg) error {
+	switch d.state {
+	case released:
+		return rule.Only(leg, "payee", d.payee)
+	case refunded:
+		return rule.Only(leg, "payer", d.payer)
+	}
+	return appkit.Reject(rule.Early, "the deal is not decided")
 }
 
 func release(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
@@ -100,16 +164,7 @@ func refund(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) error {
 
 func collect(leg *appkit.Leg, o *owned.Object[deal], _ struct{}) (till.Paid, error) {
 	d := &o.Value
-	var err error
-	switch d.state {
-	case released:
-		err = rule.Only(leg, "payee", d.payee)
-	case refunded:
-		err = rule.Only(leg, "payer", d.payer)
-	default:
-		err = appkit.Reject(rule.Early, "the deal is not decided")
-	}
-	if err != nil {
+	if err := d.checkWinner(leg); err != nil {
 		return till.Paid{}, err
 	}
 	if d.held == 0 {

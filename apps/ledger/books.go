@@ -37,15 +37,17 @@ type holder struct {
 type unit struct {
 	name string
 	id   asset.ID // negative unless it is one of the four currencies
+	// foreign marks one that another application issues. The ledger holds it only by deposits.
+	foreign bool
 }
 
-func unitOf(name string) unit { return unit{name, asset.Known(name)} }
+func unitOf(name string) unit { return unit{name: name, id: asset.Known(name)} }
 
 // find returns the asset called name, or rejects.
 func find(state appkit.Reader, name string) (unit, error) {
 	id, err := asset.Parse(name)
 	if err == nil {
-		return unit{name, id}, nil
+		return unit{name: name, id: id}, nil
 	}
 	if !format.ValidName(name) {
 		return unit{}, err
@@ -53,7 +55,24 @@ func find(state appkit.Reader, name string) (unit, error) {
 	if _, listed := issuers.Lookup(state, asset.Name(name)); listed {
 		return unitOf(name), nil
 	}
+	if leg, isLeg := state.(*appkit.Leg); isForeign(name) && (!isLeg || leg.Rules > 0) {
+		return unit{name: name, id: -1, foreign: true}, nil
+	}
 	return unit{}, err
+}
+
+// isForeign reports whether another application could issue an asset under its own name.
+func isForeign(name string) bool {
+	return format.IssuerOf(name) != "" && format.IssuerOf(name) != "ledger"
+}
+
+// findOwn is [findSum] for an asset whose supply the ledger keeps.
+func findOwn(state appkit.Reader, sum asset.Sum) (unit, error) {
+	u, err := findSum(state, sum)
+	if err == nil && u.foreign {
+		err = appkit.Reject(rule.Denied, "only %s issues and burns %s", format.IssuerOf(u.name), u.name)
+	}
+	return u, err
 }
 
 func findSum(state appkit.Reader, sum asset.Sum) (unit, error) {

@@ -70,7 +70,7 @@ func deposit(leg *appkit.Leg, a struct {
 }
 
 func issue(leg *appkit.Leg, a payment) error {
-	u, err := findSum(leg, a.Sum)
+	u, err := findOwn(leg, a.Sum)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func issue(leg *appkit.Leg, a payment) error {
 }
 
 func burn(leg *appkit.Leg, a asset.Sum) error {
-	u, err := findSum(leg, a)
+	u, err := findOwn(leg, a)
 	if err != nil {
 		return err
 	}

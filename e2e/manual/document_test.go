@@ -88,6 +88,12 @@ func TestTheApplicationGuide(t *testing.T) {
 	shell(t, "../../examples/tips", "go vet") // its own go.mod is up to date
 }
 
+func TestTheBondGuide(t *testing.T) {
+	Need(t, "bash", "jq")
+	TakeSlot(t)
+	follow(t, "../../docs/use/guide-bond.md", "../../examples/bonds/main.go")
+}
+
 func TestTheClientGuide(t *testing.T) {
 	Need(t, "bash", "curl", "jq", "node")
 	TakeSlot(t)

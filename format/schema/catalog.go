@@ -22,6 +22,9 @@ func (c Catalog) Issuer(asset string) string {
 			return app.Name
 		}
 	}
+	if _, ok := c.Genesis.Part(format.IssuerOf(asset)); ok {
+		return format.IssuerOf(asset)
+	}
 	return ""
 }
 

@@ -33,7 +33,8 @@ func (e Entry) LabelValues(arguments, values format.Values) Record {
 }
 
 func (fs Fields) label(values format.Values, arguments Record) (r Record) {
-	if !fs.Match(values) {
+	fs, ok := fs.Flatten(values)
+	if !ok {
 		return nil
 	}
 	texts := make(map[string]string)
@@ -45,7 +46,7 @@ func (fs Fields) label(values format.Values, arguments Record) (r Record) {
 	}
 	for i, f := range fs {
 		l := Labelled{Name: f.Name, Value: texts[f.Name], Text: texts[f.Name]}
-		if unit := texts[f.UnitOf]; unit != "" && len(unit) <= maxLabelBytes && values[i].Kind == format.KindUint {
+		if unit := texts[f.UnitOf]; unit != "" && len(unit) <= maxLabelBytes && (values[i].Kind == format.KindUint || f.Type == Integer) {
 			l.Text, l.unitOf = f.number(values[i], unit), f.UnitOf
 		} else if f.Unit == UnitTime {
 			l.Text = date(values[i])
@@ -59,6 +60,9 @@ func (fs Fields) label(values format.Values, arguments Record) (r Record) {
 
 // number shows every digit that is not a trailing zero, and at least two behind the point.
 func (f Field) number(v format.Value, unit string) string {
+	if size := negative(v); size > 0 && f.Type == Integer {
+		return "-" + f.number(format.Uint(size), unit)
+	}
 	if v.Kind != format.KindUint {
 		return v.String()
 	}

@@ -9,7 +9,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -22,6 +24,7 @@ const (
 	MaxDecimals = 19
 	// maxLabelBytes bounds a field's name, type and unit.
 	maxLabelBytes = 128
+	maxListDepth  = 8
 )
 
 // A Schema is what an application publishes about itself.
@@ -63,6 +66,8 @@ type Field struct {
 	Unit string `json:"unit,omitempty"`
 	// UnitOf names the text field that holds the unit: one of the same list, or else of the arguments.
 	UnitOf string `json:"unit_of,omitempty"`
+	// Of describes each element of a [List].
+	Of Fields `json:"of,omitempty"`
 }
 
 // A Type says which values a field takes. A later release may add more.
@@ -75,7 +80,24 @@ const (
 	Address Type = "address"
 	Bytes   Type = "bytes"
 	Portion Type = "portion" // a number, or the text "all"
+	Bool    Type = "bool"    // the text "true" or "false"
+	Integer Type = "integer" // a number below 2^63, or the decimal text of a negative one
+	List    Type = "list"    // a number, and then the values of so many elements
 )
+
+// Due names the method that runs an application's work as it falls due, and the query that says whether any has.
+const Due = "due"
+
+// HasAgenda reports whether there is a method [Due], and such a query that first answers with a [Bool].
+// Neither takes arguments. The schema may be nil.
+func (s *Schema) HasAgenda() bool {
+	if s == nil {
+		return false
+	}
+	method, found := s.Methods.Find(Due)
+	query, _ := s.Queries.Find(Due)
+	return found && !method.Untyped && len(method.Arguments)+len(query.Arguments) == 0 && len(query.Values) > 0 && query.Values[0].Type == Bool
+}
 
 // UnitTime is the unit of a time in Unix seconds.
 const UnitTime = "time"
@@ -113,14 +135,14 @@ func (es Entries) check(noun string) error {
 		if !format.ValidName(e.Name) || i > 0 && es[i-1].Name >= e.Name {
 			return fmt.Errorf("%s %+.40q has no valid name, is there twice, or is out of order", noun, e.Name)
 		}
-		if err := errors.Join(e.Arguments.check(nil), e.Values.check(e.Arguments)); err != nil {
+		if err := errors.Join(e.Arguments.check(nil, 0), e.Values.check(e.Arguments, 0)); err != nil {
 			return fmt.Errorf("%s %s: %w", noun, e.Name, err)
 		}
 	}
 	return nil
 }
 
-func (fs Fields) check(arguments Fields) error {
+func (fs Fields) check(arguments Fields, depth int) error {
 	types := make(map[string]Type)
 	for _, f := range fs {
 		switch {
@@ -128,6 +150,8 @@ func (fs Fields) check(arguments Fields) error {
 			return fmt.Errorf("field %+.40q: a name, type or unit is one printable word of at most %d bytes", f.Name, maxLabelBytes)
 		case types[f.Name] != "":
 			return fmt.Errorf("two fields are called %s", f.Name)
+		case (f.Type == List) != (len(f.Of) > 0) || f.Type == List && depth == maxListDepth:
+			return fmt.Errorf("field %s: a list, and only that, describes its elements, at most %d deep", f.Name, maxListDepth)
 		case f.Decimals < 0 || f.Decimals > MaxDecimals || f.Size < 0:
 			return fmt.Errorf("field %s: decimals are a number from 0 to %d, and a size is not negative", f.Name, MaxDecimals)
 		}
@@ -139,6 +163,12 @@ func (fs Fields) check(arguments Fields) error {
 	for _, f := range fs {
 		if f.UnitOf != "" && types[f.UnitOf] != Text {
 			return fmt.Errorf("field %s: there is no text field %s to give its unit", f.Name, f.UnitOf)
+		}
+		if f.Type != List {
+			continue
+		}
+		if err := f.Of.check(slices.Concat(fs, arguments), depth+1); err != nil {
+			return fmt.Errorf("list %s: %w", f.Name, err)
 		}
 	}
 	return nil
@@ -195,6 +225,9 @@ func (fs Fields) String() string {
 }
 
 func (f Field) String() string {
+	if f.Type == List {
+		return fmt.Sprintf("%s:list(%s)", f.Name, f.Of)
+	}
 	if f.Size > 0 {
 		return fmt.Sprintf("%s:%d%s", f.Name, f.Size, f.Type)
 	}
@@ -202,14 +235,59 @@ func (f Field) String() string {
 }
 
 // Match reports whether there is a value of the right type for each field, and no more.
-func (fs Fields) Match(values format.Values) bool { return slices.EqualFunc(fs, values, Field.takes) }
+func (fs Fields) Match(values format.Values) bool {
+	_, ok := fs.Flatten(values)
+	return ok
+}
+
+// Flatten returns a field for each value, and whether they [Fields.Match]. After a list come
+// those of its elements, named as in "coupons.0.amount".
+func (fs Fields) Flatten(values format.Values) (Fields, bool) {
+	flat, ok := fs.flatten(nil, "", nil, values)
+	return flat, ok && len(flat) == len(values)
+}
+
+// flatten appends to flat, which has the fields of the first values. outer gives the full name of a field around these.
+func (fs Fields) flatten(flat Fields, prefix string, outer func(string) string, values format.Values) (_ Fields, ok bool) {
+	full := func(name string) string {
+		if outer == nil || slices.ContainsFunc(fs, func(f Field) bool { return f.Name == name }) {
+			return prefix + name
+		}
+		return outer(name)
+	}
+	for _, f := range fs {
+		at := len(flat)
+		if at == len(values) || !f.takes(values[at]) {
+			return nil, false
+		}
+		if f.Name = prefix + f.Name; f.UnitOf != "" {
+			f.UnitOf = full(f.UnitOf)
+		}
+		flat = append(flat, f)
+		for i := uint64(0); f.Type == List && len(f.Of) > 0 && i < values[at].Uint; i++ {
+			if flat, ok = f.Of.flatten(flat, fmt.Sprintf("%s.%d.", f.Name, i), full, values); !ok {
+				return nil, false
+			}
+		}
+	}
+	return flat, true
+}
+
+// negative returns the size of the negative integer that a value spells, or zero.
+func negative(v format.Value) uint64 {
+	if n, _ := strconv.ParseInt(v.Data, 10, 64); n < 0 && v == format.Text(strconv.FormatInt(n, 10)) {
+		return -uint64(n)
+	}
+	return 0
+}
 
 func (f Field) takes(v format.Value) bool {
 	switch v.Kind {
 	case format.KindUint:
-		return f.Type == Number || f.Type == Portion
+		return f.Type == Number || f.Type == Portion || f.Type == List || f.Type == Integer && v.Uint <= math.MaxInt64
 	case format.KindText:
-		return f.Type == Text || f.Type == Portion && v.Data == "all"
+		return f.Type == Text || f.Type == Portion && v.Data == "all" ||
+			f.Type == Bool && (v.Data == "true" || v.Data == "false") || f.Type == Integer && negative(v) > 0
 	case format.KindAddress:
 		return f.Type == Address
 	default:

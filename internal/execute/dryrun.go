@@ -60,7 +60,7 @@ func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err 
 // dryRun treats a single as a bundle of one leg, which the same rules judge.
 func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) {
 	x.stateMu.RLock()
-	height, holdings := x.state.Height(), x.state.Backlog().Holdings
+	height, holdings := x.state.Height(), x.state.Backlog().Holdings.Under(x.state.Charter())
 	x.stateMu.RUnlock()
 
 	wait, cancel := context.WithTimeout(ctx, dryRunBudget)

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/node/adoption"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/keeper"
 )
 
 // addAdoption has a validator vote for the first charter. One that cannot goes on validating.
@@ -30,6 +31,22 @@ func (n *node) addAdoption(executor *execute.Executor, lanes *lane.Lanes) {
 		if err := adoption.Run(ctx, c); err != nil {
 			n.log.Error("this validator has no operator, and so no vote for the charter: mend that and start again", "error", err)
 		}
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// addKeeper has a validator take its turns at running the work that falls due.
+func (n *node) addKeeper(executor *execute.Executor, lanes *lane.Lanes) {
+	if !n.isValidator() {
+		return
+	}
+	c := keeper.Config{Book: n.history.Book(), Executor: executor, Submit: lanes.Submit, NodeKey: n.nodeKey, Time: func() int64 {
+		_, milliseconds := n.history.Last()
+		return milliseconds
+	}}
+	n.add("due work", func(ctx context.Context) error {
+		keeper.Run(ctx, c)
 		<-ctx.Done()
 		return nil
 	})

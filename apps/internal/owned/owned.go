@@ -109,6 +109,7 @@ func (t Table[R]) find(state appkit.Reader, now uint64, id ID) (record[R], error
 
 // An Object is what a [Method] works on.
 type Object[R any] struct {
+	ID      ID
 	Value   R
 	lapses  uint64
 	deleted bool
@@ -141,7 +142,7 @@ func Returning[R, A, V any](t Table[R], change func(*appkit.Leg, *Object[R], A) 
 		if err != nil {
 			return values, err
 		}
-		o := Object[R]{Value: r.object, lapses: r.lapses}
+		o := Object[R]{ID: a.id, Value: r.object, lapses: r.lapses}
 		if values, err = change(leg, &o, a.rest); err != nil {
 			return values, err
 		}

@@ -152,7 +152,8 @@ func readValues(encoded [][]byte) (values format.Values) {
 
 // objectOf returns values as JSON, under their fields' names if those match, and otherwise under their indices.
 func objectOf(values format.Values, fields schema.Fields) string {
-	named, b := fields.Match(values), append(make([]byte, 0, 128), '{')
+	fields, named := fields.Flatten(values)
+	b := append(make([]byte, 0, 128), '{')
 	quote := func(s string) { b, _ = jsontext.AppendQuote(b, s) } // fails only for invalid UTF-8, which it replaces
 	for i, v := range values {
 		if i > 0 {
