@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
+	"tidewater.example/megablock/internal/history/heights"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/lane/batchlog"
 	"tidewater.example/megablock/internal/rules/order"
@@ -39,6 +41,26 @@ func (f *fixture) fetch(h *historytest.Height) Whole {
 	return whole
 }
 
+// A Gap is the top range of the wanted results, or else of the wanted blocks.
+type Gap struct {
+	Wants
+	Bottom, Top, Left format.Height
+	ResultsOnly       bool
+}
+
+func gapOf(w Wants) Gap {
+	top := cmp.Or(w.Results.Top(), w.Blocks.Top())
+	return Gap{w, top.Base, top.Last, w.Results.Count() + w.Blocks.Count(), len(w.Results) > 0}
+}
+
+func (f *fixture) Gap() (Gap, error) {
+	w, err := f.Wants()
+	if len(w.Blocks) > 0 { // The results below a gap come last.
+		w.Results = w.Results.Within(heights.From(f.Base() + 1))
+	}
+	return gapOf(w), err
+}
+
 // prepare fetches at most so many heights of a gap, and returns what adds them.
 func (f *fixture) prepare(chain []*historytest.Height, gap Gap, most format.Height) func() error {
 	base := gap.Top - min(most, gap.Top-gap.Bottom)
@@ -48,11 +70,11 @@ func (f *fixture) prepare(chain []*historytest.Height, gap Gap, most format.Heig
 				f.check(f.AddResults(h.Manifest.Height, format.Part(part), results))
 			}
 		}
-		return func() error { return f.Reclaim(gap, base) }
+		return func() error { return f.Reclaim(gap.Wants, heights.Above(base, gap.Top)) }
 	}
-	var heights []Whole
+	var run []Whole
 	for _, h := range chain[base:gap.Top] {
-		heights = append(heights, f.fetch(h))
+		run = append(run, f.fetch(h))
 	}
 	below := Snapshot{}
 	if base > 0 {
@@ -68,7 +90,7 @@ func (f *fixture) prepare(chain []*historytest.Height, gap Gap, most format.Heig
 			}
 		}
 	}
-	return func() error { return f.Extend(gap, heights, below) }
+	return func() error { return f.Extend(gap.Wants, run, below) }
 }
 
 // backfill takes one step, and reports whether there was one to take.
@@ -84,10 +106,9 @@ func (f *fixture) backfill(chain []*historytest.Height, most format.Height) bool
 // backfillInVain is backfill where no peer has the applications' results of the step's top height.
 func (f *fixture) backfillInVain(chain []*historytest.Height, most format.Height) {
 	f.t.Helper()
-	switch gap := must.Get(f.Gap()); {
-	case gap.ResultsOnly:
-		f.check(f.Reclaim(gap, gap.Top-1, gap.Top))
-	case gap.Left > 0:
+	w := must.Get(f.Wants())
+	w.Results = nil
+	if gap := gapOf(w); gap.Left > 0 {
 		lacking := *chain[gap.Top-1]
 		lacking.Results = nil
 		f.check(f.prepare(append(slices.Clone(chain[:gap.Top-1]), &lacking), gap, most)())
@@ -187,6 +208,13 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 			func() { f.backfill(m.heights, format.Height(count.Draw(r, "step"))) },
 			func() { f.backfill(m.heights, 1) },
 			func() { f.backfillInVain(m.heights, format.Height(count.Draw(r, "step"))) },
+			func() { // No peer has the top of the gap.
+				w := must.Get(f.Wants())
+				w.Results, w.Blocks = nil, w.Blocks.Minus(heights.From(f.Base()-min(f.Base(), format.Height(count.Draw(r, "unserved")))))
+				if gap := gapOf(w); gap.Left > 0 && !w.Tight {
+					f.check(f.prepare(m.heights, gap, 3)())
+				}
+			},
 			func() { // An application has lost its data.
 				f.Retain(0)
 				f.check(f.Reopen(0))
@@ -219,9 +247,6 @@ func TestNoAnswerIsWrongAmongSnapshotsBackfillsAndPruning(t *testing.T) {
 		}
 
 		for f.backfill(m.heights, 7) {
-		}
-		for gap := f.Abandoned(growing); gap.Top > f.Base(); gap = f.Abandoned(growing) {
-			f.check(f.prepare(m.heights, gap, 7)())
 		}
 		m.compare(f)
 		covered := max(minHeights, format.Height(retention.Age/time.Second))

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // claims has, by its key, the first height that each archive lacks.
@@ -149,20 +150,10 @@ func (s *Store) Holdings() (Holdings, error) {
 // FirstLacking returns the first height that is still needed of a peer, given its [Store.First] and
 // [Store.Oldest]. Results below the latter do not count, or ones that nobody has would end its pruning for good.
 func (h Holdings) FirstLacking(first, oldest format.Height) format.Height {
-	lacking := max(first, 1)
-	for _, next := range h.stretches {
-		if next.has(lacking) {
-			lacking = max(lacking, min(next.last, h.last)+1)
-		}
-	}
-	doubted := []stretch{{h.sound, h.abandoned}}
+	results := h.lacking
 	for _, m := range h.marks {
-		doubted = append(doubted, stretch{max(m.checked, h.base(), h.abandoned), m.skipped})
+		results = results.Plus(heights.Above(max(m.checked, h.oldest()-1), m.skipped))
 	}
-	for _, results := range doubted {
-		if height := max(results.base+1, oldest); results.has(height) {
-			lacking = min(lacking, height)
-		}
-	}
-	return lacking
+	held := h.blocks().Minus(heights.From(h.last + 1)).Minus(results.Within(heights.From(oldest)))
+	return heights.From(first).Minus(held)[0].Base + 1
 }

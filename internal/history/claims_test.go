@@ -40,8 +40,8 @@ func TestAnArchiveClaimsAllThatItLacksAndAPeerMayHave(t *testing.T) {
 		"it has a part of the gap":          {layout: gap, first: 30, oldest: 30, want: 30},
 		"it has none of that":               {layout: gap, first: 51, oldest: 51, want: 101},
 		"it starts above the archive's tip": {layout: gap, first: 200, oldest: 200, want: 200},
-		"results are abandoned":             {layout: gap.lacks(60, 70), first: 51, oldest: 51, want: 61},
-		"the peer lacks those too":          {layout: gap.lacks(60, 70), first: 51, oldest: 71, want: 101},
+		"results are abandoned":             {layout: gap.doubted(60, 70), first: 51, oldest: 51, want: 61},
+		"the peer lacks those too":          {layout: gap.doubted(60, 70), first: 51, oldest: 71, want: 101},
 		"an application has skipped some":   {layout: gap, marks: marks{skipped: 90, checked: 80}, first: 51, oldest: 51, want: 81},
 	} {
 		held := Holdings{extent{layout: c.layout, last: 100}, []marks{c.marks}}

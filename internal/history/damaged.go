@@ -9,32 +9,38 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
-// Damaged returns the heights that [Store.SetDamaged] has noted.
-func (s *Store) Damaged() ([]format.Height, error) {
+// Damaged returns the heights of which the disk has lost data. They are wanted until they read again, or are pruned.
+func (s *Store) Damaged() heights.Set { return heights.Only(*s.damaged.Load()...) }
+
+func (s *Store) loadDamaged() error {
+	s.damaged.Store(new([]format.Height))
 	encoded, err := s.db.get(damagedKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	return codec.Parse(encoded, func(r *codec.Reader) []format.Height {
+	*s.damaged.Load(), err = codec.Parse(encoded, func(r *codec.Reader) []format.Height {
 		return codec.List(r, math.MaxInt32, 1, "heights", func(r *codec.Reader) format.Height { return format.Height(r.Uint()) })
 	})
+	return err
 }
 
-// SetDamaged durably notes whether the disk has lost data of a height, which is to be fetched again.
+// SetDamaged durably notes whether a height is among the [Store.Damaged].
 func (s *Store) SetDamaged(height format.Height, damaged bool) error {
 	s.noting.Lock()
 	defer s.noting.Unlock()
-	heights, err := s.Damaged()
-	if err != nil || slices.Contains(heights, height) == damaged {
-		return err
+	list := *s.damaged.Load()
+	if slices.Contains(list, height) == damaged {
+		return nil
 	}
-	if heights = slices.DeleteFunc(heights, func(h format.Height) bool { return h == height }); damaged {
-		heights = append(heights, height)
+	if list = slices.DeleteFunc(slices.Clone(list), func(h format.Height) bool { return h == height }); damaged {
+		list = append(list, height)
 	}
-	encoded := codec.AppendList(nil, heights, func(h format.Height, b []byte) []byte { return codec.AppendUint(b, h) })
+	s.damaged.Store(&list)
+	encoded := codec.AppendList(nil, list, func(h format.Height, b []byte) []byte { return codec.AppendUint(b, h) })
 	return errors.Join(s.db.commit(func(b *pebble.Batch) { set(b, damagedKey, encoded) }), s.db.sync())
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // A stretch is a run of whole heights: those above its base, up to its last. What
@@ -31,10 +32,8 @@ type layout struct {
 	// short means that there is a gap below the oldest stretch too, since it was not
 	// the retention that cut it off, or an application has come to need it again.
 	short bool
-	// Results may be missing above sound and up to abandoned. If none may, both are zero.
-	sound, abandoned format.Height
-	// Those above unsought a backfill has sought in vain. That is not stored, so it tries again after a restart.
-	unsought format.Height
+	// lacking has the heights whose results may be missing. Only its two ends are stored, so a restart checks all between.
+	lacking heights.Set
 	// idle has, by application, the heights that it may step over, and holeTop is the highest that [Store.cutHole] has taken.
 	idle    []stretch
 	holeTop format.Height
@@ -61,22 +60,28 @@ func (l layout) base() format.Height { return l.stretches[l.unbroken()].base }
 
 func (l layout) first() format.Height { return l.stretches[0].base + 1 }
 
-func (l layout) oldest() format.Height { return max(l.base(), l.abandoned) + 1 }
+func (l layout) oldest() format.Height { return max(l.base(), l.lacking.Top().Last) + 1 }
 
 // whole reports whether a height lies in a stretch, or will.
 func (l layout) whole(height format.Height) bool {
 	return slices.ContainsFunc(l.stretches, func(s stretch) bool { return s.has(height) })
 }
 
-// lacking counts the heights in gaps.
-func (l layout) lacking() (heights format.Height) {
+// blocks returns the heights that lie in a stretch, or will.
+func (l layout) blocks() heights.Set {
+	ranges := make([]heights.Range, len(l.stretches))
+	for i, s := range l.stretches {
+		ranges[i] = heights.Range{Base: s.base, Last: s.last}
+	}
+	return heights.Of(ranges...)
+}
+
+// gaps returns the heights that a backfill could add.
+func (l layout) gaps() heights.Set {
 	if l.short {
-		heights = l.stretches[0].base
+		return heights.From(1).Minus(l.blocks())
 	}
-	for i, below := range l.stretches[:len(l.stretches)-1] {
-		heights += l.stretches[i+1].base - below.last
-	}
-	return heights
+	return heights.From(l.first()).Minus(l.blocks())
 }
 
 // jumped returns the layout after a snapshot has taken history from last to top.
@@ -93,29 +98,18 @@ func (l layout) jumped(last, top format.Height) layout {
 	return l
 }
 
-// extended returns the layout with its base lowered.
-func (l layout) extended(base format.Height) layout {
-	if l.abandoned <= l.base() {
-		l = l.reclaimed(base)
-	}
-	l.unsought = min(l.unsought, base)
-	l.stretches = slices.Clone(l.stretches)
-	l.stretches[l.unbroken()].base = base
-	return l
-}
-
 // above returns the index of the oldest stretch whose base is at least a height, which must be no higher than [layout.base].
 func (l layout) above(height format.Height) int {
 	return slices.IndexFunc(l.stretches, func(s stretch) bool { return s.base >= height })
 }
 
-// filled returns the layout with some more heights of a gap, which leave its base where it is.
-func (l layout) filled(heights stretch) layout {
-	i := l.above(heights.last)
-	if l.stretches = slices.Clone(l.stretches); l.stretches[i].base == heights.last {
-		l.stretches[i].base = heights.base
+// filled returns the layout with some more heights of a gap.
+func (l layout) filled(run stretch) layout {
+	i := l.above(run.last)
+	if l.stretches = slices.Clone(l.stretches); l.stretches[i].base == run.last {
+		l.stretches[i].base = run.base
 	} else {
-		l.stretches = slices.Insert(l.stretches, i, heights)
+		l.stretches = slices.Insert(l.stretches, i, run)
 	}
 	return l
 }
@@ -126,40 +120,13 @@ func (l layout) trimmed(through format.Height) layout {
 	first := &l.stretches[0]
 	l.short = first.base > through && !l.hollow(first.base)
 	first.base = max(first.base, through)
-	if l.abandoned <= first.base {
-		return l.reclaimed(0)
-	}
+	l.lacking = l.lacking.Within(heights.From(first.base + 1))
 	return l
 }
 
-// doubted returns the layout in which results may be missing above sound and up to
-// through, and a backfill has yet to seek them.
+// doubted returns the layout in which results may be missing above sound and up to through.
 func (l layout) doubted(sound, through format.Height) layout {
-	if through <= sound {
-		return l
-	}
-	l.unsought = max(l.unsought, through)
-	return l.lacks(sound, through)
-}
-
-// lacks is doubted for results that a backfill has just sought.
-func (l layout) lacks(sound, through format.Height) layout {
-	if l.abandoned != 0 {
-		sound = min(sound, l.sound)
-	}
-	l.sound = sound
-	l.abandoned = max(l.abandoned, through)
-	return l
-}
-
-// reclaimed returns the layout in which no results are abandoned above a height.
-func (l layout) reclaimed(above format.Height) layout {
-	l.abandoned = min(l.abandoned, above)
-	if l.abandoned <= l.sound {
-		l.sound = 0
-		l.abandoned = 0
-	}
-	l.unsought = min(l.unsought, l.abandoned)
+	l.lacking = l.lacking.Plus(heights.Above(sound, through))
 	return l
 }
 
@@ -168,10 +135,11 @@ func (l layout) encode() []byte {
 	if l.short {
 		short = 1
 	}
-	b := []byte{short}
-	for _, height := range []format.Height{l.floor, l.sound, l.abandoned} {
-		b = codec.AppendUint(b, height)
+	lacking := l.lacking.Top()
+	if len(l.lacking) > 1 {
+		lacking.Base = l.lacking[0].Base
 	}
+	b := lacking.Append(codec.AppendUint([]byte{short}, l.floor))
 	b = codec.AppendList(b, l.stretches, stretch.append)
 	return codec.AppendList(codec.AppendUint(b, l.holeTop), l.idle, stretch.append)
 }
@@ -186,8 +154,7 @@ func readStretch(r *codec.Reader) stretch {
 
 func parseLayout(b []byte) (layout, error) {
 	return codec.Parse(b, func(r *codec.Reader) layout {
-		l := layout{short: r.Byte() == 1, floor: format.Height(r.Uint()), sound: format.Height(r.Uint()), abandoned: format.Height(r.Uint())}
-		l.unsought = l.abandoned
+		l := layout{short: r.Byte() == 1, floor: format.Height(r.Uint()), lacking: heights.Of(heights.ReadRange(r))}
 		l.stretches = codec.List(r, math.MaxInt32, 2, "stretches", readStretch)
 		if r.Len() > 0 { // An earlier release cut no holes.
 			l.holeTop = format.Height(r.Uint())

@@ -80,7 +80,7 @@ func (s *Store) Missing(part format.Part, limit int) ([]format.Height, error) {
 // missing is [Store.Missing] for the heights up to passed. It notes how far none is missing.
 func (s *Store) missing(part format.Part, passed format.Height, limit int) (missing []format.Height, err error) {
 	s.mu.RLock()
-	from := max(s.marks[part].checked, s.base(), s.abandoned)
+	from := max(s.marks[part].checked, s.oldest()-1)
 	through := min(s.last, passed, from+maxScan)
 	s.mu.RUnlock()
 
@@ -145,7 +145,7 @@ func (s *Store) Unchecked() (heights format.Height) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, m := range s.marks {
-		from, to := max(m.checked, s.base(), s.abandoned), min(m.skipped, s.last)
+		from, to := max(m.checked, s.oldest()-1), min(m.skipped, s.last)
 		heights = max(heights, max(from, to)-from)
 	}
 	return heights

@@ -59,7 +59,7 @@ func (s staged) Leftover(height format.Height, slot order.Slot) ([]byte, error) 
 }
 
 // Install moves history to a snapshot that is ahead of it, once that has been
-// checked against its certified root. The heights that it held stay, beyond a [Gap].
+// checked against its certified root. The heights that it held stay, beyond a gap.
 // A crash leaves either the old history or the new. It must not run beside Append.
 func (s *Store) Install(snapshot Snapshot) error {
 	s.moving.Lock()

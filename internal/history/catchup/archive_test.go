@@ -2,6 +2,8 @@ package catchup
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -27,14 +29,22 @@ func TestAnArchiveSkipsNothingThatAnAbsentValidatorMayHave(t *testing.T) {
 	o := n.nodes[0]
 	n.cluster.Cut(0, 3)
 	meshtest.Await(t, "the cut", func() bool { return !o.face.Up(3) })
-	for range 2 {
-		if must.Get(o.Recover(n.ctx, 1, errGone)) {
-			t.Fatal("it took a snapshot")
-		}
-	}
+	n.expectKeeperAwaited(o)
 	n.cluster.Heal()
-	if n.follow(o) != 0 || o.history.Oldest() != 1 {
-		t.Errorf("history starts at %d", o.history.Oldest())
+	meshtest.Await(t, "the first height", func() bool { return o.history.Oldest() == 1 })
+}
+
+// expectKeeperAwaited has an archive's history jump, and checks that its copies wait for validator 3 alone.
+func (n *network) expectKeeperAwaited(o *node) {
+	n.t.Helper()
+	if n.follow(o) != 1 {
+		n.t.Fatal("its history has not jumped")
+	}
+	meshtest.Await(n.t, "the others' inventories", func() bool { return slices.Equal(o.backfill.keepers(1), []mesh.Peer{3}) })
+	ctx, cancel := context.WithTimeout(n.ctx, 4*backfillPause)
+	defer cancel()
+	if restored, err := o.RestoreApplication(ctx, 0, unimportable{t: n.t.(*testing.T)}, 0); restored || !errors.Is(err, context.DeadlineExceeded) {
+		n.t.Fatalf("a copy does not wait: %v", err)
 	}
 }
 
@@ -81,9 +91,6 @@ func TestAnArchiveComesBackWhileAnApplicationIsDown(t *testing.T) {
 		time.Sleep(time.Hour)
 		if !s.wantSnapshot(t.Context(), 2, true) {
 			t.Error("after an hour it still takes no snapshot")
-		}
-		if s.prunedAt = time.Now(); s.canImport(t.Context()) {
-			t.Error("it does not wait for an application that may only be starting")
 		}
 	})
 }
@@ -260,10 +267,7 @@ func TestAnArchiveComesBackBesideAnApplicationWithoutSnapshots(t *testing.T) {
 		s := New(config)
 		s.prunedAt = time.Now()
 		time.Sleep(archivePatience + time.Second)
-		if s.wantSnapshot(t.Context(), 2, true) {
-			t.Error("it takes a snapshot before the application has run all that it holds")
-		}
-		if app.height = 1; !s.wantSnapshot(t.Context(), 2, true) {
+		if !s.wantSnapshot(t.Context(), 2, true) {
 			t.Error("it never takes a snapshot")
 		}
 	})

@@ -9,8 +9,6 @@ import (
 
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
-	"tidewater.example/megablock/internal/execute"
-	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -38,12 +36,7 @@ func firstHeight(t *testing.T, limit time.Duration, meddle func(context.Context,
 	w, old, _ := behindSlowKeeper(t, Config{Snapshots: true, Archive: true}, time.Millisecond, false)
 	config := old.config
 	config.Network = &meddler{w, time.Now(), meddle}
-	s := New(config)
-	t.Cleanup(s.replay.close)
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
-	defer cancel()
-	_, err := feed.New(feed.Config{Genesis: w.genesis, Network: config.Network, Engine: s.engine.(*engine), History: s.history, Catchup: s}).Next(ctx, 1)
-	return err
+	return firstState(t, New(config), limit)
 }
 
 func TestAnArchiveAsksItsKeeperAgainBesideAPeerThatHangs(t *testing.T) {
@@ -72,7 +65,7 @@ func TestTwoPeersThatTakeTurnsKeepNoArchiveFromItsSnapshot(t *testing.T) {
 			wait.Sleep(ctx, time.Minute+time.Duration(to)*7*time.Second)
 			return mesh.ErrDown
 		})
-		if !errors.Is(err, execute.ErrRestored) {
+		if !errors.Is(err, errSkipped) {
 			t.Errorf("it has no snapshot: %v", err)
 		}
 	})
@@ -90,7 +83,7 @@ func TestOneBrokenReplyAfterALongWaitCostsAnArchiveNoHeight(t *testing.T) {
 			}
 			return mesh.ErrDown
 		})
-		if errors.Is(err, execute.ErrRestored) {
+		if errors.Is(err, errSkipped) {
 			t.Errorf("it has taken a snapshot")
 		} else if err != nil {
 			t.Error(err)

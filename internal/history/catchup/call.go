@@ -46,45 +46,53 @@ func (p *peers) noteSupplied(peer mesh.Peer) {
 	p.supplied[peer] = time.Now()
 }
 
-// lastSupplied returns when any peer's reply to a vital request last passed the checks.
-func (p *peers) lastSupplied() (last time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, at := range p.supplied {
-		last = latest(last, at)
-	}
-	return last
-}
-
-// replyContext bounds the wait for one page by [replyTimeout]. For a vital request that begins anew whenever the peer
-// supplies another, since the reply may be queued behind those. The replay has only so many to make, so the wait ends.
+// replyContext bounds the wait for one page by [replyTimeout]. For a request to a [circle] that begins anew whenever the peer
+// supplies another, since the reply may be queued behind those. A job has only so many to make, so the wait ends.
 func (p *peers) replyContext(ctx context.Context, peer mesh.Peer, q request) (context.Context, context.CancelFunc) {
-	if !q.vital {
+	if q.circle.members == nil {
 		return context.WithTimeout(ctx, replyTimeout)
 	}
-	return whileBusy(ctx, replyTimeout, func() time.Duration {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return time.Since(p.supplied[peer])
-	})
-}
-
-// whileBusy returns a context that lasts for at least timeout, and ends once idle has reached that. Its cause is then [context.DeadlineExceeded].
-func whileBusy(ctx context.Context, timeout time.Duration, idle func() time.Duration) (context.Context, context.CancelFunc) {
 	ctx, end := context.WithCancelCause(ctx)
 	go func() {
-		for left := timeout; left > 0 && wait.Sleep(ctx, left); {
-			left = timeout - idle()
+		for left := replyTimeout; left > 0 && wait.Sleep(ctx, left); {
+			p.mu.Lock()
+			left = replyTimeout - time.Since(p.supplied[peer])
+			p.mu.Unlock()
 		}
 		end(context.DeadlineExceeded)
 	}()
 	return ctx, func() { end(nil) }
 }
 
+// track notes a call until it ends.
+func (p *peers) track(peer mesh.Peer) (end func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sent := time.Now()
+	p.open[&sent] = peer
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.open, &sent)
+	}
+}
+
+// overdue returns the peers that have had a call open for [lastChance].
+func (p *peers) overdue() map[mesh.Peer]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	who := map[mesh.Peer]bool{}
+	for sent, peer := range p.open {
+		who[peer] = who[peer] || time.Since(*sent) >= lastChance
+	}
+	return who
+}
+
 // call fetches one page from one peer.
 func (p *peers) call(ctx context.Context, peer mesh.Peer, q request) (page, error) {
 	ctx, cancel := p.replyContext(ctx, peer, q)
 	defer cancel()
+	defer p.track(peer)()
 	b, err := p.network.Call(ctx, peer, q.kind.topic(), q.encode())
 	if err != nil && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		return page{}, context.DeadlineExceeded

@@ -32,7 +32,7 @@ func TestNoRequestForHistoryIsFree(t *testing.T) {
 			patience time.Duration
 			least    int
 		}{
-			"next to nothing":   {request{kind: kindVolume, height: 1}, time.Hour, requestCost},
+			"next to nothing":   {request{kind: kindHave, height: 1}, time.Hour, requestCost},
 			"tiny batches":      {request{kind: kindBatches, height: 1}, time.Hour, requestCost + batches*(batchCost+len(format.Hash{}))},
 			"a chunk":           {request{kind: kindChunk, height: 1}, time.Hour, exportCost + 1<<20},
 			"a chunk, given up": {request{kind: kindChunk, height: 1}, exportCost*time.Second/perSecond + time.Second/2, exportCost + 1<<20},

@@ -119,7 +119,7 @@ func (f *fetcher) gather(ctx context.Context, m *format.Manifest, turn *logTurn)
 			defer done()
 			// This turn covers the whole cut, and those who have the log's turns may be waiting for it.
 			g.keep = keepAll
-			if f.peers.pace == nil { // A pace may be charged only for what is verified at once.
+			if f.circle.pace == nil { // A pace may be charged only for what is verified at once.
 				width = countStripes(len(f.peers.order), len(g.batches))
 			}
 		}
@@ -225,7 +225,7 @@ func (g *gathering) deal(width int) (dealt [][]int) {
 
 // fetchStripe gets an offer for as many of a stripe's batches as fit in a page.
 func (f *fetcher) fetchStripe(ctx context.Context, g *gathering, stripe []int) error {
-	q := request{kind: kindBatches, height: g.manifest.Height, vital: f.vital}
+	q := request{kind: kindBatches, height: g.manifest.Height, circle: f.circle}
 	if len(stripe) < len(g.batches) {
 		q.only, q.bytes = newSelection(stripe), min(len(stripe)*g.meanBytes, pageBytes)
 	}

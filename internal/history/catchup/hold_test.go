@@ -66,8 +66,8 @@ func TestAHoldIsRenewedWhileItsRepliesAreLate(t *testing.T) {
 		}}
 		config.History, config.Log = catchuptest.OpenInMemory(t, config.Genesis)
 		s := New(config)
-		defer s.replay.close()
-		s.hold(height)
+		s.holding.Store(height)
+		keepRunning(t, s)
 		for range replyTimeout / time.Second {
 			time.Sleep(time.Second)
 			mu.Lock()

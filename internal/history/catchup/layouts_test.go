@@ -283,18 +283,15 @@ func (l *life) pass(from, to format.Height) {
 // backfill fetches some heights, without the application's results.
 func (l *life) backfill(most uint64) {
 	l.store.Retain(l.durable[:]...)
-	gap := must.Get(l.store.Gap())
-	if gap.ResultsOnly {
-		l.check(l.store.Reclaim(gap, gap.Bottom, gap.Top))
-		gap = must.Get(l.store.Gap())
-	}
-	if gap.Left == 0 {
+	wants := must.Get(l.store.Wants())
+	gap := wants.Blocks.Top()
+	if gap.Last == 0 {
 		return
 	}
-	base, below := gap.Top-min(format.Height(most), gap.Top-gap.Bottom), history.Snapshot{}
-	l.tell("a backfill brings heights %d to %d", base+1, gap.Top)
+	base, below := gap.Last-min(format.Height(most), gap.Last-gap.Base), history.Snapshot{}
+	l.tell("a backfill brings heights %d to %d", base+1, gap.Last)
 	var wholes []history.Whole
-	for _, h := range l.heights[base:gap.Top] {
+	for _, h := range l.heights[base:gap.Last] {
 		results := map[format.Part]format.Results{format.NodePart: h.NodeResults, 0: h.Results[0]}
 		wholes = append(wholes, history.Whole{Past: l.past(l.store.Logs(), h.Manifest.Height, true), Results: results})
 	}
@@ -304,7 +301,7 @@ func (l *life) backfill(most uint64) {
 			below[height] = l.past(l.store.Logs(), height, withBatches)
 		}
 	}
-	l.check(l.store.Extend(gap, wholes, below))
+	l.check(l.store.Extend(wants, wholes, below))
 }
 
 func (l *life) prune() {

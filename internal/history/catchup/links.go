@@ -17,7 +17,7 @@ func (f *fetcher) links(ctx context.Context, record *order.Record) error {
 	}
 	book := f.history.Book()
 	for _, wanted := record.Hashes(); book.Find(wanted) == nil; {
-		q := request{kind: kindLink, height: record.Manifest.Height, link: len(book.Charters()), vital: f.vital}
+		q := request{kind: kindLink, height: record.Manifest.Height, link: len(book.Charters()), circle: f.circle}
 		link, err := askWhole(ctx, f.peers, q, certificate.MaxLinkBytes, func(b []byte) (v verified, err error) {
 			v.encoded = bytes.Clone(b)
 			v.charter, err = certificate.VerifyLink(book, v.encoded)

@@ -273,7 +273,7 @@ func TestAnImportThatMovesOnSkipsNoResultsThatNoPeerSupplies(t *testing.T) {
 		}
 		return served
 	}}
-	s.restore(t, skippedTimeout+30*time.Second)
+	s.restore(t, attemptTimeout+30*time.Second)
 	if s.restored || !slices.Equal(s.heights, []format.Height{firstChoice}) || !strings.Contains(s.detail, "no peer supplies receipts") {
 		t.Errorf("restored: %t, after trying heights %v, and its status says %q", s.restored, s.heights, s.detail)
 	}

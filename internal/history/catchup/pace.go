@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,10 +26,16 @@ const (
 type pace struct {
 	bytes    *rate.Limiter
 	requests chan struct{} // a token for each in progress
+	charged  atomic.Int64  // when work was last counted, in Unix nanoseconds
+}
+
+// fork returns a pace of the same rate with tokens of its own, so that requests which hang hold up no other job.
+func (p *pace) fork() *pace {
+	return &pace{bytes: p.bytes, requests: make(chan struct{}, pacedRequests)}
 }
 
 func newPace(bytesPerSecond int) *pace {
-	return &pace{rate.NewLimiter(rate.Limit(bytesPerSecond), pacedBurst), make(chan struct{}, pacedRequests)}
+	return (&pace{bytes: rate.NewLimiter(rate.Limit(bytesPerSecond), pacedBurst)}).fork()
 }
 
 // enter waits until a request may start. The caller must leave when it has ended.
@@ -51,7 +58,9 @@ func (p *pace) enter(ctx context.Context) (leave func(), err error) {
 
 // await waits until the rate has allowed for all work so far, and for one request.
 func (p *pace) await(ctx context.Context) error {
-	wait.Sleep(ctx, p.bytes.ReserveN(time.Now(), requestCost).Delay())
+	if p != nil {
+		wait.Sleep(ctx, p.bytes.ReserveN(time.Now(), requestCost).Delay())
+	}
 	return ctx.Err()
 }
 
@@ -59,5 +68,6 @@ func (p *pace) await(ctx context.Context) error {
 func (p *pace) charge(bytes int) {
 	for ; p != nil && bytes > 0; bytes -= pacedBurst {
 		p.bytes.ReserveN(time.Now(), min(bytes, pacedBurst))
+		p.charged.Store(time.Now().UnixNano())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,13 @@ type want struct {
 	endStrain        func() // nil unless it counts for the [strain]
 }
 
+// A circle is the peers that list what a request asks for. The zero value has everybody asked, and at once.
+type circle struct {
+	members []mesh.Peer
+	hasty   bool  // see [pull.Piece.Hasty]
+	pace    *pace // nil if the request is urgent
+}
+
 // A reply has yet to be checked.
 type reply struct {
 	call     *pull.Call
@@ -65,8 +73,9 @@ func (p *peers) puller(q request) *puller {
 //
 // It fails only if ctx ends, or with [errGone] if nobody serves it and peers
 // that cannot all be faulty say that they no longer can. A request that has a grace can also fail with [errPassed].
+// One to a [circle] fails with errGone once its members have answered.
 func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse func(payloads [][]byte) (T, error), tried ...mesh.Peer) (none T, _ mesh.Peer, err error) {
-	leave, err := p.pace.enter(ctx)
+	leave, err := q.circle.pace.enter(ctx)
 	if err != nil {
 		return none, 0, err
 	}
@@ -82,10 +91,9 @@ func ask[T any](ctx context.Context, p *peers, q request, maxBytes int, parse fu
 				u.done(w, r, lied("%s of height %d: %w", q.kind, q.height, err))
 				continue
 			}
-			if u.done(w, r, nil); q.vital {
-				p.noteSupplied(r.call.Peer)
-			}
-			p.pace.charge(countBytes(r.payloads))
+			u.done(w, r, nil)
+			p.noteSupplied(r.call.Peer)
+			q.circle.pace.charge(countBytes(r.payloads))
 			return value, r.call.Peer, nil
 		case err := <-w.givenUp:
 			return none, 0, fmt.Errorf("%s of height %d: %w", q.kind, q.height, err)
@@ -107,7 +115,7 @@ func (u *puller) want(ctx context.Context, q request, maxBytes int, tried []mesh
 	seeking, stopSeeking := context.WithCancel(ctx)
 	calling, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	w := &want{
-		Piece: pull.Piece{Height: q.height, Bytes: q.bytes, Kind: int(q.kind), Excluded: tried, Vital: q.vital, Grace: q.grace},
+		Piece: pull.Piece{Height: q.height, Bytes: q.bytes, Kind: int(q.kind), Excluded: tried, Among: q.circle.members, Hasty: q.circle.hasty, Grace: q.grace},
 		q:     q, maxBytes: maxBytes, seeking: seeking, calling: calling, replies: make(chan reply), givenUp: make(chan error, 1),
 	}
 	u.event(func(now time.Time) {
@@ -196,9 +204,6 @@ func (u *puller) done(w *want, r reply, err error) {
 		for _, peer := range u.scheduler.Done(now, r.call, outcome, countBytes(r.payloads)) {
 			u.peers.blame(peer, errStalled)
 		}
-		if w.Vital && outcome == pull.Gone && u.peers.credible(w.SaidGone()) {
-			u.peers.declined.Add(1)
-		}
 	})
 }
 
@@ -227,12 +232,6 @@ func undeclined(err error) (silent, absent []mesh.Peer) {
 	return nil, nil
 }
 
-// unanswered reports whether a search has given up beside a peer that was in reach, and may have what was asked for.
-func unanswered(err error) bool {
-	silent, _ := undeclined(err)
-	return len(silent) > 0
-}
-
 func (p *peers) whyGivenUp(piece *pull.Piece) error {
 	if piece.End == pull.Passed {
 		return errPassed
@@ -240,7 +239,7 @@ func (p *peers) whyGivenUp(piece *pull.Piece) error {
 	e := new(goneError)
 	for _, peer := range p.others() {
 		switch asked, declined := piece.Heard(peer); {
-		case declined:
+		case declined, piece.Among != nil && !slices.Contains(piece.Among, peer):
 		case asked || p.network.Up(peer):
 			e.silent = append(e.silent, peer)
 		default:

@@ -49,7 +49,7 @@ func (d *distantChain) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, mes
 	if !wait.Sleep(ctx, trip) {
 		return nil, ctx.Err()
 	}
-	if q.kind == kindVolume && to != 0 { // Honest peers say as much of a chain under heavy load.
+	if q.kind == kindHave && to != 0 { // Honest peers say as much of a chain under heavy load.
 		return page{oldest: 1, payload: codec.AppendUint(nil, 1<<40)}.encode(), nil
 	}
 	return d.server.answer(ctx, d.self, message)

@@ -107,7 +107,7 @@ func TestASnapshotIsTakenWhenMostPeersSayThatReplayIsLong(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	exaggerate := func(_ context.Context, q request, honest func(request) page) page {
-		if q.kind == kindVolume {
+		if q.kind == kindHave {
 			return page{payload: codec.AppendUint(nil, 1<<40)}
 		}
 		return honest(q)
@@ -189,8 +189,8 @@ func TestASnapshotThatOutlastsThePeersRetentionArrives(t *testing.T) {
 	pruned := make(chan struct{})
 	for i := 1; i < validators; i++ {
 		n.nodes[i].face.behave(func(ctx context.Context, q request, honest func(request) page) page {
-			if q.kind == kindHold {
-				defer holds[i].Store(uint64(q.height))
+			if q.pleas.hold > 0 {
+				defer holds[i].Store(uint64(q.pleas.hold - 1))
 			} else {
 				select {
 				case <-pruned:

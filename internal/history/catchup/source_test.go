@@ -244,7 +244,7 @@ func TestANodeNamesTheHeightThatNoPeerSupplies(t *testing.T) {
 
 func TestANodeThatNobodyCanDialNamesTheMissingLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := Config{Genesis: historytest.Genesis(validators, 2, window), Network: deaf{links{up: []mesh.Peer{0}}}, Engine: &engine{newest: 2}}
+		config := Config{Genesis: historytest.Genesis(validators, 2, window), Network: mute{links{up: []mesh.Peer{0}}}, Engine: &engine{newest: 2}}
 		config.History, config.Log = catchuptest.OpenInMemory(t, config.Genesis)
 		s := New(config)
 		defer s.replay.close()

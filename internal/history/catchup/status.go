@@ -31,7 +31,7 @@ type Status struct {
 	Detail   string        // in words: what is being restored, or what is in the way
 	// Backfill estimates the heights that the node has skipped, and has yet to fetch.
 	// It is zero once history reaches as far back as the retention or the peers allow.
-	// It is never zero while a peer in reach may have more, however long that peer fails.
+	// It is never zero while a peer in reach lists more, or has yet to say, however long that peer fails.
 	Backfill format.Height
 	// Unclaimed says that the node is an archive for which no honest validator is yet known to keep
 	// heights. It must not be called ready, since an outage could still leave it a gap.
@@ -48,11 +48,7 @@ func (s *Source) Status() Status {
 	var obstacle string
 	status.Backfill, obstacle = s.backfill.left()
 	details := []string{status.Detail, obstacle}
-	if why := s.unmended.reason(); why != "" {
-		status.Backfill++
-		details = append(details, why)
-	}
-	if status.Unclaimed = s.unclaimed.Load(); status.Unclaimed {
+	if status.Unclaimed = s.backfill.unclaimed.Load(); status.Unclaimed {
 		details = append(details, "too few validators have saved this archive's claim to the heights that it lacks")
 	}
 	for _, laggard := range s.history.Laggards() {

@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/meshtest"
 )
 
 // startWithFailingReads returns a network whose validator 0 is an archive without any of its 100 heights.
@@ -50,17 +50,7 @@ func TestAnArchiveSkipsNothingThatAValidatorFailsToRead(t *testing.T) {
 	n, failing := startWithFailingReads(t)
 	n.prune(1, 2)
 	o := n.nodes[0]
-	for range 3 {
-		_, err := o.Replay(n.ctx, 1)
-		if !errors.Is(err, errGone) {
-			t.Fatalf("the replay gives: %v", err)
-		}
-		if must.Get(o.Recover(n.ctx, 1, err)) {
-			t.Fatal("it took a snapshot")
-		}
-	}
+	n.expectKeeperAwaited(o)
 	failing.Store(false)
-	if n.follow(o) != 0 || o.history.Oldest() != 1 {
-		t.Errorf("history starts at %d", o.history.Oldest())
-	}
+	meshtest.Await(t, "the first height", func() bool { return o.history.Oldest() == 1 })
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/megablock/format"
@@ -22,8 +21,6 @@ import (
 
 // peers has what the other nodes have said and shown, and whether that is to be believed. Package pull chooses among them.
 type peers struct {
-	declined atomic.Uint64 // how often enough peers have said that what a vital request asked for is gone
-
 	genesis      *genesis.Genesis
 	book         *genesis.Book
 	verifier     *certificate.Verifier
@@ -33,7 +30,6 @@ type peers struct {
 	followerKeys func() []string
 	record       *blame.Record
 	metrics      *metrics
-	pace         *pace // nil if requests are urgent
 	strain       strain
 	long         fair.Turns[mesh.Peer]
 	large        fair.Turns[kind] // of [largeCuts]
@@ -46,7 +42,8 @@ type peers struct {
 	oldest   map[mesh.Peer]format.Height // by its own word
 	signed   map[mesh.Peer]format.Height // the newest that it is known to have precommitted
 	noted    format.Height               // the newest whose signers are known
-	supplied map[mesh.Peer]time.Time     // when its reply to a vital request last passed the checks
+	supplied map[mesh.Peer]time.Time     // when a reply of its last passed the checks
+	open     map[*time.Time]mesh.Peer    // each call, by when it was sent
 }
 
 func newPeers(config Config, metrics *metrics) *peers {
@@ -61,6 +58,7 @@ func newPeers(config Config, metrics *metrics) *peers {
 		linger: func(call func(context.Context)) { go call(context.Background()) },
 		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
 		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{},
+		open: map[*time.Time]mesh.Peer{},
 	}
 }
 
@@ -159,6 +157,20 @@ func (p *peers) whoHasPruned(height format.Height) map[mesh.Peer]bool {
 		}
 	}
 	return who
+}
+
+// inReach returns the others that are connected, and whether their word would be credible.
+func (p *peers) inReach() (reach []mesh.Peer, credible bool) {
+	reach = slices.DeleteFunc(p.others(), func(peer mesh.Peer) bool { return !p.network.Up(peer) })
+	return reach, p.credibleList(reach)
+}
+
+func (p *peers) credibleList(list []mesh.Peer) bool {
+	some := map[mesh.Peer]bool{}
+	for _, peer := range list {
+		some[peer] = true
+	}
+	return p.credible(some)
 }
 
 // unreachable returns the names of the validators that cannot be asked at present.

@@ -19,7 +19,7 @@ const (
 	// LastChance is how long a peer that has not declined may take, when enough others have pruned
 	// a piece. It is also how long a peer's failed reads are taken for a fault that will pass.
 	LastChance = 10 * time.Second
-	// againEvery separates the turns of a peer that fails during a last call.
+	// againEvery separates the turns of a peer that fails, while another's call keeps a search going.
 	againEvery = time.Second
 )
 
@@ -29,8 +29,10 @@ type Piece struct {
 	// Bytes is about its size. If that is zero, it is taken to be like the last of its Kind.
 	Bytes, Kind int
 	Excluded    []mesh.Peer // are never asked
-	// Vital has its last call await each peer for as long as that call stays open.
-	Vital bool
+	// Among, unless it is nil, are the only peers that are asked. The search ends once all in reach have answered.
+	Among []mesh.Peer
+	// Hasty awaits the rest of those for only [LastChance], once one has said that the piece is gone.
+	Hasty bool
 	// Grace, unless it is zero, is after how long it may end as [Passed].
 	Grace time.Duration
 
@@ -77,15 +79,12 @@ func (s *search) Heard(peer mesh.Peer) (asked, declined bool) {
 	return asked || s.isAt(peer), declined
 }
 
-// SaidGone returns the peers that count as having said so. It must not be changed.
-func (s *search) SaidGone() map[mesh.Peer]bool { return s.gone }
-
 func (s *search) isAt(peer mesh.Peer) bool {
 	return slices.ContainsFunc(s.open, func(c *Call) bool { return c.Peer == peer })
 }
 
 func (p *Piece) mayAsk(peer mesh.Peer) bool {
-	return !p.asked[peer] && !p.isAt(peer) && !slices.Contains(p.Excluded, peer)
+	return !p.asked[peer] && !p.isAt(peer) && !slices.Contains(p.Excluded, peer) && (p.Among == nil || slices.Contains(p.Among, peer))
 }
 
 // overdue reports whether all its holders, if it has any, are so for a peer that is a round trip away.
@@ -114,7 +113,10 @@ func (s *search) hear(now time.Time, peer mesh.Peer, outcome Outcome) {
 // judge ends a round or the search, if that is due. Before it gives up it has everybody asked at once,
 // and gives them all the same last chance. If each had its own, two peers could take turns at it for ever.
 func (p *Piece) judge(now time.Time, reach []*peer, credible func(map[mesh.Peer]bool) bool) {
-	if len(p.lacks) == 0 {
+	if p.Among != nil {
+		p.judgeAmong(now, reach, credible)
+		return
+	} else if len(p.lacks) == 0 {
 		return
 	}
 	if p.lastCall.IsZero() && len(p.gone) > 0 && (now.Sub(p.began) > AttemptTimeout || credible(p.gone)) {
@@ -124,7 +126,7 @@ func (p *Piece) judge(now time.Time, reach []*peer, credible func(map[mesh.Peer]
 	undeclined := func(other *peer) bool { return !p.lacks[other.Peer] && unasked(other) }
 	switch {
 	case !p.lastCall.IsZero():
-		if p.awaits(now, credible(p.gone)) || now.Equal(p.lastCall) && slices.ContainsFunc(reach, unasked) {
+		if len(p.open) > 0 && now.Sub(p.lastCall) < LastChance || now.Equal(p.lastCall) && slices.ContainsFunc(reach, unasked) {
 			return
 		}
 		if p.began, p.lastCall = now, (time.Time{}); credible(p.gone) {
@@ -138,15 +140,18 @@ func (p *Piece) judge(now time.Time, reach []*peer, credible func(map[mesh.Peer]
 	}
 }
 
-// awaits reports whether an open call keeps the last call going. Meanwhile a vital piece goes again to the peers that have failed without
-// a verdict, since that call may hang. One that is made a [ReplyTimeout] after the first is not awaited, or two peers could take turns for ever.
-func (p *Piece) awaits(now time.Time, credible bool) bool {
-	if !p.Vital || !credible || len(p.open) == 0 || p.open[0].sent.Sub(p.lastCall) >= ReplyTimeout {
-		return len(p.open) > 0 && now.Sub(p.lastCall) < LastChance
+// judgeAmong is judge for a piece that only some peers list. No number of declines ends it, since one keeper is enough.
+// While a call hangs, those that have failed get further turns. That has an end, or two could take turns for ever.
+func (p *Piece) judgeAmong(now time.Time, reach []*peer, credible func(map[mesh.Peer]bool) bool) {
+	if p.lastCall.IsZero() && len(p.lacks) > 0 && (now.Sub(p.began) > AttemptTimeout || credible(p.gone)) {
+		p.lastCall = now
 	}
-	if now.Sub(p.roundAt) >= againEvery {
+	switch {
+	case slices.ContainsFunc(reach, func(other *peer) bool { return p.mayAsk(other.Peer) }):
+	case len(p.open) == 0, p.Hasty && len(p.gone) > 0 && now.Sub(p.open[len(p.open)-1].sent) >= LastChance:
+		p.End = Hopeless
+	case now.Sub(p.roundAt) >= againEvery && now.Sub(p.began) < ReplyTimeout:
 		p.roundAt = now
 		maps.DeleteFunc(p.asked, func(peer mesh.Peer, _ bool) bool { return !p.lacks[peer] })
 	}
-	return true
 }

@@ -165,7 +165,7 @@ func TestNoHistoryKeepsAPieceFromItsKeeper(t *testing.T) {
 				pause = time.Millisecond << rapid.IntRange(0, 20).Draw(t, "pause")
 			case event < 4 || len(open) == 0:
 				height, bytes := format.Height(rapid.Uint8().Draw(t, "height")), rapid.IntRange(0, 4<<20).Draw(t, "bytes")
-				pieces = append(pieces, r.want(Piece{Height: height, Bytes: bytes, Vital: rapid.Bool().Draw(t, "vital")}))
+				pieces = append(pieces, r.want(Piece{Height: height, Bytes: bytes, Among: rapid.SampledFrom([][]mesh.Peer{nil, {0, 1, 2}}).Draw(t, "among")}))
 			default:
 				c := open[rapid.IntRange(0, len(open)-1).Draw(t, "call")]
 				r.Done(r.now, c, Outcome(rapid.IntRange(0, int(Failed)).Draw(t, "outcome")), c.Piece.Bytes)
@@ -181,7 +181,10 @@ func TestNoHistoryKeepsAPieceFromItsKeeper(t *testing.T) {
 		keeper := mesh.Peer(rapid.IntRange(0, len(r.reach)-1).Draw(t, "keeper"))
 		r.finish(t, keeper, open)
 		for _, piece := range pieces {
-			unheard := slices.ContainsFunc(r.reach, func(c Candidate) bool { asked, _ := piece.Heard(c.Peer); return !asked })
+			unheard := slices.ContainsFunc(r.reach, func(c Candidate) bool {
+				asked, _ := piece.Heard(c.Peer)
+				return !asked && (piece.Among == nil || slices.Contains(piece.Among, c.Peer))
+			})
 			if piece.winner == nil && (piece.End != Hopeless || unheard) {
 				t.Fatalf("a want has ended as %d, with a peer unheard: %t", piece.End, unheard)
 			}

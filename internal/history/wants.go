@@ -1,0 +1,151 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/history/heights"
+)
+
+// Beyond the retention a backfill leaves spareBytes free, and one part in spareShare of history's size.
+const (
+	spareBytes = 2 << 30
+	spareShare = 4
+)
+
+// maxStretches is how many a store may have before a backfill starts no more. It bounds
+// what a peer can do that alone has some heights, and serves every other one.
+const maxStretches = 256
+
+// Wants is what the store should keep, less what it holds. It follows from the layout
+// alone, so a want ends only when it is held or leaves the retention.
+type Wants struct {
+	// Blocks go to [Store.Extend]. The retention has room for them, or an application has yet to run them.
+	Blocks heights.Set
+	// Results are held but for some results. Those go to [Store.AddResults], and then [Store.Reclaim] is told.
+	Results heights.Set
+	// Tight and Crowded each mean that a range of Blocks may be filled only from its top:
+	// pruning would soon take a new stretch, or there are too many.
+	Tight, Crowded bool
+	// NoSpace means that Blocks lie beyond the retention, and must wait until the disk has more room.
+	NoSpace bool
+
+	prunings uint64 // that had ended at the time
+}
+
+// Held returns the heights whose megablocks the store can serve.
+func (s *Store) Held() heights.Set {
+	held := s.held()
+	return held.blocks().Minus(heights.From(held.last + 1)).Minus(s.Damaged())
+}
+
+// Wants returns what a backfill is to fetch.
+func (s *Store) Wants() (Wants, error) {
+	w := Wants{prunings: s.prunings.Load()}
+	held := s.held()
+	base, gaps := held.base(), held.gaps()
+	if w.Results = held.lacking.Within(held.blocks()); held.hollow(base) {
+		w.Results = w.Results.Within(heights.From(base + 1)) // What lies below a hole is kept only for an application to run.
+	}
+	if len(gaps) == 0 {
+		return w, nil
+	}
+	room, err := s.room(held)
+	if err != nil && !slices.Equal(s.held().stretches, held.stretches) {
+		return s.Wants() // Pruning came in between.
+	} else if err != nil {
+		return Wants{}, err
+	}
+	newest := func(count format.Height) heights.Set { return heights.Above(base-min(count, base), base) }
+	w.Blocks = heights.Of(gaps.Top()).Within(newest(max(room, s.owed(held.layout))))
+	w.NoSpace, w.Crowded = len(w.Blocks) > 0 && room == 0 && s.nearlyFull(), len(held.stretches) >= maxStretches
+	bound := s.retention.Bytes
+	if w.Tight = room == 0 || bound > 0 && s.lastingSize() > bound-2*bound/pruneSteps; !w.Tight {
+		w.Blocks = w.Blocks.Plus(gaps.Within(newest(room)).Within(heights.From(held.holeTop + 1)))
+	}
+	return w, nil
+}
+
+// Reclaim notes that some of the wanted results have been added, and that their heights now lack none.
+func (s *Store) Reclaim(w Wants, whole heights.Set) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if s.prunings.Load() != w.prunings {
+		return ErrMoved
+	}
+	next := s.held().layout
+	next.lacking = next.lacking.Minus(whole)
+	return s.move(next)
+}
+
+// Reopen makes a gap of what has been pruned, if an application at a height needs that
+// to replay. The next pruning closes it again.
+func (s *Store) Reopen(height format.Height) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	next := s.held().layout
+	if base := next.base(); next.short || height >= base || height >= next.stretches[0].base && !next.hollow(base) {
+		return nil
+	}
+	next.short = true
+	return s.move(next)
+}
+
+// nearlyFull reports whether the disk is too full for heights beyond the retention. It
+// leaves the node room to go on, and to prune once the application is back.
+func (s *Store) nearlyFull() bool {
+	usage, err := s.diskUsage()
+	return err == nil && int64(usage.AvailBytes) < max(spareBytes, s.Size()/spareShare)
+}
+
+// owed counts the heights up to the base that some application has yet to make durable.
+// Like pruning, a backfill cannot know that any peer will ever have a snapshot of it.
+func (s *Store) owed(l layout) format.Height {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !l.cutOff(s.retainedEach) {
+		return 0
+	}
+	return l.base() - min(s.retained, l.base())
+}
+
+// room estimates how many more heights the retention covers below the base. It ends
+// where pruning would have cut, which is a step short of where pruning starts, so the
+// two do not undo each other's work. Older stretches do not count: they give way.
+func (s *Store) room(held extent) (format.Height, error) {
+	base := held.base()
+	if held.hollow(base) {
+		return 0, nil
+	}
+	room := float64(base)
+	if age := s.retention.Age; age > 0 {
+		at, err := s.summary(base)
+		if err != nil {
+			return 0, err
+		}
+		spare := age.Milliseconds() - s.age(held, base, at.time)
+		room = min(room, float64(spare)/float64(max(s.genesis.BlockInterval.Milliseconds(), 1)))
+	}
+	if bound := s.retention.Bytes; bound > 0 {
+		own, err := s.volumeAbove(held, base)
+		if err != nil {
+			return 0, err
+		}
+		all, err := s.volumeAbove(held, 0)
+		if err != nil {
+			return 0, err
+		}
+		waiting, err := s.waitingVolume(held, 0)
+		if err != nil {
+			return 0, err
+		}
+		if own > 0 {
+			used := max(float64(s.lastingSize())*float64(own)/float64(all+waiting), 1)
+			spare := float64(bound-bound/pruneSteps) - used
+			room = min(room, spare/used*float64(held.last-base))
+		}
+	}
+	always := float64(s.alwaysKept()) - float64(held.last-base)
+	return format.Height(math.Ceil(max(room, always, 0))), nil
+}
