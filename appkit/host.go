@@ -185,7 +185,7 @@ func (h *Host) Close() error { return h.store.Close() }
 func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info, err := h.store.Info()
 	info.Name, info.Release = h.app.Name, h.app.Version
-	info.Bundles, info.Proofs, info.Snapshots, info.ManyKeys = true, true, true, true
+	info.Bundles, info.Proofs, info.Snapshots, info.ManyKeys, info.Leaps = true, true, true, true, true
 	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
 	if info.NewestRules = newestRules; h.schema != nil {
 		info.Schema = format.Sum(h.schema)

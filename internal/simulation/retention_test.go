@@ -6,6 +6,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/feed"
 	"tidewater.example/megablock/internal/history"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // snapshotTrips is for how many trips over a slow link a retention lasts longer. A snapshot and the first replay
@@ -74,6 +75,7 @@ func (l *life) auditHistory() {
 		if l.ctx.Err() != nil {
 			return
 		}
+		l.checkWants()
 		if last, _ := l.store.Last(); last == before.last && l.store.Base() == before.base {
 			continue
 		}
@@ -132,6 +134,27 @@ func (l *life) checkPruning(before, now holding) {
 	if bytes := int64(float64(weight) * max(before.bytesPerWeight, now.bytesPerWeight)); bytes < l.retention.Bytes/2 {
 		l.complain("retention: %v has pruned height %d, though all up to %d would take only %d bytes of %d",
 			l.node, now.base, now.last, bytes, l.retention.Bytes)
+	}
+}
+
+// checkWants sees that nothing has ended a want: each height that the node is to keep is held whole, or is wanted.
+// A retention keeps at least the window, and a hole is left unfilled on purpose.
+func (l *life) checkWants() {
+	last, _ := l.store.Last()
+	keep := heights.Above(0, last)
+	if l.retention != (history.Retention{}) {
+		keep = heights.Above(last-min(last, l.genesis.Window), last)
+	}
+	wants, err := l.store.Wants()
+	if err != nil {
+		return // Its disk is failing, and the node will stop.
+	}
+	held := l.store.Held().Plus(l.store.Damaged())
+	if lost := keep.Minus(held).Minus(wants.Blocks); len(lost) > 0 && !wants.Tight {
+		l.complain("lemma: %v neither holds nor wants the heights %v", l.node, lost)
+	}
+	if top := l.store.Oldest() - 1; top > l.store.Base() && !wants.Results.Has(top) {
+		l.complain("lemma: %v calls the results of height %d pruned, and does not want them", l.node, top)
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"tidewater.example/megablock/appkit/internal/trie"
@@ -70,6 +71,17 @@ func (s *Store) notKept(height format.Height) error {
 		return errClosed
 	}
 	return fmt.Errorf("%w: %d; the oldest is %d and the newest %d", protocol.ErrHeightNotKept, height, s.oldest(), s.height())
+}
+
+// AwaitWrites waits until [Store.Writes] can be asked, which takes a save if the later height is new.
+func (s *Store) AwaitWrites(ctx context.Context, from, to format.Height) error {
+	s.mu.Lock()
+	kept := s.committed != nil && s.logFloor() <= from && from < to && to <= s.height()
+	s.mu.Unlock()
+	if !kept {
+		return fmt.Errorf("%w: the writes from %d to %d", protocol.ErrHeightNotKept, from, to)
+	}
+	return s.saver.awaitDurable(ctx, to)
 }
 
 // Writes returns the net writes that lead from one committed height to a later one, which must be durable.

@@ -30,7 +30,7 @@ type echo struct {
 }
 
 func (e echo) Info(context.Context) (Info, error) {
-	return Info{"echo", "v1", true, false, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
+	return Info{"echo", "v1", true, false, true, true, true, true, 4, 1, 3, format.Hash{7}, 2, 9, format.Hash{3}, 8, 4, Usage{5, 6}, Refusal{}}, e.err
 }
 
 func (e echo) Describe(_ context.Context, rules uint64) ([]byte, error) {
@@ -69,6 +69,14 @@ func (e echo) Import(_ context.Context, height format.Height, root format.Hash, 
 		return ImportProgress{Done: true}, e.err
 	}
 	return ImportProgress{Missing: []int{int(height), int(root[0]), len(chunk)}}, e.err
+}
+
+func (e echo) Writes(_ context.Context, from, to format.Height, page int) ([]byte, error) {
+	return bytes.Repeat([]byte{byte(from), byte(to), byte(page), 0}, MaxChunkBytes/4), e.err
+}
+
+func (e echo) Apply(_ context.Context, parent Version, writes []byte) (Version, error) {
+	return parent + Version(len(writes)), e.err
 }
 
 // newSocket avoids t.TempDir, whose names can be too long for a socket.
@@ -115,6 +123,8 @@ func TestCallsCrossUnchanged(t *testing.T) {
 			must.Get(app.Commit(ctx, 5, 7)),
 			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true, nil})),
 			must.Get(app.Export(ctx, 7, 3, 2)),
+			must.Get(app.Writes(ctx, 3, 7, 5)),
+			must.Get(app.Apply(ctx, 5, make([]byte, MaxChunkBytes))),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, nil)),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, []byte{})),
 			must.Get(app.Import(ctx, 7, format.Hash{4}, make([]byte, MaxChunkBytes))),

@@ -36,6 +36,7 @@ func TestAnArchiveSkipsNothingThatAnAbsentValidatorMayHave(t *testing.T) {
 
 // expectKeeperAwaited has an archive's history jump, and checks that its copies wait for validator 3 alone.
 func (n *network) expectKeeperAwaited(o *node) {
+	o.history.Retain(0) // as its copies would have it
 	n.t.Helper()
 	if n.follow(o) != 1 {
 		n.t.Fatal("its history has not jumped")

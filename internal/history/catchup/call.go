@@ -46,10 +46,10 @@ func (p *peers) noteSupplied(peer mesh.Peer) {
 	p.supplied[peer] = time.Now()
 }
 
-// replyContext bounds the wait for one page by [replyTimeout]. For a request to a [circle] that begins anew whenever the peer
-// supplies another, since the reply may be queued behind those. A job has only so many to make, so the wait ends.
+// replyContext bounds the wait for one page by [replyTimeout]. For a patient request, or one to some members, that begins anew whenever the peer
+// supplies another, since the reply may be queued behind those. Its caller has only so many to make, so the wait ends.
 func (p *peers) replyContext(ctx context.Context, peer mesh.Peer, q request) (context.Context, context.CancelFunc) {
-	if q.circle.members == nil {
+	if !q.circle.patient && q.circle.members == nil {
 		return context.WithTimeout(ctx, replyTimeout)
 	}
 	ctx, end := context.WithCancelCause(ctx)
@@ -83,7 +83,9 @@ func (p *peers) overdue() map[mesh.Peer]bool {
 	defer p.mu.Unlock()
 	who := map[mesh.Peer]bool{}
 	for sent, peer := range p.open {
-		who[peer] = who[peer] || time.Since(*sent) >= lastChance
+		if time.Since(*sent) >= lastChance {
+			who[peer] = true
+		}
 	}
 	return who
 }

@@ -125,7 +125,7 @@ func (b *backfill) survey(ctx context.Context, calls *sync.WaitGroup, w plan.Wan
 		if !pleads && !b.planner.Stale(w, peer) {
 			every *= haveRest
 		}
-		q, known := request{kind: kindHave, height: last + 1, circle: circle{members: []mesh.Peer{peer}}}, e.last
+		q, known := request{kind: kindHave, height: last + 1, circle: circle{patient: true}}, e.last
 		asks := up && (!w.Empty() || pleads) && e.due(every, hold > 0)
 		if e.connected = up; asks {
 			if hold > 0 || e.held {

@@ -190,12 +190,12 @@ func (j *job) allResults(ctx context.Context, m *format.Manifest) (map[format.Pa
 	get := func(part format.Part) {
 		group.Go(func() error {
 			f := j.fetcher
-			f.circle.hasty = part != format.NodePart
+			f.circle.patient = part == format.NodePart
 			results, err := f.history.Results(m.Height, part)
 			if err != nil {
 				results, err = f.Results(ctx, m, part)
 			}
-			if f.circle.hasty && errors.Is(err, errGone) {
+			if !f.circle.patient && errors.Is(err, errGone) {
 				return nil
 			}
 			j.count(results)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -145,10 +146,12 @@ func (l *life) open() {
 func (l *life) close() { l.check(errors.Join(l.store.Close(), l.log.Close())) }
 
 func (l *life) newSource(archive bool) *Source {
-	return New(Config{
+	s := New(Config{
 		Genesis: l.chain.Genesis, Network: l, Engine: l, History: l.store, Log: l.log,
 		Snapshots: true, Archive: archive, Logger: slog.New(slog.DiscardHandler),
 	})
+	s.backfill.movedAt = time.Time{} // An archive has long waited for its keepers.
+	return s
 }
 
 func (*life) Self() mesh.Peer                                                            { return 0 }

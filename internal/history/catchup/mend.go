@@ -44,7 +44,7 @@ func (s *Source) seekDamaged(ctx context.Context, height format.Height) error {
 	began, late := time.Now(), s.fetcher
 	seeking, cancel := context.WithTimeout(ctx, mendTimeout)
 	defer cancel()
-	late.log, late.circle.members = s.history.Logs(), s.peers.others()
+	late.log, late.circle = s.history.Logs(), circle{members: s.peers.others(), patient: true}
 	for {
 		err := late.fetchAgain(seeking, height)
 		own := s.readData(height)

@@ -43,7 +43,7 @@ type want struct {
 // A circle is the peers that list what a request asks for. The zero value has everybody asked, and at once.
 type circle struct {
 	members []mesh.Peer
-	hasty   bool  // see [pull.Piece.Hasty]
+	patient bool  // see [pull.Piece.Patient]
 	pace    *pace // nil if the request is urgent
 }
 
@@ -115,7 +115,7 @@ func (u *puller) want(ctx context.Context, q request, maxBytes int, tried []mesh
 	seeking, stopSeeking := context.WithCancel(ctx)
 	calling, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	w := &want{
-		Piece: pull.Piece{Height: q.height, Bytes: q.bytes, Kind: int(q.kind), Excluded: tried, Among: q.circle.members, Hasty: q.circle.hasty, Grace: q.grace},
+		Piece: pull.Piece{Height: q.height, Bytes: q.bytes, Kind: int(q.kind), Excluded: tried, Among: q.circle.members, Patient: q.circle.patient, Grace: q.grace},
 		q:     q, maxBytes: maxBytes, seeking: seeking, calling: calling, replies: make(chan reply), givenUp: make(chan error, 1),
 	}
 	u.event(func(now time.Time) {

@@ -15,7 +15,7 @@ import (
 
 // The pause between two passes over a peer's heights doubles from firstPause. It grows to failingPause
 // while the peer fails, since that may pass, and to longestPause while it only declines.
-const firstPause, failingPause, longestPause = time.Second, 8 * time.Second, 10 * time.Minute
+const firstPause, failingPause, longestPause = time.Second, 16 * time.Second, 10 * time.Minute
 
 // A Class is a kind of want.
 type Class uint8

@@ -31,8 +31,8 @@ type Piece struct {
 	Excluded    []mesh.Peer // are never asked
 	// Among, unless it is nil, are the only peers that are asked. The search ends once all in reach have answered.
 	Among []mesh.Peer
-	// Hasty awaits the rest of those for only [LastChance], once one has said that the piece is gone.
-	Hasty bool
+	// Patient awaits the calls that are open when others have said that the piece is gone, and not only for [LastChance].
+	Patient bool
 	// Grace, unless it is zero, is after how long it may end as [Passed].
 	Grace time.Duration
 
@@ -126,6 +126,10 @@ func (p *Piece) judge(now time.Time, reach []*peer, credible func(map[mesh.Peer]
 	undeclined := func(other *peer) bool { return !p.lacks[other.Peer] && unasked(other) }
 	switch {
 	case !p.lastCall.IsZero():
+		if p.Patient && credible(p.gone) && len(p.open) > 0 && p.open[0].sent.Sub(p.lastCall) < ReplyTimeout {
+			p.askAgain(now)
+			return
+		}
 		if len(p.open) > 0 && now.Sub(p.lastCall) < LastChance || now.Equal(p.lastCall) && slices.ContainsFunc(reach, unasked) {
 			return
 		}
@@ -141,16 +145,23 @@ func (p *Piece) judge(now time.Time, reach []*peer, credible func(map[mesh.Peer]
 }
 
 // judgeAmong is judge for a piece that only some peers list. No number of declines ends it, since one keeper is enough.
-// While a call hangs, those that have failed get further turns. That has an end, or two could take turns for ever.
 func (p *Piece) judgeAmong(now time.Time, reach []*peer, credible func(map[mesh.Peer]bool) bool) {
 	if p.lastCall.IsZero() && len(p.lacks) > 0 && (now.Sub(p.began) > AttemptTimeout || credible(p.gone)) {
 		p.lastCall = now
 	}
 	switch {
 	case slices.ContainsFunc(reach, func(other *peer) bool { return p.mayAsk(other.Peer) }):
-	case len(p.open) == 0, p.Hasty && len(p.gone) > 0 && now.Sub(p.open[len(p.open)-1].sent) >= LastChance:
+	case len(p.open) == 0, !p.Patient && len(p.gone) > 0 && now.Sub(p.open[len(p.open)-1].sent) >= LastChance:
 		p.End = Hopeless
-	case now.Sub(p.roundAt) >= againEvery && now.Sub(p.began) < ReplyTimeout:
+	case now.Sub(p.began) < ReplyTimeout:
+		p.askAgain(now)
+	}
+}
+
+// askAgain gives a further turn to the peers that have failed without a verdict, since the call that is open may hang.
+// Its callers end that after a [ReplyTimeout], or two peers could take turns for ever.
+func (p *Piece) askAgain(now time.Time) {
+	if now.Sub(p.roundAt) >= againEvery {
 		p.roundAt = now
 		maps.DeleteFunc(p.asked, func(peer mesh.Peer, _ bool) bool { return !p.lacks[peer] })
 	}

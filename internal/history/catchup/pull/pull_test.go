@@ -165,7 +165,7 @@ func TestNoHistoryKeepsAPieceFromItsKeeper(t *testing.T) {
 				pause = time.Millisecond << rapid.IntRange(0, 20).Draw(t, "pause")
 			case event < 4 || len(open) == 0:
 				height, bytes := format.Height(rapid.Uint8().Draw(t, "height")), rapid.IntRange(0, 4<<20).Draw(t, "bytes")
-				pieces = append(pieces, r.want(Piece{Height: height, Bytes: bytes, Among: rapid.SampledFrom([][]mesh.Peer{nil, {0, 1, 2}}).Draw(t, "among")}))
+				pieces = append(pieces, r.want(Piece{Height: height, Bytes: bytes, Patient: rapid.Bool().Draw(t, "patient"), Among: rapid.SampledFrom([][]mesh.Peer{nil, {0, 1, 2}}).Draw(t, "among")}))
 			default:
 				c := open[rapid.IntRange(0, len(open)-1).Draw(t, "call")]
 				r.Done(r.now, c, Outcome(rapid.IntRange(0, int(Failed)).Draw(t, "outcome")), c.Piece.Bytes)

@@ -98,7 +98,9 @@ type InfoResponse struct {
 	// The SHA-256 hash of the schema under newest_rules, or empty if there is none.
 	Schema []byte `protobuf:"bytes,17,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Query takes keys. Otherwise the node asks for one key after another.
-	ManyKeys      bool `protobuf:"varint,18,opt,name=many_keys,json=manyKeys,proto3" json:"many_keys,omitempty"`
+	ManyKeys bool `protobuf:"varint,18,opt,name=many_keys,json=manyKeys,proto3" json:"many_keys,omitempty"`
+	// It has Writes and Apply, and its root covers all its state.
+	Leaps         bool `protobuf:"varint,19,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *InfoResponse) GetSchema() []byte {
 func (x *InfoResponse) GetManyKeys() bool {
 	if x != nil {
 		return x.ManyKeys
+	}
+	return false
+}
+
+func (x *InfoResponse) GetLeaps() bool {
+	if x != nil {
+		return x.Leaps
 	}
 	return false
 }
@@ -1821,12 +1830,215 @@ func (x *ImportResponse) GetMissing() []uint32 {
 	return nil
 }
 
+type WritesRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromHeight uint64                 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	ToHeight   uint64                 `protobuf:"varint,2,opt,name=to_height,json=toHeight,proto3" json:"to_height,omitempty"`
+	// 0 to 7. No key is in two pages.
+	Page          uint32 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritesRequest) Reset() {
+	*x = WritesRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritesRequest) ProtoMessage() {}
+
+func (x *WritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritesRequest.ProtoReflect.Descriptor instead.
+func (*WritesRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WritesRequest) GetFromHeight() uint64 {
+	if x != nil {
+		return x.FromHeight
+	}
+	return 0
+}
+
+func (x *WritesRequest) GetToHeight() uint64 {
+	if x != nil {
+		return x.ToHeight
+	}
+	return 0
+}
+
+func (x *WritesRequest) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+type WritesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16 MiB.
+	Writes        []byte `protobuf:"bytes,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritesResponse) Reset() {
+	*x = WritesResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritesResponse) ProtoMessage() {}
+
+func (x *WritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritesResponse.ProtoReflect.Descriptor instead.
+func (*WritesResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *WritesResponse) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type ApplyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version to start from, which stays.
+	Parent        uint64 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Writes        []byte `protobuf:"bytes,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyRequest) Reset() {
+	*x = ApplyRequest{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyRequest) ProtoMessage() {}
+
+func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
+func (*ApplyRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ApplyRequest) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *ApplyRequest) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type ApplyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyResponse) Reset() {
+	*x = ApplyResponse{}
+	mi := &file_megablock_application_v1_application_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyResponse) ProtoMessage() {}
+
+func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_application_v1_application_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
+func (*ApplyResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_application_v1_application_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ApplyResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_megablock_application_v1_application_proto protoreflect.FileDescriptor
 
 const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\n" +
 	"*megablock/application/v1/application.proto\x12\x18megablock.application.v1\"\r\n" +
-	"\vInfoRequest\"\xb0\x04\n" +
+	"\vInfoRequest\"\xc6\x04\n" +
 	"\fInfoResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x18\n" +
@@ -1848,7 +2060,8 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\foldest_rules\x18\x0f \x01(\x04R\voldestRules\x12!\n" +
 	"\fnewest_rules\x18\x10 \x01(\x04R\vnewestRules\x12\x16\n" +
 	"\x06schema\x18\x11 \x01(\fR\x06schema\x12\x1b\n" +
-	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\"'\n" +
+	"\tmany_keys\x18\x12 \x01(\bR\bmanyKeys\x12\x14\n" +
+	"\x05leaps\x18\x13 \x01(\bR\x05leaps\"'\n" +
 	"\x0fDescribeRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\x04R\x05rules\"*\n" +
 	"\x10DescribeResponse\x12\x16\n" +
@@ -1949,7 +2162,19 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06_chunk\">\n" +
 	"\x0eImportResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\rR\amissing2\xd3\x06\n" +
+	"\amissing\x18\x02 \x03(\rR\amissing\"a\n" +
+	"\rWritesRequest\x12\x1f\n" +
+	"\vfrom_height\x18\x01 \x01(\x04R\n" +
+	"fromHeight\x12\x1b\n" +
+	"\tto_height\x18\x02 \x01(\x04R\btoHeight\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\rR\x04page\"(\n" +
+	"\x0eWritesResponse\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\fR\x06writes\">\n" +
+	"\fApplyRequest\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\fR\x06writes\")\n" +
+	"\rApplyResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion2\x8a\b\n" +
 	"\x12ApplicationService\x12U\n" +
 	"\x04Info\x12%.megablock.application.v1.InfoRequest\x1a&.megablock.application.v1.InfoResponse\x12a\n" +
 	"\bDescribe\x12).megablock.application.v1.DescribeRequest\x1a*.megablock.application.v1.DescribeResponse\x12^\n" +
@@ -1959,7 +2184,9 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\x06Commit\x12'.megablock.application.v1.CommitRequest\x1a(.megablock.application.v1.CommitResponse\x12X\n" +
 	"\x05Query\x12&.megablock.application.v1.QueryRequest\x1a'.megablock.application.v1.QueryResponse\x12[\n" +
 	"\x06Export\x12'.megablock.application.v1.ExportRequest\x1a(.megablock.application.v1.ExportResponse\x12[\n" +
-	"\x06Import\x12'.megablock.application.v1.ImportRequest\x1a(.megablock.application.v1.ImportResponseBJZHtidewater.example/megablock/proto/megablock/application/v1;applicationv1b\x06proto3"
+	"\x06Import\x12'.megablock.application.v1.ImportRequest\x1a(.megablock.application.v1.ImportResponse\x12[\n" +
+	"\x06Writes\x12'.megablock.application.v1.WritesRequest\x1a(.megablock.application.v1.WritesResponse\x12X\n" +
+	"\x05Apply\x12&.megablock.application.v1.ApplyRequest\x1a'.megablock.application.v1.ApplyResponseBJZHtidewater.example/megablock/proto/megablock/application/v1;applicationv1b\x06proto3"
 
 var (
 	file_megablock_application_v1_application_proto_rawDescOnce sync.Once
@@ -1973,7 +2200,7 @@ func file_megablock_application_v1_application_proto_rawDescGZIP() []byte {
 	return file_megablock_application_v1_application_proto_rawDescData
 }
 
-var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_megablock_application_v1_application_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*InfoRequest)(nil),      // 0: megablock.application.v1.InfoRequest
 	(*InfoResponse)(nil),     // 1: megablock.application.v1.InfoResponse
@@ -2003,6 +2230,10 @@ var file_megablock_application_v1_application_proto_goTypes = []any{
 	(*ExportResponse)(nil),   // 25: megablock.application.v1.ExportResponse
 	(*ImportRequest)(nil),    // 26: megablock.application.v1.ImportRequest
 	(*ImportResponse)(nil),   // 27: megablock.application.v1.ImportResponse
+	(*WritesRequest)(nil),    // 28: megablock.application.v1.WritesRequest
+	(*WritesResponse)(nil),   // 29: megablock.application.v1.WritesResponse
+	(*ApplyRequest)(nil),     // 30: megablock.application.v1.ApplyRequest
+	(*ApplyResponse)(nil),    // 31: megablock.application.v1.ApplyResponse
 }
 var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	5,  // 0: megablock.application.v1.ExecuteRequest.items:type_name -> megablock.application.v1.Item
@@ -2026,17 +2257,21 @@ var file_megablock_application_v1_application_proto_depIdxs = []int32{
 	21, // 18: megablock.application.v1.ApplicationService.Query:input_type -> megablock.application.v1.QueryRequest
 	24, // 19: megablock.application.v1.ApplicationService.Export:input_type -> megablock.application.v1.ExportRequest
 	26, // 20: megablock.application.v1.ApplicationService.Import:input_type -> megablock.application.v1.ImportRequest
-	1,  // 21: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
-	3,  // 22: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
-	10, // 23: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
-	16, // 24: megablock.application.v1.ApplicationService.Expect:output_type -> megablock.application.v1.ExpectResponse
-	18, // 25: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
-	20, // 26: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
-	22, // 27: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
-	25, // 28: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
-	27, // 29: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
+	28, // 21: megablock.application.v1.ApplicationService.Writes:input_type -> megablock.application.v1.WritesRequest
+	30, // 22: megablock.application.v1.ApplicationService.Apply:input_type -> megablock.application.v1.ApplyRequest
+	1,  // 23: megablock.application.v1.ApplicationService.Info:output_type -> megablock.application.v1.InfoResponse
+	3,  // 24: megablock.application.v1.ApplicationService.Describe:output_type -> megablock.application.v1.DescribeResponse
+	10, // 25: megablock.application.v1.ApplicationService.Execute:output_type -> megablock.application.v1.ExecuteResponse
+	16, // 26: megablock.application.v1.ApplicationService.Expect:output_type -> megablock.application.v1.ExpectResponse
+	18, // 27: megablock.application.v1.ApplicationService.Seal:output_type -> megablock.application.v1.SealResponse
+	20, // 28: megablock.application.v1.ApplicationService.Commit:output_type -> megablock.application.v1.CommitResponse
+	22, // 29: megablock.application.v1.ApplicationService.Query:output_type -> megablock.application.v1.QueryResponse
+	25, // 30: megablock.application.v1.ApplicationService.Export:output_type -> megablock.application.v1.ExportResponse
+	27, // 31: megablock.application.v1.ApplicationService.Import:output_type -> megablock.application.v1.ImportResponse
+	29, // 32: megablock.application.v1.ApplicationService.Writes:output_type -> megablock.application.v1.WritesResponse
+	31, // 33: megablock.application.v1.ApplicationService.Apply:output_type -> megablock.application.v1.ApplyResponse
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -2055,7 +2290,7 @@ func file_megablock_application_v1_application_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_application_v1_application_proto_rawDesc), len(file_megablock_application_v1_application_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,128 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/mesh"
+)
+
+// A leap takes an application over heights by their net writes, which a peer merges from its log. That costs
+// a quarter of running them, and follows the size of the change where a snapshot follows that of the state.
+const (
+	// A node whose applications leap skips a replay that would last longer than leapTime.
+	leapTime = snapshotTime / 20
+	// leapPeers are tried before a snapshot. All pages come from one, since only together they can be checked.
+	leapPeers = 3
+)
+
+// mayLeap reports whether every application leaps, by its last word. One that has yet to answer is judged by the genesis.
+func (s *Source) mayLeap() bool {
+	for i := range s.config.Applications {
+		if word := s.lastWords[i].Load(); s.config.Genesis.Applications[i].SinglesOnly || word != nil && !word.Leaps {
+			return false
+		}
+	}
+	return len(s.config.Applications) > 0
+}
+
+// leap tries to commit the importer's height on the state that info describes, and reports whether it has.
+// If it has not, the committed state is as it was. An error is the application's, or history's.
+func (i importer) leap(ctx context.Context, info protocol.Info) (bool, error) {
+	s, began := i.source, time.Now()
+	seeking, cancel := context.WithTimeout(ctx, lastChance)
+	defer cancel()
+	start, startErr := s.certificate(seeking, info.Height)
+	end, endErr := s.certificate(seeking, i.height)
+	// On a state that is wrong, honest writes would look like lies.
+	if startErr != nil || endErr != nil || start.Manifest.Apps[i.part].Root != info.Root {
+		return false, ctx.Err()
+	}
+	q := request{kind: kindWrites, height: i.height, part: i.part, from: info.Height}
+	for tried := []mesh.Peer{}; len(tried) < leapPeers; {
+		asked := time.Now()
+		first, peer, err := ask(seeking, s.peers, q, protocol.MaxChunkBytes, onePage, tried...)
+		if err != nil {
+			break
+		}
+		tried = append(tried, peer)
+		version, err := i.applyWrites(ctx, q, peer, info.Version, first, offerTimeout+protocol.WritesPages*time.Since(asked))
+		var root format.Hash
+		if err == nil {
+			root, err = i.app.Seal(ctx, version)
+		}
+		switch {
+		case errors.Is(err, errGone):
+			continue
+		case errors.Is(err, protocol.ErrBadChunk), err == nil && root != end.Manifest.Apps[i.part].Root:
+			s.peers.blame(peer, lied("the writes up to height %d do not give its root", i.height))
+			continue
+		case err == nil:
+			err = s.history.Skip(i.part, i.height)
+		}
+		if err == nil {
+			_, err = i.app.Commit(ctx, version, i.height)
+		}
+		if err != nil {
+			return false, fmt.Errorf("leap to height %d: %w", i.height, err)
+		}
+		s.progress.setObstacle(i.part, "")
+		s.metrics.snapshots.WithLabelValues("leap").Inc()
+		s.logger.Info("an application has leapt", "application", s.genesis.Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
+		return true, nil
+	}
+	return false, ctx.Err()
+}
+
+// applyWrites applies the first page, and the others as they come from the same peer. It fails with [errGone] unless they all do within patience.
+func (i importer) applyWrites(ctx context.Context, q request, peer mesh.Peer, version protocol.Version, first []byte, patience time.Duration) (_ protocol.Version, err error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	seeking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	type arrival struct {
+		page
+		err error
+	}
+	arrivals := make(chan arrival, protocol.WritesPages)
+	arrivals <- arrival{page: page{payload: first}}
+	for q.cursor = 1; q.cursor < protocol.WritesPages; q.cursor++ {
+		q := q
+		calls.Go(func() {
+			reply, err := i.source.peers.call(seeking, peer, q)
+			arrivals <- arrival{reply, err}
+		})
+	}
+	for range protocol.WritesPages {
+		a := <-arrivals
+		if a.err != nil {
+			i.source.peers.blame(peer, a.err)
+			return 0, errGone
+		}
+		if version, err = i.app.Apply(ctx, version, a.payload); err != nil {
+			return 0, err
+		}
+	}
+	return version, nil
+}
+
+// writes asks an application for a page of net writes, and charges the peer. A refusal may have cost a merge too.
+func (s *server) writes(ctx context.Context, from mesh.Peer, app protocol.Application, q request) (page, error) {
+	began := time.Now()
+	writes, err := app.Writes(ctx, q.from, q.height, q.cursor)
+	if err == nil {
+		s.past.Charge(from, len(writes))
+		return page{payload: slices.Clip(writes)}, nil
+	}
+	if ctx.Err() != nil || errors.Is(err, protocol.ErrHeightNotKept) && isBelow(ctx, app, q.height) {
+		return page{verdict: notYet}, nil
+	}
+	s.past.Charge(from, int(time.Since(began).Seconds()*replayBytesPerSec))
+	return page{}, err
+}

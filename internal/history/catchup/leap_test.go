@@ -1,0 +1,151 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/codec"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/history/historytest"
+	"tidewater.example/megablock/internal/mesh/blame"
+)
+
+// leftAt is the last height that validator 0 of [startLeaping] has run.
+const leftAt = 5
+
+// startLeaping returns a network whose first application writes and deletes keys at every height. Validator 0 has
+// jumped to the tip, and its copy is returned. Unless that is sound, it has run another height in the place of its last.
+func startLeaping(t *testing.T, sound bool) (*network, *appkit.Host) {
+	n := newNetwork(t, historytest.Genesis(validators, 3, window))
+	app := appkit.App{Name: "app0", Run: func(leg *appkit.Leg) error {
+		height := uint64(leg.Height)
+		for key := range uint64(50) {
+			fillers.Set(leg, 10*height+key, filler{[]byte{byte(height)}})
+		}
+		fillers.Delete(leg, 10*height-7)
+		return nil
+	}}
+	var hosts [validators]*appkit.Host
+	for i := range hosts {
+		hosts[i] = must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: t.TempDir()}))
+		t.Cleanup(func() { _ = hosts[i].Close() })
+		n.open(i, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{hosts[i]}})
+	}
+	n.cluster.Start()
+	single := []protocol.Item{{Legs: []protocol.Leg{{Call: format.EncodeCall("fill")}}, Single: true}}
+	for height := format.Height(1); height <= 4*window; height++ {
+		for i, host := range hosts {
+			request := protocol.ExecuteRequest{Parent: must.Get(host.Info(n.ctx)).Version, Height: height, Items: single, Seal: true}
+			if i == 0 && height > leftAt {
+				continue
+			} else if i == 0 && height == leftAt && !sound {
+				request.Height = 1000
+			}
+			response := must.Get(host.Execute(n.ctx, request))
+			must.Get(host.Commit(n.ctx, response.Version, height))
+			n.chain.Roots[0] = response.Root
+		}
+		if n.grow(1, 0); height == leftAt {
+			n.follow(n.nodes[0])
+		}
+	}
+	if n.heights[0].Manifest.Apps[0].Root == n.chain.Roots[0] {
+		t.Fatal("the state does not change")
+	}
+	n.nodes[0].progress.begin(1, "another application", time.Now().Add(time.Hour)) // holds the backfill
+	n.jump(n.nodes[0])
+	return n, hosts[0]
+}
+
+// expectAtTip restores validator 0's copy, and returns how many chunks of a snapshot that has asked for.
+func (n *network) expectAtTip(app protocol.Application) (chunks int64) {
+	n.t.Helper()
+	restored, err := n.nodes[0].RestoreApplication(n.ctx, 0, app, leftAt)
+	if info := must.Get(app.Info(n.ctx)); !restored || err != nil || info.Root != n.heights[info.Height-1].Manifest.Apps[0].Root || info.Height < n.nodes[0].history.Base() {
+		n.t.Fatalf("restored: %v, %v; the application is at %+v", restored, err, info)
+	}
+	for _, peer := range n.nodes[1:validators] {
+		chunks += peer.face.asked[kindChunk].Load()
+	}
+	return chunks
+}
+
+// forgeWrites makes a peer add a write of its own to one page.
+func forgeWrites(_ context.Context, q request, honest func(request) page) page {
+	reply := honest(q)
+	if q.kind == kindWrites && q.cursor == 3 && reply.verdict == served {
+		reply.payload = codec.AppendBytes(codec.AppendBytes(reply.payload, []byte("mine")), []byte{1})
+	}
+	return reply
+}
+
+func TestAnApplicationLeapsPastABadPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	test := func(t *testing.T, m manner) {
+		n, app := startLeaping(t, true)
+		n.nodes[1].face.behave(m)
+		n.expectAtTip(app)
+		for _, honest := range n.genesis.Validators[2:] {
+			if n.nodes[0].charges.has(honest.Name, blame.Forgery) {
+				t.Errorf("%s is blamed", honest.Name)
+			}
+		}
+	}
+	againstEachMisbehaviour(t, test)
+}
+
+func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeaping(t, true)
+	n.nodes[1].face.behave(forgeWrites)
+	if chunks := n.expectAtTip(app); chunks > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
+		t.Errorf("it has asked for %d chunks, and is at %+v", chunks, must.Get(app.Info(n.ctx)))
+	}
+}
+
+func TestASnapshotFollowsALeapThatEveryPeerForges(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeaping(t, true)
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(forgeWrites)
+	}
+	if n.expectAtTip(app) == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
+		t.Error("it has taken no snapshot, or has not blamed the first forger")
+	}
+}
+
+func TestACopyWithAWrongStateBlamesNoPeerAndTakesASnapshot(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeaping(t, false)
+	if n.expectAtTip(app) == 0 || n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
+		t.Error("it has taken no snapshot, or has blamed an honest peer")
+	}
+}
+
+func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
+	t.Parallel()
+	n := start(t, Config{})
+	n.grow(4*window, 0)
+	for _, peer := range n.nodes[1:validators] {
+		peer.face.behave(func(context.Context, request, func(request) page) page {
+			return page{payload: inventory{volume: 2 * replayBytesPerSec}.encode()}
+		})
+	}
+	for app, want := range map[protocol.Application]bool{n.host("", false): true, stumbler{}: false} {
+		o := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{app}})
+		if got := o.wantSnapshot(n.ctx, 1, false); got != want {
+			t.Errorf("beside %T it wants a snapshot: %t", app, got)
+		}
+	}
+}
