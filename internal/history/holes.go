@@ -141,7 +141,12 @@ func (s *Store) bridge(part format.Part, durable format.Height) (bool, error) {
 	if old.has(run.last) {
 		return false, nil
 	}
-	for _, below := range slices.Backward(held.stretches[:held.unbroken()]) {
+	lower := held.stretches[:held.unbroken()]
+	// A copy may stand at a snapshot that another followed at once. That left no stretch, but its record.
+	if _, err := s.Record(durable); err == nil && durable < run.base && held.gaps().Has(durable) && held.gaps().Has(durable+1) {
+		lower = slices.Insert(slices.Clone(lower), held.above(durable), stretch{durable, durable})
+	}
+	for _, below := range slices.Backward(lower) {
 		if known := old.has(run.base) && old.base <= below.last; !known && below.last < run.base {
 			if same, err := s.unchanged(part, below.last, run.base); err != nil {
 				return false, err

@@ -16,7 +16,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/certificate"
@@ -60,7 +59,6 @@ func TestNoLayoutOfHistoryLetsAnImportSkipResults(t *testing.T) {
 // The peers have cut the heights of the outage out, so no backfill brings them.
 func TestAnIdleCopyComesBackAfterTwoSnapshotsInARow(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "a gap that begins at a snapshot's height is not bridged")
 	for _, between := range []int{1, 0} { // heights that the node applies
 		l := newLife(t, 0)
 		l.chain.Roots[studied] = format.Hash{1}
@@ -82,10 +80,8 @@ func TestAnIdleCopyComesBackAfterTwoSnapshotsInARow(t *testing.T) {
 		decide(1)
 		l.heights[l.last()].Write(t, l.store)
 
-		if c.drive(l.source); c.height < l.last() && between == 0 {
-			bug.Errorf("the copy is left at height %d of %d, though it has missed no work", c.height, l.last())
-		} else if c.height < l.last() {
-			t.Errorf("with a height between the snapshots, the copy is left at height %d of %d", c.height, l.last())
+		if c.drive(l.source); c.height < l.last() {
+			t.Errorf("with %d heights between the snapshots, the copy is left at height %d of %d", between, c.height, l.last())
 		}
 		l.close()
 	}
