@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/history/heights"
 	"tidewater.example/megablock/internal/history/historytest"
@@ -34,21 +33,5 @@ func TestABackfillStartsOnlySoManyStretches(t *testing.T) {
 	// Those that it has can still grow.
 	if gap := gapBelow(l, l.stretches[1].base); gap.Bottom != 10 || gap.Top != l.stretches[1].base {
 		t.Errorf("the lowest gap is %+v", gap)
-	}
-}
-
-// The same liar, and an honest keeper of the heights up to 100.
-func TestALiarLeavesABackfillAStretchForAnHonestKeeper(t *testing.T) {
-	bug := knownbug.Expect(t, "a liar that alone holds some heights can use up the stretches that a backfill may start")
-	const kept = 100
-	l := layout{stretches: []stretch{{0, 10}, {10_000, growing}}}
-	if gapBelow(l, kept).Top != kept {
-		t.Fatal("the keeper's heights are not sought even without the liar")
-	}
-	for gap := gapBelow(l, l.base()); gap.Top > kept; gap = gapBelow(l, gap.Top-2) {
-		l = l.filled(stretch{gap.Top - 1, gap.Top})
-	}
-	if gapBelow(l, kept).Top != kept {
-		bug.Errorf("with %d stretches, height %d is no longer sought", len(l.stretches), kept)
 	}
 }

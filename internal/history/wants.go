@@ -14,7 +14,7 @@ const (
 	spareShare = 4
 )
 
-// maxStretches is how many a store may have before a backfill starts no more. It bounds
+// maxStretches is how many a store may have before a backfill rations new ones. It bounds
 // what a peer can do that alone has some heights, and serves every other one.
 const maxStretches = 256
 
@@ -25,8 +25,8 @@ type Wants struct {
 	Blocks heights.Set
 	// Results are held but for some results. Those go to [Store.AddResults], and then [Store.Reclaim] is told.
 	Results heights.Set
-	// Tight and Crowded each mean that a range of Blocks may be filled only from its top:
-	// pruning would soon take a new stretch, or there are too many.
+	// Tight means that a range of Blocks may be filled only from its top, since pruning would
+	// soon take a new stretch. Crowded means that there are so many that new ones must be rationed.
 	Tight, Crowded bool
 	// NoSpace means that Blocks lie beyond the retention, and must wait until the disk has more room.
 	NoSpace bool

@@ -17,6 +17,9 @@ import (
 // while the peer fails, since that may pass, and to longestPause while it only declines.
 const firstPause, failingPause, longestPause = time.Second, 16 * time.Second, 10 * time.Minute
 
+// startsEach keeps a liar that serves every other height from using up the stretches that a keeper needs.
+const startsEach = 8
+
 // A Class is a kind of want.
 type Class uint8
 
@@ -33,7 +36,8 @@ const (
 type Wants struct {
 	Sets [classes]heights.Set
 	// Anchored means that a range of Blocks can be filled only from its top.
-	Anchored bool
+	// Crowded means the same, but for [startsEach] places at which each peer may begin.
+	Anchored, Crowded bool
 }
 
 // Empty reports whether nothing is wanted.
@@ -46,6 +50,7 @@ type Job struct {
 	Class Class
 	heights.Range
 	Members []mesh.Peer
+	starts  bool // a stretch, in a history that is crowded
 }
 
 // A Planner has what peers have listed, and how asking them has gone. Its zero value knows nothing.
@@ -62,6 +67,7 @@ type peer struct {
 	declined [classes]heights.Set // ever. Not Blocks, since it would then not list them.
 	failing  bool                 // it has not answered for its inventory, or for a height that it lists
 	missed   int                  // the planner's misses as of its own last
+	starts   int                  // see [startsEach]
 	pause    time.Duration
 	again    time.Time // when the next pass begins; zero during one
 }
@@ -101,6 +107,7 @@ func (p *peer) untried(w Wants, class Class) heights.Set {
 	if class == Damaged {
 		return w.Sets[Damaged].Minus(p.tried[Damaged])
 	}
+	w.Anchored = w.Anchored || w.Crowded && p.starts >= startsEach
 	return w.offers(class, p.listed.Minus(p.tried[class]))
 }
 
@@ -139,6 +146,7 @@ func (p *Planner) Next(now time.Time, w Wants, free []mesh.Peer, most format.Hei
 	if job.Class == Damaged {
 		most = 1
 	}
+	job.starts = w.Crowded && job.Class == Blocks && w.Sets[Blocks].Has(job.Last+1)
 	job.Base = max(job.Base, job.Last-min(most, job.Last))
 	for _, id := range free {
 		if found && p.peer(id).untried(w, job.Class).Has(job.Last) {
@@ -155,6 +163,9 @@ func (p *Planner) Done(job Job, unserved heights.Set, failed []mesh.Peer) {
 		member := p.peer(id)
 		member.failing = len(unserved) > 0 && (job.Class == Blocks || slices.Contains(failed, id))
 		if len(unserved) == 0 {
+			if job.starts {
+				member.starts++
+			}
 			continue
 		}
 		member.tried[job.Class], member.missed = member.tried[job.Class].Plus(unserved), p.misses

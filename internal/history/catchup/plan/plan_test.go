@@ -94,3 +94,27 @@ func TestAPeerThatHasNotBeenHeardMayHaveAnything(t *testing.T) {
 		}
 	}
 }
+
+// The liar alone has the heights of a gap, and serves every other one. The keeper comes late.
+func TestALiarLeavesABackfillAStretchForAnHonestKeeper(t *testing.T) {
+	const liar, keeper, kept, crowd = 0, 1, 100, 256
+	var p Planner
+	var w Wants
+	w.Sets[Blocks] = heights.Above(10, 10_000)
+	p.Hear(liar, heights.Above(kept, 10_000), 20_000)
+	p.Hear(keeper, heights.Above(0, kept), 20_000)
+	for _, reach := range [][]mesh.Peer{{liar}, {liar, keeper}} {
+		for job, found := p.Next(time.Time{}, w, reach, 1); found; job, found = p.Next(time.Time{}, w, reach, 1) {
+			if top := heights.Only(job.Last); job.Last > kept && job.Last%2 == 0 {
+				p.Done(job, top, nil)
+			} else {
+				w.Sets[Blocks] = w.Sets[Blocks].Minus(top)
+				w.Crowded = len(w.Sets[Blocks]) >= crowd
+				p.Done(job, nil, nil)
+			}
+		}
+	}
+	if gaps := w.Sets[Blocks]; gaps[0].Base < kept || len(gaps) > crowd+2*startsEach {
+		t.Errorf("it has %d gaps, and the lowest is %v", len(gaps), gaps[0])
+	}
+}
