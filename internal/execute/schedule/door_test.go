@@ -176,8 +176,8 @@ func TestTheDoorStaysOpenUnlessTimeIsWhatLacks(t *testing.T) {
 // The scheduler and the door together, under a crowd in which a few payers send much.
 func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 	shapes := []string{"a:give b:20us a:take", "a:give b:20us a:take", "a:give b:20us c a:take", "a:give c b:20us d a:take"}
-	// About 900 settle at each height. The larger surge has piled up before the door can act.
-	for offered, mostWait := range map[int]int{1000: 4, 2700: 8} {
+	// About 2,000 settle at each height. The larger surge has piled up before the door can act.
+	for offered, mostWait := range map[int]int{1000: 4, 2700: 4, 4500: 8} {
 		d, r := newDoorway(0, 1), rand.New(rand.NewPCG(3, 4))
 		for i := range d.callTime {
 			d.callTime[i] = 5 * time.Millisecond
@@ -195,7 +195,7 @@ func TestWhatIsAdmittedInASurgeSettlesSoon(t *testing.T) {
 			}
 		}
 		slices.Sort(waits)
-		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*780 || d.waiting() > 1800 {
+		if p99 := waits[len(waits)*99/100]; p99 > mostWait || len(waits) < 29*min(offered, 2000)*85/100 || d.waiting() > 2*len(waits)/29 {
 			t.Errorf("of %d a height, %d settled with a p99 of %d heights, and %d wait", offered, len(waits), p99, d.waiting())
 		}
 	}

@@ -117,7 +117,8 @@ func TestABundleThatWaitsIsScoutedOnce(t *testing.T) {
 	}
 }
 
-// These take the passes no time, but each must still be sent, run again and hashed.
+// These take the passes no time, but each of their five legs must still be checked and hashed.
+// The cut has taken over a quarter of the pace.
 func TestThePaceOfASurgeCountsTheConfirmation(t *testing.T) {
 	w := busyWorld()
 	for part := range w.callTime {
@@ -125,8 +126,8 @@ func TestThePaceOfASurgeCountsTheConfirmation(t *testing.T) {
 	}
 	w.crowd(15_000, long)
 	w.rehearse()
-	if run := len(w.decide().Run); run < 2000 || run > 7000 {
-		t.Errorf("%d ran", run)
+	if run := len(w.decide().Run); run < 2000 || w.took+time.Duration(run)*5*2*time.Microsecond > pace*3/4 {
+		t.Errorf("%d ran in %v", run, w.took)
 	}
 }
 

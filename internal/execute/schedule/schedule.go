@@ -369,9 +369,7 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 	for i, reply := range replies {
 		part := pass.Calls[i].Part
 		results[i] = reply.Results
-		if s.callTime[part] += reply.Took; s.callTime[part] >= s.limits.Call {
-			s.slowApps = s.slowApps.With(part)
-		}
+		s.callTime[part] += reply.Took
 		if reply.Failed {
 			failed = failed.With(part)
 		}
@@ -392,6 +390,14 @@ func (s *Scheduler) Observe(pass Pass, replies []Reply, elapsed time.Duration) {
 	}
 	for _, a := range window[:len(s.Transcript())-settledBefore] {
 		s.confirming += time.Duration(len(a.Parts)) * legWork
+		for part := range a.Apps.All() {
+			s.callTime[part] -= bundleWork
+		}
+	}
+	for _, call := range pass.Calls {
+		if s.callTime[call.Part] >= s.limits.Call {
+			s.slowApps = s.slowApps.With(call.Part)
+		}
 	}
 
 	switch open := s.resolver.Window(); {
