@@ -3,6 +3,7 @@ package lane
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/lane/signature"
@@ -18,10 +19,28 @@ type submission struct {
 }
 
 // check fills in the verdicts of transactions that no batch may hold, and returns the hints of each.
-// Submissions get half the workers' cores, so a flood of bad ones cannot stop the lanes.
-//
-// Whichever caller gets a checker uses it for all that wait. So groups grow with the load, and nobody waits for one to fill.
+// Submissions get half the workers' cores, so a flood of bad ones cannot stop the lanes. One caller can use them all.
 func (l *Lanes) check(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
+	hints := make([][]signature.Hint, len(txs))
+	parts := (len(txs) + groupTxs - 1) / groupTxs
+	checkPart := func(i int) {
+		from, to := i*len(txs)/parts, (i+1)*len(txs)/parts
+		copy(hints[from:to], l.checkGroup(ctx, txs[from:to], verdicts[from:to]))
+	}
+	var others sync.WaitGroup
+	for i := 1; i < parts; i++ {
+		others.Go(func() { checkPart(i) })
+	}
+	if parts > 0 {
+		checkPart(0)
+	}
+	others.Wait()
+	return hints
+}
+
+// checkGroup is check on one core. Whichever caller gets a checker uses it for all that wait.
+// So groups grow with the load, and nobody waits for one to fill.
+func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []error) [][]signature.Hint {
 	s := &submission{txs: txs, done: make(chan struct{})}
 	l.mu.Lock()
 	l.submissions = append(l.submissions, s)
