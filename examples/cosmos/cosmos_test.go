@@ -50,15 +50,19 @@ func check(t *testing.T, err error) {
 
 // startNetwork runs the README's dev command, and returns the network's home.
 func startNetwork(t *testing.T, command string) string {
-	dev := shell(t, "exec "+command+" --json --block-interval 200ms")
+	return start[struct{ Home string }](t, command+" --block-interval 200ms").Home
+}
+
+// start runs a command until the test ends, and returns what it first prints.
+func start[View any](t *testing.T, command string) (view View) {
+	dev := shell(t, "exec "+command+" --json")
 	dev.Stderr = t.Output()
 	stdout, err := dev.StdoutPipe()
 	check(t, err)
 	check(t, dev.Start())
 	t.Cleanup(func() { _ = dev.Wait() })
-	var network struct{ Home string }
-	check(t, json.NewDecoder(bufio.NewReader(stdout)).Decode(&network))
-	return network.Home
+	check(t, json.NewDecoder(bufio.NewReader(stdout)).Decode(&view))
+	return view
 }
 
 func killChains(t *testing.T, home string) {
@@ -96,6 +100,17 @@ func TestTheReadme(t *testing.T) {
 		succeed(t, "bin/bankchain balance-key bob | bin/megablock query --unproven cosmos -", `"1000300"`)
 		succeed(t, "bin/megablock query --unproven --call cosmos /cosmos.bank.v1beta1.Query/TotalSupply", fmt.Sprintf("%x", "2000000"))
 		succeed(t, "! bin/megablock tx --from alice ledger withdraw USD 5, cosmos 0x00", "cosmos takes no part in bundles")
+	})
+
+	t.Run("CosmJS queries and pays", func(t *testing.T) {
+		if _, err := exec.LookPath("npm"); err != nil {
+			t.Skip(err)
+		}
+		t.Setenv("MEGABLOCK_HOME", startNetwork(t, setUp[lastLine+1:]))
+		serve, pay, _ := strings.Cut(scripts[2][1], "\n")
+		url := start[struct{ URL string }](t, serve+" --listen 127.0.0.1:0 --timeout 5m").URL
+		succeed(t, strings.Replace(pay, "http://127.0.0.1:26658", url, 1), "code 0 on "+chainID, "bob has 1000025", "account is null")
+		succeed(t, fmt.Sprint("node pay.mjs ", url, " ", funds), "code 5 ", "bob has 1000025") // insufficient funds
 	})
 
 	t.Run("it conforms", func(t *testing.T) {

@@ -14,3 +14,7 @@ An origin with a last slash or the scheme's own port never matches what a browse
 **The Debian package** never starts the service, against Debian's habit: a start before the real genesis is in place would begin a chain of one validator, and a restart by unattended upgrades could stop a third at once.
 
 **The compose file** uses the host's network, since metrics are served on loopback only. That also keeps the demonstration money off other interfaces.
+
+**CometBFT's RPC is a gateway, and no part of the node.** A Cosmos transaction needs an envelope, which somebody must sign and pay for. In the node that would be the validator's key, paying for any stranger.
+The gateway is a client with a key of its owner's choice. It keeps results in memory: an index by the inner hash would cost every node a write for each transaction, for the sake of one poll.
+An unknown hash is an error and never "not found", which a wallet could take for leave to pay again.

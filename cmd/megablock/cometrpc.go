@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/megablock/internal/cometrpc"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/abci"
+)
+
+type gatewayView struct {
+	URL     string `json:"url"`
+	ChainID string `json:"chain_id"`
+}
+
+func (v gatewayView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "CometBFT's RPC for the chain %s is at %s. Ctrl-C ends it.\n", v.ChainID, v.URL)
+}
+
+type gatewayFlags struct {
+	dialFlags
+	from, listen string
+}
+
+func (c *cli) cometRPCCommand() *cobra.Command {
+	var f gatewayFlags
+	cmd := &cobra.Command{
+		Use:     "comet-rpc --from NAME APPLICATION",
+		Short:   "Serve CometBFT's RPC for an ABCI application, for clients such as CosmJS",
+		Long:    "The account that --from names signs and pays for the envelope of each transaction, for anyone who can reach the address.",
+		Example: "  megablock comet-rpc --from alice cosmos",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return c.cometRPC(cmd.Context(), args[0], f) },
+	}
+	f.register(cmd)
+	cmd.Flags().StringVar(&f.from, "from", "", "the `name` of the key that signs the envelopes")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:26658", "the `HOST:PORT` to serve at")
+	_ = cmd.MarkFlagRequired("from")
+	return cmd
+}
+
+func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) error {
+	s, err := openSession(c.home, f.dialFlags)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if err := s.checkApplication(application); err != nil {
+		return err
+	}
+	if !isABCI(s.genesis, application) {
+		return fmt.Errorf("%s is no ABCI application: use 'megablock tx' and 'megablock query'", application)
+	}
+	part, _ := s.genesis.Part(application)
+	var settings abci.Settings
+	if config := s.genesis.Applications[part].Config; len(config) > 0 {
+		if err := json.Unmarshal(config, &settings); err != nil {
+			return fmt.Errorf("the config of %s: %w", application, err)
+		}
+	}
+	key, err := loadAccountKey(s.home, f.from)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return fmt.Errorf("%w: choose another --listen", err)
+	}
+	defer listener.Close()
+	chainID := cmp.Or(settings.ChainID, application)
+	server := &http.Server{ReadTimeout: 10 * time.Second, Handler: cometrpc.Handler(cometrpc.Config{
+		Network: s, Application: application, Part: part, ChainID: chainID, Timeout: f.timeout,
+		Submit: func(ctx context.Context, call []byte) (*client.Receipt, error) {
+			ctx, cancel := context.WithTimeout(ctx, f.timeout)
+			defer cancel()
+			return s.Submit(ctx, client.Transaction{Key: key, Legs: []format.Leg{{App: application, Call: call}}})
+		},
+	})}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := c.show(gatewayView{"http://" + listener.Addr().String(), chainID}); err != nil {
+		return err
+	}
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+// Package cometrpc lets the clients of an ABCI application, such as CosmJS, use it through CometBFT's JSON-RPC.
+// It is a client of the network: it puts each transaction in an envelope, and verifies the receipt.
+package cometrpc
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	abcitypes "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/bytes"
+	"github.com/cometbft/cometbft/libs/log"
+	results "github.com/cometbft/cometbft/rpc/core/types"
+	"github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpc "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	"github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+const (
+	// version is the release of CometBFT whose RPC this is. Clients choose their decoding by it.
+	version = "0.38.0"
+	// keptResults is how many of the latest transactions can be looked up.
+	keptResults = 10_000
+	// maxRequestBytes has room for the largest transaction in base64.
+	maxRequestBytes = 2 * format.MaxTxBytes
+	// otherCode stands for a rejection that has no code of the application's.
+	otherCode = 1
+)
+
+// A Network gives verified answers. See [client.Client].
+type Network interface {
+	Roots(ctx context.Context, o client.ReadOptions) (*client.Certificate, error)
+	Query(ctx context.Context, q client.Query, o client.ReadOptions) (*client.Answer, error)
+}
+
+// Config is what [Handler] works with.
+type Config struct {
+	Network     Network
+	Application string
+	Part        format.Part
+	ChainID     string
+	// Submit returns the receipt of a call to the application.
+	Submit func(ctx context.Context, call []byte) (*client.Receipt, error)
+	// Timeout bounds each query.
+	Timeout time.Duration
+}
+
+type gateway struct {
+	Config
+	sending singleflight.Group
+	settled *lru.Cache[string, *results.ResultTx] // by hash
+}
+
+// Handler serves JSON-RPC by POST. It refuses pages of other origins, which could spend the payer's credit.
+func Handler(config Config) http.Handler {
+	g := &gateway{Config: config}
+	g.settled, _ = lru.New[string, *results.ResultTx](keptResults) // fails only for no room at all
+	methods := http.NewServeMux()
+	server.RegisterRPCFuncs(methods, map[string]*server.RPCFunc{
+		"health":              server.NewRPCFunc(func(*rpc.Context) (*results.ResultHealth, error) { return new(results.ResultHealth), nil }, ""),
+		"status":              server.NewRPCFunc(g.status, ""),
+		"abci_query":          server.NewRPCFunc(g.query, "path,data,height,prove"),
+		"broadcast_tx_async":  server.NewRPCFunc(g.broadcast, "tx"),
+		"broadcast_tx_sync":   server.NewRPCFunc(g.broadcast, "tx"),
+		"broadcast_tx_commit": server.NewRPCFunc(g.commit, "tx"),
+		"tx":                  server.NewRPCFunc(g.lookUp, "hash,prove"),
+		"tx_search":           server.NewRPCFunc(g.search, "query,prove,page,per_page,order_by"),
+	}, log.NewNopLogger())
+	mux := http.NewServeMux()
+	mux.Handle("POST /{$}", http.MaxBytesHandler(methods, maxRequestBytes))
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (g *gateway) status(c *rpc.Context) (*results.ResultStatus, error) {
+	ctx, cancel := context.WithTimeout(c.Context(), g.Timeout)
+	defer cancel()
+	certificate, err := g.Network.Roots(ctx, client.ReadOptions{})
+	if err != nil {
+		return nil, err
+	}
+	m, nobody := certificate.Manifest, make(ed25519.PubKey, ed25519.PubKeySize)
+	sub, _ := m.SubBlock(g.Part)
+	status := &results.ResultStatus{
+		SyncInfo: results.SyncInfo{
+			LatestBlockHeight: int64(m.Height), LatestBlockTime: time.UnixMilli(m.Time).UTC(), LatestBlockHash: m.Root[:], LatestAppHash: sub.Root[:],
+		},
+		ValidatorInfo: results.ValidatorInfo{Address: nobody.Address(), PubKey: nobody},
+	}
+	info := &status.NodeInfo
+	info.Network, info.Version = g.ChainID, version
+	// The gateway is no peer, but clients refuse these if they are empty.
+	info.Moniker, info.ListenAddr, info.DefaultNodeID = "megablock", "none", "0000000000000000000000000000000000000000"
+	return status, nil
+}
+
+var errNoProofs = errors.New("this gateway gives no proofs")
+
+func (g *gateway) query(c *rpc.Context, path string, data bytes.HexBytes, height int64, prove bool) (*results.ResultABCIQuery, error) {
+	if prove {
+		return nil, errNoProofs
+	}
+	if height < 0 || strings.Contains(path, "?") {
+		return nil, errors.New("a height is not negative, and a path holds no question mark")
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), g.Timeout)
+	defer cancel()
+	question := client.Query{Application: g.Application, Call: append([]byte(path+"?"), data...), Unproven: true}
+	answer, err := g.Network.Query(ctx, question, client.ReadOptions{Height: format.Height(height)})
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == apiv1.ErrorCode_ERROR_CODE_QUERY_REJECTED {
+		return &results.ResultABCIQuery{Response: abcitypes.ResponseQuery{Code: codeIn(refusal.Message), Log: refusal.Message, Height: int64(refusal.Height)}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &results.ResultABCIQuery{Response: abcitypes.ResponseQuery{Value: answer.Value, Height: int64(answer.Height)}}, nil
+}
+
+// applicationCode finds the application's own code in the adapter's words for a rejection.
+var applicationCode = regexp.MustCompile(`\bcode ([1-9]\d*)`)
+
+func codeIn(text string) uint32 {
+	if found := applicationCode.FindStringSubmatch(text); found != nil {
+		if code, err := strconv.ParseUint(found[1], 10, 32); err == nil {
+			return uint32(code)
+		}
+	}
+	return otherCode
+}
+
+// settle returns a transaction's result. Bytes that have applied are not sent again, or the rejection of
+// their copy would pass for their fate. It goes on if the caller hangs up, who may then look it up.
+func (g *gateway) settle(ctx context.Context, tx types.Tx) (*results.ResultTx, error) {
+	hash := tx.Hash()
+	result, err, _ := g.sending.Do(string(hash), func() (any, error) {
+		if known, ok := g.settled.Get(string(hash)); ok && known.TxResult.IsOK() {
+			return known, nil
+		}
+		receipt, err := g.Submit(context.WithoutCancel(ctx), tx)
+		if err != nil {
+			return (*results.ResultTx)(nil), err
+		}
+		result := &results.ResultTx{Hash: hash, Height: int64(receipt.Height), Tx: tx}
+		if result.TxResult.Log = fmt.Sprintf("envelope %s: %s", receipt.ID, receipt.Outcome); receipt.Outcome.Status != format.Applied {
+			result.TxResult.Code = codeIn(receipt.Outcome.Reason)
+		}
+		g.settled.Add(string(hash), result)
+		return result, nil
+	})
+	return result.(*results.ResultTx), err
+}
+
+// broadcast has the result by the time that it answers, but like CometBFT leaves that to a lookup.
+func (g *gateway) broadcast(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastTx, error) {
+	result, err := g.settle(c.Context(), tx)
+	if err != nil {
+		return nil, err
+	}
+	return &results.ResultBroadcastTx{Hash: result.Hash}, nil
+}
+
+func (g *gateway) commit(c *rpc.Context, tx types.Tx) (*results.ResultBroadcastTxCommit, error) {
+	result, err := g.settle(c.Context(), tx)
+	if err != nil {
+		return nil, err
+	}
+	return &results.ResultBroadcastTxCommit{TxResult: result.TxResult, Hash: result.Hash, Height: result.Height}, nil
+}
+
+// lookUp fails for a transaction that it does not know, since that may have settled all the same.
+func (g *gateway) lookUp(_ *rpc.Context, hash []byte, prove bool) (*results.ResultTx, error) {
+	if prove {
+		return nil, errNoProofs
+	}
+	if result, ok := g.settled.Get(string(hash)); ok {
+		return result, nil
+	}
+	return nil, fmt.Errorf("the fate of %.32X is unknown: this gateway keeps only the last %d transactions that it has sent since it started", hash, keptResults)
+}
+
+var byHash = regexp.MustCompile(`^\s*tx\.hash\s*=\s*'([[:xdigit:]]{64})'\s*$`)
+
+func (g *gateway) search(c *rpc.Context, query string, prove bool, page, _ *int, _ string) (*results.ResultTxSearch, error) {
+	found := byHash.FindStringSubmatch(query)
+	if found == nil || page != nil && *page != 1 {
+		return nil, errors.New("this gateway searches only for tx.hash='HEX', which has one page")
+	}
+	hash, _ := hex.DecodeString(found[1]) // the pattern has checked it
+	result, err := g.lookUp(c, hash, prove)
+	if err != nil {
+		return nil, err
+	}
+	return &results.ResultTxSearch{Txs: []*results.ResultTx{result}, TotalCount: 1}, nil
+}
