@@ -241,7 +241,7 @@ func (crookedChain) Work(format.Height, int, int) time.Duration { return 0 }
 
 func (crookedChain) LeftOut(format.Height) time.Time { return time.Time{} }
 
-func (crookedChain) Declines(int) bool { return false }
+func (crookedChain) Declines(int, bool) bool { return false }
 
 func (crookedChain) MayVote(_, _ format.Height, _ bool) bool { return true }
 

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// A validator lags if it was outrun at so many of its last 64 verifications.
-const laggingAt = 4
+const (
+	// A validator lags if it was outrun at so many of its last 64 verifications.
+	laggingAt = 4
+	// None counts that ends within leastLag of the proposal's arrival. On quick links somebody is always last.
+	leastLag = 40 * time.Millisecond
+)
 
 // A lag is how a validator's own verifications compare with the others'.
 //

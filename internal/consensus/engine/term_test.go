@@ -232,6 +232,16 @@ func TestAValidatorThatLagsLeavesItsTermsToTheirDeputies(t *testing.T) {
 	})
 }
 
+// All are in one place, and one is always the last by a little.
+func TestOnQuickLinksTheLastToVoteDoesNotLag(t *testing.T) {
+	inRegions(t, 1, slices.Repeat([]int64{1}, 4), func(t *testing.T, r *rig) {
+		r.strike(fault{verifying: rigVerify}, 1)
+		if r.watch(3 * time.Second); r.seats[1].rollCall.lag.isLong() {
+			t.Error("it lags")
+		}
+	})
+}
+
 func TestALoadThatSlowsAllMakesNoneLag(t *testing.T) {
 	inRegions(t, 4, slices.Repeat([]int64{1}, 8), func(t *testing.T, r *rig) {
 		r.strike(fault{verifying: rigTrip}, 1, 2, 3, 4, 5, 6, 7) // and one to watch
