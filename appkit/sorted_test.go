@@ -69,9 +69,9 @@ func TestScansAgreeWithASortedMapAndLeaveNoPageBehind(t *testing.T) {
 }
 
 type portfolio struct {
-	open  bool
-	asset string
-	lots  []struct {
+	Open  bool
+	Asset string
+	Lots  []struct {
 		gain int64 `decimals:"2" unit_of:"asset"`
 		tags []string
 	}

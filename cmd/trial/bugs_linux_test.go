@@ -70,6 +70,12 @@ var bugs = []bug{
 	{name: "surplus-value", workload: chartered, app: returnMore,
 		want: []finding{{record.RuleModel, "the transcript gives"}, {record.RuleModel, "had the outputs"}}},
 	{name: "none-under-a-charter", workload: chartered},
+	{name: "wrong-party", workload: banked, app: actForFirstParty(),
+		want: []finding{{record.RuleModel, "ledger account"}},
+		also: []record.Rule{record.RuleAtomicity}},
+	{name: "hidden-entry", workload: banked, api: hideEntries,
+		want: []finding{{record.RuleModel, "the subscriber of"}}},
+	{name: "none-among-banks", workload: banked},
 	{name: "unsent-transaction", workload: calm, client: sendBehindTheBack,
 		want: []finding{{record.RuleOnce, "which nobody sent"}}},
 	{name: "early-receipt", workload: calm, client: acceptHalf,
@@ -149,6 +155,23 @@ func transferTwice(app string, leg *appkit.Leg, run func(*appkit.Leg) error) err
 	}
 	return run(leg)
 }
+
+// actForFirstParty has a bank's leg spend the money of the customer, whose leg came before it.
+func actForFirstParty() func(string, *appkit.Leg, func(*appkit.Leg) error) error {
+	last := appkit.NewTable[appkit.Address, appkit.Address]("last") // by payee: who deposited last
+	return func(_ string, leg *appkit.Leg, run func(*appkit.Leg) error) error {
+		if args, _ := leg.Args(); leg.Method == "deposit" {
+			last.Set(leg, args[0].Address(), leg.Sender)
+		} else if customer, ok := last.Lookup(leg, leg.Sender); ok && leg.Method == "transfer" {
+			leg.Sender = customer
+		}
+		return run(leg)
+	}
+}
+
+var hideEntries = editReplies(apiv1connect.NodeServiceGetHistoryProcedure, func(reply *apiv1.GetHistoryResponse) {
+	reply.Entries = slices.DeleteFunc(reply.Entries, func(e *apiv1.HistoryEntry) bool { return e.GetReceipt().GetHeight()%2 == 1 })
+})
 
 var took = appkit.NewEvent[format.Coin]("took")
 

@@ -93,6 +93,7 @@ func (b bug) judge(t *testing.T, r *report.Report) {
 const (
 	calm      = "testdata/calm.json"
 	chartered = "testdata/chartered.json" // calm, for so many heights that the first charter comes into force
+	banked    = "testdata/banked.json"
 	blackout  = "testdata/blackout.json"
 )
 

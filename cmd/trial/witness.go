@@ -13,7 +13,7 @@ func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
 	config := check.Config{
 		Genesis: g, Accounts: p.accounts.Addresses, Share: p.share, Shares: p.shares, Honest: rig.Honest(p.workload),
 		Now: func() time.Duration { return p.timeline.Now() }, // there is no timeline yet
-		Log: p.log,
+		Log: p.log, Cuts: p.workload.HasBanks(), Watched: p.workload.Watched(p.accounts.Addresses),
 	}
 	checker, err := check.New(config)
 	if err == nil && p.tamper != nil {

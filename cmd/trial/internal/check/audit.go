@@ -51,7 +51,8 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	var roots []record.Root
 	c.inspect(func(r *replay) {
 		roots = slices.Clone(r.roots)
-		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "outputs", r.counts.outputs, "receipts", c.receipts.count(), "reads", r.counts.reads)
+		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "outputs", r.counts.outputs, "receipts", c.receipts.count(), "reads", r.counts.reads,
+			"signers", r.signing.verdict, "heard", r.counts.heard)
 	})
 	return record.Testimony{Findings: c.findings.all(), Roots: roots}
 }

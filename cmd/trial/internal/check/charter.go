@@ -20,14 +20,14 @@ func (b *megablock) needsCut() bool {
 	return len(b.manifest.Cut) > 0 && slices.ContainsFunc(b.unrun, func(r format.Result) bool { return r.Outcome.Status <= format.Rejected })
 }
 
-// openCut verifies the batches of the cut, and keeps its transactions of node legs.
+// openCut verifies the batches of the cut, and keeps its transactions.
 func (b *megablock) openCut(batches [][]byte) error {
 	b.nodeTxs = map[format.ID]*format.Tx{}
 	for _, run := range b.manifest.Cut {
 		if len(batches) < run.Count {
 			return errors.New("the cut lacks batches")
 		}
-		digest := run.Tip
+		digest, start := run.Tip, len(b.cut)
 		for _, encoded := range slices.Backward(batches[:run.Count]) {
 			batch, err := format.ParseBatch(encoded)
 			if err != nil || batch.Digest != digest {
@@ -38,7 +38,7 @@ func (b *megablock) openCut(batches [][]byte) error {
 					b.nodeTxs[tx.ID] = tx
 				}
 			}
-			digest = batch.Prev
+			digest, b.cut = batch.Prev, slices.Insert(b.cut, start, batch.Txs...)
 		}
 		batches = batches[run.Count:]
 	}

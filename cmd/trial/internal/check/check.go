@@ -45,6 +45,9 @@ type Config struct {
 	Honest []int
 	// FirstRules is [model.Charters.FirstRules], for a stand-in that adopts no charter.
 	FirstRules uint64
+	// Cuts has every cut replayed, which the model of keys and references needs. Watched are the accounts with subscribers.
+	Cuts    bool
+	Watched []format.Address
 	// Now dates findings. It is not called before [Checker.Run].
 	Now func() time.Duration
 	Log *slog.Logger

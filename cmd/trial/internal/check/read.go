@@ -77,7 +77,7 @@ func (r *replay) checkHeight(read reading) {
 func (r *replay) hear(read reading) {
 	r.checkHeight(read)
 	switch {
-	case read.Key == nil && read.Manifest == nil && !read.Unsettled:
+	case read.Key == nil && read.Manifest == nil && read.Account == nil && !read.Unsettled:
 		// It claims nothing, and its height may be a liar's.
 	case read.Height <= r.model.Height():
 		r.judge(read)
@@ -90,6 +90,10 @@ func (r *replay) hear(read reading) {
 }
 
 func (r *replay) judge(read reading) {
+	if read.Account != nil {
+		r.judgeHistory(read)
+		return
+	}
 	r.counts.reads++
 	switch {
 	case read.Key != nil:

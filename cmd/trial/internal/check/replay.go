@@ -20,6 +20,8 @@ type replay struct {
 	model       *model.Model
 	outbox      *outbox
 	charters    *model.Charters
+	signing     signing
+	histories   histories
 
 	// times and roots have an entry for each height, from 1.
 	times    []int64
@@ -29,13 +31,18 @@ type replay struct {
 
 	waiting map[format.Height][]reading // for the model to reach their height
 	probed  []model.Key                 // the last keys of probes, which are hot or written by bundles
-	counts  struct{ transactions, outputs, reads, waiting int }
+	counts  struct{ transactions, outputs, reads, heard, waiting int }
 }
 
 func newReplay(config Config, f *findings) (*replay, error) {
 	g := config.Genesis
 	m, err := model.New(g, config.Accounts)
+	watched := histories{}
+	for _, account := range config.Watched {
+		watched[account] = nil
+	}
 	return &replay{
+		signing: newSigning(), histories: watched,
 		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f), charters: model.NewCharters(g),
 		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, len(g.Applications)),
 		waiting: map[format.Height][]reading{},
@@ -56,6 +63,7 @@ func (r *replay) apply(block *megablock) probe {
 	r.charters.Close(height)
 	var beside sync.WaitGroup // since the model alone takes most of a core
 	beside.Go(func() { r.outbox.ranAll(block) })
+	beside.Go(func() { r.histories.add(block) })
 	r.runSingles(block, &p)
 	r.runBundles(block, &p)
 	beside.Wait()
@@ -73,11 +81,12 @@ func (r *replay) apply(block *megablock) probe {
 }
 
 // turnAway checks the results of what no application ran. The generator names only
-// applications that exist and take bundles, so the node has no cause to reject.
+// applications that exist and take bundles, so the node rejects only for keys and references.
 func (r *replay) turnAway(block *megablock) {
-	height := block.manifest.Height
+	height, judged := block.manifest.Height, r.order(block)
 	for _, result := range block.unrun {
 		switch status := result.Outcome.Status; {
+		case judged[result.ID]:
 		case block.nodeTxs[result.ID] != nil:
 			r.runNodeLegs(block.nodeTxs[result.ID], result.Outcome, height)
 		case status == format.Refused:

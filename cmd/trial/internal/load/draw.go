@@ -29,6 +29,7 @@ type intent struct {
 	race    uint64 // or 0
 	flaw    flaw
 	copies  []duplicate
+	signing *signing // or nil
 
 	// Or a read:
 	read workload.ReadKind
@@ -109,6 +110,9 @@ type drawer struct {
 	payloads         weighted[int]
 	reads            weighted[workload.ReadKind]
 
+	accounts, watched []format.Address
+	banks             []*bank
+
 	// An arrival is one request, or the whole group of a race.
 	arrivalsPerRequest float64
 	raceChance         float64 // of an arrival
@@ -120,6 +124,7 @@ func newDrawer(w *workload.Workload, s workload.Stream, phase string, accounts [
 		Stream: s, rand: r, maker: traffic.New(accounts, r), validators: w.Validators,
 		senders: w.Picker(s.Senders, "senders"), targets: w.Picker(s.Targets, "targets"),
 		mix: weigh(s.Mix), reads: weigh(s.Reads), arrivalsPerRequest: 1,
+		accounts: accounts, watched: w.Watched(accounts),
 	}
 	d.entry, _ = w.Members(s.Entry, phase)
 	for _, payload := range s.Payload {
@@ -146,6 +151,8 @@ func (d *drawer) arrival(intents []intent, at time.Duration) []intent {
 	switch {
 	case d.Reads != nil:
 		return append(intents, d.question(at))
+	case d.Banks != nil:
+		return append(intents, d.banking(at))
 	case d.rand.Float64() < d.raceChance:
 		race, order := d.rand.Uint64()|1, d.rand.Perm(len(d.entry))
 		for i, leg := range d.maker.Race(d.Races.Ways) {

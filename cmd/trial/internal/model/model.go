@@ -136,8 +136,8 @@ type Effect struct {
 func (m *Model) Run(tx *format.Tx, time int64) *Effect {
 	m.keep()
 	m.effect = Effect{Purses: m.effect.Purses[:0], Outputs: m.effect.Outputs[:0]}
-	m.leg = leg{sender: tx.Sender(), now: uint64(time / 1000), args: m.leg.args, values: m.leg.values, events: m.leg.events}
-	if m.effect.Outcome = m.runLegs(tx.Legs); m.effect.Outcome.Status != format.Applied {
+	m.leg = leg{now: uint64(time / 1000), args: m.leg.args, values: m.leg.values, events: m.leg.events}
+	if m.effect.Outcome = m.runLegs(tx); m.effect.Outcome.Status != format.Applied {
 		for _, table := range m.dirty {
 			table.undo()
 		}
@@ -151,7 +151,8 @@ func (m *Model) Run(tx *format.Tx, time int64) *Effect {
 	return &m.effect
 }
 
-func (m *Model) runLegs(legs []format.Leg) format.Outcome {
+func (m *Model) runLegs(tx *format.Tx) format.Outcome {
+	legs := tx.Legs
 	for i, l := range legs {
 		if m.app(l.App) == nil {
 			return format.Reject(i, format.CodeUnknownApplication, "")
@@ -160,6 +161,7 @@ func (m *Model) runLegs(legs []format.Leg) format.Outcome {
 	purse := &m.leg.purse
 	for i, l := range legs {
 		app := m.app(l.App)
+		m.leg.sender = actor(tx, i)
 		before, held := purse.Coins, app.holdings
 		if code := m.leg.run(app, l.Call); code != "" {
 			return format.Reject(i, code, "")

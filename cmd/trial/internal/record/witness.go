@@ -62,8 +62,8 @@ type Received struct {
 	Certificate []byte
 }
 
-// A Read is a question and its verified answer. Exactly one of Key, Manifest
-// and ID is set.
+// A Read is a question and its verified answer. Exactly one of Key, Manifest,
+// Account and ID is set.
 type Read struct {
 	MinHeight format.Height // passed with the question, or 0
 	AtHeight  format.Height // the exact height that was asked for, or 0
@@ -74,6 +74,10 @@ type Read struct {
 	Value []byte // empty if the key is absent
 
 	Manifest *format.Manifest // the answer to a read of roots
+
+	// History is all that a subscriber to an account has heard of, up to Height.
+	Account *format.Address
+	History []format.ID
 
 	ID format.ID
 	// Unsettled says that the client is certain of there being no receipt for ID

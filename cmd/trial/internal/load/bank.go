@@ -1,0 +1,159 @@
+package load
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/cmd/trial/internal/record"
+	"tidewater.example/megablock/cmd/trial/internal/traffic"
+	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
+)
+
+// A bank is an account of two in three keys. It has four, and replaces one at a time.
+type bank struct {
+	account    format.Address
+	keys       [4]ed25519.PrivateKey
+	generation int
+	reference  uint64
+	last       intent // its last deal
+}
+
+// A signing is what a transaction needs beyond its sender's key.
+type signing struct {
+	format.Sections
+	cosigners []ed25519.PrivateKey // of party 0; the sender seals for party 1, if there is one
+}
+
+// seal returns a draft with the signing's sections and seals.
+func (s *signing) seal(d format.Draft, sender ed25519.PrivateKey) format.Draft {
+	if s == nil {
+		return d
+	}
+	d.Sections = s.Sections
+	for _, key := range s.cosigners {
+		d.Seals = append(d.Seals, d.Seal(0, format.AddressOf(sender), key))
+	}
+	if len(d.Parties) > 1 {
+		d.Seals = append(d.Seals, d.Seal(1, format.AddressOf(sender), sender))
+	}
+	return d
+}
+
+// signing has the bank act with the keys of a generation. The key that the next one drops is among those that seal.
+func (b *bank) signing(generation int) *signing {
+	keys := slices.Concat(b.keys[:], b.keys[:])[generation%len(b.keys):]
+	policy, _ := format.NewPolicy(2, format.AddressOf(keys[0]), format.AddressOf(keys[1]), format.AddressOf(keys[2])) // They differ.
+	return &signing{format.Sections{Parties: []format.Party{{Account: b.account, Policy: policy}}, Actors: []uint8{0}}, keys[:2]}
+}
+
+func (d *drawer) bank() *bank {
+	if len(d.banks) == d.Banks.Count {
+		return d.banks[d.rand.IntN(len(d.banks))]
+	}
+	b := new(bank)
+	for i := range b.keys {
+		seed := format.Sum(binary.BigEndian.AppendUint64(nil, d.rand.Uint64()))
+		b.keys[i] = ed25519.NewKeyFromSeed(seed[:])
+	}
+	b.account = b.signing(0).Parties[0].Policy.Lock()
+	d.banks = append(d.banks, b)
+	return b
+}
+
+// banking draws a request of a bank, which a customer sends.
+func (d *drawer) banking(at time.Duration) intent {
+	b, t := d.bank(), d.transaction(d.senders.Pick(d.rand, at), traffic.NoFailure)
+	t.apps = workload.AppsOf(workload.App(traffic.Ledger))
+	switch chance := d.rand.Float64(); {
+	case b.reference > 0 && chance < d.Banks.ResendShare: // as a client does that has crashed, and knows no ID
+		t.sender, t.legs, t.signing = b.last.sender, b.last.legs, b.last.signing
+	case chance >= 1-d.Banks.RekeyShare:
+		t.signing = b.signing(b.generation)
+		b.generation++
+		t.legs = []format.Leg{client.NodeLeg("lock", b.signing(b.generation).Parties[0].Policy.Lock().Value())}
+	default:
+		d.deal(b, &t, at)
+	}
+	return t
+}
+
+// deal has a customer pay the bank, and the bank pay somebody else, who has a subscriber if any does.
+func (d *drawer) deal(b *bank, t *intent, at time.Duration) {
+	generation := b.generation
+	if generation > 0 && d.rand.Float64() < d.Banks.RekeyShare {
+		generation-- // Whoever has the old keys tries them.
+	}
+	customer, payee := d.accounts[t.sender], d.accounts[d.targets.Pick(d.rand, at)]
+	if watched := d.watched; len(watched) > 0 {
+		payee = watched[d.rand.IntN(len(watched))]
+	}
+	amount, usd := 2+d.rand.Uint64N(500), format.Text("USD")
+	t.legs = []format.Leg{
+		client.Leg("ledger", "withdraw", usd, format.Uint(amount)),
+		client.Leg("ledger", "deposit", b.account.Value(), usd, format.Text("all")),
+		client.Leg("ledger", "transfer", payee.Value(), usd, format.Uint(amount-1)),
+	}
+	b.reference++
+	t.signing = b.signing(generation)
+	t.signing.Parties, t.signing.Actors, t.signing.Reference = append(t.signing.Parties, format.OneKey(customer).Party()), []uint8{1, 1, 0}, b.reference
+	if d.rand.Float64() < d.Banks.OfflineShare {
+		const farFuture = 4102444800_000
+		if t.signing.NotAfter = farFuture; d.rand.IntN(50) == 0 {
+			t.signing.NotAfter = 1 // It has lain in a drawer for too long.
+		}
+	}
+	b.last = *t
+}
+
+// subscribe follows this share's part of the watched accounts until the function that it returns is called.
+// That reads the rest of each history, and shows the witness all that was heard.
+func (g *Generator) subscribe(ctx context.Context) (finish func()) {
+	const pause, finishing = time.Second, 30 * time.Second
+	live, stop := context.WithCancel(ctx)
+	ending, giveUp := context.WithCancel(ctx)
+	watched, done := g.Workload.Watched(g.Accounts.Addresses), make(chan struct{})
+	count := 0
+	for i := g.Share; i < len(watched); i += g.Shares {
+		c, read := g.Clients[count%len(g.Clients)], record.Read{Account: &watched[i]}
+		count++
+		go func() {
+			defer func() { done <- struct{}{} }()
+			q := client.HistoryQuery{Subject: format.Subject{Account: watched[i]}, Cursor: format.Cursor{Height: 1}, Limit: client.MaxHistoryEntries}
+			for again := true; again; again = wait.Sleep(live, pause) {
+				for e, err := range c.Subscribe(live, q.Subject, q.Cursor, client.ReadOptions{}) {
+					if err == nil {
+						read.History, q.Cursor = append(read.History, e.ID), e.After()
+					}
+				}
+			}
+			for read.Height == 0 {
+				page, err := c.History(ending, q, client.ReadOptions{})
+				if err != nil {
+					g.books[0].lapse(g.Timeline.Now(), "a subscriber could not read the end of its history: "+err.Error())
+					return
+				}
+				for _, e := range page.Entries {
+					read.History = append(read.History, e.ID)
+				}
+				if q.Cursor = page.Next; page.Done {
+					read.Height = page.Height
+				}
+			}
+			g.Witness.Read(read)
+		}()
+	}
+	return func() {
+		stop()
+		defer giveUp()
+		defer time.AfterFunc(finishing, giveUp).Stop()
+		for range count {
+			<-done
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package workload
+
+import "tidewater.example/megablock/format"
+
+// Banks makes all of a stream's requests those of accounts that are two of three keys. Most are
+// bundles between a bank and a customer, with a reference.
+type Banks struct {
+	Count        int     `json:"count" must:"exist"` // of each worker, in each phase
+	ResendShare  float64 `json:"resend_share"`       // sign the bank's last deal anew
+	RekeyShare   float64 `json:"rekey_share"`        // replace a key; as many again try the old keys
+	OfflineShare float64 `json:"offline_share"`      // of the deals have times
+	// Subscribers is how many accounts the banks pay, each with a subscriber to its history.
+	Subscribers int `json:"subscribers"`
+}
+
+// HasBanks reports whether any stream has.
+func (w *Workload) HasBanks() bool {
+	for _, s := range w.Streams {
+		if s.Banks != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Watched returns those of the workload's accounts that have subscribers.
+func (w *Workload) Watched(accounts []format.Address) []format.Address {
+	count := 0
+	for _, s := range w.Streams {
+		if s.Banks != nil {
+			count = max(count, s.Banks.Subscribers)
+		}
+	}
+	return accounts[max(w.Accounts-count, 0):w.Accounts]
+}
+
+func (p *problems) banks(where string, s Stream) {
+	b := s.Banks
+	p.share(where, "resend_share", b.ResendShare)
+	p.share(where, "rekey_share", b.RekeyShare)
+	p.share(where, "offline_share", b.OfflineShare)
+	p.unless(b.Count > 0 && b.Subscribers >= 0, where, "count must be positive, and subscribers not negative")
+	p.unless(b.ResendShare+b.RekeyShare <= 1, where, "resend_share and rekey_share are at most 1 together")
+	p.unless(s.Reads == nil && s.Bundles == nil && s.Races == nil && s.FailShare == 0, where, "they go with no reads, bundles, races or fail_share")
+}
