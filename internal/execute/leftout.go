@@ -17,7 +17,12 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 	if above == nil || above.height != height+1 || above.below == nil {
 		return time.Time{}
 	}
-	since, neglected := x.lanes.LeftOut(above.below.batches), above.neglected()
+	// This node has cut all that it could. A lane's owner can have more cleared just afterwards.
+	var since time.Time
+	if !x.acceptedOwn {
+		since = x.lanes.LeftOut(above.below.batches)
+	}
+	neglected := above.neglected()
 	before := x.neglectedSince
 	x.neglectedSince = map[format.Part]time.Time{}
 	for part := range neglected.All() {

@@ -83,6 +83,9 @@ func (c *dayClients) run(ctx context.Context) {
 		for _, r := range c.open {
 			entry := r.entries[len(r.entries)-1]
 			due := r.last.Before(overtaken) || r.last.Before(c.lost[entry]) || !r.again.IsZero() && now.After(r.again)
+			if c.day.plan.patient && r.again.IsZero() {
+				continue
+			}
 			if due && len(r.entries) < 8 && c.hedges >= 1 || now.Sub(r.last) > 3*time.Second && (due || !r.again.IsZero()) {
 				c.hedges = max(c.hedges-1, 0)
 				c.doubt[entry] = min(c.doubt[entry]+2, 8)

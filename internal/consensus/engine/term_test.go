@@ -276,3 +276,26 @@ func TestADeputyCannotKeepTermAfterTerm(t *testing.T) {
 		}
 	})
 }
+
+// These are whole nodes under load. A third leaves one honest lane out of its cuts, and has the first term.
+func TestALaneThatProposersShunSettlesWithinTwoSeconds(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "shun", leaders: 2, seconds: 4, seed: 1, slowness: 1, stall: 12 * time.Millisecond, patient: true}.run(t)
+	if !slices.ContainsFunc(d.decided, func(h dayHeight) bool { return d.faulty[h.proposer].Load() }) || d.p99 > 2*time.Second {
+		t.Errorf("the p99 is %v, and the heights were %+v", d.p99, d.decided)
+	}
+}
+
+// A third keeps its batches from each coming proposer, so that those seem to leave them out.
+func TestFramingHonestProposersFailsNoRound(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "frame", seconds: 5, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	for i, h := range d.decided[1:] {
+		if took := h.after - d.decided[i].after; took > 500*time.Millisecond {
+			t.Errorf("a height took %v", took)
+		}
+	}
+	if d.p99 > 1500*time.Millisecond {
+		t.Errorf("the p99 is %v", d.p99)
+	}
+}
