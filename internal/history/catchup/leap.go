@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -32,17 +33,76 @@ func (s *Source) mayLeap() bool {
 	return len(s.config.Applications) > 0
 }
 
+// A takeoff is a version that an application has made from a peer's writes, and has yet to commit.
+type takeoff struct {
+	height format.Height
+	done   chan struct{} // closed once the rest is set
+	// version has the certified root of that height, or is zero. It grows from parent, which is zero if nothing was tried.
+	parent, version protocol.Version
+}
+
+// takeOff has the applications make their states at a height while the node fetches its own, which is until ctx ends.
+// Each first runs the heights up to last, which the node has.
+func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
+	for part, app := range s.config.Applications {
+		t := &takeoff{height: height, done: make(chan struct{})}
+		s.takeoffs[part].Store(t)
+		s.replay.adopt(func(running context.Context) {
+			defer close(t.done)
+			for ok := true; ok; ok = wait.Sleep(ctx, applyPause) {
+				if info, err := app.Info(ctx); err == nil && info.Height >= last {
+					if t.parent = info.Version; info.Leaps && info.Height < height {
+						// The leap meets any fault of the application again.
+						t.version, _ = importer{source: s, app: app, part: format.Part(part), height: height}.fetchWrites(running, info)
+					}
+					return
+				}
+			}
+		})
+	}
+}
+
 // leap tries to commit the importer's height on the state that info describes, and reports whether it has.
 // If it has not, the committed state is as it was. An error is the application's, or history's.
-func (i importer) leap(ctx context.Context, info protocol.Info) (bool, error) {
+func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) (_ bool, err error) {
 	s, began := i.source, time.Now()
+	var version protocol.Version
+	if early != nil && early.height == i.height {
+		select {
+		case <-early.done:
+			if early.parent == info.Version {
+				version = early.version
+			}
+		case <-ctx.Done():
+		}
+	}
+	if version == 0 {
+		if version, err = i.fetchWrites(ctx, info); version == 0 {
+			return false, err
+		}
+	}
+	if err = s.history.Skip(i.part, i.height); err == nil {
+		_, err = i.app.Commit(ctx, version, i.height)
+	}
+	if err != nil {
+		return false, fmt.Errorf("leap to height %d: %w", i.height, err)
+	}
+	s.progress.setObstacle(i.part, "")
+	s.metrics.snapshots.WithLabelValues("leap").Inc()
+	s.logger.Info("an application has leapt", "application", s.genesis.Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
+	return true, nil
+}
+
+// fetchWrites returns a version with the certified root of the importer's height, or zero if no peer has led to one.
+func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol.Version, error) {
+	s := i.source
 	seeking, cancel := context.WithTimeout(ctx, lastChance)
 	defer cancel()
 	start, startErr := s.certificate(seeking, info.Height)
 	end, endErr := s.certificate(seeking, i.height)
 	// On a state that is wrong, honest writes would look like lies.
 	if startErr != nil || endErr != nil || start.Manifest.Apps[i.part].Root != info.Root {
-		return false, ctx.Err()
+		return 0, ctx.Err()
 	}
 	q := request{kind: kindWrites, height: i.height, part: i.part, from: info.Height}
 	for tried := []mesh.Peer{}; len(tried) < leapPeers; {
@@ -58,26 +118,15 @@ func (i importer) leap(ctx context.Context, info protocol.Info) (bool, error) {
 			root, err = i.app.Seal(ctx, version)
 		}
 		switch {
-		case errors.Is(err, errGone):
-			continue
-		case errors.Is(err, protocol.ErrBadChunk), err == nil && root != end.Manifest.Apps[i.part].Root:
+		case err == nil && root == end.Manifest.Apps[i.part].Root:
+			return version, nil
+		case err == nil, errors.Is(err, protocol.ErrBadChunk):
 			s.peers.blame(peer, lied("the writes up to height %d do not give its root", i.height))
-			continue
-		case err == nil:
-			err = s.history.Skip(i.part, i.height)
+		case !errors.Is(err, errGone):
+			return 0, fmt.Errorf("apply the writes up to height %d: %w", i.height, err)
 		}
-		if err == nil {
-			_, err = i.app.Commit(ctx, version, i.height)
-		}
-		if err != nil {
-			return false, fmt.Errorf("leap to height %d: %w", i.height, err)
-		}
-		s.progress.setObstacle(i.part, "")
-		s.metrics.snapshots.WithLabelValues("leap").Inc()
-		s.logger.Info("an application has leapt", "application", s.genesis.Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
-		return true, nil
 	}
-	return false, ctx.Err()
+	return 0, ctx.Err()
 }
 
 // applyWrites applies the first page, and the others as they come from the same peer. It fails with [errGone] unless they all do within patience.
