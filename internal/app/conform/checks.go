@@ -26,6 +26,7 @@ var checks = []check{
 	{"rewind", checkRewind},
 	{"proofs", checkProofs},
 	{"snapshots", checkSnapshots},
+	{"leaps", checkLeaps},
 }
 
 const (
@@ -325,4 +326,29 @@ func checkSnapshots(t *trial) {
 	t.require(b.began.Height == height && b.began.Root == root,
 		"after an import and a crash it is at height %d with the root %s, not at %d with %s", b.began.Height, b.began.Root, height, root)
 	t.same(b.advance(height + 1)[height+1], a.advance(height + 1)[height+1], "after an import")
+}
+
+func checkLeaps(t *trial) {
+	a, b := t.start("a"), t.start("b")
+	t.skipUnless(a.began.Leaps, "it does not leap")
+	a.advance(fewHeights)
+	b.advance(1)
+	before := b.info()
+	for _, hostile := range garbage {
+		_, err := b.app.Apply(t.ctx, before.Version, hostile)
+		t.require(err == nil || errors.Is(err, protocol.ErrBadChunk), "Apply of garbage is a fault: %v", err)
+	}
+	version := before.Version
+	for page := range protocol.WritesPages {
+		writes, err := a.app.Writes(t.ctx, 1, fewHeights, page)
+		t.succeeds(err, "Writes")
+		version, err = b.app.Apply(t.ctx, version, writes)
+		t.succeeds(err, "Apply")
+	}
+	t.require(b.info().Root == before.Root, "Apply has changed what Info reports")
+	root, err := b.app.Seal(t.ctx, version)
+	t.succeeds(err, "Seal")
+	t.require(root == a.info().Root, "the writes lead to the root %s, not %s", root, a.info().Root)
+	b.commit(version, fewHeights)
+	t.same(b.advance(fewHeights + 1)[fewHeights+1], a.advance(fewHeights + 1)[fewHeights+1], "after a leap")
 }
