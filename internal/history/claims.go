@@ -65,7 +65,9 @@ func (s *Store) loadClaims() error {
 // It replaces the archive's earlier claim, and zero says that the follower is no archive.
 func (s *Store) Claim(follower int, from format.Height) error {
 	listed := s.followers()
-	if follower >= len(listed) || listed[follower] == "" {
+	if unlisted := follower >= len(listed) || listed[follower] == ""; unlisted && from == 0 {
+		return nil
+	} else if unlisted {
 		return errors.New("only a listed follower may claim heights")
 	}
 	s.claims.saving.Lock()
