@@ -33,7 +33,7 @@ func (tx *Tx) Subjects(part Part, result *Result) iter.Seq[Subject] {
 			if leg.App != NodeApp && !yield(Subject{Application: leg.App}) || tx.tail != nil && !yield(Subject{Account: tx.Actor(i)}) {
 				return
 			}
-			if outcome.Status == Applied && !yieldCall(leg.Call, yield) {
+			if outcome.Status == Applied && !yieldCall(tx.Call(i, result.Outputs), yield) {
 				return
 			}
 		}

@@ -56,8 +56,8 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.
 		}
 	}
 	v := s.receipt(r, legs)
-	v.Legs = s.actingTexts(legs, sections)
-	v.Effects, v.labelsView = s.effects(ctx, legs, r.Outputs, purses)
+	v.Legs = s.actingTexts(legs, sections, r.Outputs)
+	v.Effects, v.labelsView = s.effects(ctx, fedLegs(legs, sections, r.Outputs), r.Outputs, purses)
 	v.Lacking = lacking
 	return v
 }

@@ -113,13 +113,13 @@ type entryView struct {
 
 func (s *session) viewEntry(ctx context.Context, e client.Entry) entryView {
 	v := entryView{receiptView: s.receipt(e.Receipt, nil), Time: time.UnixMilli(e.Certificate.Manifest.Time).UTC(), Memo: string(e.Tx.Memo()), After: e.After()}
-	v.Legs, v.Reference = s.actingTexts(e.Tx.Legs, e.Tx.Sections()), e.Tx.Sections().Reference
+	v.Legs, v.Reference = s.actingTexts(e.Tx.Legs, e.Tx.Sections(), e.Outputs), e.Tx.Sections().Reference
 	if e.Tx.Sections().Parties == nil {
 		for i, leg := range v.Legs {
 			v.Legs[i] = "as " + s.accounts.name(e.Tx.Sender()) + " " + leg
 		}
 	}
-	v.Effects, v.labelsView = s.effects(ctx, e.Tx.Legs, e.Outputs, nil)
+	v.Effects, v.labelsView = s.effects(ctx, fedLegs(e.Tx.Legs, e.Tx.Sections(), e.Outputs), e.Outputs, nil)
 	return v
 }
 

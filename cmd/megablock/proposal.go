@@ -161,7 +161,7 @@ type partyView struct {
 func (s *session) viewProposal(p *client.Proposal) proposalView {
 	t := p.Transaction()
 	v := proposalView{
-		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections), Memo: string(t.Memo),
+		Digest: p.Digest(), Network: s.genesis.Network, Legs: s.actingTexts(t.Legs, t.Sections, nil), Memo: string(t.Memo),
 		Reference: t.Reference, NotAfter: time.UnixMilli(t.NotAfter).UTC(), Growth: t.Growth,
 	}
 	if t.NotBefore != 0 {
@@ -182,9 +182,9 @@ func (s *session) viewProposal(p *client.Proposal) proposalView {
 	return v
 }
 
-// actingTexts is [session.legTexts], with the party that each leg acts for, if there are any.
-func (s *session) actingTexts(legs []format.Leg, sections format.Sections) []string {
-	texts := s.legTexts(legs)
+// actingTexts is [session.legTexts], with the party that each leg acts for, if there are any, and what it was fed.
+func (s *session) actingTexts(legs []format.Leg, sections format.Sections, outputs format.Outputs) []string {
+	texts := s.legTexts(fedLegs(legs, sections, outputs))
 	for i, actor := range sections.Actors {
 		texts[i] = "as " + s.accounts.name(sections.Parties[actor].Account) + " " + texts[i]
 	}

@@ -218,7 +218,7 @@ func (c *cli) blockCommand() *cobra.Command {
 			for _, settled := range list {
 				tx := settledView{ID: settled.ID, outcomeView: viewOutcome(settled.Outcome)}
 				if settled.Tx != nil {
-					tx.Sender, tx.Legs = s.accounts.withNames(settled.Tx.Sender().Value().String()), s.actingTexts(settled.Tx.Legs, settled.Tx.Sections())
+					tx.Sender, tx.Legs = s.accounts.withNames(settled.Tx.Sender().Value().String()), s.actingTexts(settled.Tx.Legs, settled.Tx.Sections(), settled.Outputs)
 					tx.Memo = string(settled.Tx.Memo())
 				}
 				v.Transactions = append(v.Transactions, tx)

@@ -26,6 +26,7 @@ type signingFlags struct {
 	notBefore string
 	validFor  time.Duration
 
+	feeds   []format.Feed // of the legs, which have no flag
 	changed func(flag string) bool
 }
 
@@ -73,7 +74,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 	if err != nil {
 		return nil, fmt.Errorf("--from: %w", err)
 	}
-	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Reference: f.reference}}
+	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Reference: f.reference, Feeds: f.feeds}}
 	alone := f.sponsor == "" && f.prepare == "" && cmp.Or(actors...) == ""
 	if name := s.accounts.holder(from); name != "" && alone {
 		// Few accounts have replaced their keys, so the others are spared the question.

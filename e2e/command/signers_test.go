@@ -81,3 +81,19 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	WantText(t, run("tx --from alice ledger issue @bank USD 8"), "outcome applied")
 	WantText(t, run("query ledger account @bank"), "value 110 410 0 0")
 }
+
+func TestALegSpendsWhatAnEarlierOneReturned(t *testing.T) {
+	n := StartNetwork(t, 1, 1)
+	n.AwaitCharter((*genesis.Charter).Adopted)
+	home := n.Nodes[0].Home
+	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
+	command := func(line string) []string { return append(strings.Fields(line), "--home", string(home)) }
+	Run(t, command("keys new bob")...)
+	const swap = "tx --from alice ledger withdraw EUR 12500000, exchange swap 0 EUR all 1, ledger deposit @alice USD all, "
+	RunFailing(t, "rejected at leg 1: no_value", command(swap+"ledger transfer @bob USD %1.2")...)
+	RunFailing(t, "leg 3 cannot take value 0 of leg 3", command(swap+"ledger transfer @bob USD %3.0")...)
+	WantText(t, Run(t, command(swap+"ledger transfer @bob %1.0 %1.1")...), "ledger transfer @bob USD 12493594")
+	WantText(t, Run(t, command("query --call ledger balance @bob USD")...), "12493594")
+	Run(t, command("index --once")...)
+	WantText(t, Run(t, command("statement @bob")...), "12.493594")
+}

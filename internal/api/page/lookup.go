@@ -194,7 +194,11 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 	}
 	txs, err := p.ordered(sub, t.Ordered, slot)
 	if at := slices.IndexFunc(txs, func(tx *format.Tx) bool { return tx.ID == t.ID }); at >= 0 {
-		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.Genesis, Of: p.SchemaOf}, txs[at].Legs, purses, result.Outputs)
+		legs := slices.Clone(txs[at].Legs)
+		for i := range legs {
+			legs[i].Call = txs[at].Call(i, result.Outputs)
+		}
+		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.Genesis, Of: p.SchemaOf}, legs, purses, result.Outputs)
 		if memo := txs[at].Memo(); len(memo) > 0 {
 			t.Memo = readableMemo(memo)
 		}

@@ -31,15 +31,21 @@ func (t *toy) run(rewind int, items []protocol.Item) (results []protocol.Result)
 		state, result := before, protocol.Result{}
 		for _, leg := range item.Legs {
 			state = (31*state + leg.Purse.Amount("X") + 1) % 1009
+			for _, fed := range leg.Call[1:] {
+				state = (7*state + uint64(fed)) % 1009
+			}
 			if state%11 == 0 {
 				result.Code = "unlucky"
 				break
 			}
-			var events [][]byte
+			var values, events [][]byte
+			if len(leg.Call) > 1 && state%13 != 0 {
+				values = append(values, []byte{byte(state % 5)})
+			}
 			if state%3 == 0 {
 				events = append(events, []byte{byte(state)})
 			}
-			result.Outputs = result.Outputs.With(len(result.Purses), format.NewOutput(nil, events))
+			result.Outputs = result.Outputs.With(len(result.Purses), format.NewOutput(values, events))
 			result.Purses = append(result.Purses, format.Purse{}.WithAmount("X", state%7*uint64(leg.Call[0])))
 		}
 		if item.Undo || result.Code != "" {
@@ -52,7 +58,13 @@ func (t *toy) run(rewind int, items []protocol.Item) (results []protocol.Result)
 }
 
 func newBundle(payer byte, index int, legs ...format.Leg) *bundle.Bundle {
-	unsigned := format.Draft{Salt: uint64(index), Legs: legs}.Unsigned(format.Address{payer})
+	draft := format.Draft{Salt: uint64(index), Legs: legs}
+	for i, leg := range legs {
+		if i > 0 && len(leg.Call) > 1 { // Its second byte picks the leg that feeds it.
+			draft.Feeds = append(draft.Feeds, format.Feed{Leg: uint8(i), Offset: 2, From: leg.Call[1] % uint8(i)})
+		}
+	}
+	unsigned := draft.Unsigned(format.Address{payer})
 	tx := must.Get(format.ParseTx(append(unsigned, make([]byte, ed25519.SignatureSize)...)))
 	b, _ := bundle.New(network, format.Position{Index: index}, tx)
 	return b
@@ -63,6 +75,11 @@ func drawBundles(t *rapid.T) (bundles []*bundle.Bundle) {
 		legs := make([]format.Leg, rapid.IntRange(2, 6).Draw(t, "legs"))
 		for i := range legs {
 			legs[i] = format.Leg{App: rapid.SampledFrom(network.Applications).Draw(t, "app").Name, Call: []byte{1}}
+		}
+		if rapid.IntRange(0, 3).Draw(t, "fed") == 3 {
+			for i := range legs {
+				legs[i].Call = append(legs[i].Call, rapid.Byte().Draw(t, "from"))
+			}
 		}
 		legs[len(legs)-1].Call[0] = 0 // It empties the purse.
 		bundles = append(bundles, newBundle(rapid.ByteRange(0, 8).Draw(t, "payer"), index, legs...))

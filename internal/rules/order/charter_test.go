@@ -207,7 +207,7 @@ func (g *governed) sealed(a format.Address, legs ...format.Leg) *format.Tx {
 func TestNoFormRunsWithoutItsMeaning(t *testing.T) {
 	for code, g := range map[string]*governed{format.CodeNotAdopted: newGoverned(t, 1), format.CodeUnsupported: adopted(t, 1)} {
 		a, b := format.Leg{App: "a"}, format.Leg{App: "b"}
-		for _, sections := range []format.Sections{{Growth: 1}, {Feeds: []format.Feed{{Leg: 1}}}} {
+		for _, sections := range []format.Sections{{Growth: 1}} {
 			d := g.draft(a, b)
 			d.Sections = sections
 			g.want(code, must.Get(d.Sign(key)))

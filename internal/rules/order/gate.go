@@ -15,8 +15,6 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 	switch {
 	case sections.Growth != 0:
 		what = "bought growth"
-	case sections.Feeds != nil:
-		what = "feeds"
 	}
 	switch {
 	case !c.Adopted() && (what != "" || !isAdoption(tx)):

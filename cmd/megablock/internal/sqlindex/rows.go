@@ -92,7 +92,7 @@ func (b *batch) addTransaction(at place, s *client.Settled, purses []format.Purs
 
 func (b *batch) addLeg(at place, s *client.Settled, leg int, purses []format.Purse, described *schema.Schema) error {
 	application, actor := s.Tx.Legs[leg].App, s.Tx.Actor(leg)
-	call, name, arguments, unread := readCall(s.Tx.Legs[leg].Call, described.Methods)
+	call, name, arguments, unread := readCall(s.Tx.Call(leg, s.Outputs), described.Methods)
 	values, emitted := s.Outputs.Of(leg).Lists()
 	var returned, purse any
 	if len(values) > 0 {
