@@ -276,6 +276,7 @@ func (g *guard) prospect(f *flight) prospect {
 		admitted: f.admitted, dropped: !slices.Contains(f.watching, f.session),
 		heights: g.Height() - f.sentAt, blockInterval: g.genesis.BlockInterval.Duration,
 	}
+	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
 	// Other refusals are about one node, and the next may have room at once.
 	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {
 		p.retryAfter = refusal.RetryAfter
@@ -413,7 +414,7 @@ func (g *guard) settle(f *flight, endpoint int, receipt *Receipt) {
 func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 	// Bytes that had been sent before settle early, and overtake nobody.
 	if receipt.Ordered > f.launchedAt && f.twin == nil {
-		g.hedger.settle(f.footprint, f.launched)
+		g.hedger.settle(f.footprint, f.launched, g.now)
 	}
 	switch {
 	case endpoint != f.endpoint || f.charged:

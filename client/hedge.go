@@ -24,6 +24,7 @@ type prospect struct {
 	overtakenFor      time.Duration // zero if it is not overtaken
 	heights           format.Height // verified since it was sent
 	blockInterval     time.Duration
+	flowing           bool // other submissions have lately settled
 }
 
 // A verdict says what is the matter with an attempt.
@@ -40,19 +41,21 @@ const (
 )
 
 // judge returns the verdict on an attempt. An admitted one times out only while heights
-// commit, so that a network without a quorum is not sent everything again and again.
+// commit, so that a network without a quorum is not sent everything again and again. Nor does it while
+// others settle: it is then in a backlog, which copies would feed, or it is overtaken and gets a hedge.
 func (p prospect) judge() verdict {
 	held := p.admitted && !p.dropped
+	queued := held && p.flowing && p.tries < maxHedgedTries && p.age < idleAfter
 	switch {
 	case p.dropped && p.age < max(pauseAfter(p.tries), min(p.retryAfter, doubled(spread, p.tries))):
 		return onTime // one node may lie about the wait, so it is believed a step at a time
-	case p.age >= defaultAfter && (!held || p.heights >= format.Height(max(1, defaultAfter/p.blockInterval))):
+	case p.age >= defaultAfter && !queued && (!held || p.heights >= format.Height(max(1, defaultAfter/p.blockInterval))):
 		return timedOut
 	case p.dropped:
 		return dropped
 	case p.lost,
 		!p.admitted && p.age >= spread+2*p.trip,
-		// One height later is no fault, since a liar can have any lane doubted. Receipts
+		// One height later is no fault, since a liar can have any lane wait for a quorum to hold it. Receipts
 		// are further apart after a stall.
 		p.overtakenFor >= p.trip+max(slack/2+p.blockInterval, (p.age-p.overtakenFor)/4):
 		return late
@@ -130,6 +133,8 @@ type hedger struct {
 	// settled is, for each bit of a footprint, when the latest transaction was sent
 	// that has settled.
 	settled [bundleBit + 1]time.Time
+	// flowed is when any has last settled.
+	flowed time.Time
 }
 
 // begin counts a request.
@@ -151,14 +156,21 @@ func (h *hedger) allow(k kind, why verdict, tries int, now time.Time) bool {
 	return tries < maxHedgedTries && b.add(-1, now)
 }
 
-func (h *hedger) settle(f footprint, sent time.Time) {
+func (h *hedger) settle(f footprint, sent, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.flowed = now
 	for ; f != 0; f &= f - 1 {
 		if latest := &h.settled[bits.TrailingZeros64(uint64(f))]; sent.After(*latest) {
 			*latest = sent
 		}
 	}
+}
+
+func (h *hedger) isFlowing(now time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return now.Sub(h.flowed) < defaultAfter
 }
 
 // overtaken reports whether all that an attempt may wait for has served later ones.

@@ -27,6 +27,8 @@ func TestVerdicts(t *testing.T) {
 		"no quorum":                      {prospect{age: time.Minute, admitted: true}, slow},
 		"the quorum has just come back":  {prospect{age: time.Minute, admitted: true, heights: 10}, slow},
 		"heights commit without it":      {prospect{age: defaultAfter, admitted: true, heights: 24}, timedOut},
+		"in a backlog that drains":       {prospect{age: 9000 * ms, admitted: true, heights: 70, flowing: true}, slow},
+		"left behind by it":              {prospect{age: 9000 * ms, admitted: true, heights: 70, flowing: true, overtakenFor: 3000 * ms}, late},
 		"refused":                        {prospect{age: 250 * ms, dropped: true}, dropped},
 		"lost":                           {prospect{age: 300 * ms, admitted: true, lost: true}, late},
 		"told once to wait long":         {prospect{age: 250 * ms, dropped: true, retryAfter: time.Hour}, dropped},
@@ -53,13 +55,13 @@ func TestOnlyWhatCouldHaveRunIsOvertaken(t *testing.T) {
 			}
 		}
 	}
-	h.settle(single, sent.Add(slack/2))
+	h.settle(single, sent.Add(slack/2), sent)
 	expect("by one that left at about the same time", nil)
-	h.settle(single, sent.Add(time.Second))
-	h.settle(footprintOf(2), sent.Add(time.Second))
-	h.settle(single, sent) // a straggler takes nothing back
+	h.settle(single, sent.Add(time.Second), sent)
+	h.settle(footprintOf(2), sent.Add(time.Second), sent)
+	h.settle(single, sent, sent) // a straggler takes nothing back
 	expect("by singles", map[footprint]bool{single: true})
-	h.settle(bundle, sent.Add(time.Second))
+	h.settle(bundle, sent.Add(time.Second), sent)
 	expect("by a bundle", map[footprint]bool{single: true, bundle: true})
 }
 

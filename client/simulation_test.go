@@ -507,6 +507,23 @@ func TestAStallIsNotHedgedIntoAStorm(t *testing.T) {
 	}
 }
 
+// Every transaction waits for ten seconds while the chain goes on.
+func TestABacklogIsNotFed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 100)
+		usual := m.latency
+		for m.latency < 10*time.Second {
+			m.latency += 500 * time.Millisecond
+			m.run(time.Second)
+		}
+		during := m.run(10 * time.Second)
+		m.latency = usual
+		m.run(2 * time.Second)
+		m.expect("backlog", during, 11*time.Second, 1.05)
+	})
+}
+
 func TestNoRequestTestsAPausedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t, 16)
