@@ -10,14 +10,12 @@ import (
 
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 )
 
 // Each member has one token, which is its name. The operator deletes the shop's hash, and leaves its heading.
 func TestDeletingAMembersLastTokenRevokesIt(t *testing.T) {
-	bug := knownbug.Expect(t, "a member whose last credential is deleted is served until the node restarts")
 	v := NewNetwork(t, 1).Nodes[0]
 	member := func(token string) config.Member {
 		return config.Member{Tokens: []format.Hash{sha256.Sum256([]byte(token))}}
@@ -40,7 +38,7 @@ func TestDeletingAMembersLastTokenRevokesIt(t *testing.T) {
 		return !served("shop") || strings.Contains(ReadFile(t, v.Home.Path("node.log")), "shop")
 	})
 	if served("shop") {
-		bug.Errorf("the shop's token is still served")
+		t.Error("the shop's token is still served")
 	}
 	if !served("bank") {
 		t.Error("the bank is not served")

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/usertext"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/config"
@@ -102,8 +103,20 @@ func (n *node) openTLS() error {
 	return n.loadCertificate(n.config.API)
 }
 
+func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, err := usertext.ReadFile(certificateFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := usertext.ReadFile(keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func (n *node) loadCertificate(c config.API) error {
-	pair, err := tls.LoadX509KeyPair(n.home.Path(c.TLSCertificate), n.home.Path(c.TLSKey))
+	pair, err := readKeyPair(n.home.Path(c.TLSCertificate), n.home.Path(c.TLSKey))
 	if err != nil {
 		return fmt.Errorf("%w: check api.tls_certificate and api.tls_key in config.toml", err)
 	}

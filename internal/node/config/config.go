@@ -118,8 +118,7 @@ func (a API) checkMembers() error {
 		m := a.Members[name]
 		refuse := func(problem string) { problems = append(problems, fmt.Errorf("api.members.%s: %s", name, problem)) }
 		switch {
-		case len(m.Tokens)+len(m.Certificates) == 0:
-			refuse("set token_hashes or certificate_hashes")
+		case len(m.Tokens)+len(m.Certificates) == 0: // It is nobody. A refusal would leave its last credential in force.
 		case a.TLSKey == "" && len(m.Certificates) > 0:
 			refuse("a certificate needs api.tls_certificate and api.tls_key")
 		case a.TLSKey == "" && !isLoopback(a.Listen):

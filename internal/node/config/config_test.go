@@ -75,10 +75,9 @@ func TestMembersNeedCredentialsThatTheNetworkCannotRead(t *testing.T) {
 	hashes := fmt.Sprintf(" = ['%s']\n", format.Hash{1})
 	const secure = "[api]\nlisten = ':1'\ntls_certificate = 'a'\ntls_key = 'b'\n"
 	for text, want := range map[string]string{
-		"[api.members.a]\ntoken_hashes" + hashes:                "",
-		secure + "[api.members.a]\ntoken_hashes" + hashes:       "",
-		secure + "[api.members.a]\ncertificate_hashes" + hashes: "",
-		"[api.members.a]": "set token_hashes or",
+		"[api.members.a]\ntoken_hashes" + hashes:                                            "",
+		secure + "[api.members.a]\ntoken_hashes" + hashes:                                   "",
+		secure + "[api.members.a]\ncertificate_hashes" + hashes:                             "",
 		"[api.members.a]\ncertificate_hashes" + hashes:                                      "a certificate needs",
 		"[api]\nlisten = ':1'\n[api.members.a]\ntoken_hashes" + hashes:                      "a token needs",
 		"[api.members.a]\ntoken_hashes" + hashes + "[api.members.b]\ntoken_hashes" + hashes: "already listed for a",
