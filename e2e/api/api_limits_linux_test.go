@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func TestTheClientCanReadTheMegablockThatEndsAnOutage(t *testing.T) {
 					if err == nil {
 						last = tx.ID
 					}
-					return err == nil || ErrorCode(err) == apiv1.ErrorCode_ERROR_CODE_BACKLOG
+					return err == nil || strings.Contains(err.Error(), app.Name+" is too far behind") // A node that has just started calls that OVERLOADED.
 				})
 			}
 		}

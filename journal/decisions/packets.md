@@ -1,0 +1,38 @@
+# Batches leave with the votes
+
+## The problem
+
+At 6,000 tx/s a validator of 100 sent 6,900 packets a second, and used 1.1 cores. A batch then has three transactions.
+
+| A second, to 99 peers | Writes | Floor |
+|---|---|---|
+| Votes, two at each of eight heights | 1,580 | 1,580 |
+| Batches, every 50 ms | 1,980 | 0: 15 kB a second for each peer fits into the votes' packets |
+| Probes and their replies | 200 | 0 |
+| In all | 3,760 | 1,580 |
+
+The rest is bare acknowledgements, nearly one for each write, since a connection carries data one way and Linux delays an acknowledgement by 40 ms at most. So the floor is about 3,200 packets with one-way connections.
+
+## The design
+
+The votes are the lane's clock. Just before a vote leaves, whatever waits is sealed and queued on the votes' connections, if it is at most 8 KiB. The mesh writes the vote first.
+Holdings and result reports go the same way. A lane with under eight transactions waits two periods for a vote, and any other leaves after one, as before. A link that has carried little is probed every 8 s.
+It applies from 16 validators, and not while a third of the links are full.
+
+| Option | Why it lost |
+|---|---|
+| Seal on the timer, and hold the batch for the next vote | The two waits add up: 2,990 ms against 2,040 in `withhold`. The code is in [no-gain-consensus.patch](no-gain-consensus.patch). |
+| Send promptly to the proposers, and lazily to the rest | On paper. A notice would arrive before its batches, and voters would fetch them at every height. |
+| One connection for both directions | On paper it saves about 60% of the acknowledgements at no cost in time, and is the next step. It changes how the mesh treats a key that runs twice. |
+
+## Figures
+
+| | Before | After |
+|---|---|---|
+| One lane of 100 at 6,000 tx/s in all: batches a second in packets of their own, and the longest wait for one (`TestBatchesShareThePacketsOfVotes`) | 20, and 50 ms | 0, and 83 ms |
+| The same at 30,000 | 20, and 50 ms | 8, and 50 ms |
+| `TestBadDay -day 100 -seconds 5 -seed 3`, 30,000 tx/s, one run: writes a second | 2,990 | 2,490 |
+| Its median and busiest machine, in cores | 2.4, 3.1 | 2.3, 2.8 |
+| Its p50 and p99 in ms | 450, 629 | 450, 645 |
+
+That rig has six heights a second, so fewer votes to share. Its count before is the sum of its messages, less the reports and holdings that rode.
