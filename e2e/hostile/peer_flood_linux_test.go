@@ -43,7 +43,7 @@ var (
 
 	messageTopics = []mesh.Topic{
 		wire.VoteTopic, wire.ProposalTopic, wire.PassTopic,
-		lane.TopicBatch, lane.TopicHints, lane.TopicHoldings, lane.TopicTranscript, lane.TopicHandOff, lane.TopicPause, noticeTopic, execute.ReportTopic,
+		lane.TopicBatch, lane.TopicPackedBatch, lane.TopicHints, lane.TopicHoldings, lane.TopicTranscript, lane.TopicHandOff, lane.TopicPause, noticeTopic, execute.ReportTopic,
 	}
 	callTopics = []mesh.Topic{
 		wire.AskTopic, wire.RollTopic, newestTopic,

@@ -2,6 +2,8 @@ package lane
 
 import (
 	"crypto/ed25519"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -36,5 +38,31 @@ func TestEveryClaimIsChecked(t *testing.T) {
 		if each, _ := c.each(mixed); accepted || !slices.Equal(each, []bool{true, false, true}) {
 			t.Errorf("accepted %x", broken.Bytes)
 		}
+	}
+}
+
+func TestTransactionsThatShareASignatureTravelCompressedAndAreVerifiedOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 0, 0)
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	var txs []*format.Tx
+	for range 8 {
+		drafts := make([]format.Draft, 16)
+		for i := range drafts {
+			drafts[i] = format.Draft{Genesis: n.genesisHash, Salt: rand.Uint64(), Expiry: 1 << 40, Legs: []format.Leg{{App: "a", Call: []byte(cryptorand.Text() + cryptorand.Text())}}}
+		}
+		txs = append(txs, must.Get(format.SignAll(key, drafts))...)
+	}
+	b := format.NewBatch(0, 1, format.Hash{}, txs)
+	topic, message := packBatch(b)
+	if t.Logf("%d bytes each become %d", len(b.Bytes)/len(txs), len(message)/len(txs)); topic != TopicPackedBatch || len(message) > len(b.Bytes)/2 {
+		t.Error("that is over half")
+	}
+	n.submit(0, txs)
+	if n.awaitCut(1, len(txs)); value(n.nodes[1].metrics.signatures) != 8 {
+		t.Errorf("its peer has verified %d signatures", value(n.nodes[1].metrics.signatures))
+	}
+	if _, err := unpack(PackTranscript(make([]byte, 1000)), batchShrinkage, format.MaxBatchBytes); err == nil {
+		t.Error("a message may grow eightfold")
 	}
 }

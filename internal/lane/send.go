@@ -144,7 +144,8 @@ func (l *Lanes) depart(withVote bool) {
 		s.left = now
 	}
 	for h, hints := l.seal(s.last); h != nil; h, hints = l.seal(s.last) {
-		batchTopic, hintsTopic := TopicBatch, TopicHints
+		batchTopic, message := packBatch(h.Batch)
+		hintsTopic := TopicHints
 		if withVote && len(h.Bytes) <= mesh.LightBytes {
 			batchTopic, hintsTopic = batchTopic.WithVotes(), hintsTopic.WithVotes()
 		} else {
@@ -153,7 +154,7 @@ func (l *Lanes) depart(withVote bool) {
 		if hints != nil {
 			l.broadcast(hintsTopic, hints, l.fullLinks()...)
 		}
-		l.broadcast(batchTopic, h.Bytes)
+		l.broadcast(batchTopic, message)
 		s.last, s.left, s.unstored = h.Batch, now, append(s.unstored, h)
 		if withVote {
 			return

@@ -16,6 +16,8 @@ Sixteen has about nine tenths of the gain of 64. An earlier three runs against p
 
 It costs two thirds more bytes on every link and disk, so `Submit` does not gather concurrent calls by itself. A transaction that must be signed anew is signed alone.
 
+Neighbours' paths are mostly the same, so a lane compresses such batches. That wins the bytes back on the links: 338 become 144 in `TestTransactionsThatShareASignatureTravelCompressedAndAreVerifiedOnce`. Disks and fetches still take them whole.
+
 ## Left to build
 
-Neighbours' paths are mostly the same, so compressing batches would win those bytes back. No workload of `trial` sends such transactions, and the command cannot.
+No workload of `trial` sends such transactions, and the command cannot.
