@@ -74,6 +74,7 @@ func (c *council) recruit(name string) (*Node, format.Leg) {
 	spec := must.Get(testnet.LocalNodes(1))[0]
 	v := &Node{Network: c.Network, NodeSpec: spec, Name: name, Home: config.Home(filepath.Join(filepath.Dir(string(c.Nodes[0].Home)), name)), Raw: RawClient(spec.API)}
 	keys := testnet.Node{Config: spec.Config(), NodeKey: testnet.Key("", ""), ConsensusKey: testnet.Key("", ""), OperatorKey: testnet.Key("", "")}
+	v.Power = 0
 	Check(c.T, keys.Write(v.Home))
 	Check(c.T, c.Genesis.Save(v.Home.GenesisFile()))
 	Check(c.T, os.Link(c.Nodes[0].Home.Path(testnet.AccountsFile), v.Home.Path(testnet.AccountsFile)))
