@@ -29,8 +29,6 @@ const (
 	defaultMemory = 512 << 20
 	// maxLogRate is the bytes that each second of that may take on disk. 27,000 writes a second to accounts take a sixth of it.
 	maxLogRate = 8 << 20
-	// newestRules differ from rules 0 only in that outputs are kept, and all of a request is heeded.
-	newestRules = 1
 )
 
 // Options say as what, and where, an application runs.
@@ -187,7 +185,7 @@ func (h *Host) Info(context.Context) (protocol.Info, error) {
 	info.Name, info.Release = h.app.Name, h.app.Version
 	info.Bundles, info.Proofs, info.Snapshots, info.ManyKeys, info.Leaps = true, true, true, true, true
 	info.RulesFrom, info.Usage.Limit = h.rulesFrom, uint64(h.limit)
-	if info.NewestRules = newestRules; h.schema != nil {
+	if info.OldestRules, info.NewestRules = h.app.OldestRules, h.app.newestRules(); h.schema != nil {
 		info.Schema = format.Sum(h.schema)
 	}
 	return info, err

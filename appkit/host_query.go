@@ -37,7 +37,9 @@ func (h *Host) Query(ctx context.Context, request protocol.QueryRequest) (protoc
 	var refusal error
 	done, err := h.queries.detach(func() {
 		defer release()
-		response, refusal = r.respond(newRunner(&h.app, h.log, request.Height, request.Time).runQuery(r, request.Call))
+		runner := newRunner(&h.app, h.log, request.Height, request.Time)
+		runner.rules = request.Rules
+		response, refusal = r.respond(runner.runQuery(r, request.Call))
 	})
 	if err != nil {
 		release()

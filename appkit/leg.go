@@ -14,7 +14,7 @@ type Leg struct {
 	Sender Address // whose signature has been checked; never the zero address, but in a dry run
 	Height format.Height
 	Now    uint64 // the megablock's time, in Unix seconds
-	Rules  uint64 // that the network has the application under: see [Since]
+	Rules  uint64 // that the network has the application under: see [App.Rules] and [Since]
 
 	app    string
 	args   []byte

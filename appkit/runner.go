@@ -79,7 +79,7 @@ func (r *runner) runQuery(v view, call []byte) (answer []byte, rejection *Reject
 	if run == nil {
 		run = Queries{}.Run
 	}
-	q := &Query{Name: name, Height: r.height, Now: r.now, args: args, state: state{view: v, budget: MeterLimit}}
+	q := &Query{Name: name, Height: r.height, Now: r.now, Rules: r.rules, args: args, state: state{view: v, budget: MeterLimit}}
 	rejection = r.guard(&q.state, func() (err error) {
 		answer, err = run(q)
 		return err

@@ -352,11 +352,18 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			g.charge(f) // other refusals may be the same everywhere
 		}
-		if f.tries >= f.Route.Retry.Tries && len(f.watching) == 0 {
+		tries := f.Route.Retry.Tries
+		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
+			tries = min(tries, unfundedTries)
+		}
+		if f.tries >= tries && len(f.watching) == 0 {
 			g.giveUp(f)
 		}
 	}
 }
+
+// unfundedTries is enough for a quota that refills, and lets a sender without credit hear of it in a few seconds.
+const unfundedTries = 5
 
 // weigh checks a refusal against what the client can find out for itself. A false
 // one does not stay an [*Error], on whose word a caller might sign anew.

@@ -45,6 +45,7 @@ const (
 	CodeStaleReference     = "stale_reference"     // the reference is below those that its account remembers
 	CodeUntimely           = "untimely"            // it was ordered outside its times
 	CodeNoValue            = "no_value"            // the leg did not return a value that a feed takes
+	CodeSuspended          = "suspended"           // the council has suspended the leg's application
 	CodeUnfunded           = "unfunded"            // goes with Refused: the sender cannot pay
 	CodeBacklog            = "backlog"             // goes with Refused
 	CodeExpired            = "expired"             // goes with Expired

@@ -93,7 +93,7 @@ func (g *Genesis) Charter() *Charter {
 		c.Roster = append(c.Roster, v)
 	}
 	for _, a := range g.Applications {
-		c.Applications = append(c.Applications, Tenant{Application: a, FreeGrowth: maxMaxGrowth, TimeShare: 1, ByteShare: 1})
+		c.Applications = append(c.Applications, Tenant{Application: a, FreeGrowth: MaxMaxGrowth, TimeShare: 1, ByteShare: 1})
 	}
 	return c
 }

@@ -18,7 +18,7 @@ func (c *cli) accountCommand() *cobra.Command {
 		Use:   "account @ACCOUNT",
 		Short: "Show an account's keys, references and credit, replace its keys, open a row, or give credit",
 		Long: `The network keeps a row for an account that has credit, a quota, references or new keys. Balances are the applications' own: see 'megablock query'.
-The council grants all credit: see 'megablock charter vote'.`,
+The council grants all credit: see 'megablock amend'.`,
 		Example: `  megablock account @alice
   megablock account open --from alice @bob
   megablock account give --from alice @bob 100`,

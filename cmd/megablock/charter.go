@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,14 +15,13 @@ import (
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/wait"
 )
 
 func (c *cli) charterCommand() *cobra.Command {
-	cmd := c.asks(&cobra.Command{
+	return c.asks(&cobra.Command{
 		Use:   "charter",
-		Short: "Show the network's council, operators and rules, or vote to change them",
+		Short: "Show the network's council, validators, rules and prices, and what is about to change",
 		Long:  "The charter is proven from the genesis. The votes are one node's word.",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, s *session, _ []string) (view, error) {
@@ -40,44 +38,6 @@ func (c *cli) charterCommand() *cobra.Command {
 			terms.Certificate.Manifest.Height, s.proof(terms.Certificate),
 		}, nil
 	})
-	cmd.AddCommand(c.voteCommand())
-	return cmd
-}
-
-func (c *cli) voteCommand() *cobra.Command {
-	var (
-		keyFile string
-		number  uint64
-	)
-	cmd := c.asks(&cobra.Command{
-		Use:   "vote --motion NUMBER [CALL [, CALL ...]]",
-		Short: "Vote, as a validator's operator, for what the council should do",
-		Long: `The calls run together once operators with over two thirds of the power have voted for exactly those calls.
-A vote replaces the operator's last, so one without calls withdraws it. It lapses after a week, or when any motion passes.
-
-  grant @ACCOUNT RATE CREDIT MAX_RANGES   opens a row if need be, sets its rate and ranges (16 or more), and adds credit
-  application NAME rules 1                has an application's receipts carry its outputs
-  application NAME schema 0xHASH          records the hash of its schema
-  set row_price NUMBER
-  set max_rows NUMBER
-  set council @ACCOUNT                    hands all of this to that account, which can act only through the Go client`,
-		Example: "  megablock charter vote --motion 1 grant @alice 0 1000 16",
-	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		key, err := keyfile.Load(cmp.Or(keyFile, s.home.OperatorKeyFile()))
-		if err != nil {
-			return nil, fmt.Errorf("%w: name an operator's key with --key", err)
-		}
-		motion, err := s.readMotion(words(args))
-		if err != nil {
-			return nil, err
-		}
-		return c.send(ctx, s, client.Transaction{Key: key, Legs: client.Vote(number, motion...)})
-	})
-	cmd.Flags().StringVar(&keyFile, "key", "", "the `file` of the operator's key (default the home's keys/operator.key)")
-	// Were the number looked up, a vote that came too late would count towards doing the same again.
-	cmd.Flags().Uint64Var(&number, "motion", 0, "the motion's `number`, which 'megablock charter' shows")
-	_ = cmd.MarkFlagRequired("motion")
-	return cmd
 }
 
 // awaitCharter gives a new network's first charter a few seconds to start, since no receipt has outputs before that.
@@ -146,10 +106,8 @@ func (v charterView) writeText(w io.Writer) {
 	}
 	if v.Pending != nil {
 		fmt.Fprintf(w, "pending\t%.12s, from height %d\n", v.Pending.Hash(), v.Pending.Start)
-		for _, line := range charterLines(v.Pending) {
-			if !slices.Contains(lines, line) {
-				fmt.Fprint(w, "  ", line)
-			}
+		for _, line := range changes(v.InForce, v.Pending) {
+			fmt.Fprintln(w, " ", line)
 		}
 	}
 	fmt.Fprintf(w, "next motion\t%d\n", v.NextMotion)
@@ -159,7 +117,7 @@ func (v charterView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "height\t%d\nverified\t%s\n", v.Height, v.Verified)
 }
 
-// charterLines has a line for each thing that can differ between charters.
+// charterLines describes a charter.
 func charterLines(c *genesis.Charter) []string {
 	addressOr := func(a format.Address, zero string) string {
 		if a == (format.Address{}) {
@@ -169,14 +127,28 @@ func charterLines(c *genesis.Charter) []string {
 	}
 	lines := []string{fmt.Sprintf("council\t%s\n", addressOr(c.Council, "the operators, by over two thirds of the voting power"))}
 	for slot, v := range c.Roster {
-		lines = append(lines, fmt.Sprintf("validator %s\tpower %d, operator %s\n", v.Name, v.Power, addressOr(c.Operators[slot].Key, "not named")))
+		if !v.IsVacant() {
+			lines = append(lines, fmt.Sprintf("validator %s\tpower %d, operator %s\n", v.Name, v.Power, addressOr(c.Operators[slot].Key, "not named")))
+		}
 	}
 	for _, t := range c.Applications {
 		line := fmt.Sprintf("application %s\trules %d", t.Name, t.Rules)
 		if t.Schema != (format.Hash{}) {
 			line += fmt.Sprintf(", schema %.12s", t.Schema)
 		}
+		if t.Suspended {
+			line += ", suspended"
+		}
+		if t.TimeShare != 1 || t.ByteShare != 1 {
+			line += fmt.Sprintf(", shares of %d in time and %d in bytes", t.TimeShare, t.ByteShare)
+		}
+		if c.HasPrices() {
+			line += fmt.Sprintf(", %d credit a leg, %d a height for the public", t.LegPrice, t.PublicRate)
+		}
 		lines = append(lines, line+"\n")
+	}
+	if c.HasPrices() {
+		lines = append(lines, fmt.Sprintf("bytes\t%d credit each\n", c.BytePrice))
 	}
 	return append(lines, fmt.Sprintf("rows\tat most %d, for %d credit each\n", c.MaxRows, c.RowPrice))
 }

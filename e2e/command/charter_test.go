@@ -30,7 +30,7 @@ func TestANewNetworkHasACouncilWithNoStepByHand(t *testing.T) {
 	}
 
 	vote := func(key string) []string {
-		return []string{"charter", "vote", at, "--key", key, "--motion=1", "grant @alice 0 100 16"}
+		return []string{"amend", at, "--key", key, "--motion=1", "grant @alice 0 100 16"}
 	}
 	RunFailing(t, "only an operator", vote(n.Nodes[0].Home.NodeKeyFile())...)
 	Run(t, vote(home.AccountKeyFile("cold"))...)

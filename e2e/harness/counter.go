@@ -73,6 +73,22 @@ func Upgraded(app appkit.App, from string) appkit.App {
 	return app
 }
 
+// Amended returns the release that adds a hundred to each sum under rules 2, if it is told the oldest rules that it keeps.
+func Amended(app appkit.App, oldest string) appkit.App {
+	if oldest == "" {
+		return app
+	}
+	app.Rules, app.OldestRules = 2, must.Get(strconv.ParseUint(oldest, 10, 64))
+	first := app.Run
+	app.Run = func(leg *appkit.Leg) error {
+		if leg.Rules >= 2 || app.OldestRules == 2 {
+			Count.Set(leg, Count.Get(leg)+100)
+		}
+		return first(leg)
+	}
+	return app
+}
+
 var (
 	AddSeven   = SignedBy(Alice, client.Leg("counter", "add", format.Uint(7)))
 	CountQuery = client.Query{Application: "counter", Key: format.EncodeCall("count")}

@@ -179,7 +179,7 @@ func (in *inheritance) haltWithBacklog() (waiting *format.Tx, halt uint64) {
 // vote has three operators pass a motion with the command.
 func (in *inheritance) vote(number, motion string) {
 	for _, v := range in.validators[:3] {
-		Run(in.T, "charter", "vote", "--home", string(in.home), "--key", v.Home.OperatorKeyFile(), "--motion", number, motion)
+		Run(in.T, "amend", "--force", "--home", string(in.home), "--key", v.Home.OperatorKeyFile(), "--motion", number, motion)
 	}
 }
 

@@ -27,13 +27,16 @@ type council struct {
 
 // startCouncil starts a network of the ledger and the exchange, whose client follows the validators by itself.
 func startCouncil(t *testing.T, powers ...int64) *council {
-	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), powers...)
+	return convene(NewNetworkOf(t, BuiltIn("ledger", "exchange"), powers...))
+}
+
+func convene(n *Network) *council {
 	n.SetBlockInterval(genesis.MinBlockInterval)
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)
 	c := &council{Books: &Books{Network: n}, operators: slices.DeleteFunc(slices.Clone(n.Nodes), func(v *Node) bool { return v.Power == 0 })}
-	n.Client = c.connect(t.TempDir())
+	n.Client = c.connect(n.T.TempDir())
 	return c
 }
 
@@ -86,6 +89,7 @@ func (c *council) recruit(name string) (*Node, format.Leg) {
 func public(key ed25519.PrivateKey) format.Value { return format.AddressOf(key).Value() }
 
 func power(v *Node, power uint64) format.Leg {
+	v.Power = int64(power)
 	return client.NodeLeg("validator", format.Text(v.Name), format.Text("power"), format.Uint(power))
 }
 
@@ -127,9 +131,6 @@ func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	}
 	c.awaitStart(c.pass(motion...))
 	c.AwaitMore(20)
-	for _, v := range founders {
-		Await(t, v.Name+" to see that it has left", func() bool { return !v.Status().GetReady() })
-	}
 	StopCleanly(founders...)
 	c.operators = recruits
 

@@ -132,6 +132,9 @@ func (s *Server) refusalFor(err error) refusal {
 		return r
 	}
 	if turned, ok := errors.AsType[*execute.TurnedAwayError](err); ok {
+		if turned.Outcome.Code == format.CodeUnfunded {
+			return refuse(apiv1.ErrorCode_ERROR_CODE_UNFUNDED, "%s", turned.Outcome.Reason)
+		}
 		if turned.Outcome.Status == format.Refused {
 			return forBacklog(apiv1.ErrorCode_ERROR_CODE_BACKLOG, turned)
 		}

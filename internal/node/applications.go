@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/supervise"
@@ -125,6 +126,7 @@ func (n *node) startApplications() error {
 		if err != nil {
 			return fmt.Errorf("application %s: %w", app.Name, err)
 		}
+		client.Terms = &protocol.Terms{Book: n.book, Part: format.Part(len(n.applications))}
 		n.onClose(client.Close)
 		n.applications = append(n.applications, client)
 		if process != nil {

@@ -103,9 +103,13 @@ func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) (source
 }
 
 // peers returns the validators as the mesh should see them now. New ones, and new keys, are admitted from
-// their announcement, so that they are connected when they start. Old ones are admitted until then.
-func (s *settings) peers() []mesh.Validator {
-	now, coming := s.book.Now(), s.book.Coming()
+// their announcement, so that they are connected when they start. A key that is replaced is admitted until then.
+//
+// One that is removed stays, without power, until this node has executed [genesis.Notice] heights more. It may have the only
+// copy of the last heights' data, its lane drains, and its clients see a certificate that leads them to its successors.
+func (s *settings) peers(executed format.Height) []mesh.Validator {
+	era, coming := s.book.Era(s.book.Reached()+1), s.book.Coming()
+	now, before := era.Roster, s.book.Era(max(era.Start, 1)-1).Roster
 	peers := make([]mesh.Validator, len(now))
 	own, _ := s.book.Holder(format.AddressOf(s.nodeKey))
 	for slot, v := range now {
@@ -115,8 +119,10 @@ func (s *settings) peers() []mesh.Validator {
 		}
 		if slot == own {
 			v, next = s.validator, genesis.Validator{}
-		} else if v.IsVacant() {
+		} else if v.IsVacant() && !next.IsVacant() {
 			v, next = next, v
+		} else if left := before[slot]; v.IsVacant() && executed < era.Start+genesis.Notice && coming.SlotOf(left.NodeKey) < 0 {
+			v = left
 		}
 		if !v.IsVacant() {
 			peers[slot] = mesh.Validator{Key: v.NodeKey[:], Address: cmp.Or(s.config.Mesh.Dial[v.Name], v.Mesh)}
@@ -146,7 +152,8 @@ func (n *node) addHandover(executor *execute.Executor) {
 // linkSources returns the peers that are up, and the addresses at which none is: a validator with another key may be there.
 func (n *node) linkSources() (sources []links.Source) {
 	addresses := n.addresses()
-	for slot, v := range n.peers() {
+	executed, _ := n.history.Last()
+	for slot, v := range n.peers(executed) {
 		if peer := mesh.Peer(slot); peer != n.network.Self() && n.network.Up(peer) {
 			addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == v.Address })
 			sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
@@ -162,9 +169,12 @@ func (n *node) linkSources() (sources []links.Source) {
 // followRosters keeps the mesh to the book. It fails with [errNewKeys] once it has put the next keys in place.
 func (n *node) followRosters(ctx context.Context) error {
 	slot, _ := n.book.Holder(n.validator.NodeKey)
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
 	for told := false; ; {
 		changed := n.book.Changed()
-		if err := n.mesh.SetValidators(n.peers()); err != nil {
+		executed, _ := n.history.Last()
+		if err := n.mesh.SetValidators(n.peers(executed)); err != nil {
 			return err
 		}
 		if n.book.IsRetired(n.validator.NodeKey) {
@@ -179,6 +189,7 @@ func (n *node) followRosters(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case <-tick.C:
 		case <-ctx.Done():
 			return nil
 		}

@@ -116,7 +116,7 @@ func (s server) commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResp
 
 func (s server) query(ctx context.Context, r *pb.QueryRequest) (*pb.QueryResponse, error) {
 	answer, err := s.app.Query(ctx, QueryRequest{
-		Height: format.Height(r.Height), Time: r.Time, Key: r.Key, Call: r.Call, Prove: r.Prove, Keys: r.Keys,
+		Height: format.Height(r.Height), Time: r.Time, Rules: r.Rules, Key: r.Key, Call: r.Call, Prove: r.Prove, Keys: r.Keys,
 	})
 	response := &pb.QueryResponse{Value: answer.Value}
 	for _, read := range answer.Reads {

@@ -121,7 +121,7 @@ func TestCallsCrossUnchanged(t *testing.T) {
 			must.Get(app.Execute(ctx, singles(100_000))),
 			must.Get(app.Seal(ctx, 5)),
 			must.Get(app.Commit(ctx, 5, 7)),
-			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true, nil})),
+			must.Get(app.Query(ctx, QueryRequest{1, -2, []byte("key"), []byte("call"), true, nil, 2})),
 			must.Get(app.Export(ctx, 7, 3, 2)),
 			must.Get(app.Writes(ctx, 3, 7, 5)),
 			must.Get(app.Apply(ctx, 5, make([]byte, MaxChunkBytes))),

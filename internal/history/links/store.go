@@ -53,6 +53,7 @@ func (s *Store) load(index int) error {
 	if err != nil {
 		return err
 	}
+	s.book.Reach(s.book.Newest().Start) // None is announced before the last has started.
 	return s.book.Add(charter)
 }
 

@@ -182,7 +182,7 @@ func TestWorkKeepsTheRulesOfTheHeightThatOrderedIt(t *testing.T) {
 	for _, batch := range slices.Concat(g.batches...) {
 		want.Volume += uint64(len(batch.Bytes))
 	}
-	if !reflect.DeepEqual(progress, want) {
+	if want.PublicSpent = make([]uint64, 3); !reflect.DeepEqual(progress, want) {
 		t.Errorf("the progress is %+v, want %+v", progress, want)
 	}
 }
@@ -266,8 +266,8 @@ func TestACouncilOfTwoInThreeKeys(t *testing.T) {
 	g.want(format.CodeUnauthorized, g.sign(keyOf(1), raise))
 	g.want(format.CodeUnauthorized, g.sealed(account(4), leg("open", account(5))))
 	for _, unbuilt := range []format.Leg{
-		leg("set", "byte_price", 1), leg("set", "max_rows", math.MaxInt), leg("set", "council", 1),
-		leg("application", "a", "suspended", 1), leg("application", "a", "rules", 2), leg("application", "old", "rules", 1),
+		leg("set", "growth_price", 1), leg("set", "max_rows", math.MaxInt), leg("set", "council", 1),
+		leg("application", "a", "suspended", 1), leg("application", "a", "rules", 0), leg("application", "old", "rules", 1),
 	} {
 		g.want(format.CodeUnsupported, g.sealed(council, leg("set", "row_price", 1), unbuilt))
 	}

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater.example/megablock/format"
@@ -149,10 +150,12 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 		_, f = t.provide(c.Council)
 	case name == "row_price" && value.Kind == number:
 		c.RowPrice = value.Uint
+	case name == "byte_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
+		c.BytePrice = value.Uint
 	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
 		c.MaxRows = value.Uint
 	default:
-		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, and max_rows to at most %d", mostRows)
+		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, byte_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
 	}
 	return f
 }
@@ -167,13 +170,46 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	if f != nil {
 		return f
 	}
-	switch tenant, field, value := &c.Applications[part], args[1].Data, args[2]; {
-	case field == "rules" && value == format.Uint(1) && tenant.Rules == 0 && !tenant.SinglesOnly:
+	tenant, field, value := &c.Applications[part], args[1].Data, args[2]
+	// Room is only ever added: a state may have filled what it had.
+	numbers := map[string]struct {
+		place       *uint64
+		least, most uint64
+	}{
+		"leg_price": {&tenant.LegPrice, 0, genesis.MaxPrice}, "public_rate": {&tenant.PublicRate, 0, format.MaxRate},
+		"time_share": {&tenant.TimeShare, 1, maxShare}, "byte_share": {&tenant.ByteShare, 1, maxShare},
+		"max_growth": {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
+	}
+	switch n, known := numbers[field]; {
+	case field == "max_growth" && tenant.Rules == 0:
+		return reject(format.CodeUnsupported, "under rules 0 an application takes its room from the genesis")
+	case known && (value.Kind != number || value.Uint < n.least || value.Uint > n.most):
+		return reject(format.CodeBadCall, "%s is a number from %d to %d", field, n.least, n.most)
+	case known:
+		*n.place = value.Uint
+	case field == "rules" && value.Kind == number && value.Uint > tenant.Rules && !tenant.SinglesOnly:
 		tenant.Rules = value.Uint
 	case field == "schema" && value.Kind == format.KindBytes && len(value.Data) == len(tenant.Schema):
 		copy(tenant.Schema[:], value.Data)
+	case field == "state" && (value == format.Text("suspended") || value == format.Text("running")):
+		tenant.Suspended = value.Data == "suspended"
 	default:
-		f = reject(format.CodeUnsupported, "the council can raise rules from 0 to 1, unless the application is singles_only, and set schema to 32 bytes")
+		return reject(format.CodeUnsupported, "the council can raise an application's rules, unless it is singles_only, set its state to suspended or running, "+
+			"its schema to 32 bytes, and its leg_price, public_rate, time_share, byte_share and max_growth")
 	}
-	return f
+	return nil
+}
+
+// maxShare bounds an application's weight.
+const maxShare = 1 << 16
+
+// Preview returns the charter that the council would make of one by some calls, or else why it could not. It knows no rows.
+func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
+	t := (&State{genesis: g, height: c.Start, affairs: affairs{newest: c}}).sit(0)
+	for i, leg := range motion {
+		if f := t.call(format.Address{}, true, leg.Call); f != nil && !slices.Contains([]string{format.CodeNoRow, format.CodeNoCredit}, f.Code) {
+			return nil, at(i, f)
+		}
+	}
+	return cmp.Or(t.draft, c), format.Outcome{}
 }

@@ -19,6 +19,8 @@ type Progress struct {
 	// Saved has for each application a height at which a quorum has saved its state. Nothing
 	// attests one yet, so it is zero.
 	Saved []format.Height
+	// PublicSpent has for each application how much of its public quota is used up.
+	PublicSpent []uint64
 }
 
 // Contents returns the hash of the digests and the sizes of a cut's batches.
@@ -32,6 +34,7 @@ func Contents(batches []*format.Batch) format.Hash {
 func (p Progress) ordered(height format.Height, applications int, batches []*format.Batch) Progress {
 	if p.Busy == nil {
 		p.Busy, p.Saved = slices.Repeat([]format.Height{height}, applications), make([]format.Height, applications)
+		p.PublicSpent = make([]uint64, applications)
 	}
 	p.Contents = Contents(batches)
 	for _, batch := range batches {
@@ -51,11 +54,11 @@ func (p Progress) settled(height format.Height, work []Work) Progress {
 	return p
 }
 
-// append writes zero for what each application's public has spent, and no attestations.
+// append writes no attestations.
 func (p Progress) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(append(b, p.Contents[:]...), p.Volume), len(p.Busy))
 	for part, busy := range p.Busy {
-		b = append(codec.AppendUint(codec.AppendUint(b, busy), p.Saved[part]), 0)
+		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, busy), p.Saved[part]), p.PublicSpent[part])
 	}
 	return append(b, 0)
 }
@@ -65,7 +68,7 @@ func readProgress(r *codec.Reader) (p Progress) {
 	p.Volume = r.Uint()
 	for range r.Count(format.MaxApps, 3, "applications") {
 		p.Busy, p.Saved = append(p.Busy, format.Height(r.Uint())), append(p.Saved, format.Height(r.Uint()))
-		r.Int(0, "public_spent")
+		p.PublicSpent = append(p.PublicSpent, r.Uint())
 	}
 	r.Int(0, "attestations")
 	return p

@@ -66,12 +66,9 @@ func (t *sitting) open(actor format.Address, args format.Values) fault {
 		return reject(format.CodeExists, "the account has a row already")
 	}
 	price := t.charter(t.height).RowPrice
-	quota := min(price, payer.Quota)
-	if price-quota > payer.Credit {
-		return reject(format.CodeNoCredit, "a row costs %d, and the payer has %d", price, quota+payer.Credit)
+	if !pay(&payer, price) {
+		return reject(format.CodeNoCredit, "a row costs %d, and the payer has %d", price, payer.Quota+payer.Credit)
 	}
-	payer.Quota -= quota
-	payer.Credit -= price - quota
 	t.put(payer)
 	_, f = t.provide(args[0].Address())
 	return f

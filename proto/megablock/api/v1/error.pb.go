@@ -61,6 +61,7 @@ const (
 	// The node serves only its members, and the call had no credential of one.
 	ErrorCode_ERROR_CODE_NOT_A_MEMBER ErrorCode = 17
 	// The sender's quota and credit do not cover the transaction's price.
+	// It is no news of an earlier sending of the same bytes.
 	ErrorCode_ERROR_CODE_UNFUNDED ErrorCode = 18
 	// The sender's key, or a party's policy, is not its account's lock.
 	ErrorCode_ERROR_CODE_UNAUTHORIZED ErrorCode = 19

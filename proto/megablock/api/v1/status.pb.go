@@ -714,8 +714,13 @@ type ApplicationStatus struct {
 	// Both are zero if it has no such limit.
 	StateBytes      uint64 `protobuf:"varint,6,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	StateLimitBytes uint64 `protobuf:"varint,7,opt,name=state_limit_bytes,json=stateLimitBytes,proto3" json:"state_limit_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rules that the charter gives it now, and the newest that its program on this node has.
+	Rules       uint64 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
+	NewestRules uint64 `protobuf:"varint,9,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// Whether the council has suspended it.
+	Suspended     bool `protobuf:"varint,10,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplicationStatus) Reset() {
@@ -795,6 +800,27 @@ func (x *ApplicationStatus) GetStateLimitBytes() uint64 {
 		return x.StateLimitBytes
 	}
 	return 0
+}
+
+func (x *ApplicationStatus) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *ApplicationStatus) GetNewestRules() uint64 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *ApplicationStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 // A Disagreement is an alarm about one application's result.
@@ -1066,7 +1092,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x04lock\x18\x06 \x01(\v2\x16.megablock.api.v1.VoteR\x04lock\"2\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\tR\x05block\"\xef\x02\n" +
+	"\x05block\x18\x02 \x01(\tR\x05block\"\xc6\x03\n" +
 	"\x11ApplicationStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x16\n" +
@@ -1075,7 +1101,11 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2).megablock.api.v1.ApplicationStatus.StateR\x05state\x12\x1f\n" +
 	"\vstate_bytes\x18\x06 \x01(\x04R\n" +
 	"stateBytes\x12*\n" +
-	"\x11state_limit_bytes\x18\a \x01(\x04R\x0fstateLimitBytes\"h\n" +
+	"\x11state_limit_bytes\x18\a \x01(\x04R\x0fstateLimitBytes\x12\x14\n" +
+	"\x05rules\x18\b \x01(\x04R\x05rules\x12!\n" +
+	"\fnewest_rules\x18\t \x01(\x04R\vnewestRules\x12\x1c\n" +
+	"\tsuspended\x18\n" +
+	" \x01(\bR\tsuspended\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x0e\n" +

@@ -1405,7 +1405,9 @@ type QueryRequest struct {
 	Prove bool `protobuf:"varint,5,opt,name=prove,proto3" json:"prove,omitempty"`
 	// In place of a key or a call, if InfoResponse.many_keys is set: at most 256 keys. The
 	// reply has a read for each of the first of them, at least one, with or without a proof.
-	Keys          [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The rules of that height, for a named query.
+	Rules         uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1482,13 @@ func (x *QueryRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *QueryRequest) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type QueryResponse struct {
@@ -2133,14 +2142,15 @@ const file_megablock_application_v1_application_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"7\n" +
 	"\x0eCommitResponse\x12%\n" +
-	"\x0edurable_height\x18\x01 \x01(\x04R\rdurableHeight\"\x8a\x01\n" +
+	"\x0edurable_height\x18\x01 \x01(\x04R\rdurableHeight\"\xa0\x01\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\fR\x04call\x12\x14\n" +
 	"\x05prove\x18\x05 \x01(\bR\x05prove\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\fR\x04keys\"[\n" +
+	"\x04keys\x18\x06 \x03(\fR\x04keys\x12\x14\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\"[\n" +
 	"\rQueryResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x124\n" +
 	"\x05reads\x18\x02 \x03(\v2\x1e.megablock.application.v1.ReadR\x05reads\"D\n" +

@@ -1,0 +1,282 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/megablock/client"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/node/testnet"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+const amendHelp = `Without a key it says in words what the calls would change, checks that they are safe, and sends nothing.
+With --motion it is an operator's vote. The calls run together once over two thirds of the power have voted for exactly those.
+A vote replaces the operator's last, so one without calls withdraws it. It lapses after a week, or when any motion passes.
+Without --motion the signer acts by itself: as a council that is an account, or as an operator that rotates or moves its own validator.
+
+  add NAME @CONSENSUS @NODE @OPERATOR MESH API   a validator, without power: 'megablock init --join' prints this call
+  validator NAME power NUMBER | operator @ACCOUNT
+  remove NAME
+  rotate NAME @CONSENSUS @NODE                   'megablock amend keys' prints this call
+  move NAME MESH API
+  application NAME rules NUMBER | schema 0xHASH | state suspended | state running
+  application NAME max_growth | time_share | byte_share | leg_price | public_rate NUMBER
+  set byte_price | row_price | max_rows NUMBER
+  set council @ACCOUNT
+  grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`
+
+type amendFlags struct {
+	signing     signingFlags
+	keys        []string
+	motion      uint64
+	wait, force bool
+}
+
+func (c *cli) amendCommand() *cobra.Command {
+	var f amendFlags
+	cmd := c.asks(&cobra.Command{
+		Use:     "amend [CALL [, CALL ...]]",
+		Short:   "Change the network's validators, keys, applications, prices or council",
+		Long:    amendHelp,
+		Example: "  megablock amend validator validator3 power 2\n  megablock amend --key operator.key --motion 1 validator validator3 power 2",
+		Args:    cobra.ArbitraryArgs,
+	}, func(ctx context.Context, s *session, args []string) (view, error) { return c.amend(ctx, s, f, args) })
+	f.signing.register(c, cmd)
+	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the `file` of an operator's key; repeat it to vote with several")
+	// Were the number looked up, a vote that came too late would count towards doing the same again.
+	cmd.Flags().Uint64Var(&f.motion, "motion", 0, "the `number` of the motion to vote for, which 'megablock charter' shows")
+	// Both are off by default. The first takes 64 heights, and the second can halt the network: see journal/decisions/rosters.md.
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "if the change is announced, wait until it is in force")
+	cmd.Flags().BoolVar(&f.force, "force", false, "send it although too few validators are known to be ready for it, as when their APIs are out of reach")
+	cmd.MarkFlagsMutuallyExclusive("key", "from")
+	for _, other := range []string{"prepare", "dry-run", "sign-only", "reference", "sponsor"} {
+		cmd.MarkFlagsMutuallyExclusive("key", other)
+	}
+	cmd.AddCommand(c.nextKeysCommand())
+	return cmd
+}
+
+type amendView struct {
+	Calls   []string    `json:"calls"`
+	Changes []string    `json:"changes"`
+	Motion  format.Hash `json:"motion"`
+	Number  uint64      `json:"number"` // of the motion
+	Sent    []view      `json:"sent,omitempty"`
+	// Start is the height from which the change holds, once it has been announced.
+	Start   format.Height `json:"start,omitempty"`
+	InForce bool          `json:"in_force"`
+
+	advice string
+}
+
+func (v amendView) writeText(w io.Writer) {
+	for _, line := range v.Changes {
+		fmt.Fprintf(w, "change\t%s\n", line)
+	}
+	for _, sent := range v.Sent {
+		sent.writeText(w)
+	}
+	switch {
+	case v.InForce:
+		fmt.Fprintf(w, "in force\tsince height %d\n", v.Start)
+	case v.Start > 0:
+		fmt.Fprintf(w, "announced\tit holds from height %d\n", v.Start)
+	case v.advice != "":
+		fmt.Fprintf(w, "next\t%s\n", v.advice)
+	}
+}
+
+func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string) (view, error) {
+	motion, err := s.readMotion(words(args))
+	if err != nil {
+		return nil, err
+	}
+	if len(motion) == 0 && f.motion == 0 {
+		return nil, errors.New("name some calls: 'megablock amend --help' lists them")
+	}
+	v, next, err := s.review(ctx, motion, f.force)
+	if err != nil {
+		return nil, err
+	}
+	legs := motion
+	if f.motion != 0 {
+		legs = client.Vote(f.motion, motion...)
+		if len(f.keys) == 0 && f.signing.from == "" {
+			f.keys = []string{s.home.OperatorKeyFile()}
+		}
+	}
+	if len(f.keys) == 0 && f.signing.from == "" {
+		return v, nil
+	}
+	if v.Sent, err = c.sendAmendment(ctx, s, f, legs); err != nil || f.signing.prepare != "" {
+		v.advice = ""
+		return v, err
+	}
+	return v, s.watch(ctx, v, next, f.wait)
+}
+
+// review describes a motion, and fails if it would be rejected, or unless forced, if the validators are not ready for it.
+func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (*amendView, *genesis.Charter, error) {
+	terms, err := s.Terms(ctx, client.ReadOptions{})
+	if err != nil {
+		return nil, nil, err
+	}
+	votes, err := s.Votes(ctx, client.ReadOptions{})
+	if err != nil {
+		return nil, nil, err
+	}
+	old := terms.InForce
+	next, outcome := order.Preview(s.genesis, old, motion)
+	switch {
+	case !old.Adopted():
+		return nil, nil, errors.New("the network has no charter yet: its validators adopt one in their first few heights")
+	case next == nil:
+		return nil, nil, fmt.Errorf("call %d would be rejected as %s: %s", outcome.Leg+1, outcome.Code, outcome.Reason)
+	case next != old && terms.Pending != nil:
+		return nil, nil, fmt.Errorf("another change is pending until height %d, and the network is at %d: try again then", terms.Pending.Start, terms.Certificate.Manifest.Height)
+	}
+	v := &amendView{Calls: calls(motion), Changes: changes(old, next), Motion: format.Motion(motion), Number: votes.Number}
+	v.advice = fmt.Sprintf("operators with %d of %d voting power each run: megablock amend --key FILE --motion %d %s",
+		old.Roster.Quorum(), old.Roster.Total(), v.Number, quoteForShell(strings.Join(v.Calls, ", ")))
+	if old.Council != (format.Address{}) {
+		v.advice = "repeat this with --from " + s.accounts.name(old.Council) + ", and to gather its seals, with --prepare FILE --reference NUMBER"
+	}
+	if next == old || force {
+		return v, next, nil
+	}
+	roster, asking := s.Roster(terms.Certificate.Manifest.Height+1), s.prober
+	asking.urls = new(dialFlags).urls(roster)
+	if err := asking.connect(nil); err != nil {
+		return nil, nil, err
+	}
+	if found := risks(old, next, roster, asking.probe(ctx)); len(found) > 0 {
+		return nil, nil, fmt.Errorf("nothing was sent: %s", strings.Join(found, "; "))
+	}
+	return v, next, nil
+}
+
+// calls writes node legs as the command reads them on any machine.
+func calls(motion []format.Leg) (texts []string) {
+	for _, leg := range motion {
+		text, rest, _ := format.CutMethod(leg.Call)
+		values, _ := format.ParseValues(rest)
+		for _, value := range values {
+			text += " " + value.String()
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+// sendAmendment stops at the vote that passes the motion.
+func (c *cli) sendAmendment(ctx context.Context, s *session, f amendFlags, legs []format.Leg) (sent []view, _ error) {
+	if f.signing.from != "" {
+		result, err := c.deliver(ctx, s, f.signing, legs)
+		if result != nil {
+			sent = append(sent, result)
+		}
+		return sent, err
+	}
+	for i, file := range f.keys {
+		key, err := keyfile.Load(file)
+		if err != nil {
+			return sent, fmt.Errorf("%w: name an operator's key with --key", err)
+		}
+		if i > 0 {
+			if votes, err := s.Votes(ctx, client.ReadOptions{}); err != nil || votes.Number > f.motion {
+				return sent, err
+			}
+		}
+		result, err := c.send(ctx, s, client.Transaction{Key: key, Legs: legs, Memo: []byte(f.signing.memo)})
+		if result != nil {
+			sent = append(sent, result)
+		}
+		if err != nil {
+			return sent, err
+		}
+	}
+	return sent, nil
+}
+
+// watch finds out what has come of the votes.
+func (s *session) watch(ctx context.Context, v *amendView, next *genesis.Charter, untilInForce bool) error {
+	votes, err := s.Votes(ctx, client.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	if slots := votes.For[v.Motion]; len(slots) > 0 {
+		v.advice = fmt.Sprintf("it has the votes of %d so far, and %s", len(slots), v.advice)
+		return nil
+	}
+	v.advice = ""
+	for len(v.Changes) > 0 {
+		terms, err := s.Terms(ctx, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		if terms.Pending != nil {
+			v.Start = terms.Pending.Start
+		} else if len(changes(terms.InForce, next)) == 0 {
+			v.Start, v.InForce = terms.InForce.Start, true
+		}
+		if terms.Pending == nil || !untilInForce {
+			break
+		}
+		if !wait.Sleep(ctx, s.genesis.BlockInterval.Duration) {
+			return fmt.Errorf("it holds from height %d, which --timeout gave too little time to see", v.Start)
+		}
+	}
+	return nil
+}
+
+// A callView is a call for 'megablock amend'.
+type callView struct {
+	Call string `json:"call"`
+
+	before string
+}
+
+func (v callView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "%s\n  megablock amend %s\n", v.before, quoteForShell(v.Call))
+}
+
+func (c *cli) nextKeysCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keys NAME",
+		Short: "Make the keys that are to replace those of this home's validator",
+		Long:  "They wait in next/keys, and the node changes over by itself when the charter does. If the machine may be in a thief's hands, use 'megablock init --join' on another.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if _, err := keyfile.Load(c.home.ConsensusKeyFile()); err != nil {
+				return fmt.Errorf("%w: run this in a validator's home, or for one with a remote signer make a new home", err)
+			}
+			// The node key comes first: a consensus key that waits alone is the rest of a change that has begun.
+			var keys string
+			for _, file := range []string{c.home.Successor().NodeKeyFile(), c.home.Successor().ConsensusKeyFile()} {
+				key, err := keyfile.Load(file)
+				if errors.Is(err, fs.ErrNotExist) {
+					key = testnet.Key("", "")
+					err = keyfile.Save(file, key)
+				}
+				if err != nil {
+					return err
+				}
+				keys = " @" + format.AddressOf(key).String() + keys
+			}
+			call := "rotate " + format.Text(args[0]).String() + keys
+			return c.show(callView{call, "The next keys are in " + string(c.home.Successor()) + ". Back them up, and run this with --key and the operator's key:"})
+		},
+	}
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/printable"
+	"tidewater.example/megablock/internal/base/usertext"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// changes says in words how one charter differs from an earlier one.
+func changes(old, next *genesis.Charter) (lines []string) {
+	say := func(text string, args ...any) { lines = append(lines, printable.Line(fmt.Sprintf(text, args...))) }
+	number := func(what string, from, to uint64) {
+		if from != to {
+			say("%s goes from %d to %d", what, from, to)
+		}
+	}
+	if next.Council != old.Council && next.Council == (format.Address{}) {
+		say("the operators become the council")
+	} else if next.Council != old.Council {
+		say("%s becomes the council, and the operators' votes count no more", next.Council.Checksummed())
+	}
+	for slot, v := range next.Roster {
+		was, operator := genesis.Validator{}, next.Operators[slot].Key
+		if slot < len(old.Roster) {
+			was = old.Roster[slot]
+		}
+		switch {
+		case v.IsVacant() && was.IsVacant():
+		case v.IsVacant():
+			say("%s leaves, with its power of %d", v.Name, was.Power)
+		case was.IsVacant():
+			say("%s joins at %s %s with a power of %d of %d, consensus key %s, node key %s and operator %s",
+				v.Name, v.Mesh, v.API, v.Power, next.Roster.Total(), v.ConsensusKey, v.NodeKey, operator.Checksummed())
+		default:
+			if v.Power != was.Power {
+				say("the power of %s goes from %d of %d to %d of %d", v.Name, was.Power, old.Roster.Total(), v.Power, next.Roster.Total())
+			}
+			if v.NodeKey != was.NodeKey {
+				say("%s gets the consensus key %s and the node key %s", v.Name, v.ConsensusKey, v.NodeKey)
+			}
+			if v.Mesh != was.Mesh || v.API != was.API {
+				say("%s moves to %s %s", v.Name, v.Mesh, v.API)
+			}
+			if operator != old.Operators[slot].Key {
+				say("%s gets the operator %s", v.Name, operator.Checksummed())
+			}
+		}
+	}
+	for part, t := range next.Applications {
+		was := old.Applications[part]
+		if t.Rules != was.Rules {
+			say("%s is upgraded from rules %d to %d, which cannot be undone", t.Name, was.Rules, t.Rules)
+		}
+		if t.Schema != was.Schema {
+			say("%s gets the schema %s", t.Name, t.Schema)
+		}
+		if t.Suspended && !was.Suspended {
+			say("%s is suspended, and takes no transactions", t.Name)
+		} else if was.Suspended && !t.Suspended {
+			say("%s takes transactions again", t.Name)
+		}
+		number("the leg_price of "+t.Name, was.LegPrice, t.LegPrice)
+		number("the public_rate of "+t.Name, was.PublicRate, t.PublicRate)
+		number("the time_share of "+t.Name, was.TimeShare, t.TimeShare)
+		number("the byte_share of "+t.Name, was.ByteShare, t.ByteShare)
+		number("the max_growth of "+t.Name, was.MaxGrowth, t.MaxGrowth)
+	}
+	number("byte_price", old.BytePrice, next.BytePrice)
+	number("row_price", old.RowPrice, next.RowPrice)
+	number("max_rows", old.MaxRows, next.MaxRows)
+	return lines
+}
+
+// risks returns why a charter should not be announced yet, by what the validators say of themselves.
+// The roster is that in force, with its directions.
+func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus) (risks []string) {
+	statusOf := func(slot int) *apiv1.GetStatusResponse {
+		i := slices.IndexFunc(all, func(s nodeStatus) bool {
+			return s.err == nil && slot < len(roster) && usertext.SameURL(s.url, roster[slot].API) && s.GetValidator() == roster[slot].Name
+		})
+		if i < 0 {
+			return nil
+		}
+		return all[i].GetStatusResponse
+	}
+	needQuorum := func(what string, meets func(slot int) bool) {
+		var lacking []string
+		for slot, v := range next.Roster {
+			if v.Power > 0 && !meets(slot) {
+				lacking = append(lacking, v.Name)
+			}
+		}
+		if power := next.Roster.Sum(meets); power < next.Roster.Quorum() {
+			risks = append(risks, fmt.Sprintf("only %d of the %d voting power that a quorum needs %s, and not %s", power, next.Roster.Quorum(), what, strings.Join(lacking, ", ")))
+		}
+	}
+	if !slices.Equal(old.Roster, next.Roster) {
+		needQuorum("is known to be ready", func(slot int) bool { return statusOf(slot).GetReady() })
+	}
+	for slot, v := range next.Roster {
+		if v.Mesh == "" || slot < len(old.Roster) && v.Mesh == old.Roster[slot].Mesh && v.API == old.Roster[slot].API {
+			continue
+		}
+		if err := v.CheckAddresses(); err != nil {
+			risks = append(risks, fmt.Sprintf("nobody could reach %s: its %v", v.Name, err))
+		}
+	}
+	for part, t := range next.Applications {
+		if t.Rules != old.Applications[part].Rules {
+			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {
+				apps := statusOf(slot).GetApplications()
+				return part < len(apps) && apps[part].GetNewestRules() >= t.Rules
+			})
+		}
+	}
+	return risks
+}

@@ -1,0 +1,126 @@
+package upgrade
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/megablock/client"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// amend has all operators vote with the command, and waits until the change is in force.
+func (c *council) amend(home, calls string) string {
+	c.T.Helper()
+	number := RunJSON[struct{ Number uint64 }](c.T, "amend", home, calls).Number
+	args := []string{"amend", home, "--wait", "--timeout", Patience.String(), "--motion", fmt.Sprint(number), calls}
+	for _, v := range c.operators {
+		args = append(args, "--key", v.Home.OperatorKeyFile())
+	}
+	return Run(c.T, args...)
+}
+
+func TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand(t *testing.T) {
+	c := startCouncil(t, 1, 1)
+	home, spec := "--home="+c.ClientHome(), must.Get(testnet.LocalNodes(1))[0]
+	v := &Node{Network: c.Network, NodeSpec: spec, Name: "north", Home: config.Home(filepath.Join(t.TempDir(), "north")), Raw: RawClient(spec.API)}
+	type printed struct{ Call string }
+	add := RunJSON[printed](t, "init", "--home", string(v.Home), "--join", c.Nodes[0].Home.GenesisFile(), "--name", v.Name,
+		"--mesh", spec.Mesh, "--api", spec.API, "--admin", spec.Admin).Call
+	RunFailing(t, "wait for the council to add this validator", "start", "--home", string(v.Home))
+	RunFailing(t, "only 2 of the 3 voting power that a quorum needs is known to be ready, and not north", "amend", home, add+", validator north power 1")
+	RunFailing(t, "no validator has any power", "amend", home, "remove validator0, remove validator1")
+	RunFailing(t, "is known to have a program of ledger with rules 9, and not validator0, validator1", "amend", home, "application ledger rules 9")
+	WantText(t, Run(t, "amend", home, add), "north joins at "+spec.Mesh, "--motion 1")
+
+	rotate := RunJSON[printed](t, "amend", "keys", "--home", string(c.Nodes[1].Home), "validator1").Call
+	RunFailing(t, "only the council and the validator's operator", "amend", home, "--key", c.Nodes[0].Home.OperatorKeyFile(), rotate)
+	WantText(t, c.amend(home, add+", "+rotate), "validator1 gets the consensus key", "in force")
+	v.Power = 0
+	Start(v)
+	AwaitReady(v, c.Nodes[1])
+	WantText(t, c.amend(home, "validator north power 1"), "the power of north goes from 0 of 2 to 1 of 3", "in force")
+	c.awaitSignature(v)
+	WantText(t, Run(t, "charter", home), "validator north", "north")
+	WantText(t, Run(t, "status", home), "north")
+}
+
+func TestPricesAndASuspensionSpareEveryoneElse(t *testing.T) {
+	c := startCouncil(t, 1)
+	home, ctx := "--home="+c.ClientHome(), Patient(t)
+	alice := format.AddressOf(Alice)
+	WantText(t, c.amend(home, "set byte_price 1, application ledger leg_price 50, application exchange state suspended, grant @"+alice.String()+" 0 100000 16"),
+		"exchange is suspended")
+
+	terms := must.Get(c.Client.Terms(ctx, client.ReadOptions{})).InForce
+	tip := must.Get(c.Client.Sign(Tip()))
+	if receipt := must.Get(c.Client.SubmitSigned(ctx, tip)); receipt.Outcome.Status != format.Applied {
+		t.Fatalf("a funded transfer: %+v", receipt.Outcome)
+	}
+	if receipt := must.Get(c.Client.Submit(ctx, Payment())); receipt.Outcome.Code != format.CodeSuspended {
+		t.Errorf("a bundle with the exchange: %+v", receipt.Outcome)
+	}
+	if row, _, _ := c.Client.Row(ctx, alice, client.ReadOptions{}); 100000-row.Credit != terms.Price(len(tip.Signed()), tip.Legs) {
+		t.Errorf("the sender has %d credit left", row.Credit)
+	}
+	stranger := SignedBy(testnet.Key("", ""), Tip().Legs...)
+	_, err := Ask(c.Nodes[0].Raw.Submit, &apiv1.SubmitRequest{Transaction: must.Get(c.Client.Sign(stranger)).Bytes})
+	if ErrorCode(err) != apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
+		t.Errorf("a stranger: %v", err)
+	}
+	_, err = c.Client.Submit(ctx, stranger)
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
+		t.Errorf("a stranger's client: %v", err)
+	}
+
+	c.amend(home, "application exchange state running, application ledger public_rate 1000")
+	if receipt := must.Get(c.Client.Submit(Patient(t), Payment())); receipt.Outcome.Status != format.Applied {
+		t.Errorf("after the suspension: %+v", receipt.Outcome)
+	}
+	must.Get(c.Client.Submit(Patient(t), stranger))
+}
+
+func TestAnApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
+	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), genesis.Application{Name: "counter"}), 1, 1, 1, 1, 0)
+	for _, v := range n.Nodes {
+		v.ServeCounter(Self(t))
+	}
+	c, u := convene(n), &upgrade{Network: n, sums: map[format.Height]uint64{}}
+	home, laggard, follower, stop := "--home="+c.ClientHome(), n.Nodes[3], n.Nodes[4], c.KeepPaying()
+	install := func(v *Node, oldest string) {
+		StopCleanly(v)
+		v.ServeCounter("env", "COUNTER_OLDEST_RULES="+oldest, Self(t))
+		Start(v)
+		AwaitReady(v)
+	}
+	u.add(7)
+	install(n.Nodes[0], "0")
+	install(n.Nodes[1], "0")
+	RunFailing(t, "with rules 2, and not validator2, validator3", "amend", home, "application counter rules 2")
+	install(n.Nodes[2], "0")
+	u.add(7)
+	WantText(t, c.amend(home, "application counter rules 2"), "counter is upgraded from rules 1 to 2")
+	u.add(107)
+	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: u.Highest()}, u.sum)
+
+	t.Log("one that lacks the rules says so, and comes back with the program")
+	Await(t, "a warning", func() bool { return strings.Contains(laggard.Logs(), "the charter asks for rules 2") })
+	install(laggard, "0")
+	u.expectBack(laggard)
+
+	t.Log("a new follower's program has dropped the old rules, and nobody tells it from which height")
+	Wipe(follower)
+	follower.ServeCounter("env", "COUNTER_OLDEST_RULES=2", Self(t))
+	Start(follower)
+	u.expectBack(follower)
+	stop()
+	c.CheckNewest(n.Nodes...)
+}
