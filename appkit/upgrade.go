@@ -13,7 +13,7 @@ import (
 //
 // A record does not say which type it has, so Formerly panics if one could be of two. It is enough
 // that they differ in their number of fields and have no list, or in the kind of a field before any list.
-// Writing the new form changes results, so the release needs [App.RulesFrom].
+// Writing the new form changes results, so the release needs [App.RulesFrom], or higher [App.Rules] under which alone it writes that.
 func Formerly[K, R, Old any](t *Table[K, R], convert func(Old) R) *Table[K, R] {
 	old := layoutOf[Old]()
 	for _, other := range append([]former[R]{{fields: t.record}}, t.formers...) {

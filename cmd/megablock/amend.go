@@ -145,7 +145,7 @@ func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (
 	case next != old && terms.Pending != nil:
 		return nil, nil, fmt.Errorf("another change is pending until height %d, and the network is at %d: try again then", terms.Pending.Start, terms.Certificate.Manifest.Height)
 	}
-	v := &amendView{Calls: calls(motion), Changes: changes(old, next), Motion: format.Motion(motion), Number: votes.Number}
+	v := &amendView{Calls: calls(motion), Changes: genesis.Changes(old, next), Motion: format.Motion(motion), Number: votes.Number}
 	v.advice = fmt.Sprintf("operators with %d of %d voting power each run: megablock amend --key FILE --motion %d %s",
 		old.Roster.Quorum(), old.Roster.Total(), v.Number, quoteForShell(strings.Join(v.Calls, ", ")))
 	if old.Council != (format.Address{}) {
@@ -228,7 +228,7 @@ func (s *session) watch(ctx context.Context, v *amendView, next *genesis.Charter
 		}
 		if terms.Pending != nil {
 			v.Start = terms.Pending.Start
-		} else if len(changes(terms.InForce, next)) == 0 {
+		} else if len(genesis.Changes(terms.InForce, next)) == 0 {
 			v.Start, v.InForce = terms.InForce.Start, true
 		}
 		if terms.Pending == nil || !untilInForce {

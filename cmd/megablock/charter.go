@@ -106,7 +106,7 @@ func (v charterView) writeText(w io.Writer) {
 	}
 	if v.Pending != nil {
 		fmt.Fprintf(w, "pending\t%.12s, from height %d\n", v.Pending.Hash(), v.Pending.Start)
-		for _, line := range changes(v.InForce, v.Pending) {
+		for _, line := range genesis.Changes(v.InForce, v.Pending) {
 			fmt.Fprintln(w, " ", line)
 		}
 	}

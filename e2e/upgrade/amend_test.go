@@ -112,7 +112,9 @@ func TestAnApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
 	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: u.Highest()}, u.sum)
 
 	t.Log("one that lacks the rules says so, and comes back with the program")
-	Await(t, "a warning", func() bool { return strings.Contains(laggard.Logs(), "the charter asks for rules 2") })
+	Await(t, "a warning", func() bool {
+		return strings.Contains(strings.Join(laggard.Status().GetWarnings(), " "), "counter has rules 2 from height")
+	})
 	install(laggard, "0")
 	u.expectBack(laggard)
 

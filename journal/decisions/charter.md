@@ -53,8 +53,6 @@ The prototype had 6 KB and 25 ms, with shorter rows. A plain transaction looks a
 
 ## Left to build
 
-- Changes of validators. Every package counts power on a `Roster`, but takes it once, from the genesis. Only `VerifyLink` and ordering go by the charter. Clients do not yet save their newest charter.
-- A command for a council that is an account, approvals that are signed offline, and a check of who has a program before its rules are raised. Until then rules rise only from 0 to 1.
-- Replacing an operator's key.
-- Prices, shares, `public_spent`, `saved` and attestations have their places in the encodings, and no meaning. Nothing sets a row's lock, so plain transactions are not checked against one.
+- See [the rosters](rosters.md), which came next.
+- `saved` and attestations have their places in the encodings, and no meaning.
 - The checker of `trial` models only adoption, since no workload sends other node legs. The simulation models votes and rows too.

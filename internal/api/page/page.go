@@ -165,8 +165,18 @@ type network struct {
 	IntervalMs   int64       `json:"intervalMs"`
 	Applications []string    `json:"applications"`
 	SinglesOnly  []string    `json:"singlesOnly,omitempty"` // those that are asked in their own bytes
-	Validators   []validator `json:"validators"`
+	Validators   []validator `json:"validators"`            // as they are or soon will be
+	Former       []former    `json:"former,omitempty"`      // the newest first
 }
+
+// A former is the validators' powers below a height.
+type former struct {
+	Below  format.Height `json:"below"`
+	Powers []int64       `json:"powers"`
+}
+
+// maxFormer bounds how many changes back the page weighs signatures rightly.
+const maxFormer = 16
 
 type validator struct {
 	Name  string `json:"name"`
@@ -181,10 +191,20 @@ func (p *page) network(*http.Request) (network, error) {
 			n.SinglesOnly = append(n.SinglesOnly, app.Name)
 		}
 	}
-	for _, v := range p.History.Book().Now() {
+	for _, v := range p.History.Book().Coming() {
 		if v.Name != "" || !v.IsVacant() { // One that has been removed keeps its slot.
 			n.Validators = append(n.Validators, validator{v.Name, v.Power})
 		}
+	}
+	book := p.History.Book()
+	for start := book.Era(book.Newest().Start).Start; start > 0 && len(n.Former) < maxFormer; start = book.Era(start - 1).Start {
+		f := former{Below: start, Powers: make([]int64, len(n.Validators))}
+		for slot, v := range book.Era(start - 1).Roster {
+			if v.Power > 0 && slot < len(f.Powers) {
+				f.Powers[slot] = v.Power
+			}
+		}
+		n.Former = append(n.Former, f)
 	}
 	return n, nil
 }

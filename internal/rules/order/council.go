@@ -194,8 +194,7 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	case field == "state" && (value == format.Text("suspended") || value == format.Text("running")):
 		tenant.Suspended = value.Data == "suspended"
 	default:
-		return reject(format.CodeUnsupported, "the council can raise an application's rules, unless it is singles_only, set its state to suspended or running, "+
-			"its schema to 32 bytes, and its leg_price, public_rate, time_share, byte_share and max_growth")
+		return reject(format.CodeUnsupported, "no such field or value: rules only rise, and not for singles_only; state is suspended or running; a schema has 32 bytes")
 	}
 	return nil
 }

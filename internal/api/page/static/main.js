@@ -5,7 +5,7 @@ import {call, get} from './node.js';
 import {Board} from './board.js';
 import {Figures} from './figures.js';
 import {Health} from './health.js';
-import {showSigners} from './signers.js';
+import {showCharter, showSigners} from './signers.js';
 import {startLookUps} from './lookup.js';
 
 const pollMs = 1000;
@@ -31,9 +31,14 @@ const board = new Board(network);
 const figures = new Figures();
 let megablocks = []; // oldest first, and without gaps
 let genesis;
+let charter; // the start of the newest that network shows
 
 function show(status, news) {
   if ((genesis ??= status.genesisHash) !== status.genesisHash) location.reload(); // another network has the port now
+  if (charter !== status.charterStart) {
+    get('network').then(now => { Object.assign(network, now); charter = status.charterStart; }, () => {});
+  }
+  showCharter(status);
   const follows = news.megablocks.length === 0 || news.megablocks[0].height === megablocks.at(-1)?.height + 1;
   megablocks = [...(follows ? megablocks : []), ...news.megablocks].slice(-keptMegablocks);
 

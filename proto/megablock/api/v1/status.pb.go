@@ -296,7 +296,11 @@ type GetStatusResponse struct {
 	// not current. A follower holds no lanes.
 	Missing []uint32 `protobuf:"varint,25,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	// What its operator should know before the next restart or reboot, in words.
-	Warnings      []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The height from which the newest charter holds. While that lies ahead, pending
+	// says in words what it changes, in 20 lines at most.
+	CharterStart  uint64   `protobuf:"varint,31,opt,name=charter_start,json=charterStart,proto3" json:"charter_start,omitempty"`
+	Pending       []string `protobuf:"bytes,32,rep,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +492,20 @@ func (x *GetStatusResponse) GetMissing() []uint32 {
 func (x *GetStatusResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCharterStart() uint64 {
+	if x != nil {
+		return x.CharterStart
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPending() []string {
+	if x != nil {
+		return x.Pending
 	}
 	return nil
 }
@@ -1051,7 +1069,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xe5\x06\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xa4\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1077,7 +1095,9 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\tadmitting\x18\x14 \x01(\bR\tadmitting\x12-\n" +
 	"\x05stall\x18\x15 \x01(\v2\x17.megablock.api.v1.StallR\x05stall\x12\x18\n" +
 	"\amissing\x18\x19 \x03(\rR\amissing\x12\x1a\n" +
-	"\bwarnings\x18\x1e \x03(\tR\bwarnings\"\x83\x01\n" +
+	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12#\n" +
+	"\rcharter_start\x18\x1f \x01(\x04R\fcharterStart\x12\x18\n" +
+	"\apending\x18  \x03(\tR\apending\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +

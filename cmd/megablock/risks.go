@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/usertext"
+	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
+)
+
+// risks returns why a charter should not be announced yet, by what the validators say of themselves.
+// The roster is that in force, with its directions.
+func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus) (risks []string) {
+	statusOf := func(slot int) *apiv1.GetStatusResponse {
+		i := slices.IndexFunc(all, func(s nodeStatus) bool {
+			return s.err == nil && slot < len(roster) && usertext.SameURL(s.url, roster[slot].API) && s.GetValidator() == roster[slot].Name
+		})
+		if i < 0 {
+			return nil
+		}
+		return all[i].GetStatusResponse
+	}
+	needQuorum := func(what string, meets func(slot int) bool) {
+		var lacking []string
+		for slot, v := range next.Roster {
+			if v.Power > 0 && !meets(slot) {
+				lacking = append(lacking, v.Name)
+			}
+		}
+		if power := next.Roster.Sum(meets); power < next.Roster.Quorum() {
+			risks = append(risks, fmt.Sprintf("only %d of the %d voting power that a quorum needs %s, and not %s", power, next.Roster.Quorum(), what, strings.Join(lacking, ", ")))
+		}
+	}
+	if !slices.Equal(old.Roster, next.Roster) {
+		needQuorum("is known to be ready", func(slot int) bool { return statusOf(slot).GetReady() })
+	}
+	for slot, v := range next.Roster {
+		if v.Mesh == "" || slot < len(old.Roster) && v.Mesh == old.Roster[slot].Mesh && v.API == old.Roster[slot].API {
+			continue
+		}
+		if err := v.CheckAddresses(); err != nil {
+			risks = append(risks, fmt.Sprintf("nobody could reach %s: its %v", v.Name, err))
+		}
+	}
+	for part, t := range next.Applications {
+		if t.Rules != old.Applications[part].Rules {
+			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {
+				apps := statusOf(slot).GetApplications()
+				return part < len(apps) && apps[part].GetNewestRules() >= t.Rules
+			})
+		}
+	}
+	return risks
+}

@@ -1,0 +1,52 @@
+# Changing validators, rules and prices while the network runs
+
+## The problem
+
+The validators were fixed at genesis: a stolen key could not be replaced, and an application's upgrade halted all twelve. [The charter](charter.md) gave the chain a place for changes,
+but some 47 files took the roster once, at their start. [The guide](../../docs/run/council.md) has the result.
+
+## Choices
+
+**One book, and an era for each roster.** A certificate, a vote or a polka is judged by its own height's era. Soft counts (lanes, standing, witnesses) and result reports use the era of the open height.
+
+| Option | Why not |
+|---|---|
+| Open the whole node again at each change | It drops every client and every application's session, on all validators at once. One reopening took 0.14 s to `started` and 0.25 s to running applications, with two applications and tiny state, and the mesh then needs its round trips. |
+| Arrays that grow | About thirty of them in eight packages, most read without a lock, and followers are numbered after the validators. |
+| Arrays of 4,096 slots | The engine makes three for every height, and loops over them for every message. |
+
+So a run reserves 16 spare slots, which are vacant validators without power, and opens itself again only when it outgrows them, or takes new keys. Slots are never reused.
+The lanes' limits stay those of the genesis's size, because validators must agree on them whenever they started.
+
+**The engine's session goes on.** CometBFT hands each new state to our store before it takes it up, so we put the three sets of validators there, and `FinalizeBlock` returns no updates.
+Updates would have needed the exact height, which a node that jumps may learn late. A session whose book has grown behind it starts afresh.
+
+**The engine may run ahead of the book.** It takes no certificate whose header names other validators than the book does, and blames nobody for one. A liar gains nothing by that which silence would not give it.
+A key signs only while execution is within 40 heights, and the notice is 64.
+
+**Links left the history's database.** A node needs them before it knows its peers or its own slot. They travel over the mesh, and not the API, so a network for members needs no token for them.
+A call for links pins no key, since the validator at that address may have changed it, and the links prove themselves.
+
+**Both keys change together.** A header names only consensus keys. With a new node key alone, a client would have gone on counting a thief's word that a transaction had lapsed.
+
+**The signer's record passes to the new key.** A fresh one would have let a restored image sign twice: it would change keys again, and believe that the new one had never signed.
+
+**A quorum that vouches is that of two heights above the newest certificate.** [`spec/handover.pml`](../../spec/handover.pml) shows the double signature that the open height's roster allows.
+
+**A suspension leaves queued singles alone.** The plan settled them as refused, in the application's own sub-block, which needs a path through execution that works without the process. Not built.
+
+**Whoever cannot pay falls back on the public,** so a row is never worse than none. The public's debt is one number for each application, in the head. The door leaves an eighth of that quota alone, since all validators admit at once.
+
+## What failed
+
+- **Hanging up on removed validators at the change.** When all three were replaced at one height, the chain went on, and the client hung: none of its endpoints ever showed it a certificate of the new era.
+  Newcomers could also have been cut off from the only copies of the last batches. A leaver now stays connected for 64 heights, without power. A replaced key does not.
+- **`UNFUNDED` came back as `OVERLOADED`** for a window after each start, by the rule that a refusal for backlog says that the bytes are not on their way. The client then tried for a minute. It now gives up after five.
+- A copy that lacked the rules opened and closed a session ten times a second, and logged each. It now stays away.
+
+## Left to build
+
+- Adding an application. The number of parts is fixed in manifests' checks, records, history and the executor.
+- Rules for ABCI applications, and with them the end of `rules_from` and `--backlog-from`.
+- Prices in a new network, bought growth, the cashier, and the charge in the receipt.
+- The client's endpoints never grow in number, and it learns of a move alone only from `Terms`.

@@ -1,0 +1,81 @@
+/*
+ * A change of validators, over whole heights. One charter is announced at height 1, and starts at START.
+ *
+ * Validator 0 is in both rosters, 1 and 2 only in the old, and 3 and 4 only in the new. Each roster has a traitor too,
+ * which signs everything and shows no certificate. So a quorum is the traitor and two of the three others.
+ * Validator 0 may lose its record, and then needs a quorum of others to vouch.
+ *
+ *   NO_LAG_BOUND      a key signs however far its execution lags, and so by whatever roster it knows
+ *   NO_ROSTER_AHEAD   those who vouch are a quorum of the open height, and not of the one above
+ */
+#include "common.pml"
+
+#define HEIGHTS 5
+#define START   3
+#define LAG     1 /* by which execution may trail the tip; it is less than the notice */
+
+#define inOld(v) ((v) <= 2)
+#define inNew(v) ((v) == 0 || (v) >= 3)
+#define has(set, v) (((set) >> (v)) & 1)
+#define oldOnes(set) (has(set, 0) + has(set, 1) + has(set, 2))
+#define newOnes(set) (has(set, 0) + has(set, 3) + has(set, 4))
+#define isQuorum(set, height) (((height) < START -> oldOnes(set) : newOnes(set)) + 1 >= QUORUM)
+
+byte tip[5];                  /* the newest certificate that each holds */
+bit knows[5];                 /* it has executed the announcement, or has the link */
+byte signedBy[HEIGHTS + 1];   /* by height: the keys that have signed, by the right roster */
+byte staleBy;                 /* the keys that have signed at START by the old one */
+
+bit lost, wasLost;            /* validator 0's record */
+byte vouched;                 /* who has answered it since */
+byte signsAbove;              /* its record: the last height that it has signed at, or abstains from */
+
+#ifdef NO_LAG_BOUND
+#define keepsUp(v) true
+#else
+#define keepsUp(v) (knows[v] || tip[v] <= LAG)
+#endif
+
+#ifdef NO_ROSTER_AHEAD
+#define VOUCHING (tip[0] + 1)
+#else
+#define VOUCHING (tip[0] + 2)
+#endif
+
+#define isSeated(v) (tip[v] + 1 >= START && knows[v] -> inNew(v) : inOld(v))
+
+inline sign(v) {
+	if
+	:: tip[v] + 1 >= START && !knows[v] ->
+		staleBy = staleBy | 1 << v
+	:: else ->
+		require(v != 0 || !has(signedBy[tip[v] + 1], v), "double signature");
+		signedBy[tip[v] + 1] = signedBy[tip[v] + 1] | 1 << v
+	fi;
+	when(v == 0, signsAbove = tip[v] + 1);
+	when(v == 0 && wasLost && tip[v] + 1 > START, reached("a key that lost its record signs for the new roster"));
+	require(oldOnes(staleBy) + 1 < QUORUM || !isQuorum(signedBy[START], START), "fork")
+}
+
+/* A certificate of the new roster is taken only with the link. */
+#define mayLearn(v) (tip[v] < HEIGHTS - 1 && isQuorum(signedBy[tip[v] + 1], tip[v] + 1) && (knows[v] || tip[v] + 1 < START))
+
+#define steps(v) \
+	:: d_step { isSeated(v) && keepsUp(v) && (v != 0 || !lost && tip[v] >= signsAbove) -> sign(v) } \
+	:: d_step { mayLearn(v) -> tip[v]++; when(tip[v] == START, reached("the new roster decides")) } \
+	:: d_step { tip[v] >= 1 && !knows[v] -> knows[v] = 1 } \
+	:: d_step { v != 0 && lost && (knows[0] || tip[v] < START) -> vouched = vouched | 1 << v; tip[0] = max(tip[0], tip[v]) }
+
+active proctype adversary() {
+end:
+	do
+	steps(0)
+	steps(1)
+	steps(2)
+	steps(3)
+	steps(4)
+	/* It is assumed that some peer shows the link to a node that starts: see docs/known-issues.md. */
+	:: d_step { !wasLost -> lost = 1; wasLost = 1; tip[0] = 0; signsAbove = 0; knows[0] = 1 }
+	:: d_step { lost && isQuorum(vouched, VOUCHING) -> lost = 0; vouched = 0; signsAbove = tip[0] + 2 }
+	od
+}
