@@ -131,7 +131,7 @@ func New(o *order.Ordering, ready bundle.Set, below Below, limits Limits) *Sched
 	}
 	s := &Scheduler{
 		limits: limits, ordering: o, resolver: bundle.NewResolver(o.Holdings), size: below.window(), owed: ready, ready: ready, waiting: o.Waiting.Len(),
-		jobs: map[*bundle.Bundle]*job{}, slowPayers: map[format.Address]bool{},
+		jobs: make(map[*bundle.Bundle]*job, min(o.Waiting.Len(), mostWindow/8)), slowPayers: map[format.Address]bool{},
 		common:  &line{source: newSource(o.Waiting.Pages(), ready, ready, newest), most: mostWindow},
 		retries: &line{most: mostWindow},
 	}
@@ -212,7 +212,7 @@ func (s *Scheduler) Next() (Pass, bool) {
 
 // beginTurn reports whether any line has bundles and the time to run them.
 func (s *Scheduler) beginTurn() bool {
-	for len(s.Transcript()) < maxBundles {
+	for len(s.Transcript()) < min(s.waiting, maxBundles) {
 		next := s.nextLine()
 		if next == nil {
 			break
@@ -505,7 +505,7 @@ func (s *Scheduler) Overruns() (positions []format.Position) {
 // that waste it do not count: turning them away at the door would turn away others too. So in an
 // application with a sieve only that counts, and only if it could not try the whole newest cut.
 func (s *Scheduler) Full() bool {
-	return slices.ContainsFunc(s.lines, func(l *line) bool {
+	return len(s.Transcript()) < s.waiting && slices.ContainsFunc(s.lines, func(l *line) bool {
 		counts := l.sieve && !l.isSpare() || l != s.retries && l.app&s.sieved == 0 && !l.closed && !l.wasted
 		return counts && len(s.window(l, ofSlowApp, 0)) > 0
 	})
