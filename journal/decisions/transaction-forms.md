@@ -19,8 +19,4 @@ Settled on the way:
 - Every party must act in a leg, so a surplus signature is an error.
 - The encoding does not say whose a seal is. `Draft` does, and so names the party that lacks one.
 
-## Left to build
-
-Ordering rejects parties on an application's legs, references, times, growth and feeds as `unsupported`. The protocol and the kit already heed a leg's own sender,
-`leg_growth` and `max_growth`, so that no program which claims rules 1 ignores them. The node sends none of the three yet. When it does, `sameItem` in the resolver and
-the evidence files must cover them. A query does not carry its rules, since no rules differ in their queries.
+[signers.md](signers.md) gave parties, references, times and feeds their meaning. A query does not carry its rules, since no rules differ in their queries.
