@@ -23,6 +23,9 @@ type Member struct {
 	Certificates []format.Hash // of their DER encoding
 }
 
+// memberPrefix makes a host of a member's name. No address has a space.
+const memberPrefix = "member "
+
 // Strangers says what becomes of callers that are no members.
 type Strangers uint8
 
@@ -79,7 +82,7 @@ func (m *members) replaced(a Audience, node *quotas) *members {
 		next.anyone = cmp.Or(m.anyone, newPass(nil))
 	}
 	for name, member := range a.Members {
-		h := cmp.Or(m.hosts[name], &host{name: "member " + name, member: true, quotas: node.below(nodeLimits)}) // no address has a space
+		h := cmp.Or(m.hosts[name], &host{name: memberPrefix + name, member: true, quotas: node.below(nodeLimits)})
 		next.hosts[name] = h
 		next.tokens = append(next.tokens, renew(m.tokens, member.Tokens, h)...)
 		next.certificates = append(next.certificates, renew(m.certificates, member.Certificates, h)...)

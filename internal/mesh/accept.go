@@ -94,6 +94,11 @@ func (m *Mesh) authenticate(ctx context.Context, socket net.Conn, awaitTurn func
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	if state := stream.ConnectionState(); m.identity.credentialOf(state) != nil {
+		if err := m.admitVisitor([]byte(keyOf(state)), state.PeerCertificates[0].SubjectKeyId); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+	}
 	l, err := m.identity.identify(stream.ConnectionState())
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())

@@ -8,7 +8,7 @@ import (
 )
 
 // MaxFollowers bounds the followers that one run can have listed, at once or one after another.
-// Their numbers are below that of the validators plus this.
+// Their numbers are below that of the validators plus this, and those of visitors above.
 const MaxFollowers = 4096
 
 // A Follower is a node without voting power that may dial this one.
@@ -25,6 +25,9 @@ type directory struct {
 	listed     []Follower
 	validators []Validator
 	admitted   map[string]admission // by key, with the validators
+	// visitors have been admitted by the door, in the order of their numbers. Those do pass to other keys.
+	visitors    []visitor
+	lastVisitor int // the one that came last
 }
 
 // An admission lasts until its peer is taken off the list.
@@ -56,7 +59,7 @@ func (d *directory) admit(p *peer, key ed25519.PublicKey, before *directory) err
 func (m *Mesh) Followers() []Follower { return m.identity.directory.Load().listed }
 
 // SetFollowers replaces the list of followers, and hangs up on those that are no longer on it.
-// After an error the old list holds. It does nothing on a follower, which nobody dials.
+// After an error the old list holds. It does nothing on a follower, which only visitors dial.
 func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 	if !m.isValidator(m.self) {
 		keys = nil
@@ -64,7 +67,7 @@ func (m *Mesh) SetFollowers(keys []ed25519.PublicKey) error {
 	m.listing.Lock()
 	defer m.listing.Unlock()
 	before := m.identity.directory.Load()
-	d := &directory{followers: slices.Clone(before.followers), validators: before.validators}
+	d := &directory{followers: slices.Clone(before.followers), validators: before.validators, visitors: before.visitors, lastVisitor: before.lastVisitor}
 	for _, key := range keys {
 		i := slices.IndexFunc(d.followers, func(p *peer) bool { return p.key.Equal(key) })
 		if i < 0 {
@@ -85,7 +88,9 @@ func (m *Mesh) SetValidators(validators []Validator) error {
 	m.listing.Lock()
 	defer m.listing.Unlock()
 	before := m.identity.directory.Load()
-	if err := m.publish(&directory{followers: before.followers, listed: before.listed, validators: validators}, before, true); err != nil {
+	d := *before
+	d.validators = validators
+	if err := m.publish(&d, before, true); err != nil {
 		return err
 	}
 	for slot, p := range m.peers {
@@ -115,6 +120,9 @@ func (m *Mesh) publish(d, before *directory, promotes bool) error {
 		if err := d.admit(d.followers[int(f.Peer)-m.validators], f.Key, before); err != nil {
 			return err
 		}
+	}
+	for _, v := range d.visitors {
+		_ = d.admit(v.peer, v.key, before) // If its key is now another peer's, that prevails.
 	}
 	m.identity.directory.Store(d)
 	for key, a := range before.admitted {

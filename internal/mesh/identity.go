@@ -21,7 +21,9 @@ var (
 // node keys: TLS proves possession of the key, and the key alone is checked.
 // The negotiated protocol name binds a connection to one network and one class.
 type identity struct {
-	certificate tls.Certificate
+	key         ed25519.PrivateKey
+	certificate atomic.Pointer[tls.Certificate]
+	door        Door     // or nil
 	protocols   []string // by class
 	directory   atomic.Pointer[directory]
 }
@@ -30,17 +32,22 @@ func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the node key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, fmt.Errorf("certify the node key: %w", err)
-	}
-	id := &identity{certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}
+	id := &identity{key: key}
 	id.directory.Store(new(directory))
 	for _, name := range classNames {
 		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
 	}
-	return id, nil
+	return id, id.certify(nil)
+}
+
+func (id *identity) certify(credential []byte) error {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: credential}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, id.key.Public(), id.key)
+	if err != nil {
+		return fmt.Errorf("certify the node key: %w", err)
+	}
+	id.certificate.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: id.key})
+	return nil
 }
 
 // identify returns the link to which a connection belongs.
@@ -68,7 +75,7 @@ func keyOf(state tls.ConnectionState) string {
 func (id *identity) baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{id.certificate},
+		Certificates:                []tls.Certificate{*id.certificate.Load()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // small records would each cost a system call
 	}
@@ -105,6 +112,9 @@ func (id *identity) acceptConfig(awaitTurn func() error) *tls.Config {
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		_, err := id.identify(state)
+		if errors.Is(err, errUnknownKey) && id.credentialOf(state) != nil {
+			return nil
+		}
 		return err
 	}
 	return config

@@ -129,7 +129,7 @@ func New(config Config) (*Mesh, error) {
 }
 
 // Run keeps the mesh connected until ctx ends, and returns nil once every
-// handler has returned. It closes the listener. A follower needs none.
+// handler has returned. It closes the listener. A follower needs none, unless it feeds others.
 func (m *Mesh) Run(ctx context.Context, listener net.Listener) error {
 	if listener == nil && m.isValidator(m.self) {
 		return errors.New("a validator's mesh needs a listener")
@@ -172,6 +172,9 @@ func (m *Mesh) advance() {
 			}
 		}
 	}
+	for _, v := range m.identity.directory.Load().visitors {
+		v.watch(now)
+	}
 	m.metrics.peersUp.Set(float64(up))
 }
 
@@ -179,6 +182,9 @@ func (m *Mesh) isValidator(id Peer) bool { return int(id) < m.validators }
 
 // peer returns the other node of that number, or nil.
 func (m *Mesh) peer(id Peer) *peer {
+	if visitors, i := m.identity.directory.Load().visitors, int(id)-m.validators-MaxFollowers; i >= 0 && i < len(visitors) {
+		return visitors[i].peer
+	}
 	peers, i := m.peers, int(id)
 	if !m.isValidator(id) {
 		peers, i = m.identity.directory.Load().followers, i-m.validators

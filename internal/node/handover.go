@@ -146,7 +146,9 @@ func (n *node) addHandover(executor *execute.Executor) {
 		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
 		Sources: n.linkSources, Learn: n.consensus.Learn,
 	}.Run)
-	n.add("handover", n.followRosters)
+	if n.pass == nil { // With one, its mesh has no validators.
+		n.add("handover", n.followRosters)
+	}
 }
 
 // linkSources returns the peers that are up, and the addresses at which none is: a validator with another key may be there.
@@ -160,6 +162,9 @@ func (n *node) linkSources() (sources []links.Source) {
 				return n.network.Call(ctx, peer, topic, request)
 			})
 		}
+	}
+	if n.pass != nil { // No validator admits it without that.
+		return sources
 	}
 	// A node that was away while its keys were replaced is admitted only with the next.
 	next, _ := keyfile.Load(n.home.Successor().NodeKeyFile())

@@ -89,6 +89,11 @@ func (n *node) guard(server *api.Server) {
 		openness.Answer(n.network, server.ServesAnyone)
 	} else {
 		d.terms.network = n.recallNetwork()
+		openness.Answer(n.network, func() bool { // for the followers that it feeds
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			return d.terms.network == api.Served
+		})
 		n.add("openness", func(ctx context.Context) error {
 			return openness.Follow(ctx, n.network, n.book.Slots(), func(open bool) error { return n.noteNetwork(d, open) })
 		})

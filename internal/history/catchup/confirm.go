@@ -15,6 +15,9 @@ import (
 // validator, and believes a digest once those that give it are [peers.credible].
 // It fails with [errGone] when no digest can become so any more.
 func (p *peers) confirm(ctx context.Context, q request) (format.Hash, error) {
+	if p.relayed {
+		return format.Hash{}, errGone
+	}
 	type answer struct {
 		peer   mesh.Peer
 		digest format.Hash

@@ -28,6 +28,7 @@ type peers struct {
 	engine       Engine      // may be nil
 	order        []mesh.Peer // the other validators, in the order in which this node prefers them
 	followerKeys func() []string
+	relayed      bool // see [Config.Relayed]
 	record       *blame.Record
 	metrics      *metrics
 	strain       strain
@@ -58,7 +59,7 @@ func newPeers(config Config, metrics *metrics) *peers {
 		linger: func(call func(context.Context)) { go call(context.Background()) },
 		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
 		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{},
-		open: map[*time.Time]mesh.Peer{},
+		open: map[*time.Time]mesh.Peer{}, relayed: config.Relayed,
 	}
 }
 

@@ -16,9 +16,10 @@ import (
 // A Record holds the offences of every validator, which it knows by its
 // slot. It is safe for concurrent use, and may be called under any lock.
 type Record struct {
-	book    *genesis.Book
-	logger  *slog.Logger
-	counted *prometheus.CounterVec
+	book     *genesis.Book
+	logger   *slog.Logger
+	counted  *prometheus.CounterVec
+	diverted func(slot int)
 
 	mu     sync.Mutex
 	sheets []sheet // by validator
@@ -41,8 +42,18 @@ func Following(book *genesis.Book, logger *slog.Logger, registerer prometheus.Re
 	}
 }
 
+// Divert is for a node on which others stand in the validators' slots. Nothing is recorded then, and caught,
+// which must not block, is told of each slot whose peer is proved faulty. It must precede all other use.
+func (r *Record) Divert(caught func(slot int)) { r.diverted = caught }
+
 // Charge notes an offence. The first of a term is logged, with details as in [slog.Logger.Log].
 func (r *Record) Charge(validator int, o Offence, details ...any) {
+	if r.diverted != nil {
+		if table[o].faulty {
+			r.diverted(validator)
+		}
+		return
+	}
 	r.counted.WithLabelValues(o.String()).Inc()
 	r.mu.Lock()
 	first := r.sheets[validator].charge(o, time.Now())

@@ -14,6 +14,7 @@ import (
 //
 //	config.toml         the operator's choices
 //	MEMBERS             there once the node has served only members
+//	pass                admits a follower that no validator lists
 //	genesis.json        the network's, with accounts.bin if it funds accounts
 //	keys/node.key       authenticates the node's connections
 //	keys/consensus.key  signs its votes; a follower has none
@@ -45,6 +46,9 @@ func (h Home) MembersMark() string { return h.Path("MEMBERS") }
 
 // NetworkMark returns the file in which a follower notes whether the validators serve only members.
 func (h Home) NetworkMark() string { return h.Path("NETWORK") }
+
+// PassFile returns the path of the pass by which a follower finds its own sources.
+func (h Home) PassFile() string { return h.Path("pass") }
 
 // GenesisFile returns the path of the genesis.
 func (h Home) GenesisFile() string { return h.Path("genesis.json") }

@@ -2536,6 +2536,105 @@ func (x *HistoryEntry) GetTimeUnixMs() int64 {
 	return 0
 }
 
+type GetPassRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The follower's public node key, in hex.
+	NodeKey string `protobuf:"bytes,1,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	// The HOST:PORT at which other followers reach its mesh, or empty if it feeds none.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPassRequest) Reset() {
+	*x = GetPassRequest{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPassRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPassRequest) ProtoMessage() {}
+
+func (x *GetPassRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPassRequest.ProtoReflect.Descriptor instead.
+func (*GetPassRequest) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetPassRequest) GetNodeKey() string {
+	if x != nil {
+		return x.NodeKey
+	}
+	return ""
+}
+
+func (x *GetPassRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type GetPassResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The follower keeps it, in hex, in the file "pass" of its home.
+	Pass          []byte `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPassResponse) Reset() {
+	*x = GetPassResponse{}
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPassResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPassResponse) ProtoMessage() {}
+
+func (x *GetPassResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_megablock_api_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPassResponse.ProtoReflect.Descriptor instead.
+func (*GetPassResponse) Descriptor() ([]byte, []int) {
+	return file_megablock_api_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetPassResponse) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
 var File_megablock_api_v1_api_proto protoreflect.FileDescriptor
 
 const file_megablock_api_v1_api_proto_rawDesc = "" +
@@ -2738,7 +2837,12 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x123\n" +
 	"\areceipt\x18\x03 \x01(\v2\x19.megablock.api.v1.ReceiptR\areceipt\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs2\x8f\n" +
+	"timeUnixMs\"E\n" +
+	"\x0eGetPassRequest\x12\x19\n" +
+	"\bnode_key\x18\x01 \x01(\tR\anodeKey\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"%\n" +
+	"\x0fGetPassResponse\x12\x12\n" +
+	"\x04pass\x18\x01 \x01(\fR\x04pass2\xdf\n" +
 	"\n" +
 	"\vNodeService\x12P\n" +
 	"\x06Submit\x12\x1f.megablock.api.v1.SubmitRequest\x1a .megablock.api.v1.SubmitResponse\"\x03\x90\x02\x02\x12a\n" +
@@ -2755,7 +2859,8 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\bGetLinks\x12!.megablock.api.v1.GetLinksRequest\x1a\".megablock.api.v1.GetLinksResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\n" +
 	"GetAccount\x12#.megablock.api.v1.GetAccountRequest\x1a$.megablock.api.v1.GetAccountResponse\"\x03\x90\x02\x01\x12V\n" +
-	"\bGetVotes\x12!.megablock.api.v1.GetVotesRequest\x1a\".megablock.api.v1.GetVotesResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\bGetVotes\x12!.megablock.api.v1.GetVotesRequest\x1a\".megablock.api.v1.GetVotesResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\aGetPass\x12 .megablock.api.v1.GetPassRequest\x1a!.megablock.api.v1.GetPassResponse\x12Y\n" +
 	"\tGetStatus\x12\".megablock.api.v1.GetStatusRequest\x1a#.megablock.api.v1.GetStatusResponse\"\x03\x90\x02\x01B:Z8tidewater.example/megablock/proto/megablock/api/v1;apiv1b\x06proto3"
 
 var (
@@ -2771,7 +2876,7 @@ func file_megablock_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_megablock_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_megablock_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_megablock_api_v1_api_proto_goTypes = []any{
 	(Outcome_Status)(0),              // 0: megablock.api.v1.Outcome.Status
 	(Fate_State)(0),                  // 1: megablock.api.v1.Fate.State
@@ -2808,18 +2913,20 @@ var file_megablock_api_v1_api_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),        // 32: megablock.api.v1.GetHistoryRequest
 	(*GetHistoryResponse)(nil),       // 33: megablock.api.v1.GetHistoryResponse
 	(*HistoryEntry)(nil),             // 34: megablock.api.v1.HistoryEntry
-	(*Error)(nil),                    // 35: megablock.api.v1.Error
-	(*Field)(nil),                    // 36: megablock.api.v1.Field
-	(*GetSchemaRequest)(nil),         // 37: megablock.api.v1.GetSchemaRequest
-	(*GetLinksRequest)(nil),          // 38: megablock.api.v1.GetLinksRequest
-	(*GetAccountRequest)(nil),        // 39: megablock.api.v1.GetAccountRequest
-	(*GetVotesRequest)(nil),          // 40: megablock.api.v1.GetVotesRequest
-	(*GetStatusRequest)(nil),         // 41: megablock.api.v1.GetStatusRequest
-	(*GetSchemaResponse)(nil),        // 42: megablock.api.v1.GetSchemaResponse
-	(*GetLinksResponse)(nil),         // 43: megablock.api.v1.GetLinksResponse
-	(*GetAccountResponse)(nil),       // 44: megablock.api.v1.GetAccountResponse
-	(*GetVotesResponse)(nil),         // 45: megablock.api.v1.GetVotesResponse
-	(*GetStatusResponse)(nil),        // 46: megablock.api.v1.GetStatusResponse
+	(*GetPassRequest)(nil),           // 35: megablock.api.v1.GetPassRequest
+	(*GetPassResponse)(nil),          // 36: megablock.api.v1.GetPassResponse
+	(*Error)(nil),                    // 37: megablock.api.v1.Error
+	(*Field)(nil),                    // 38: megablock.api.v1.Field
+	(*GetSchemaRequest)(nil),         // 39: megablock.api.v1.GetSchemaRequest
+	(*GetLinksRequest)(nil),          // 40: megablock.api.v1.GetLinksRequest
+	(*GetAccountRequest)(nil),        // 41: megablock.api.v1.GetAccountRequest
+	(*GetVotesRequest)(nil),          // 42: megablock.api.v1.GetVotesRequest
+	(*GetStatusRequest)(nil),         // 43: megablock.api.v1.GetStatusRequest
+	(*GetSchemaResponse)(nil),        // 44: megablock.api.v1.GetSchemaResponse
+	(*GetLinksResponse)(nil),         // 45: megablock.api.v1.GetLinksResponse
+	(*GetAccountResponse)(nil),       // 46: megablock.api.v1.GetAccountResponse
+	(*GetVotesResponse)(nil),         // 47: megablock.api.v1.GetVotesResponse
+	(*GetStatusResponse)(nil),        // 48: megablock.api.v1.GetStatusResponse
 }
 var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	0,  // 0: megablock.api.v1.Outcome.status:type_name -> megablock.api.v1.Outcome.Status
@@ -2831,7 +2938,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	5,  // 6: megablock.api.v1.SubmitResponse.certificate:type_name -> megablock.api.v1.Certificate
 	11, // 7: megablock.api.v1.SubmitStreamResponse.refusals:type_name -> megablock.api.v1.Refusal
 	12, // 8: megablock.api.v1.SubmitStreamResponse.settlements:type_name -> megablock.api.v1.Settlement
-	35, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
+	37, // 9: megablock.api.v1.Refusal.error:type_name -> megablock.api.v1.Error
 	6,  // 10: megablock.api.v1.GetReceiptsRequest.proof:type_name -> megablock.api.v1.Proof
 	3,  // 11: megablock.api.v1.GetReceiptsResponse.fates:type_name -> megablock.api.v1.Fate
 	5,  // 12: megablock.api.v1.GetReceiptsResponse.certificates:type_name -> megablock.api.v1.Certificate
@@ -2841,7 +2948,7 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	6,  // 16: megablock.api.v1.QueryRequest.proof:type_name -> megablock.api.v1.Proof
 	21, // 17: megablock.api.v1.QueryResponse.reads:type_name -> megablock.api.v1.Read
 	5,  // 18: megablock.api.v1.QueryResponse.certificate:type_name -> megablock.api.v1.Certificate
-	36, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
+	38, // 19: megablock.api.v1.QueryResponse.fields:type_name -> megablock.api.v1.Field
 	6,  // 20: megablock.api.v1.GetRootsRequest.proof:type_name -> megablock.api.v1.Proof
 	24, // 21: megablock.api.v1.GetRootsResponse.parts:type_name -> megablock.api.v1.PartRoots
 	5,  // 22: megablock.api.v1.GetRootsResponse.certificate:type_name -> megablock.api.v1.Certificate
@@ -2858,31 +2965,33 @@ var file_megablock_api_v1_api_proto_depIdxs = []int32{
 	13, // 33: megablock.api.v1.NodeService.GetReceipts:input_type -> megablock.api.v1.GetReceiptsRequest
 	15, // 34: megablock.api.v1.NodeService.DryRun:input_type -> megablock.api.v1.DryRunRequest
 	19, // 35: megablock.api.v1.NodeService.Query:input_type -> megablock.api.v1.QueryRequest
-	37, // 36: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
+	39, // 36: megablock.api.v1.NodeService.GetSchema:input_type -> megablock.api.v1.GetSchemaRequest
 	22, // 37: megablock.api.v1.NodeService.GetRoots:input_type -> megablock.api.v1.GetRootsRequest
 	25, // 38: megablock.api.v1.NodeService.GetMegablock:input_type -> megablock.api.v1.GetMegablockRequest
 	27, // 39: megablock.api.v1.NodeService.StreamMegablocks:input_type -> megablock.api.v1.StreamMegablocksRequest
 	32, // 40: megablock.api.v1.NodeService.GetHistory:input_type -> megablock.api.v1.GetHistoryRequest
-	38, // 41: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
-	39, // 42: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
-	40, // 43: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
-	41, // 44: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
-	8,  // 45: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
-	10, // 46: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
-	14, // 47: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
-	16, // 48: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
-	20, // 49: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
-	42, // 50: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
-	23, // 51: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
-	26, // 52: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
-	28, // 53: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
-	33, // 54: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
-	43, // 55: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
-	44, // 56: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
-	45, // 57: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
-	46, // 58: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
+	40, // 41: megablock.api.v1.NodeService.GetLinks:input_type -> megablock.api.v1.GetLinksRequest
+	41, // 42: megablock.api.v1.NodeService.GetAccount:input_type -> megablock.api.v1.GetAccountRequest
+	42, // 43: megablock.api.v1.NodeService.GetVotes:input_type -> megablock.api.v1.GetVotesRequest
+	35, // 44: megablock.api.v1.NodeService.GetPass:input_type -> megablock.api.v1.GetPassRequest
+	43, // 45: megablock.api.v1.NodeService.GetStatus:input_type -> megablock.api.v1.GetStatusRequest
+	8,  // 46: megablock.api.v1.NodeService.Submit:output_type -> megablock.api.v1.SubmitResponse
+	10, // 47: megablock.api.v1.NodeService.SubmitStream:output_type -> megablock.api.v1.SubmitStreamResponse
+	14, // 48: megablock.api.v1.NodeService.GetReceipts:output_type -> megablock.api.v1.GetReceiptsResponse
+	16, // 49: megablock.api.v1.NodeService.DryRun:output_type -> megablock.api.v1.DryRunResponse
+	20, // 50: megablock.api.v1.NodeService.Query:output_type -> megablock.api.v1.QueryResponse
+	44, // 51: megablock.api.v1.NodeService.GetSchema:output_type -> megablock.api.v1.GetSchemaResponse
+	23, // 52: megablock.api.v1.NodeService.GetRoots:output_type -> megablock.api.v1.GetRootsResponse
+	26, // 53: megablock.api.v1.NodeService.GetMegablock:output_type -> megablock.api.v1.GetMegablockResponse
+	28, // 54: megablock.api.v1.NodeService.StreamMegablocks:output_type -> megablock.api.v1.StreamMegablocksResponse
+	33, // 55: megablock.api.v1.NodeService.GetHistory:output_type -> megablock.api.v1.GetHistoryResponse
+	45, // 56: megablock.api.v1.NodeService.GetLinks:output_type -> megablock.api.v1.GetLinksResponse
+	46, // 57: megablock.api.v1.NodeService.GetAccount:output_type -> megablock.api.v1.GetAccountResponse
+	47, // 58: megablock.api.v1.NodeService.GetVotes:output_type -> megablock.api.v1.GetVotesResponse
+	36, // 59: megablock.api.v1.NodeService.GetPass:output_type -> megablock.api.v1.GetPassResponse
+	48, // 60: megablock.api.v1.NodeService.GetStatus:output_type -> megablock.api.v1.GetStatusResponse
+	46, // [46:61] is the sub-list for method output_type
+	31, // [31:46] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -2909,7 +3018,7 @@ func file_megablock_api_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_megablock_api_v1_api_proto_rawDesc), len(file_megablock_api_v1_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

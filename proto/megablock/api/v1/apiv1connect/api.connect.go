@@ -67,6 +67,8 @@ const (
 	NodeServiceGetAccountProcedure = "/megablock.api.v1.NodeService/GetAccount"
 	// NodeServiceGetVotesProcedure is the fully-qualified name of the NodeService's GetVotes RPC.
 	NodeServiceGetVotesProcedure = "/megablock.api.v1.NodeService/GetVotes"
+	// NodeServiceGetPassProcedure is the fully-qualified name of the NodeService's GetPass RPC.
+	NodeServiceGetPassProcedure = "/megablock.api.v1.NodeService/GetPass"
 	// NodeServiceGetStatusProcedure is the fully-qualified name of the NodeService's GetStatus RPC.
 	NodeServiceGetStatusProcedure = "/megablock.api.v1.NodeService/GetStatus"
 )
@@ -105,6 +107,8 @@ type NodeServiceClient interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetVotes returns the votes for motions that have not passed, without proof.
 	GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error)
+	// GetPass has a validator admit a follower of the member that calls.
+	GetPass(context.Context, *connect.Request[v1.GetPassRequest]) (*connect.Response[v1.GetPassResponse], error)
 	// GetStatus describes the node. It answers in every phase.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 }
@@ -209,6 +213,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getPass: connect.NewClient[v1.GetPassRequest, v1.GetPassResponse](
+			httpClient,
+			baseURL+NodeServiceGetPassProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetPass")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+NodeServiceGetStatusProcedure,
@@ -234,6 +244,7 @@ type nodeServiceClient struct {
 	getLinks         *connect.Client[v1.GetLinksRequest, v1.GetLinksResponse]
 	getAccount       *connect.Client[v1.GetAccountRequest, v1.GetAccountResponse]
 	getVotes         *connect.Client[v1.GetVotesRequest, v1.GetVotesResponse]
+	getPass          *connect.Client[v1.GetPassRequest, v1.GetPassResponse]
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
@@ -302,6 +313,11 @@ func (c *nodeServiceClient) GetVotes(ctx context.Context, req *connect.Request[v
 	return c.getVotes.CallUnary(ctx, req)
 }
 
+// GetPass calls megablock.api.v1.NodeService.GetPass.
+func (c *nodeServiceClient) GetPass(ctx context.Context, req *connect.Request[v1.GetPassRequest]) (*connect.Response[v1.GetPassResponse], error) {
+	return c.getPass.CallUnary(ctx, req)
+}
+
 // GetStatus calls megablock.api.v1.NodeService.GetStatus.
 func (c *nodeServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
@@ -341,6 +357,8 @@ type NodeServiceHandler interface {
 	GetAccount(context.Context, *connect.Request[v1.GetAccountRequest]) (*connect.Response[v1.GetAccountResponse], error)
 	// GetVotes returns the votes for motions that have not passed, without proof.
 	GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error)
+	// GetPass has a validator admit a follower of the member that calls.
+	GetPass(context.Context, *connect.Request[v1.GetPassRequest]) (*connect.Response[v1.GetPassResponse], error)
 	// GetStatus describes the node. It answers in every phase.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 }
@@ -441,6 +459,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceGetPassHandler := connect.NewUnaryHandler(
+		NodeServiceGetPassProcedure,
+		svc.GetPass,
+		connect.WithSchema(nodeServiceMethods.ByName("GetPass")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetStatusHandler := connect.NewUnaryHandler(
 		NodeServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -476,6 +500,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetAccountHandler.ServeHTTP(w, r)
 		case NodeServiceGetVotesProcedure:
 			nodeServiceGetVotesHandler.ServeHTTP(w, r)
+		case NodeServiceGetPassProcedure:
+			nodeServiceGetPassHandler.ServeHTTP(w, r)
 		case NodeServiceGetStatusProcedure:
 			nodeServiceGetStatusHandler.ServeHTTP(w, r)
 		default:
@@ -537,6 +563,10 @@ func (UnimplementedNodeServiceHandler) GetAccount(context.Context, *connect.Requ
 
 func (UnimplementedNodeServiceHandler) GetVotes(context.Context, *connect.Request[v1.GetVotesRequest]) (*connect.Response[v1.GetVotesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetVotes is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetPass(context.Context, *connect.Request[v1.GetPassRequest]) (*connect.Response[v1.GetPassResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("megablock.api.v1.NodeService.GetPass is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {

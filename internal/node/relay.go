@@ -1,0 +1,107 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/api/standing"
+	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/lane"
+	"tidewater.example/megablock/internal/mesh"
+	"tidewater.example/megablock/internal/relay"
+	"tidewater.example/megablock/internal/relay/pass"
+)
+
+const (
+	// passOnTimeout bounds a submission's way from a follower that feeds others to a validator.
+	passOnTimeout = 5 * time.Second
+	// A follower warns every warnEvery once its pass has less than renewWithin left.
+	renewWithin, warnEvery = 14 * 24 * time.Hour, time.Hour
+)
+
+// readPass returns the pass in a follower's home, or nil if there is none.
+func (n *node) readPass() (*pass.Pass, error) {
+	text, err := usertext.ReadFile(n.home.PassFile())
+	if errors.Is(err, fs.ErrNotExist) || n.isValidator() {
+		return nil, nil //nolint:nilnil // Most nodes have none.
+	}
+	var p *pass.Pass
+	if err == nil {
+		text, err = hex.AppendDecode(nil, bytes.Join(bytes.Fields(text), nil))
+	}
+	if err == nil {
+		p, err = pass.Parse(n.genesis.Hash(), text)
+	}
+	if err == nil && p.Follower != format.AddressOf(n.nodeKey) {
+		err = errors.New("it is another follower's")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; get another with 'megablock pass'", n.home.PassFile(), err)
+	}
+	return p, nil
+}
+
+func (n *node) loadPass() (err error) {
+	if n.pass, err = n.readPass(); n.pass != nil && n.config.History.Archive {
+		return fmt.Errorf("an archive must be listed in the validators' mesh.followers, or they would prune what it lacks: have it listed, and remove %s", n.home.PassFile())
+	}
+	return err
+}
+
+// openRelay gives a validator, and a follower with a pass, their part in feeding followers.
+func (n *node) openRelay() error {
+	c := relay.Config{Book: n.book, Key: n.nodeKey, Mesh: n.mesh, Network: n.network, Logger: n.log, Metrics: n.metrics}
+	if n.pass != nil {
+		c.Validators = func() []mesh.Validator { return n.peers(math.MaxInt64) }
+	} else if !n.isValidator() {
+		return nil
+	}
+	n.relay = relay.New(c)
+	n.network = n.relay
+	n.add("relay", n.relay.Run)
+	if n.pass == nil {
+		return nil
+	}
+	n.relay.PassOn(lane.TopicSubmit, passOnTimeout)
+	n.add("pass", n.followPass)
+	return n.mesh.SetCredential(n.pass.Bytes)
+}
+
+// watchRelay tells the relay where to find the node's heights. It has a follower with a pass go by stamps for
+// its standing, and so neither by what its sources say nor by its own clock.
+func (n *node) watchRelay(c *standing.Config) {
+	if n.relay == nil {
+		return
+	}
+	greeting := c.Greeting
+	n.relay.Watch(relay.Heights{Newest: c.Newest, Held: c.Height, Greeted: func() bool { _, known := greeting(); return known }})
+	if n.pass != nil {
+		c.Network, c.Greeting, c.Time = n.relay.Witnesses(), func() (format.Height, bool) { return 0, true }, func() time.Time { return time.Time{} }
+	}
+}
+
+// followPass takes up a pass that is renewed, and warns of one that soon must be.
+func (n *node) followPass(ctx context.Context) error {
+	for held, warned := n.pass, (time.Time{}); wait.Sleep(ctx, reloadEvery); {
+		if p, _ := n.readPass(); p != nil && !bytes.Equal(p.Bytes, held.Bytes) {
+			held = p
+			n.log.Info("the pass has been renewed", "expiry", p.Expiry)
+			if err := n.mesh.SetCredential(p.Bytes); err != nil {
+				return err
+			}
+		}
+		if err := held.Holds(n.book.Coming(), time.Now().Add(renewWithin)); err != nil && time.Since(warned) > warnEvery {
+			warned = time.Now()
+			n.log.Warn("renew this follower's pass with 'megablock pass': it is about to expire or has, or its validator has other keys", "expiry", held.Expiry)
+		}
+	}
+	return nil
+}
