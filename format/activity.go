@@ -58,7 +58,7 @@ func (tx *Tx) Concerns(subject Subject, r Receipt) bool {
 // mayPrecedeUse reports whether ordering gives a code to transactions that have not used their reference.
 func mayPrecedeUse(code string) bool {
 	switch code {
-	case CodeNotAdopted, CodeUnsupported, CodeUnauthorized, CodeUnknownApplication, CodeSinglesOnly, CodeTooLarge,
+	case CodeNotAdopted, CodeUnsupported, CodeUnauthorized, CodeUnknownApplication, CodeSinglesOnly, CodeTooLarge, CodeSuspended,
 		CodeUntimely, CodeTableFull, CodeNoCredit, CodeDuplicate, CodeStaleReference:
 		return true
 	}

@@ -191,6 +191,20 @@ func TestASubscriberIsWokenByItsOwnEntries(t *testing.T) {
 	}
 }
 
+func TestABundleThatASuspensionEndedLeavesNoGap(t *testing.T) {
+	f := newFixture(t, 2, 2)
+	h := f.chain.Next([]*format.Tx{f.chain.Tx(5, 0, 1)})
+	ended := format.Result{ID: f.chain.Tx(5, 0, 1).ID, Outcome: format.Reject(0, format.CodeSuspended, "")}
+	h.NodeResults = format.Results{{Ordered: 1, List: append([]format.Result{ended}, h.NodeResults[0].List...)}}
+	h.Log(t, f.log)
+	h.Write(t, f.store)
+	x, stop := f.start(runPostings)
+	defer stop()
+	if postings, err := x.postingsOf(1, nil); err != nil || len(postings) == 0 {
+		t.Errorf("the height has %d postings, and %v", len(postings), err)
+	}
+}
+
 var benchmarkRuns = flag.Int("runs", 2, "the runs in BenchmarkPage, of which 160 hold 100 million transactions")
 
 // BenchmarkPage has two heights of 3,750 transactions in each run, and fills that up with others' postings.

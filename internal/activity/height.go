@@ -116,23 +116,28 @@ func (s *scan) addCut(queues map[string]*queue) error {
 		tx, err := late(i)
 		if err != nil {
 			return err
+		} else if tx != nil {
+			s.add(tx, &results[i], placeOf(format.NodePart, i), noBatch)
 		}
-		s.add(tx, &results[i], placeOf(format.NodePart, i), noBatch)
 	}
 	return nil
 }
 
 // lateBundles returns a function that finds a bundle which had waited, by its index among the node's results of a height.
+// It gives nil for one that a suspension ended, since nothing records which height ordered that.
 func (x *Index) lateBundles(height format.Height, results int) (func(index int) (*format.Tx, error), error) {
 	encoded, err := x.history.Transcript(height)
 	if err != nil {
 		return nil, err
 	}
-	transcript, err := format.ParseTranscript(encoded)
+	var transcript format.Transcript
+	if encoded != nil {
+		transcript, err = format.ParseTranscript(encoded)
+	}
 	return func(index int) (*format.Tx, error) {
 		entry := index - (results - len(transcript)) // The bundles that ran come last.
 		if entry < 0 {
-			return nil, fmt.Errorf("height %d has a result of no transaction", height)
+			return nil, nil
 		}
 		at := transcript[entry].Bundle
 		left, err := order.ReadLeftover(x.history, at.Ordered, order.Slot{Part: format.NodePart, Index: at.Index})
@@ -171,6 +176,9 @@ func (x *Index) load(height format.Height, p posting) (e Entry, _ error) {
 		if left, err = order.ReadLeftover(x.history, e.Receipt.Ordered, order.Slot{Part: part}); err == nil {
 			e.Tx = left.Txs[index]
 		}
+	}
+	if err == nil && e.Tx == nil {
+		err = errDamaged
 	}
 	return e, err
 }

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -190,7 +191,7 @@ func (s span) inFile(dir string, r *run) (found []posting, _ error) {
 	if s.backward {
 		start, step = s.high, -1
 	}
-	i := sort.Search(r.count, func(i int) bool { return pages.at(i).compare(start) >= 0 }) + min(step, 0)
+	i := pages.search(start) + min(step, 0)
 	for ; i >= 0 && i < r.count && len(found) < s.most && s.has(pages.at(i)); i += step {
 		found = append(found, pages.at(i))
 	}
@@ -204,6 +205,28 @@ type pageReader struct {
 	number int
 	page   [pageBytes]byte
 	err    error
+}
+
+// search returns the index of the first posting that is not below one. Hashes are even, so it guesses the place
+// from the keys on either side. Every third step halves the range instead, since a busy subject fills many pages.
+func (r *pageReader) search(wanted posting) int {
+	low, high, lowKey, highKey := 0, r.run.count, 0.0, float64(math.MaxUint64)
+	for step := 1; low < high; step++ {
+		i := (low + high) / 2
+		if share := (float64(wanted.key) - lowKey) / (highKey - lowKey); step%3 != 0 && share >= 0 && share < 1 {
+			i = low + int(share*float64(high-low))
+		}
+		first, last := max(i-i%pagePostings, low), min(i-i%pagePostings+pagePostings, high)-1
+		switch {
+		case r.at(first).compare(wanted) >= 0:
+			high, highKey = first, float64(r.at(first).key)
+		case r.at(last).compare(wanted) < 0:
+			low, lowKey = last+1, float64(r.at(last).key)
+		default:
+			return first + sort.Search(last-first, func(i int) bool { return r.at(first+i).compare(wanted) >= 0 })
+		}
+	}
+	return low
 }
 
 func (r *pageReader) at(i int) posting {

@@ -34,4 +34,3 @@ It does not model feeds, prices of rows, or later assets. The resolver's propert
 
 - Only the first party can revoke a proposal.
 - `GetAccount` has no proof, so "unused" is one node's word. Sending again is safe whatever it says.
-- The web page shows neither parties nor references.

@@ -67,17 +67,19 @@ type transaction struct {
 	Reason string `json:"reason,omitempty"`
 
 	// An expired bundle lacks these, since nothing records which height ordered it.
-	Sender format.Address `json:"sender,omitzero"`
-	Legs   []leg          `json:"legs,omitempty"`
-	Memo   string         `json:"memo,omitempty"` // its start, quoted
+	Sender    format.Address `json:"sender,omitzero"`
+	Legs      []leg          `json:"legs,omitempty"`
+	Memo      string         `json:"memo,omitempty"` // its start, quoted
+	Reference uint64         `json:"reference,omitempty,string"`
 }
 
 type leg struct {
-	Application string   `json:"application"`
-	Call        string   `json:"call"`
-	Purse       *purse   `json:"purse,omitempty"` // after a bundle's leg that its application accepted
-	Returned    string   `json:"returned,omitempty"`
-	Events      []string `json:"events,omitempty"`
+	Application string         `json:"application"`
+	Call        string         `json:"call"`
+	Party       format.Address `json:"party,omitzero"`  // that it acts for, if the transaction has any
+	Purse       *purse         `json:"purse,omitempty"` // after a bundle's leg that its application accepted
+	Returned    string         `json:"returned,omitempty"`
+	Events      []string       `json:"events,omitempty"`
 }
 
 type purse struct {
@@ -199,6 +201,11 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 			legs[i].Call = txs[at].Call(i, result.Outputs)
 		}
 		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.Genesis, Of: p.SchemaOf}, legs, purses, result.Outputs)
+		sections := txs[at].Sections()
+		for i := range sections.Actors {
+			t.Legs[i].Party = txs[at].Actor(i)
+		}
+		t.Reference = sections.Reference
 		if memo := txs[at].Memo(); len(memo) > 0 {
 			t.Memo = readableMemo(memo)
 		}

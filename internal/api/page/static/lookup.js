@@ -118,6 +118,7 @@ async function transaction(id) {
     card(heading, facts({
       'ID': html('code', t.id),
       'Sender': t.sender && accountLink(t.sender),
+      'Reference': t.reference,
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
       'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), whatWasKept(t)],
@@ -140,6 +141,7 @@ function legOf(t, leg, i) {
       html('p', html('strong', leg.application), ' ', html('span.fate', fate)),
       html('p', readable(leg.call)),
       fate === 'rejected' && html('p', 'Because ', why(t)),
+      leg.party && html('p', html('span.quiet', 'Acts for '), accountLink(leg.party)),
       leg.events?.map(event => html('p', html('span.quiet', 'Emitted '), readable(event))),
       leg.returned && html('p', html('span.quiet', 'Returned '), readable(leg.returned)),
       leg.purse && purse(leg.purse)));
