@@ -51,6 +51,9 @@ func Changes(old, next *Charter) (lines []string) {
 		was := old.Applications[part]
 		if t.Rules != was.Rules {
 			say("%s is upgraded from rules %d to %d, which cannot be undone", t.Name, was.Rules, t.Rules)
+			if t.SinglesOnly {
+				say("%s settles nothing new from then until over two thirds of the power have replaced its program", t.Name)
+			}
 		}
 		if t.Schema != was.Schema {
 			say("%s gets the schema %s", t.Name, t.Schema)

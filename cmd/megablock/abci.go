@@ -71,6 +71,7 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 	// Off by default: [abci.Config.GRPC] says when to turn it on.
 	flags.BoolVar(&options.GRPC, "grpc", false, "speak gRPC to the application, in place of the socket protocol")
 	flags.StringVar(&options.Address, "address", "", "where the application listens, if it cannot be told: `tcp://HOST:PORT` or unix://PATH")
+	flags.Uint64Var(&options.Rules, "rules", 0, "the `number` that the charter gives this release's rules")
 	// Off by default: [abci.Config.RulesFrom] says when to set it.
 	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")
 	// Off by default: [abci.Config.BacklogFrom] says why, and when to set it.

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -125,4 +126,41 @@ func TestAnApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
 	u.expectBack(follower)
 	stop()
 	c.CheckNewest(n.Nodes...)
+}
+
+func TestAnABCIApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
+	kv := genesis.Application{Name: "kv", SinglesOnly: true, Config: json.RawMessage(`{"snapshots": true}`)}
+	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), kv), 1, 1, 1, 1, 0)
+	ServeKV([]string{Megablock(), "abci", Self(t)}, n.Nodes...)
+	c := convene(n)
+	stop, upgraded := c.KeepPaying(), []string{Megablock(), "abci", "--rules=1", Self(t)}
+	ApplyKV(n, "count=1")
+	WantText(t, c.amend("--home="+c.ClientHome(), "application kv rules 1"), "until over two thirds of the power have replaced its program")
+
+	waiting := must.Get(c.Client.Sign(SignedBy(Alice, format.Leg{App: "kv", Call: []byte("count=2")})))
+	submission := Begin(c.Client, client.Submission{Sign: func() (*format.Tx, error) { return waiting, nil }})
+	c.AwaitMore(30)
+	if submission.Ended() {
+		t.Fatal("the earlier program has run work under the new rules")
+	}
+	for _, v := range n.Nodes[:4] {
+		StopCleanly(v)
+		ServeKV(upgraded, v)
+		Start(v)
+		AwaitReady(v)
+	}
+	WantKVCount(n, "2", submission.Await(t).Height, n.Nodes[:4]...)
+
+	t.Log("a new follower has only the new program")
+	var height format.Height
+	for value := 3; value <= 7; value++ { // enough for a snapshot
+		height = ApplyKV(n, fmt.Sprint("count=", value))
+	}
+	follower := n.Nodes[4]
+	Wipe(follower)
+	ServeKV(upgraded, follower)
+	Start(follower)
+	AwaitReady(follower)
+	WantKVCount(n, "7", height, follower)
+	stop()
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
@@ -30,8 +31,10 @@ func startCouncil(t *testing.T, powers ...int64) *council {
 	return convene(NewNetworkOf(t, BuiltIn("ledger", "exchange"), powers...))
 }
 
-func convene(n *Network) *council {
-	n.SetBlockInterval(genesis.MinBlockInterval)
+func convene(n *Network) *council { return conveneAt(n, genesis.MinBlockInterval) }
+
+func conveneAt(n *Network, interval time.Duration) *council {
+	n.SetBlockInterval(interval)
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)

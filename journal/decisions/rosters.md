@@ -47,6 +47,7 @@ A call for links pins no key, since the validator at that address may have chang
 ## Left to build
 
 - Adding an application. The number of parts is fixed in manifests' checks, records, history and the executor.
-- Rules for ABCI applications, and with them the end of `rules_from` and `--backlog-from`.
+- The end of `rules_from` and `--backlog-from`. A vote replaces both, and the node derives the first from the charter, but be37683 documents them and its chains' replays need them.
+- An ABCI application's next program is put in place by hand, so that application pauses for as long as two thirds of the operators take.
 - Prices in a new network, bought growth, the cashier, and the charge in the receipt.
 - The client's endpoints never grow in number, and it learns of a move alone only from `Terms`.

@@ -92,11 +92,12 @@ func (a *Adapter) resume() error {
 	}
 	settled, err := a.journal.block(spans.last().block)
 	saved, savedErr := a.journal.saved()
-	if err := errors.Join(err, savedErr); err != nil {
+	rules, rulesErr := a.journal.number(lastRules)
+	if err := errors.Join(err, savedErr, rulesErr); err != nil {
 		return a.unusable(err)
 	}
 	// New rules cannot run the earlier blocks again, so a replay after an upgrade needs the state as it is now.
-	if spans.last().last < a.config.RulesFrom && !slices.Contains(a.copies, settled.number) {
+	if (spans.last().last < a.config.RulesFrom || uint64(rules) < a.config.Rules) && !slices.Contains(a.copies, settled.number) {
 		if err := a.beginCopy(); err != nil {
 			return err
 		}

@@ -78,3 +78,17 @@ func (p refusing) Info(ctx context.Context) (protocol.Info, error) {
 	}
 	return info, err
 }
+
+// checkRules fails if all the work that is left for a copy has rules which its program lacks.
+func (r *Replica) checkRules(info protocol.Info) error {
+	book := r.history.Book()
+	from, lacking := book.FirstWith(r.Part, info.NewestRules+1)
+	if !lacking || info.Height+1 < from {
+		return nil
+	}
+	// Only this program can run what was ordered before, for an application that has one program at a time.
+	if queued, _ := r.queuedBelow(from, info.Height); queued && r.SinglesOnly {
+		return nil
+	}
+	return fmt.Errorf("the charter asks for rules %d, and its program has only %d: replace that", book.At(info.Height + 1).Applications[r.Part].Rules, info.NewestRules)
+}

@@ -187,20 +187,20 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 		return reject(format.CodeBadCall, "%s is a number from %d to %d", field, n.least, n.most)
 	case known:
 		*n.place = value.Uint
-	case field == "rules" && value.Kind == number && value.Uint > tenant.Rules && !tenant.SinglesOnly:
+	case field == "rules" && value.Kind == number && value.Uint > tenant.Rules && value.Uint <= maxRules:
 		tenant.Rules = value.Uint
 	case field == "schema" && value.Kind == format.KindBytes && len(value.Data) == len(tenant.Schema):
 		copy(tenant.Schema[:], value.Data)
 	case field == "state" && (value == format.Text("suspended") || value == format.Text("running")):
 		tenant.Suspended = value.Data == "suspended"
 	default:
-		return reject(format.CodeUnsupported, "no such field or value: rules only rise, and not for singles_only; state is suspended or running; a schema has 32 bytes")
+		return reject(format.CodeUnsupported, "no such field or value: rules only rise; state is suspended or running; a schema has 32 bytes")
 	}
 	return nil
 }
 
-// maxShare bounds an application's weight.
-const maxShare = 1 << 16
+// maxShare bounds an application's weight, and maxRules its rules.
+const maxShare, maxRules = 1 << 16, 1 << 32
 
 // Preview returns the charter that the council would make of one by some calls, or else why it could not. It knows no rows.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
