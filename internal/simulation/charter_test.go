@@ -3,15 +3,24 @@ package simulation
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/certificate/comet"
+	"tidewater.example/megablock/internal/consensus/engine"
+	"tidewater.example/megablock/internal/history/links"
+	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/node/adoption"
 )
 
@@ -43,13 +52,19 @@ func (c *clients) govern() {
 			tx := must.Get(draft.Sign(key))
 			txs, c.sent, c.genuine[string(tx.Bytes)] = append(txs, tx), append(c.sent, tx), true
 		}
-		motion := nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))
-		if now.affairs.motions%3 == 2 {
-			motion = nodeLeg("set", format.Text("max_rows"), format.Uint(100))
+		motion := []format.Leg{nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))}
+		switch turn := (now.affairs.motions + uint64(c.seed/4%2)) % 4; {
+		case turn == 1 && len(c.genesis.Validators) <= 4: // More would not fit in a transaction here.
+			motion = nil
+			for _, v := range scaled(c.genesis, now.affairs.nextScale()) {
+				motion = append(motion, nodeLeg("validator", format.Text(v.Name), format.Text("power"), format.Uint(uint64(v.Power))))
+			}
+		case turn%2 == 1:
+			motion = []format.Leg{nodeLeg("set", format.Text("max_rows"), format.Uint(100))}
 		}
 		for slot := range c.genesis.Validators {
 			if c.oneIn(2) {
-				sign(operatorKey(slot), nodeLeg("vote", format.Uint(now.affairs.motions+1)), motion)
+				sign(operatorKey(slot), append([]format.Leg{nodeLeg("vote", format.Uint(now.affairs.motions+1))}, motion...)...)
 			}
 		}
 		to := format.AddressOf(clientKey(byte(c.IntN(6)))).Value()
@@ -58,11 +73,80 @@ func (c *clients) govern() {
 	}
 }
 
+// scaled returns the validators with every power multiplied. That is another roster to the product, which must hand over to it
+// and whose certificates the old one does not take. But the same validators are a quorum, so every check and adversary holds across it.
+func scaled(g *genesis.Genesis, scale int64) genesis.Roster {
+	roster := slices.Clone(g.Roster())
+	for slot := range roster {
+		roster[slot].Power *= scale
+	}
+	return roster
+}
+
+func (a serialAffairs) nextScale() int64 { return int64(len(a.eras)) + 2 }
+
+// validatorsAt returns those of a height, as CometBFT sees them.
+func (w *world) validatorsAt(height format.Height) *types.ValidatorSet {
+	scale := int64(1)
+	if !w.bare {
+		for _, start := range w.oracle.now().affairs.eras {
+			if start <= height {
+				scale++
+			}
+		}
+	}
+	return comet.NetworkOf(w.genesis, scaled(w.genesis, scale)).Validators
+}
+
+// linkSources has a node ask each validator that it can reach, whether or not its own mesh runs.
+func (l *life) linkSources() (sources []links.Source) {
+	for _, to := range l.validators() {
+		sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
+			if to == l.node || !sleep(ctx, l.upTo(20*ms)) {
+				return nil, errLink
+			}
+			return l.callEarly(ctx, to.peer, topic, request)
+		})
+	}
+	return sources
+}
+
+// followLinks is the product's own search for the charters that a node has missed.
+func (l *life) followLinks() {
+	l.links.Serve(l.endpoint, func() []byte {
+		if c, err := l.engine.Certificate(l.engine.Newest()); err == nil {
+			return c.Bytes
+		}
+		return nil
+	})
+	l.launch("links", links.Follower{
+		Store: l.links, Height: l.executor.Height, Patience: time.Second + 2*l.genesis.BlockInterval.Duration, Lag: l.genesis.MaxLag(),
+		Sources: l.linkSources, Learn: l.engine.Learn,
+	}.Run)
+}
+
+// openEngineWithLinks fetches links first if the signer's directory needs them, as a node does.
+func (l *life) openEngineWithLinks(fs disk, logger *slog.Logger) (*engine.Engine, error) {
+	for {
+		e, err := l.openEngine(fs, logger)
+		if !errors.Is(err, certificate.ErrUnknownRoster) || !sleep(l.ctx, time.Second) {
+			return e, err
+		}
+		l.count("starts that need links first")
+		for _, source := range l.linkSources() {
+			if _, err := l.links.Fetch(l.ctx, source); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
 // serialAffairs is the part of a [serial] that those legs change.
 type serialAffairs struct {
 	starts    []format.Height       // of the charters announced
 	operators map[int]format.Height // by slot: the start of the first charter that has it, or zero if that is yet to come
 	amended   bool                  // by the height that is being ordered
+	eras      []format.Height       // the starts of those that scale the powers
 	motions   uint64
 	votes     map[int]string // by slot: the call
 	credit    map[format.Address]uint64
@@ -114,13 +198,14 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 		return format.CodeUnauthorized
 	case method == "vote" && call.Args[0].Uint != a.motions+1:
 		return format.CodeStaleMotion
-	case method == "set" && s.charterPending():
+	case leg > 1: // The first call stands for the motion.
+	case (method == "set" || method == "validator") && s.charterPending():
 		return format.CodeBacklog
 	case method != "vote" && s.passes(slot, method):
-		if a.motions++; method == "set" {
-			a.amended = true
-		} else {
+		if a.motions++; method == "grant" {
 			a.credit[call.Args[0].Address()] += call.Args[2].Uint
+		} else if a.amended = true; method == "validator" {
+			a.eras = append(slices.Clip(a.eras), s.height+genesis.Notice)
 		}
 	}
 	return ""
@@ -194,6 +279,9 @@ func (o *oracle) checkLinks(l *life, height format.Height) {
 func (o *oracle) countAffairs(before, after serialAffairs) {
 	if len(after.starts) > len(before.starts) {
 		o.count(fmt.Sprint("charters, number ", min(len(after.starts), 3)))
+	}
+	if slices.Contains(after.eras, o.now().height) {
+		o.count("changes of roster")
 	}
 	if len(after.credit) > len(before.credit) {
 		o.count("heights that open rows")

@@ -29,7 +29,7 @@
 //	lemmas     check the steps of the arguments for the promises, each as it is taken
 //	retention  checks what a node prunes, and what it regains
 //	oracle     checks every vote, commit, receipt and read against a serial run
-//	clients    write and read, and demand progress of whole nodes in the calm
+//	clients    vote for amendments, some of which change the roster; write and read, and demand progress of whole nodes in the calm
 //	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few

@@ -114,3 +114,30 @@ func FuzzParse(f *testing.F) {
 		tally.Disputed()
 	})
 }
+
+func TestANewRosterReweighsReportsAndForgetsThoseOfOldKeys(t *testing.T) {
+	roster := genesis.Roster{{Power: 1, NodeKey: format.Address{1}}, {Power: 1, NodeKey: format.Address{2}}, {Power: 1, NodeKey: format.Address{3}}, {}}
+	tally := report.NewTally(roster)
+	want := func(agreed bool, when string) {
+		t.Helper()
+		if got, ok := tally.Agreed(input); ok != agreed || ok && got != result(7) {
+			t.Errorf("%s: agreed %v, %t", when, got, ok)
+		}
+	}
+	reweigh := func(slot int, v genesis.Validator) {
+		roster = slices.Clone(roster)
+		roster[slot] = v
+		tally.Reweigh(roster)
+	}
+	reweigh(3, genesis.Validator{NodeKey: format.Address{4}})
+	tally.Add(3, says(input, 7))
+	tally.Add(2, says(input, 8))
+	tally.Add(0, says(input, 7))
+	want(false, "a newcomer has no power")
+	reweigh(3, genesis.Validator{Power: 4, NodeKey: format.Address{4}})
+	want(true, "the newcomer has power")
+	reweigh(0, genesis.Validator{Power: 1, NodeKey: format.Address{5}})
+	want(false, "a key has been replaced")
+	tally.Add(0, says(input, 7))
+	want(true, "its successor has reported")
+}

@@ -40,7 +40,12 @@ func Sign(g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signe
 
 // SignWith is [Sign] for any genesis, given each validator's consensus key.
 func SignWith(key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signers ...int) []byte {
-	network, encoded := comet.NewNetwork(g), manifest.Encode()
+	return SignFor(g.Roster(), key, g, manifest, headerTime, signers...)
+}
+
+// SignFor is [SignWith] for a later roster.
+func SignFor(roster genesis.Roster, key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, manifest *format.Manifest, headerTime int64, signers ...int) []byte {
+	network, encoded := comet.NetworkOf(g, roster), manifest.Encode()
 	header := &types.Header{
 		Version:         cmtversion.Consensus{Block: version.BlockProtocol},
 		ChainID:         network.ChainID,
@@ -54,7 +59,7 @@ func SignWith(key func(validator int) ed25519.PrivateKey, g *genesis.Genesis, ma
 		Height:  header.Height,
 		BlockID: types.BlockID{Hash: header.Hash(), PartSetHeader: types.PartSetHeader{Total: 1, Hash: header.DataHash}},
 	}
-	for range g.Validators {
+	for range network.Index {
 		commit.Signatures = append(commit.Signatures, types.NewCommitSigAbsent())
 	}
 	if len(signers) == 0 {
