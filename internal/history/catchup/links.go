@@ -20,10 +20,12 @@ func (f *fetcher) links(ctx context.Context, record *order.Record) error {
 		q := request{kind: kindLink, height: record.Manifest.Height, link: len(book.Charters()), circle: f.circle}
 		link, err := askWhole(ctx, f.peers, q, certificate.MaxLinkBytes, func(b []byte) (v verified, err error) {
 			v.encoded = bytes.Clone(b)
-			v.charter, err = certificate.VerifyLink(book, v.encoded)
+			if v.charter, err = certificate.VerifyLink(book, v.encoded); err != nil && len(book.Charters()) > q.link {
+				return verified{}, nil // It has come by another way meanwhile, so a true answer no longer follows the book.
+			}
 			return v, err
 		})
-		if err == nil {
+		if err == nil && link.charter != nil {
 			err = f.history.AddLink(link.encoded, link.charter)
 		}
 		if err != nil {
