@@ -154,3 +154,11 @@ func readFeeds(r *codec.Reader, legs []Leg) []Feed {
 	}
 	return feeds
 }
+
+// Growth returns the bytes of state that the transaction buys for each leg.
+func (tx *Tx) Growth() uint64 {
+	if tx.IsPlain() {
+		return 0
+	}
+	return tx.Sections().Growth
+}

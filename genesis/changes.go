@@ -68,7 +68,9 @@ func Changes(old, next *Charter) (lines []string) {
 		number("the time_share of "+t.Name, was.TimeShare, t.TimeShare)
 		number("the byte_share of "+t.Name, was.ByteShare, t.ByteShare)
 		number("the max_growth of "+t.Name, was.MaxGrowth, t.MaxGrowth)
+		number("the free_growth of "+t.Name, was.FreeGrowth, t.FreeGrowth)
 	}
+	number("growth_price", old.GrowthPrice, next.GrowthPrice)
 	number("byte_price", old.BytePrice, next.BytePrice)
 	number("row_price", old.RowPrice, next.RowPrice)
 	number("max_rows", old.MaxRows, next.MaxRows)

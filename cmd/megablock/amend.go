@@ -30,8 +30,8 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   rotate NAME @CONSENSUS @NODE                   'megablock amend keys' prints this call
   move NAME MESH API
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
-  application NAME max_growth | time_share | byte_share | leg_price | public_rate NUMBER
-  set byte_price | row_price | max_rows NUMBER
+  application NAME max_growth | free_growth | time_share | byte_share | leg_price | public_rate NUMBER
+  set byte_price | growth_price | row_price | max_rows NUMBER
   set council @ACCOUNT
   grant @ACCOUNT RATE CREDIT MAX_RANGES          opens a row if need be, sets its rate and ranges (16 or more), and adds credit`
 

@@ -142,13 +142,16 @@ func charterLines(c *genesis.Charter) []string {
 		if t.TimeShare != 1 || t.ByteShare != 1 {
 			line += fmt.Sprintf(", shares of %d in time and %d in bytes", t.TimeShare, t.ByteShare)
 		}
+		if t.FreeGrowth < genesis.MaxMaxGrowth {
+			line += fmt.Sprintf(", %d bytes of growth free for a leg", t.FreeGrowth)
+		}
 		if c.HasPrices() {
 			line += fmt.Sprintf(", %d credit a leg, %d a height for the public", t.LegPrice, t.PublicRate)
 		}
 		lines = append(lines, line+"\n")
 	}
 	if c.HasPrices() {
-		lines = append(lines, fmt.Sprintf("bytes\t%d credit each\n", c.BytePrice))
+		lines = append(lines, fmt.Sprintf("bytes\t%d credit for each that is signed, and %d for each of growth\n", c.BytePrice, c.GrowthPrice))
 	}
 	return append(lines, fmt.Sprintf("rows\tat most %d, for %d credit each\n", c.MaxRows, c.RowPrice))
 }

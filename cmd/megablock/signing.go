@@ -19,7 +19,7 @@ import (
 // signingFlags say who signs some legs, and what is done with them.
 type signingFlags struct {
 	from, sponsor, memo string
-	reference           uint64
+	reference, growth   uint64
 	dryRun, signOnly    bool
 
 	prepare   string
@@ -37,6 +37,7 @@ func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
 	flags.StringVar(&f.sponsor, "sponsor", "", "the `name` of a key that sends it and pays the network, and does nothing else")
 	flags.StringVar(&f.memo, "memo", "", "public text to sign and store with it, which 'megablock block' and the web page show")
 	flags.Uint64Var(&f.reference, "reference", 0, "a `number` that --from can use once, so that repeating the command cannot pay twice; count up from 1")
+	flags.Uint64Var(&f.growth, "growth", 0, "the `bytes` of new state to buy for each leg, on a network that sells them; a new record takes a few hundred")
 	flags.StringVar(&f.prepare, "prepare", "", "write a `file` for 'megablock sign' and 'megablock send', and send nothing; it needs --reference")
 	flags.StringVar(&f.notBefore, "not-before", "", "with --prepare, the `time` from which it can be sent, such as 2027-01-08T17:00:00Z")
 	flags.DurationVar(&f.validFor, "valid-for", 72*time.Hour, "with --prepare, how long it can be sent")
@@ -74,7 +75,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 	if err != nil {
 		return nil, fmt.Errorf("--from: %w", err)
 	}
-	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Reference: f.reference, Feeds: f.feeds}}
+	t := client.Transaction{Memo: []byte(f.memo), Sections: format.Sections{Growth: f.growth, Reference: f.reference, Feeds: f.feeds}}
 	alone := f.sponsor == "" && f.prepare == "" && cmp.Or(actors...) == ""
 	if name := s.accounts.holder(from); name != "" && alone {
 		// Few accounts have replaced their keys, so the others are spared the question.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/client"
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
@@ -69,7 +70,7 @@ func TestPricesAndASuspensionSpareEveryoneElse(t *testing.T) {
 	if receipt := must.Get(c.Client.Submit(ctx, Payment())); receipt.Outcome.Code != format.CodeSuspended {
 		t.Errorf("a bundle with the exchange: %+v", receipt.Outcome)
 	}
-	if row, _, _ := c.Client.Row(ctx, alice, client.ReadOptions{}); 100000-row.Credit != terms.Price(len(tip.Signed()), tip.Legs) {
+	if row, _, _ := c.Client.Row(ctx, alice, client.ReadOptions{}); 100000-row.Credit != terms.Price(tip) {
 		t.Errorf("the sender has %d credit left", row.Credit)
 	}
 	stranger := SignedBy(testnet.Key("", ""), Tip().Legs...)
@@ -163,4 +164,33 @@ func TestAnABCIApplicationIsUpgradedWhileTheOthersGoOn(t *testing.T) {
 	AwaitReady(follower)
 	WantKVCount(n, "7", height, follower)
 	stop()
+}
+
+func TestStrangersGetNoRoomOnceGrowthHasAPrice(t *testing.T) {
+	c := startCouncil(t, 1)
+	home, alice := "--home="+c.ClientHome(), format.AddressOf(Alice)
+	c.amend(home, "set growth_price 2, application ledger free_growth 16, grant @"+alice.String()+" 0 5000 16")
+	submit := func(want string, growth uint64, tx client.Transaction) {
+		t.Helper()
+		tx.Growth = growth
+		if receipt, err := c.Client.Submit(Patient(t), tx); err != nil || receipt.Outcome.Code != want {
+			t.Fatalf("with %d bytes bought: %+v, %v", growth, receipt, err)
+		}
+	}
+	submit(appkit.CodeFull, 0, Tip()) // The payee has no account.
+	submit(appkit.CodeFull, 10, Tip())
+	submit("", 400, Tip())
+	submit("", 0, Tip())
+	bundle := SignedBy(Alice, client.Leg("ledger", "withdraw", format.Text("USD"), format.Uint(5)),
+		client.Leg("ledger", "deposit", public(testnet.Key("", "")), format.Text("USD"), format.Text("all")))
+	submit(appkit.CodeFull, 0, bundle)
+	submit("", 400, bundle)
+	if row, _, _ := c.Client.Row(Patient(t), alice, client.ReadOptions{}); row.Credit != 5000-2*(10+400+2*400) {
+		t.Errorf("the sender has %d credit left", row.Credit)
+	}
+	stranger := SignedBy(testnet.Key("", ""), Tip().Legs...)
+	stranger.Growth = 400
+	if _, err := Ask(c.Nodes[0].Raw.Submit, &apiv1.SubmitRequest{Transaction: must.Get(c.Client.Sign(stranger)).Bytes}); ErrorCode(err) != apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
+		t.Errorf("a stranger that buys growth: %v", err)
+	}
 }

@@ -150,7 +150,8 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 	if err != nil {
 		return err
 	}
-	if _, ok := s.genesis.Part(name); !ok {
+	part, ok := s.genesis.Part(name)
+	if !ok {
 		return fmt.Errorf("the genesis in %s has no application %q", s.home, name)
 	}
 	unlock, err := s.lock(ctx)
@@ -182,6 +183,7 @@ func WithApplication(ctx context.Context, options Options, name string, use func
 		return err
 	}
 	defer client.Close()
+	client.Terms = &protocol.Terms{Book: s.book, Part: part}
 	if err := AwaitApplication(ctx, client); err != nil {
 		return fmt.Errorf("%s at %s: %w", name, endpoint.Address, err)
 	}

@@ -37,11 +37,29 @@ A call for links pins no key, since the validator at that address may have chang
 
 **Whoever cannot pay falls back on the public,** so a row is never worse than none. The public's debt is one number for each application, in the head. The door leaves an eighth of that quota alone, since all validators admit at once.
 
+**The public buys no growth.** A quota refills and state stays, so any rate would fill an application in the end: 100 records a second take about two hours for 128 MiB.
+
+## Figures
+
+`go test ./e2e/upgrade -run ChangesUnderLoad -long -v`: 10,000 transfers a second from one shipped client, no delay between nodes, blocks of 125 ms. One run, on 32 cores that others had loaded to between 40 and 50, so only the gaps are worth much.
+Each phase runs from its vote to 24 heights after its start. No transaction failed.
+
+| Phase | Nodes | p99 | Longest gap between receipts |
+|---|---|---|---|
+| Calm | 7 | 163 ms | 146 ms |
+| Seven join | 14 | 227 ms | 191 ms |
+| They take all the power at one height, and the founders are removed | 14 | 214 ms | 156 ms |
+| Two replace their keys | 7 | 187 ms | 149 ms |
+| One is killed, and removed | 6 | 176 ms | 164 ms |
+
+In the simulation, 6 of 150 seeds of whole nodes come to a change of roster, since that takes a motion and 64 heights. It only scales the powers, so that every check holds across it.
+
 ## What failed
 
 - **Hanging up on removed validators at the change.** When all three were replaced at one height, the chain went on, and the client hung: none of its endpoints ever showed it a certificate of the new era.
   Newcomers could also have been cut off from the only copies of the last batches. A leaver now stays connected for 64 heights, without power. A replaced key does not.
 - **`UNFUNDED` came back as `OVERLOADED`** for a window after each start, by the rule that a refusal for backlog says that the bytes are not on their way. The client then tried for a minute. It now gives up after five.
+- **A wiped node took true links for forgeries,** if the one that it had asked for came by another way meanwhile. It then asked for ever. The black-box audit found it.
 - A copy that lacked the rules opened and closed a session ten times a second, and logged each. It now stays away.
 
 ## Left to build
@@ -49,5 +67,5 @@ A call for links pins no key, since the validator at that address may have chang
 - Adding an application. The number of parts is fixed in manifests' checks, records, history and the executor.
 - The end of `rules_from` and `--backlog-from`. A vote replaces both, and the node derives the first from the charter, but be37683 documents them and its chains' replays need them.
 - An ABCI application's next program is put in place by hand, so that application pauses for as long as two thirds of the operators take.
-- Prices in a new network, bought growth, the cashier, and the charge in the receipt.
+- Prices in a new network, a client that finds the growth that it needs, the cashier, and the charge in the receipt.
 - The client's endpoints never grow in number, and it learns of a move alone only from `Terms`.

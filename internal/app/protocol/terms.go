@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -30,4 +31,38 @@ func (t *Terms) complete(info *Info) {
 		first = math.MaxInt64
 	}
 	info.RulesFrom = max(info.RulesFrom, first)
+}
+
+// limit sets the bounds on growth. Until then an item's LegGrowth is what its transaction has bought.
+func (t *Terms) limit(request *ExecuteRequest) {
+	if t == nil {
+		return
+	}
+	tenant := t.at(request.Height)
+	if request.Rules > 0 {
+		request.MaxGrowth = tenant.MaxGrowth
+	}
+	unbounded := request.Rules == 0 || tenant.FreeGrowth >= genesis.MaxMaxGrowth
+	if unbounded && !slices.ContainsFunc(request.Items, func(item Item) bool { return item.LegGrowth != nil }) {
+		return
+	}
+	request.Items = slices.Clone(request.Items)
+	for i := range request.Items {
+		switch item := &request.Items[i]; {
+		case unbounded:
+			item.LegGrowth = nil
+		case item.LegGrowth == nil:
+			item.LegGrowth = &tenant.FreeGrowth
+		default:
+			item.LegGrowth = new(tenant.FreeGrowth + *item.LegGrowth)
+		}
+	}
+}
+
+// Bought returns the [Item.LegGrowth] of a transaction's legs, before [Terms] have added what is free.
+func Bought(tx *format.Tx) *uint64 {
+	if growth := tx.Growth(); growth > 0 {
+		return new(growth)
+	}
+	return nil
 }

@@ -42,6 +42,7 @@ type itemRecord struct {
 	Purses  [][]byte                `json:"purses"`
 	Single  bool                    `json:"single,omitempty"`
 	Undo    bool                    `json:"undo,omitempty"`
+	Growth  *uint64                 `json:"growth,omitempty"` // that was bought
 	Result  string                  `json:"result"`
 	Outputs format.Hash             `json:"outputs"`
 	Effects uint32                  `json:"effects"`
@@ -51,7 +52,7 @@ func (e *evidence) addStep(t *Task, results []protocol.Result, root format.Hash)
 	record := stepRecord{Height: t.height, Time: t.time, Rules: t.rules, Root: root}
 	for i, item := range t.request(0).Items {
 		r := itemRecord{
-			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo,
+			ID: t.id(i), Sender: item.Sender, Single: item.Single, Undo: item.Undo, Growth: item.LegGrowth,
 			Result: describe(results[i]), Outputs: bundle.Digest(results[i : i+1]), Effects: results[i].Effects,
 		}
 		r.Senders = map[int]*format.Address{}
@@ -99,7 +100,7 @@ func (s stepRecord) request(parent protocol.Version) (protocol.ExecuteRequest, e
 		if len(r.Purses) != len(r.Calls) {
 			return request, fmt.Errorf("%w: transaction %s", format.ErrMalformed, r.ID)
 		}
-		item := protocol.Item{Sender: r.Sender, Single: r.Single, Undo: r.Undo}
+		item := protocol.Item{Sender: r.Sender, Single: r.Single, Undo: r.Undo, LegGrowth: r.Growth}
 		for i, call := range r.Calls {
 			purse, err := format.ParsePurse(r.Purses[i])
 			if err != nil {

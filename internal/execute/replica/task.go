@@ -96,7 +96,7 @@ func singles(txs []*format.Tx) []protocol.Item {
 	for i, tx := range txs {
 		order.Expect(txs[i:])
 		legs[i].Call = tx.Legs[0].Call
-		items[i] = protocol.Item{Sender: tx.Actor(0), Legs: legs[i : i+1], Single: true}
+		items[i] = protocol.Item{Sender: tx.Actor(0), Legs: legs[i : i+1], Single: true, LegGrowth: protocol.Bought(tx)}
 	}
 	return items
 }

@@ -44,6 +44,9 @@ func pay(row *format.Row, amount uint64) bool {
 // payPublicly takes an even part of a price from the public quota of each leg's application, or else nothing.
 // It leaves a reserve of so many heights' worth alone.
 func (t *till) payPublicly(tx *format.Tx, price, reserve uint64) format.Outcome {
+	if tx.Growth() > 0 { // State stays for good, so strangers get none of it.
+		return format.Outcome{Status: format.Refused, Code: format.CodeUnfunded, Reason: fmt.Sprintf("it costs %d credit, which the sender lacks, and the public buys no growth", price)}
+	}
 	each := (price + uint64(len(tx.Legs)) - 1) / uint64(len(tx.Legs))
 	for i, leg := range tx.Legs {
 		part := t.charter.Part(leg.App)
@@ -63,7 +66,7 @@ func (t *till) payPublicly(tx *format.Tx, price, reserve uint64) format.Outcome 
 
 // charge takes a transaction's price from its sender, or if that has too little, from the public.
 func (t *sitting) charge(till *till, tx *format.Tx) format.Outcome {
-	price := till.charter.Price(len(tx.Signed()), tx.Legs)
+	price := till.charter.Price(tx)
 	if price == 0 {
 		return format.Outcome{}
 	}
@@ -81,7 +84,7 @@ func (s *State) affords(tx *format.Tx) format.Outcome {
 	if till == nil {
 		return format.Outcome{}
 	}
-	price := till.charter.Price(len(tx.Signed()), tx.Legs)
+	price := till.charter.Price(tx)
 	row, _ := s.affairs.table.find(tx.Sender())
 	if row = row.Refilled(s.height+1, s.genesis.Window); pay(&row, price) {
 		return format.Outcome{}

@@ -266,7 +266,7 @@ func TestACouncilOfTwoInThreeKeys(t *testing.T) {
 	g.want(format.CodeUnauthorized, g.sign(keyOf(1), raise))
 	g.want(format.CodeUnauthorized, g.sealed(account(4), leg("open", account(5))))
 	for _, unbuilt := range []format.Leg{
-		leg("set", "growth_price", 1), leg("set", "max_rows", math.MaxInt), leg("set", "council", 1),
+		leg("set", "cashier", "a"), leg("set", "max_rows", math.MaxInt), leg("set", "council", 1),
 		leg("application", "a", "suspended", 1), leg("application", "a", "rules", 0), leg("application", "old", "rules", math.MaxInt),
 	} {
 		g.want(format.CodeUnsupported, g.sealed(council, leg("set", "row_price", 1), unbuilt))

@@ -152,10 +152,12 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 		c.RowPrice = value.Uint
 	case name == "byte_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
 		c.BytePrice = value.Uint
+	case name == "growth_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
+		c.GrowthPrice = value.Uint
 	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
 		c.MaxRows = value.Uint
 	default:
-		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, byte_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
+		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, byte_price and growth_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
 	}
 	return f
 }
@@ -178,10 +180,11 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	}{
 		"leg_price": {&tenant.LegPrice, 0, genesis.MaxPrice}, "public_rate": {&tenant.PublicRate, 0, format.MaxRate},
 		"time_share": {&tenant.TimeShare, 1, maxShare}, "byte_share": {&tenant.ByteShare, 1, maxShare},
-		"max_growth": {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
+		"free_growth": {&tenant.FreeGrowth, 0, genesis.MaxMaxGrowth},
+		"max_growth":  {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
 	}
 	switch n, known := numbers[field]; {
-	case field == "max_growth" && tenant.Rules == 0:
+	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:
 		return reject(format.CodeUnsupported, "under rules 0 an application takes its room from the genesis")
 	case known && (value.Kind != number || value.Uint < n.least || value.Uint > n.most):
 		return reject(format.CodeBadCall, "%s is a number from %d to %d", field, n.least, n.most)

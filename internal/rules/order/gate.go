@@ -11,16 +11,13 @@ func gate(c *genesis.Charter, tx *format.Tx) format.Outcome {
 	if tx.IsPlain() {
 		return format.Outcome{}
 	}
-	sections, what := tx.Sections(), ""
-	switch {
-	case sections.Growth != 0:
-		what = "bought growth"
-	}
-	switch {
-	case !c.Adopted() && (what != "" || !isAdoption(tx)):
+	switch growth := tx.Growth(); {
+	case !c.Adopted() && !isAdoption(tx):
 		return format.Reject(0, format.CodeNotAdopted, "this network takes no sections, seals, paths or node legs until its first charter starts")
-	case what != "":
-		return format.Reject(0, format.CodeUnsupported, "this network does not support "+what)
+	case growth > 0 && c.GrowthPrice == 0:
+		return format.Reject(0, format.CodeUnsupported, "this network does not sell growth")
+	case growth > genesis.MaxLegGrowth:
+		return format.Reject(0, format.CodeUnsupported, "a leg can buy 16 MiB of growth at most")
 	}
 	return format.Outcome{}
 }
