@@ -90,6 +90,17 @@ func TestAProposerScoutsItsOwnCutWhileTheSegmentsRun(t *testing.T) {
 	})
 }
 
+func TestAProposerScoutsEvenAFewBundlesWhileTheSegmentsRun(t *testing.T) {
+	const callTime, segments = time.Millisecond, 6 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := newTimedCluster(t, shortInterval, callTime)
+		c.submit([]format.Leg{leg("c", "work", 0, uint64((segments - callTime).Milliseconds()))})
+		ids := c.submitAs(keyOf(1), copies(20, loan(4)...)...)
+		c.decideWithin(segments + 3*callTime) // two passes and the seal
+		c.expectApplied(ids)
+	})
+}
+
 // The guesses are of every kind, and the rehearsal ends in the middle of a pass, or while a call of it hangs.
 func TestTheWorstCutIsRehearsedWithinTheDeadlineAndChangesNoResult(t *testing.T) {
 	padded := loan(format.MaxLegs)

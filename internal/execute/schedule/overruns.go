@@ -20,7 +20,6 @@ type Below struct {
 
 // busyBundles is how many bundles make a megablock busy, though it had time for them all. The
 // door keeps a surge near what there is time for, so only some of its megablocks are full.
-// Fewer are not worth a [Rehearsal].
 const busyBundles = 512
 
 func (b Below) isBusy() bool {
@@ -44,7 +43,11 @@ func (b Below) window() (size int) {
 }
 
 // IsWorthRehearsing reports whether a rehearsal pays, where a megablock has so many bundles to choose from.
-func IsWorthRehearsing(bundles int) bool { return bundles >= busyBundles }
+// One that has its cut makes only the calls that the passes would, and makes them while the segments run.
+// One that follows the lanes makes many more.
+func IsWorthRehearsing(bundles int, hasCut bool) bool {
+	return bundles >= busyBundles || hasCut && bundles > busyBundles/32
+}
 
 // needsTime reports whether the megablock has left bundles that can run, and that are known to
 // need the passes' time.
