@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/base/printable"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/node/testnet"
 	"tidewater.example/megablock/internal/rules/order"
@@ -147,7 +148,7 @@ func (s *session) review(ctx context.Context, motion []format.Leg, force bool) (
 	}
 	v := &amendView{Calls: calls(motion), Changes: genesis.Changes(old, next), Motion: format.Motion(motion), Number: votes.Number}
 	v.advice = fmt.Sprintf("operators with %d of %d voting power each run: megablock amend --key FILE --motion %d %s",
-		old.Roster.Quorum(), old.Roster.Total(), v.Number, quoteForShell(strings.Join(v.Calls, ", ")))
+		old.Roster.Quorum(), old.Roster.Total(), v.Number, printable.ShellWord(strings.Join(v.Calls, ", ")))
 	if old.Council != (format.Address{}) {
 		v.advice = "repeat this with --from " + s.accounts.name(old.Council) + ", and to gather its seals, with --prepare FILE --reference NUMBER"
 	}
@@ -177,8 +178,6 @@ func calls(motion []format.Leg) (texts []string) {
 	}
 	return texts
 }
-
-func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 // sendAmendment stops at the vote that passes the motion.
 func (c *cli) sendAmendment(ctx context.Context, s *session, f amendFlags, legs []format.Leg) (sent []view, _ error) {
@@ -249,7 +248,7 @@ type callView struct {
 }
 
 func (v callView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "%s\n  megablock amend %s\n", v.before, quoteForShell(v.Call))
+	fmt.Fprintf(w, "%s\n  megablock amend %s\n", v.before, printable.ShellWord(v.Call))
 }
 
 func (c *cli) nextKeysCommand() *cobra.Command {

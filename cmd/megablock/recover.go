@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,12 @@ It says what it assumes, and changes nothing until you confirm that. It deletes 
 			err := node.RecoverSigner(cmd.Context(), c.home, gone, voidAbove, func(r node.Recovery) error {
 				done = r
 				explainRecovery(c.stderr, r, voidAbove)
+				name := cmp.Or(r.Validator, "yes") // An input that has ended must not pass for an empty name.
 				if answer == "" {
-					fmt.Fprintf(c.stderr, "If all that is true, type this validator's name, %s: ", r.Validator)
+					fmt.Fprintf(c.stderr, "If all that is true, type this validator's name, %s: ", name)
 					answer = readLine(cmd.Context(), cmd.InOrStdin())
 				}
-				if answer != r.Validator {
+				if answer != name {
 					return errors.New("that was not this validator's name, so nothing has been changed")
 				}
 				return nil

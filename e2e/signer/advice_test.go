@@ -11,13 +11,11 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 )
 
 // The operator restores a backup of data/ and removes signer/, as the handbook says, and learns from a first start what to do.
 // The machine has not rebooted, so its memo still has a later height.
 func TestVoidingGoesOnFromABackupOnAMachineThatHasNotRebooted(t *testing.T) {
-	bug := knownbug.Expect(t, "--void-above does not end the halt if the node has started once beside a later memo")
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1)
 	v, backup := n.Nodes[0], filepath.Join(t.TempDir(), "data")
 	Start(v)
@@ -41,7 +39,7 @@ func TestVoidingGoesOnFromABackupOnAMachineThatHasNotRebooted(t *testing.T) {
 	Await(t, "a vote or a refusal", func() bool {
 		status := v.Status()
 		if strings.Contains(status.GetDetail(), "cannot be recovered") {
-			bug.Errorf("it says: %s", status.GetDetail())
+			t.Errorf("it says: %s", status.GetDetail())
 			return true
 		}
 		return status.GetVoting()
@@ -49,7 +47,6 @@ func TestVoidingGoesOnFromABackupOnAMachineThatHasNotRebooted(t *testing.T) {
 }
 
 func TestTheCommandAfterARebootCanBePastedIntoAShell(t *testing.T) {
-	bug := knownbug.Expect(t, "status prints a validator's name into a command without quoting it")
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	n.EditGenesis(func(g *genesis.Genesis) { g.Validators[3].Name = "North Bank, Ltd" })
 	Start(n.Nodes...)
@@ -63,6 +60,6 @@ func TestTheCommandAfterARebootCanBePastedIntoAShell(t *testing.T) {
 	v.Process.Stop()
 	pasted := exec.CommandContext(Patient(t), "sh", "-c", `"$0" `+advice+` --home "$1" --confirm "$2"`, Megablock(), string(v.Home), v.Name)
 	if output, err := pasted.CombinedOutput(); err != nil {
-		bug.Errorf("megablock %s: %s", advice, output)
+		t.Errorf("megablock %s: %s", advice, output)
 	}
 }

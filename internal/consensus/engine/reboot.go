@@ -143,7 +143,7 @@ func (v *voter) awaitedAfterReboot() []string {
 func whyRebooted(awaited []string) string {
 	return fmt.Sprintf("the machine has restarted, and without %s nothing rules out that its disk was rolled back. "+
 		"The key votes again once they are back, or the chain has gone on without it. If neither can happen, and this disk was not restored from an image, "+
-		"stop the node, run 'megablock recover-signer --gone %s' and start it", strings.Join(awaited, ", "), strings.Join(awaited, ","))
+		"stop the node, run 'megablock recover-signer %s' and start it", strings.Join(awaited, ", "), goneFlag(awaited))
 }
 
 // warnings says what would make the next start need an operator.
