@@ -25,8 +25,8 @@ const (
 	leastKept = 64
 	// defaultReads is how far back heights can be read, unless [Options.Reads] says otherwise.
 	defaultReads = 10 * time.Minute
-	// defaultMemory holds 2.5 million accounts, or the hot ones among any number. See journal/decisions/pages.md.
-	defaultMemory = 512 << 20
+	// defaultMemory holds two million accounts, or the hot ones among any number. See journal/decisions/pages.md.
+	defaultMemory = 384 << 20
 	// maxLogRate is the bytes that each second of that may take on disk. 27,000 writes a second to accounts take a sixth of it.
 	maxLogRate = 8 << 20
 )
@@ -52,7 +52,7 @@ type Options struct {
 	// many as are due in 30 seconds if that is more.
 	Keep int
 	// Memory is how many MiB of the newest state stay in memory. The rest stays on the disk, and
-	// takes 6 bytes of memory a record. Zero means 512. It changes no result.
+	// takes 6 bytes of memory a record. Zero means 384. It changes no result.
 	Memory uint32
 	// Reads is how far back older heights can be read and proved, from the disk, at
 	// the genesis's block interval. Zero means ten minutes. Each second takes at most 8 MiB.

@@ -89,6 +89,9 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 		"MEGABLOCK_READS":       reads.String(),
 		"GOMAXPROCS":            strconv.Itoa(min(runtime.GOMAXPROCS(0), maxApplicationProcs)),
 	}
+	if c.StateMemory > 0 {
+		variables["MEGABLOCK_MEMORY"] = strconv.FormatUint(uint64(c.StateMemory), 10)
+	}
 	p := &supervise.Process{
 		Name:    name,
 		Command: slices.Clone(command),

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	benchMemory  = flag.Int64("memory", 512, "the MiB of the state that BenchmarkPages keeps in memory")
+	benchMemory  = flag.Int64("memory", 384, "the MiB of the state that BenchmarkPages keeps in memory")
 	benchUniform = flag.Bool("uniform", false, "whether BenchmarkPages draws all keys alike, and not by Zipf's law")
 )
 
@@ -90,6 +90,7 @@ func BenchmarkPages(b *testing.B) {
 	runtime.ReadMemStats(&heap)
 	b.ReportMetric(float64(s.forest.Bytes()+int(heap.HeapAlloc))/(1<<20), "MiB")
 
+	b.ReportMetric(float64(s.saver.disk.db.Metrics().Total().TableBytesCompacted)/1e9, "compacted-GB")
 	root := must.Get(s.Info()).Root
 	must.Do(s.Close())
 	b.ReportMetric(float64(s.sweeper.sweeps), "sweeps")

@@ -95,7 +95,11 @@ func (s *Shard) load(block int) (*page, error) {
 	if err := s.readAt(data, s.end(block-1)); err != nil {
 		return nil, err
 	}
-	return parsePage(data)
+	p, err := parsePage(data)
+	if err == nil {
+		p.fillHashes()
+	}
+	return p, err
 }
 
 // A shardWriter encodes a [Shard].
@@ -196,8 +200,8 @@ func (f *Forest) read(shard *Shard, s *stub) (part pagePart, err error) {
 		}
 		f.cache.add(id, p)
 	}
-	if part, err = p.find(s); err != nil {
-		return pagePart{}, f.fail(&s.path, err)
+	if part = p.find(s); part.hash() != s.hash {
+		return pagePart{}, f.fail(&s.path, ErrBadPage)
 	}
 	return part, nil
 }
@@ -231,9 +235,6 @@ type place struct {
 
 // locate takes a key that is in none of t's leaves.
 func (t *Tree) locate(key []byte) (at place) {
-	if t.shards == nil {
-		return at
-	}
 	at.path = PathOf(key)
 	n := t.forest.arena.node(t.root)
 	for !n.isLeaf() {
@@ -245,16 +246,4 @@ func (t *Tree) locate(key []byte) (at place) {
 		}
 	}
 	return at
-}
-
-// valueAt lends the value of a key at its place, or returns nil.
-func (f *Forest) valueAt(at *place, key []byte) []byte {
-	if at.shard == nil {
-		return nil
-	}
-	part, err := f.read(at.shard, &at.stub)
-	if err != nil {
-		return nil
-	}
-	return part.get(&at.path, key)
 }

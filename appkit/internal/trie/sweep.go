@@ -104,7 +104,7 @@ func (s *Sweeper) visit(r ref) {
 	}
 }
 
-// copy takes a stub's entries from the earlier file.
+// copy takes a stub's entries from the earlier file. It goes by that file's checksum, and leaves the hashes to whoever reads them.
 func (s *Sweeper) copy(from stub) {
 	old := s.tree.Shard(s.fold.Index)
 	block := old.block(&from.path)
@@ -113,7 +113,7 @@ func (s *Sweeper) copy(from stub) {
 		return
 	}
 	data := s.old[old.end(block-1):old.end(block)]
-	if weightOf(data) == from.extent { // It is all of the block, for which the checksum will do.
+	if weightOf(data) == from.extent { // It is all of the block.
 		s.out.data = append(s.out.data, data...)
 		return
 	}
@@ -123,9 +123,9 @@ func (s *Sweeper) copy(from stub) {
 		}
 		s.block = block
 	}
-	var part pagePart
-	if part, s.failure = s.parsed.find(&from); s.failure == nil {
-		s.out.data = append(s.out.data, part.encoded()...)
+	part := s.parsed.find(&from)
+	if s.out.data = append(s.out.data, part.encoded()...); part.stub().extent != from.extent {
+		s.failure = ErrBadPage
 	}
 }
 

@@ -3,8 +3,10 @@ package disktest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"slices"
 	"strconv"
@@ -117,11 +119,25 @@ func newReader[N ~uint64](open func(io.Reader, N) *record.Reader, r io.Reader, n
 // Clone copies the files of a disk that is at rest, synced or not.
 func Clone(disk *vfs.MemFS) *vfs.MemFS {
 	clone := vfs.NewCrashableMem()
-	for _, path := range Files(disk, "/") {
-		must.Do(clone.MkdirAll(disk.PathDir(path), 0o700))
-		Write(clone, path, Read(disk, path))
-	}
+	copyInto(clone, disk, "/")
 	return clone
+}
+
+// copyInto skips a file that is removed meanwhile, since a program that has halted may still be tidying up.
+func copyInto(clone, disk *vfs.MemFS, path string) {
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	defer must.Get(file, err).Close()
+	if !must.Get(file.Stat()).IsDir() {
+		must.Do(clone.MkdirAll(disk.PathDir(path), 0o700))
+		Write(clone, path, must.Get(io.ReadAll(file)))
+		return
+	}
+	for _, name := range must.Get(disk.List(path)) {
+		copyInto(clone, disk, disk.PathJoin(path, name))
+	}
 }
 
 // Files lists the files in and below a directory.

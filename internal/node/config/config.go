@@ -48,7 +48,9 @@ type Config struct {
 	// a chain that an earlier version of them has run needs it, and an earlier build refuses the key. No gain
 	// was measured. See journal/bugs/kit/built-in-results-changed-silently.md.
 	RulesFrom format.Height `toml:"rules_from,omitempty" comment:"After an upgrade that changed their results, the first height that this version of the built-in applications ran."`
-	Capacity  int           `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
+	// StateMemory changes no result. See journal/decisions/pages.md.
+	StateMemory uint32 `toml:"state_memory_mib,omitempty" comment:"How many MiB of its state each application on the kit keeps in memory. The rest stays on disk. 0 means 384."`
+	Capacity    int    `toml:"capacity" comment:"The transactions a second that the network's validators can verify and execute. It sizes the lanes and the cuts, so all should set about the same. 0 means the default, which suits four cores."`
 
 	Log     Log     `toml:"log"`
 	Mesh    Mesh    `toml:"mesh" comment:"All traffic between nodes."`
