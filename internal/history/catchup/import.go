@@ -19,6 +19,8 @@ const (
 	// chunksEach bounds the chunks on their way to one application. Imports share
 	// nothing, so an application that hangs in one holds up no other.
 	chunksEach = 4
+	// Small chunks would leave an import waiting for round trips. So up to smallChunksEach go at once, if they weigh no more than one large.
+	smallChunksEach = 16
 	// chunkTimeout is how long the first chunk is sought before a newer height is tried. The others share the link.
 	chunkTimeout = 2 * attemptTimeout
 	// One peer's word can end that search after firstGrace, maxMoves times: see [Source.grace].
@@ -40,7 +42,8 @@ type importer struct {
 	// resumeOnly has the height count as gone unless the application has kept some of its chunks.
 	resumeOnly bool
 
-	root format.Hash // from the height's certificate
+	bytes *atomic.Int64 // of the last chunk that the application has taken
+	root  format.Hash   // from the height's certificate
 }
 
 // run fails with [errGone] if peers do not serve the snapshot. Its first chunk is sought
@@ -55,7 +58,7 @@ func (i importer) run(ctx, offer context.Context) error {
 	if sub.IsUnnamed() {
 		return errGone // Every honest chunk would be taken for a lie.
 	}
-	i.root = sub.Root
+	i.root, i.bytes = sub.Root, new(atomic.Int64)
 	name := s.config.Genesis.Applications[i.part].Name
 	defer s.progress.end(i.part)
 	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
@@ -93,7 +96,7 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 	}
 	var done atomic.Bool
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(chunksEach)
+	group.SetLimit(min(max(protocol.MaxChunkBytes/max(int(i.bytes.Load()), 1), chunksEach), smallChunksEach))
 	for _, index := range missing {
 		if groupCtx.Err() != nil {
 			break
@@ -154,6 +157,7 @@ func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.Impor
 		}
 		switch progress, err := i.app.Import(ctx, i.height, i.root, data); {
 		case err == nil && !slices.Contains(progress.Missing, index):
+			i.bytes.Store(int64(len(data)))
 			return progress, nil
 		case err != nil && !errors.Is(err, protocol.ErrBadChunk):
 			return none, err
