@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -103,7 +102,6 @@ func (a *hoarding) Import(ctx context.Context, height format.Height, root format
 func TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	bug := knownbug.Expect(t, "an import that always fails is repeated at the same height if the application keeps its chunks")
 	const tries = 5
 	n := startWithApplication(t)
 	app := &hoarding{Application: n.host("", false)}
@@ -113,9 +111,11 @@ func TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight(t *testi
 		} else if !errors.Is(err, errCrashed) {
 			t.Fatal(err)
 		}
-		n.advance()
+		for range staleHeights / 15 { // So it is stale by the last try.
+			n.advance()
+		}
 	}
-	bug.Errorf("it was given height %d %d times, and the chain is at %d", app.height, tries, n.chain.Height())
+	t.Errorf("it was given height %d %d times, and the chain is at %d", app.height, tries, n.chain.Height())
 }
 
 func TestStatusSaysWhyAnImportHasFailedUntilOneSucceeds(t *testing.T) {

@@ -26,6 +26,8 @@ const (
 	// One peer's word can end that search after firstGrace, maxMoves times: see [Source.grace].
 	firstGrace = 4 * time.Second
 	maxMoves   = 4
+	// An import that fails without taking a chunk keeps its height, and the chunks that it has, until the chain is staleHeights further.
+	staleHeights = 512
 )
 
 // An importer brings one application to its certified state at a height. The application
@@ -42,8 +44,7 @@ type importer struct {
 	// resumeOnly has the height count as gone unless the application has kept some of its chunks.
 	resumeOnly bool
 
-	bytes *atomic.Int64 // of the last chunk that the application has taken
-	root  format.Hash   // from the height's certificate
+	root format.Hash // from the height's certificate
 }
 
 // run fails with [errGone] if peers do not serve the snapshot. Its first chunk is sought
@@ -58,7 +59,8 @@ func (i importer) run(ctx, offer context.Context) error {
 	if sub.IsUnnamed() {
 		return errGone // Every honest chunk would be taken for a lie.
 	}
-	i.root, i.bytes = sub.Root, new(atomic.Int64)
+	i.root = sub.Root
+	s.taken[i.part].Store(0)
 	name := s.config.Genesis.Applications[i.part].Name
 	defer s.progress.end(i.part)
 	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
@@ -96,7 +98,7 @@ func (i importer) round(ctx context.Context, missing []int) (protocol.ImportProg
 	}
 	var done atomic.Bool
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(min(max(protocol.MaxChunkBytes/max(int(i.bytes.Load()), 1), chunksEach), smallChunksEach))
+	group.SetLimit(min(max(protocol.MaxChunkBytes/max(int(i.source.taken[i.part].Load()), 1), chunksEach), smallChunksEach))
 	for _, index := range missing {
 		if groupCtx.Err() != nil {
 			break
@@ -157,7 +159,7 @@ func (i importer) chunk(ctx, seeking context.Context, index int) (protocol.Impor
 		}
 		switch progress, err := i.app.Import(ctx, i.height, i.root, data); {
 		case err == nil && !slices.Contains(progress.Missing, index):
-			i.bytes.Store(int64(len(data)))
+			i.source.taken[i.part].Store(int64(len(data)))
 			return progress, nil
 		case err != nil && !errors.Is(err, protocol.ErrBadChunk):
 			return none, err
