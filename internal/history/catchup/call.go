@@ -90,6 +90,17 @@ func (p *peers) overdue() map[mesh.Peer]bool {
 	return who
 }
 
+// mayBeSending reports whether a call is overdue that may only be queued behind other replies, for one who has waited since then.
+func (p *peers) mayBeSending(since time.Time) bool {
+	overdue := len(p.overdue()) > 0
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, at := range p.supplied {
+		since = latest(since, at)
+	}
+	return overdue && time.Since(since) < 2*replyTimeout
+}
+
 // call fetches one page from one peer.
 func (p *peers) call(ctx context.Context, peer mesh.Peer, q request) (page, error) {
 	ctx, cancel := p.replyContext(ctx, peer, q)

@@ -22,7 +22,8 @@ const leftAt = 5
 
 // startLeaping returns a network whose first application writes and deletes keys at every height. Validator 0 has
 // jumped to the tip, and its copy is returned. Unless that is sound, it has run another height in the place of its last.
-func startLeaping(t *testing.T, sound bool) (*network, *appkit.Host) {
+// The first of its peers have the given manners from its jump on.
+func startLeaping(t *testing.T, sound bool, manners ...manner) (*network, *appkit.Host) {
 	n := newNetwork(t, historytest.Genesis(validators, 3, window))
 	app := appkit.App{Name: "app0", Run: func(leg *appkit.Leg) error {
 		height := uint64(leg.Height)
@@ -60,6 +61,9 @@ func startLeaping(t *testing.T, sound bool) (*network, *appkit.Host) {
 		t.Fatal("the state does not change")
 	}
 	n.nodes[0].progress.begin(1, "another application", time.Now().Add(time.Hour)) // holds the backfill
+	for i, m := range manners {
+		n.nodes[1+i].face.behave(m)
+	}
 	n.jump(n.nodes[0])
 	return n, hosts[0]
 }
@@ -90,8 +94,7 @@ func TestAnApplicationLeapsPastABadPeer(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	test := func(t *testing.T, m manner) {
-		n, app := startLeaping(t, true)
-		n.nodes[1].face.behave(m)
+		n, app := startLeaping(t, true, m)
 		n.expectAtTip(app)
 		for _, honest := range n.genesis.Validators[2:] {
 			if n.nodes[0].charges.has(honest.Name, blame.Forgery) {
@@ -105,8 +108,7 @@ func TestAnApplicationLeapsPastABadPeer(t *testing.T) {
 func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	n, app := startLeaping(t, true)
-	n.nodes[1].face.behave(forgeWrites)
+	n, app := startLeaping(t, true, forgeWrites)
 	if chunks := n.expectAtTip(app); chunks > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
 		t.Errorf("it has asked for %d chunks, and is at %+v", chunks, must.Get(app.Info(n.ctx)))
 	}
@@ -115,12 +117,9 @@ func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
 func TestASnapshotFollowsALeapThatEveryPeerForges(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
-	n, app := startLeaping(t, true)
-	for _, peer := range n.nodes[1:validators] {
-		peer.face.behave(forgeWrites)
-	}
-	if n.expectAtTip(app) == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
-		t.Error("it has taken no snapshot, or has not blamed the first forger")
+	n, app := startLeaping(t, true, forgeWrites, forgeWrites, forgeWrites)
+	if chunks := n.expectAtTip(app); chunks == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
+		t.Errorf("it has asked for %d chunks, or has not blamed the first forger", chunks)
 	}
 }
 
