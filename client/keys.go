@@ -21,7 +21,7 @@ const (
 )
 
 // ReadKeys reads any number of an application's keys, all at one height, and verifies each. It returns
-// an answer for each key, in their order. A key costs a fifth of what it does in a [Client.Query] of its own.
+// an answer for each key, in their order. A key costs the node a tenth of what it does in a [Client.Query] of its own.
 func (c *Client) ReadKeys(ctx context.Context, application string, keys [][]byte, o ReadOptions) ([]Answer, error) {
 	part, ok := c.genesis.Part(application)
 	if !ok {

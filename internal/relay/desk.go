@@ -26,6 +26,7 @@ const (
 // A desk has the seats of the followers that a node feeds. It is safe for concurrent use.
 type desk struct {
 	room, perMember int
+	up              func(mesh.Peer) bool
 
 	mu    sync.Mutex
 	seats map[mesh.Peer]seat
@@ -34,14 +35,15 @@ type desk struct {
 type seat struct {
 	*pass.Pass
 	renewed time.Time
+	linked  bool // it was renewed over a link that was up, and so ends with that
 }
 
-func newDesk(room, perMember int) desk {
-	return desk{room: room, perMember: perMember, seats: map[mesh.Peer]seat{}}
+func newDesk(room, perMember int, up func(mesh.Peer) bool) desk {
+	return desk{room: room, perMember: perMember, up: up, seats: map[mesh.Peer]seat{}}
 }
 
 func (d *desk) expire(now time.Time) {
-	maps.DeleteFunc(d.seats, func(_ mesh.Peer, s seat) bool { return now.Sub(s.renewed) > seatLife })
+	maps.DeleteFunc(d.seats, func(peer mesh.Peer, s seat) bool { return now.Sub(s.renewed) > seatLife || s.linked && !d.up(peer) })
 }
 
 // seat gives a follower a seat or renews it, and reports whether it has one. Those that feed no others get
@@ -50,7 +52,8 @@ func (d *desk) seat(peer mesh.Peer, p *pass.Pass, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.expire(now)
-	if _, has := d.seats[peer]; !has {
+	_, has := d.seats[peer]
+	if !has {
 		ends, fellows := 0, 0
 		for _, s := range d.seats {
 			if s.Address == "" {
@@ -64,7 +67,7 @@ func (d *desk) seat(peer mesh.Peer, p *pass.Pass, now time.Time) bool {
 			return false
 		}
 	}
-	d.seats[peer] = seat{p, now}
+	d.seats[peer] = seat{p, now, has && d.up(peer)}
 	return true
 }
 

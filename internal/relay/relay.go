@@ -76,10 +76,10 @@ type Relay struct {
 // New returns a relay for a validator, or for a follower with a pass.
 func New(c Config) *Relay {
 	r := &Relay{Network: c.Network, config: c, network: c.Book.Genesis().Hash()}
-	r.desk, r.notary = newDesk(validatorSeats, validatorSeats/2), newNotary(r.canvass)
+	r.desk, r.notary = newDesk(validatorSeats, validatorSeats/2, r.Up), newNotary(r.canvass)
 	if c.Validators != nil {
 		r.sources = newSources(r)
-		r.desk, r.notary = newDesk(followerSeats, followerSeats), newNotary(r.sources.fetchStamp)
+		r.desk, r.notary = newDesk(followerSeats, followerSeats, r.Up), newNotary(r.sources.fetchStamp)
 	} else {
 		r.Network.Serve(topicWitness, r.newWitness())
 	}

@@ -60,7 +60,8 @@ func TestOnlyAQuorumsWordsOverTheNonceMakeAStamp(t *testing.T) {
 }
 
 func TestSeatsAreSharedAndExpire(t *testing.T) {
-	d, now := newDesk(4, 2), time.Unix(1e9, 0)
+	linked := true
+	d, now := newDesk(4, 2, func(mesh.Peer) bool { return linked }), time.Unix(1e9, 0)
 	for peer, c := range []struct {
 		member, address string
 		seated          bool
@@ -74,5 +75,8 @@ func TestSeatsAreSharedAndExpire(t *testing.T) {
 	}
 	if later := now.Add(seatLife + time.Second); !d.holds(0, later) || d.holds(1, later) || len(d.seated(later)) != 1 {
 		t.Error("other seats than the renewed one are left")
+	}
+	if linked = false; len(d.seated(now.Add(seatLife))) != 0 {
+		t.Error("a seat has outlived its link")
 	}
 }

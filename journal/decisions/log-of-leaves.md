@@ -34,5 +34,5 @@ Of each height of 6,750 writes, finding the old hashes took 1 ms in the commit, 
 - **Finding the old hashes in the save** takes them off the commit, but holds every unsaved tree: a test's memory grew from 7.6 to 69 MB.
 - **Files of its own** were not built. They need an order of writes, checksums and an index, which the database has.
 - A replay commits every 64th height, so the heights between have no proofs on that node. A snapshot empties the log.
-- State on disk will want new values, to replay at a start. They fit a fourth kind of cell.
+- [State on disk](pages.md) turned out to need no new values in the log.
 - Daily marks are not built. They need the node to keep those heights' certificates, and to tell the application which they are.

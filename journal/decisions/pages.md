@@ -1,0 +1,53 @@
+# State on disk, in pages
+
+**The problem.** All state had to fit in memory, at 180 bytes an account in each of three applications. Ten million accounts took 9 GiB, and a national network has hundreds of millions.
+
+## The design
+
+- A **stub** is a leaf without a key. It has the hash, weight and prefix of a subtree of up to 32 accounts, which lies on disk as a **page**. Pages divide by weight, so ground keys only make more of them.
+- A write **opens** a stub along the way to its key, and what lies beside that way becomes smaller stubs. So rival versions, freeing and the log of changed leaves work as before, and a state without stubs runs the code that it always did.
+- Pages lie in 1,024 immutable **shard** files. A stub names no file: each tree has a table of them. A newer file therefore takes over every stub of its shard, and there is no free list.
+- Above its memory, the store **sweeps**: it writes the next shard anew from the head, and leaves a **fold**. The next seal applies that, by putting a stub wherever a page's hash is still found. Equal hashes are all the safety that it needs. Pages written during the last 128 sweeps stay.
+- The database mirrors the tree's **tips**, which are its leaves and stubs. A save is the difference of two trees, so the saver no longer holds layers. A start rebuilds the top from the tips, checks the root, and reads no page.
+- A store of be37683 is a mirror without stubs. A genesis, a snapshot and that store all go through one builder, which writes a shard straight to pages if it exceeds its share of the memory. One atomic ingestion ends a conversion.
+- A page is believed only once the wanted part matches a stub's hash. A failure sticks to the forest, and every draft, seal and export checks that after its work. That spares each read an error path through the author's code.
+- The node tells an application of legs as their batches become fit to cut (`Expect`), and only if it says that it wants them. An `Execute` also reads ahead, on 16 goroutines.
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| Today's entries in Pebble, a range for a stub | An earlier prototype measured 53 µs of CPU an update, and pages in Pebble 31, against 11 for files of our own. |
+| That prototype's stubs, which list their written keys | They need a second way to hash, prove and free, and a log with new values to restart from. |
+| Only leaves in the mirror | A start would open a page for each hot key: over a million. |
+| Folding in place, or as a tree of its own | Sealed descendants of the head would no longer extend it, and would all be hashed again. |
+| Mapping the arena to a file | Nodes are scattered, so a key would cost several faults, and a crash would leave no whole tree. |
+| `O_DIRECT` and `io_submit` | Not tried again. Plain reads go through the file system that the crash tests use, and the kernel drops its cache when it must. |
+
+## Measurements
+
+`BenchmarkPages -keys 30000000 -memory 512 -benchtime 900x`, on four threads of a busy machine, one run each. A height is 6,750 increments by Zipf's law, starting cold, with the files in the kernel's cache.
+
+| Each change on top of the last | CPU ms a height | Of it the draft |
+|---|---|---|
+| As first written | 189 | 40 |
+| No compaction for tombstones (38 s of the profile's 146 before), and an index of cold values | 133 | 9 |
+| A sweep hashes only keys (10 s of 102 before), and a page's inner nodes are hashed together | 115 | 7 |
+
+The store then took 1.3 GiB and 3.2 GB of disk. Its genesis took 43 s, and a restart 3.3 to 4.4 s.
+
+`trial run workloads/steady.json --validators 4 --cores 4`, at 30,000 transactions a second on a quiet machine of 32 cores. Every answer was right.
+
+| | p99, ms | CPU, µs a transaction | Peak MiB |
+|---|---|---|---|
+| A million accounts, `--shorten 10`, before | 472, 464, 450 | 72, 66, 63 | 3,131 to 3,229 |
+| The same, as first written, alternately | 454, 460 | 66, 64 | 3,081 to 3,110 |
+| 30 million, `--shorten 130`, as first written, with 512 MiB | 1,310 | 113 | 6,667 |
+
+That last run failed its limits on bundles (2,460 ms) and on memory. Its p99 was about 680 ms until sweeps and compactions began, when the four cores were full. The default memory went to 384 MiB after it.
+
+## What is left
+
+- A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
+- Only keys that the forecast guesses are read ahead: the sender and the first address, in one table. Any other cold key stalls a build by one read, which nobody pays for.
+- A genesis runs on one thread. Uniform keys, a limit on the kernel's cache and a cold disk were not measured.

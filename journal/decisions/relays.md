@@ -1,0 +1,32 @@
+# Followers that feed each other
+
+**The problem.** Every follower was fed by validators, and listed in their configuration. One costs 6 MB/s at 30,000 transactions a second, so 16 filled a validator's rate, and each member bank wants its own.
+
+## The design
+
+- A **pass** is a validator's signature over a follower's key, its address and its member. It travels in the follower's TLS certificate, so a stranger still fails the handshake. A referral is a pass, so a follower dials only addresses that a validator has signed.
+- A source **stands in a validator's slot** of the follower's mesh. The engine, catch-up and the lanes then ask it with no change, since they check every answer against a certificate. Three things gave a slot its validator's weight, and are redirected: blame, the digests of ABCI chunks, and standing.
+- Standing comes from **stamps**. Each node hashes together the nonces that have reached it, at most once in 300 ms, and a validator has the others sign that hash with their newest heights. The follower's lease takes each signature as an answer to its own question, so its rule is the same as a validator's.
+- Each offer lists the followers above its node, which keeps out cycles with no notion of depth.
+- A source that only lags is left once a better one is found. Leaving it at once would dissolve the whole tree whenever all followers are short of CPU together.
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| Followers show their member's token to their source | The source is another member's, and could use it. |
+| A second kind of peer in the engine and catch-up | Every choice of a peer would have needed a second case. |
+| A certificate's time and the follower's clock | A slow clock lets a source pass an old state off as the newest. |
+| Validators sign the time, unasked | That needs the follower's clock too. |
+| Each nonce goes up alone | A validator's signatures would grow with the followers. |
+
+## Measurements
+
+`go test ./e2e/followers -run MoveOn -v -followers 60`: four validators with eight seats, on a busy machine, at some tens of transactions a second, in blocks of 200 ms.
+Followers were no height behind at the median, and one at the 99th percentile. The fifth that fed the most was killed, and one more was paused. The rest were within five heights after 7.3 s, while a dead follower's seat was kept for 4 s. Once a seat ended with its link, that took 1.2 s. Each is one run.
+
+## What is left
+
+- `trial` has no followers, so none of this was measured at full load, nor with 1,000 nodes.
+- A pass cannot be revoked, and a follower does not renew it by itself.
+- Followers of chosen applications only are not built. Catch-up's net writes are the data that they need, and results would have to come with those.
