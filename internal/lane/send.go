@@ -16,7 +16,7 @@ import (
 // all the others anyway, so whatever little waits for a batch then leaves in the vote's packets.
 const (
 	// escortWeight is the most that does so. With its hints it delays the last copy of a vote by milliseconds.
-	escortWeight = 32 * txWeight
+	escortWeight = 40 * txWeight
 	// Under packetWeight is not worth packets of its own, and waits for a vote for a second period.
 	packetWeight = 8 * txWeight
 	// idleAfter is after how long a lane is so quiet that its packets do not matter.
@@ -48,6 +48,9 @@ type sender struct {
 	left     time.Time // when something last did
 	voted    time.Time
 	unstored []*held
+
+	ordered time.Time
+	height  time.Duration // how long one takes, on a moving average
 }
 
 // newSender begins a fresh chain, because the last one's tip may be lost.
@@ -58,14 +61,27 @@ func newSender(self int, escorted bool) *sender {
 }
 
 // due returns when some weight should leave without a vote. A transaction that finds the lane idle leaves at once.
+//
+// Cuts come once a height, so slow heights gain little from frequent batches. They are mostly slow for want of CPU, too.
 func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time {
-	if !s.escorted || weight >= packetWeight || now.Sub(s.left) >= idleAfter {
+	if !s.escorted || weight > escortWeight || now.Sub(s.left) >= idleAfter {
 		return s.left.Add(period)
+	}
+	if weight >= packetWeight {
+		return s.left.Add(min(max(s.height*2/5, period), 2*period))
 	}
 	if s.voted.After(s.left) {
 		return s.voted.Add(2 * period)
 	}
 	return s.left.Add(2 * period)
+}
+
+// noteHeight is called whenever one is ordered.
+func (s *sender) noteHeight(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.height += (min(now.Sub(s.ordered), time.Second) - s.height) / 4
+	s.ordered = now
 }
 
 // send makes our lane.

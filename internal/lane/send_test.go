@@ -40,14 +40,15 @@ func (p *platform) Broadcast(topic mesh.Topic, message []byte) {
 // One validator of 100, for sixteen heights. Its votes are 42 and 83 ms apart.
 func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 	for name, c := range map[string]struct {
-		every     int // milliseconds between transactions
-		silent    bool
-		mostAlone int
-		longest   time.Duration
+		every        int // milliseconds between transactions
+		silent, slow bool
+		mostAlone    int
+		longest      time.Duration
 	}{
-		"6,000 a second":  {every: 16, mostAlone: 1, longest: 83 * time.Millisecond},
-		"30,000 a second": {every: 3, mostAlone: 17, longest: 50 * time.Millisecond},
-		"without votes":   {every: 16, silent: true, mostAlone: 21, longest: 100 * time.Millisecond},
+		"6,000 a second":   {every: 16, mostAlone: 1, longest: 83 * time.Millisecond},
+		"30,000 a second":  {every: 3, mostAlone: 17, longest: 50 * time.Millisecond},
+		"at half the pace": {every: 3, slow: true, mostAlone: 10, longest: 100 * time.Millisecond},
+		"without votes":    {every: 16, silent: true, mostAlone: 21, longest: 100 * time.Millisecond},
 	} {
 		onStage(t, 100, func(t *testing.T, s *stage) {
 			p := &platform{stage: s, admitted: map[format.ID]time.Time{}}
@@ -57,9 +58,14 @@ func TestBatchesShareThePacketsOfVotes(t *testing.T) {
 			defer running.Wait()
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
+			height := 125
+			if c.slow {
+				height *= 2
+			}
+			l.sender.height, l.sender.ordered = time.Duration(height)*time.Millisecond, time.Now()
 			running.Go(func() { _ = l.send(ctx) })
 			for ms := range 2100 {
-				if phase := ms % 125; !c.silent && (phase == 0 || phase == 42) {
+				if phase := ms % height; !c.silent && (phase == 0 || phase == height/3+1) {
 					escort.Broadcast(mesh.Topic{Class: mesh.Votes}, nil)
 				}
 				if ms%c.every == 0 && ms < 2000 {

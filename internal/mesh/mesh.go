@@ -20,6 +20,7 @@ import (
 // process does. A node that is starved of CPU therefore does not blame its peers.
 const (
 	tick           = 40 * time.Millisecond // BroadcastSoon waits two at most
+	guestTicks     = 4                     // or one more than this, for a vote
 	heartbeatTicks = 6                     // an idle Votes connection carries a heartbeat this often
 	silenceTicks   = 25                    // after this long without proof of life, a peer is not up
 	resetTicks     = 75                    // after this long its connections are dialled afresh

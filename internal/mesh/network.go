@@ -76,7 +76,7 @@ type Network interface {
 	// Broadcast is Send to every other validator.
 	Broadcast(topic Topic, message []byte)
 
-	// BroadcastSoon is Broadcast for a message that can wait some tens of
+	// BroadcastSoon is Broadcast for a message that can wait up to 200
 	// milliseconds to share a write with the next one of its class, or among
 	// [ManyValidators] with the next vote if it is light.
 	BroadcastSoon(topic Topic, message []byte)
