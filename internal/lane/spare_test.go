@@ -102,3 +102,31 @@ func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
 		}
 	}
 }
+
+// A third of the lanes is restricted, and a worker never gets to the end of their batches.
+func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *testing.T) {
+	p, roster := testPool(100)
+	p.proposes = false
+	txs, groups := newTxs(15), 0
+	for ms := range 1000 {
+		now := epoch.Add(time.Duration(ms) * time.Millisecond)
+		for _, lane := range []int{ms % 33, 33 + ms%67} {
+			p.lanes[lane].restricted = lane < 33
+			p.schedule(p.extend(newChain(lane, 1, txs)[0], now), now)
+		}
+		group, _ := p.nextGroup(now)
+		if len(group) > 0 && group[0].Lane >= 33 {
+			groups++
+		}
+		for _, h := range group {
+			p.judge(h, true)
+		}
+	}
+	if most := int(time.Second / voterLinger); groups > most || groups < most/2 {
+		t.Errorf("the others were verified in %d groups", groups)
+	}
+	p.schedule(p.extend(newChain(50, 1, txs)[0], epoch), epoch)
+	if p.noteStarvation(roster, epoch.Add(2*time.Second)); !p.starvedUntil.IsZero() {
+		t.Error("it takes itself for starved")
+	}
+}

@@ -27,10 +27,10 @@ func (p *pool) isStarved(now time.Time) bool { return now.Before(p.starvedUntil)
 // wasStarved also covers the while in which a starved node tries to keep up again.
 func (p *pool) wasStarved(now time.Time) bool { return p.isStarved(now.Add(-calmFor)) }
 
-// isLate reports whether a batch of the lane has waited too long for its check.
+// isLate reports whether a batch of the lane has waited too long for its check. A restricted lane's come last, and show nothing.
 func (lane *laneState) isLate(now time.Time) bool {
 	first := slices.IndexFunc(lane.backlog, (*held).isUnjudged)
-	return first >= 0 && now.Sub(lane.backlog[first].arrived) >= checkLag
+	return first >= 0 && !lane.restricted && now.Sub(lane.backlog[first].arrived) >= checkLag
 }
 
 // noteStarvation goes by over a third of the lanes. They take turns, so the faulty can make only their own late.
