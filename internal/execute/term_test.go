@@ -1,12 +1,15 @@
 package execute_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/mesh"
 )
 
@@ -99,4 +102,44 @@ func TestAVoterWaitsLongerOnlyForAVouchedBlockThatNeedsItsVote(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A proposer builds on each of its megablocks at once, before a quorum has run the segment that this has left over.
+func TestAnApplicationThatWasLeftOutCatchesUpWithinATerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		a := slices.IndexFunc(c.genesis.Applications, func(app genesis.Application) bool { return app.Name == "a" })
+		c.nodes[0].process("a").callTime.Store(int64(15 * time.Millisecond))
+		for _, n := range c.nodes[1:] { // Their reports come a height late.
+			n.process("a").callTime.Store(int64(60 * time.Millisecond))
+			n.lie.Store(new(func(to mesh.Peer, topic mesh.Topic, message []byte) []byte {
+				if to != 0 || topic != execute.ReportTopic {
+					return message
+				}
+				handler, _ := c.nodes[0].handlers.Load(topic)
+				time.AfterFunc(c.genesis.BlockInterval.Duration, func() { handler.(func(mesh.Peer, []byte))(n.self, message) })
+				return nil
+			}))
+		}
+		c.submit(touching("a"))
+		c.decide(0)
+		c.stallEverywhere("a", 300*time.Millisecond)
+		c.submit(touching("a"), touching("a", "b"))
+		m := c.propose(0)
+		if m.Apps[a].Segments > 0 {
+			t.Fatal("it has not been left out")
+		}
+		for range 8 {
+			if votes := c.votes(0, m); votes != 4 {
+				t.Fatalf("height %d got %d votes", m.Height, votes)
+			}
+			c.submit(touching("a"))
+			next := c.proposeOn(m, 0)
+			if c.commit(m); m.Apps[a].Legs > 0 {
+				return
+			}
+			m = next
+		}
+		t.Error("its bundle still waits")
+	})
 }

@@ -21,6 +21,11 @@ func (p *pace) note(took time.Duration, items int) {
 	p.items += items - p.items/8
 }
 
+// of returns how long so many items should take.
+func (p *pace) of(items int) time.Duration {
+	return p.took / time.Duration(max(p.items, 1)) * time.Duration(items)
+}
+
 // Patience returns how long to wait for this node's copy to run tasks before taking it for stalled,
 // given the round's patience. That one grows with the whole cut, of which most applications have
 // little, so each stall would cost more the more an earlier one had left waiting.
@@ -34,6 +39,5 @@ func (r *Replica) Patience(tasks []*Task, most time.Duration) time.Duration {
 	for _, t := range tasks {
 		items += t.Size()
 	}
-	expected := r.pace.took / time.Duration(r.pace.items) * time.Duration(items)
-	return min(leastPatience+paceMargin*expected, most)
+	return min(leastPatience+paceMargin*r.pace.of(items), most)
 }
