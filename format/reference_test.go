@@ -48,3 +48,20 @@ func TestRangesOfReferencesAreASetAboveTheFloor(t *testing.T) {
 		}
 	})
 }
+
+func FuzzCursorsAndUnsignedDraftsReadBack(f *testing.F) {
+	parties := format.Sections{Parties: []format.Party{format.OneKey(format.Address{1}).Party()}, Actors: []uint8{0}, Reference: 1, NotAfter: 2}
+	f.Add(format.Draft{Salt: 3, Expiry: 4, Legs: []format.Leg{{App: "a"}}, Memo: []byte("m"), Sections: parties}.Unsigned(format.Address{}))
+	for _, text := range []string{"", "7", "7.255.7.1", "7.256.0.0", "7.1", "-1"} {
+		f.Add([]byte(text))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var cursor, again format.Cursor
+		if cursor.UnmarshalText(b) == nil && (again.UnmarshalText([]byte(cursor.String())) != nil || again != cursor) {
+			t.Errorf("%q reads as %v, and then as %v", b, cursor, again)
+		}
+		if d, err := format.ParseUnsigned(b); err == nil && !slices.Equal(d.Unsigned(format.Address(b[1:])), b) {
+			t.Errorf("%x reads as %+v", b, d)
+		}
+	})
+}

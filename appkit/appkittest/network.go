@@ -139,9 +139,13 @@ type Write struct {
 // Run executes a single or a bundle. It returns the outcome and, if the
 // transaction applied, its writes.
 func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Write) {
+	return n.run(sender, format.Draft{Legs: legs})
+}
+
+func (n *Network) run(sender string, draft format.Draft) (format.Outcome, []Write) {
 	n.height++
-	n.outputs = nil
-	tx := must(format.Draft{Expiry: n.height, Legs: legs}.Sign(n.key(sender)))
+	n.outputs, draft.Expiry = nil, n.height
+	tx := must(draft.Blank(n.Address(sender)))
 	b, outcome := bundle.New(n.genesis, format.Position{}, tx)
 	switch {
 	case b == nil:
@@ -149,7 +153,7 @@ func (n *Network) Run(sender string, legs ...format.Leg) (format.Outcome, []Writ
 	case tx.IsBundle():
 		return n.runBundle(b)
 	}
-	part, item := b.Parts[0], protocol.Item{Sender: tx.Sender(), Legs: []protocol.Leg{{Call: legs[0].Call}}, Single: true}
+	part, item := b.Parts[0], protocol.Item{Sender: tx.Actor(0), Legs: []protocol.Leg{{Call: tx.Legs[0].Call}}, Single: true}
 	result := n.commit(part, item)
 	if result.Code != "" {
 		return format.Reject(0, result.Code, result.Reason), nil

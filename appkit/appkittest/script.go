@@ -2,6 +2,7 @@ package appkittest
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,12 +13,23 @@ import (
 )
 
 // Send is [Network.Run] with legs as text, such as "ledger transfer @bob USD 100".
+// One that begins with "as @NAME" acts for that account, as if it had signed too.
 func (n *Network) Send(sender string, legs ...string) format.Outcome {
-	parsed := make([]format.Leg, len(legs))
-	for i, leg := range legs {
-		parsed[i] = n.parse(leg)
+	var (
+		draft format.Draft
+		names []string
+	)
+	for _, leg := range legs {
+		name := sender
+		if rest, ok := strings.CutPrefix(strings.TrimSpace(leg), "as @"); ok {
+			name, leg, _ = strings.Cut(rest, " ")
+		}
+		if !slices.Contains(names, name) {
+			names, draft.Parties = append(names, name), append(draft.Parties, format.OneKey(n.Address(name)).Party())
+		}
+		draft.Legs, draft.Actors = append(draft.Legs, n.parse(leg)), append(draft.Actors, uint8(slices.Index(names, name)))
 	}
-	outcome, _ := n.Run(sender, parsed...)
+	outcome, _ := n.run(sender, draft)
 	return outcome
 }
 

@@ -38,7 +38,7 @@ func TestAPayrollThatIsSentTwiceIsPaidOnceAndHeardOnce(t *testing.T) {
 	for e, err := range n.Client.Subscribe(Patient(t), format.Subject{Account: Payee}, format.Cursor{}, client.ReadOptions{}) {
 		Check(t, err)
 		if heard = append(heard, e.ID); len(heard) == 1 {
-			Kill(n.Nodes[0])
+			Wipe(n.Nodes[0])
 			paid = append(paid, must.Get(n.Client.Submit(Patient(t), Payment())).ID)
 		}
 		if e.ID == paid[len(paid)-1] {
@@ -48,4 +48,22 @@ func TestAPayrollThatIsSentTwiceIsPaidOnceAndHeardOnce(t *testing.T) {
 	if len(heard) != len(paid) || slices.ContainsFunc(paid, func(id format.ID) bool { return !slices.Contains(heard, id) }) {
 		t.Errorf("the payee has heard of %d payments, and not of those %d", len(heard), len(paid))
 	}
+
+	// A node that has lost all its data gives the same history, once it has fetched and indexed it.
+	Start(n.Nodes[0])
+	returned, from := n.Connect(n.Nodes[0]), format.Cursor{Height: 1}
+	Await(t, "the history of the node that has returned", func() bool {
+		page, err := returned.History(Patient(t), client.HistoryQuery{Subject: format.Subject{Account: Payee}, Cursor: from, Limit: 100}, client.ReadOptions{})
+		if err != nil {
+			return false
+		}
+		for _, e := range page.Entries {
+			if len(heard) == 0 || e.ID != heard[0] {
+				t.Fatalf("it has %s in place of the first of %v", e.ID, heard)
+			}
+			heard = heard[1:]
+		}
+		from = page.Next
+		return len(heard) == 0
+	})
 }

@@ -45,6 +45,12 @@ func TestTheLedgerAndEscrowHoldABond(t *testing.T) {
 		dave: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @dave
 		dave: escrow claim @carol 1 bonds-XS2; bonds deposit bonds-XS2 @dave => funds at 0
 		read bonds holding bonds-XS2 @dave => 20 0
+
+		# Neither party gives unless both do.
+		dave: bonds transfer bonds-XS2 1 @erin 5; as @erin ledger transfer @dave USD 7 => funds at 1
+		dave: bonds transfer bonds-XS2 1 @alice 5; as @alice ledger transfer @dave USD 7
+		read bonds holding bonds-XS2 @dave => 15 0
+		query ledger balance @dave USD => 7
 	`)
 	if got := fmt.Sprint(network.Holdings("ledger"), network.Holdings("escrow")); got != "map[bonds-XS2:10] map[]" {
 		t.Errorf("the node counts %s", got)

@@ -56,6 +56,8 @@ var notesApp = appkit.App{Name: Notes, Run: appkit.Methods{
 type Chain struct {
 	Genesis *genesis.Genesis
 	History *history.Store
+	// Indexed has the nodes that are served from now on answer for histories.
+	Indexed bool
 
 	genesisHash format.Hash
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/activity"
 	"tidewater.example/megablock/internal/api"
 	"tidewater.example/megablock/internal/api/standing"
 	"tidewater.example/megablock/internal/app/protocol"
@@ -97,8 +99,13 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	if validator != Follower {
 		name = c.Genesis.Validators[validator].Name
 	}
+	var index *activity.Index
+	if c.Indexed {
+		index = must.Get(activity.Open(c.t.TempDir(), c.History, slog.New(slog.DiscardHandler)))
+		Go(c.t, index.Run)
+	}
 	n.Server = api.New(api.Config{
-		Genesis: c.Genesis, History: c.History, TLS: config,
+		Genesis: c.Genesis, History: c.History, Activity: index, TLS: config,
 		Validator: name, Key: certificatetest.Key(validator),
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 		Blame: blame.New(c.Genesis, nil, nil),
