@@ -23,7 +23,7 @@ const (
 // ReadKeys reads any number of an application's keys, all at one height, and verifies each. It returns
 // an answer for each key, in their order. A key costs the node a tenth of what it does in a [Client.Query] of its own.
 func (c *Client) ReadKeys(ctx context.Context, application string, keys [][]byte, o ReadOptions) ([]Answer, error) {
-	part, ok := c.genesis.Part(application)
+	part, ok := c.Part(application)
 	if !ok {
 		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, application)
 	}
@@ -68,7 +68,7 @@ func fitOneCall(keys [][]byte) int {
 
 // readSome fills in the answers for the first of the keys, at least one, and returns their number.
 func (c *Client) readSome(ctx context.Context, part format.Part, keys [][]byte, into []Answer, o ReadOptions) (int, error) {
-	r, application := c.newReading(o), c.genesis.Applications[part].Name
+	r, application := c.newReading(o), c.verifier.book.Newest().Applications[part].Name
 	request := &apiv1.QueryRequest{Application: application, Keys: keys, Height: uint64(r.exact), MinHeight: uint64(r.least), Proof: r.proof()}
 	answers, err := ask(ctx, c, o, func(ctx context.Context, l *link) ([]Answer, error) {
 		response, err := l.service.Query(ctx, connect.NewRequest(request))

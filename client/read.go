@@ -139,7 +139,7 @@ type Answer struct {
 
 // Query reads an application's state.
 func (c *Client) Query(ctx context.Context, q Query, o ReadOptions) (*Answer, error) {
-	part, ok := c.genesis.Part(q.Application)
+	part, ok := c.Part(q.Application)
 	if !ok {
 		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, q.Application)
 	}

@@ -3,6 +3,8 @@ package client
 import (
 	"crypto/ed25519"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -23,13 +25,15 @@ type succession struct {
 
 func newKey(slot int) ed25519.PrivateKey { return certificatetest.Key(slot + 100) }
 
-func newSuccession() succession {
+func newSuccession(t *testing.T) succession {
+	node := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(node.Close)
 	g := &genesis.Genesis{Network: "test", Time: time.UnixMilli(1), Window: 100, Validators: certificatetest.Validators(1, 1, 1, 1)}
 	for slot := range g.Validators {
-		g.Validators[slot].API = "http://127.0.0.1:1/" + g.Validators[slot].Name
+		g.Validators[slot].API = node.URL + "/" + g.Validators[slot].Name
 	}
 	c := g.Charter()
-	c.Format, c.Previous, c.Start, c.Roster[0].API = genesis.Format, g.Hash(), handover, "http://127.0.0.1:1/moved"
+	c.Format, c.Previous, c.Start, c.Roster[0].API = genesis.Format, g.Hash(), handover, node.URL+"/moved"
 	for slot := range c.Roster {
 		c.Roster[slot].ConsensusKey, c.Roster[slot].NodeKey = format.AddressOf(newKey(slot)), format.AddressOf(newKey(slot))
 	}
@@ -52,7 +56,7 @@ func (s succession) current(height format.Height) []byte {
 }
 
 func TestEachHeightIsVerifiedByItsOwnRoster(t *testing.T) {
-	s := newSuccession()
+	s := newSuccession(t)
 	v := NewVerifier(s.genesis)
 	if _, err := v.Certificate(handover, s.current(handover)); !errors.Is(err, ErrUnverifiable) {
 		t.Errorf("without the link: %v", err)
@@ -68,7 +72,7 @@ func TestEachHeightIsVerifiedByItsOwnRoster(t *testing.T) {
 }
 
 func TestRetiredKeysCannotLeadTheNextRunBack(t *testing.T) {
-	s := newSuccession()
+	s := newSuccession(t)
 	config := Config{Genesis: s.genesis, Dir: t.TempDir()}
 	first := must.Get(New(config))
 	defer first.Close()

@@ -22,7 +22,7 @@ type Schema struct {
 
 // Schema returns an application's schema, or nil if it publishes none. It ignores [ReadOptions.Height].
 func (c *Client) Schema(ctx context.Context, application string, o ReadOptions) (*Schema, error) {
-	part, ok := c.genesis.Part(application)
+	part, ok := c.Part(application)
 	if !ok {
 		return nil, fmt.Errorf("network %s has no application %q", c.genesis.Network, application)
 	}
@@ -30,7 +30,7 @@ func (c *Client) Schema(ctx context.Context, application string, o ReadOptions) 
 	if err != nil {
 		return nil, err
 	}
-	chartered := terms.InForce.Applications[part].Schema
+	chartered := terms.InForce.Tenant(part).Schema
 	return ask(ctx, c, o, func(ctx context.Context, l *link) (*Schema, error) {
 		response, err := l.service.GetSchema(ctx, connect.NewRequest(&apiv1.GetSchemaRequest{Application: application}))
 		if err != nil {

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"cmp"
 	"fmt"
 
 	"tidewater.example/megablock/format"
@@ -48,7 +49,13 @@ func Changes(old, next *Charter) (lines []string) {
 		}
 	}
 	for part, t := range next.Applications {
-		was := old.Applications[part]
+		was := old.Tenant(format.Part(part))
+		if was.Name == "" {
+			was = NewTenant(t.Application)
+			was.Rules = t.Rules
+			say("the application %s is added with rules %d, singles_only %t and the config %s", t.Name, t.Rules, t.SinglesOnly, cmp.Or(string(t.Config), "{}"))
+			say("%s settles nothing until over two thirds of the power run its program", t.Name)
+		}
 		if t.Rules != was.Rules {
 			say("%s is upgraded from rules %d to %d, which cannot be undone", t.Name, was.Rules, t.Rules)
 			if t.SinglesOnly {

@@ -84,6 +84,7 @@ type Tenant struct {
 
 // Charter returns the terms of the genesis as a charter. They hold until the network adopts one.
 func (g *Genesis) Charter() *Charter {
+	g = g.Founding()
 	c := &Charter{
 		Format: FormatGenesis, BlockInterval: g.BlockInterval, Quarantine: g.Quarantine,
 		Operators: make([]Operator, len(g.Validators)), MaxRows: RowsPerHeight * uint64(g.Window),
@@ -93,7 +94,7 @@ func (g *Genesis) Charter() *Charter {
 		c.Roster = append(c.Roster, v)
 	}
 	for _, a := range g.Applications {
-		c.Applications = append(c.Applications, Tenant{Application: a, FreeGrowth: MaxMaxGrowth, TimeShare: 1, ByteShare: 1})
+		c.Applications = append(c.Applications, NewTenant(a))
 	}
 	return c
 }

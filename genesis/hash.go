@@ -20,6 +20,7 @@ const tagGenesis = 'G'
 //
 // Its cost grows with the number of validators, so keep the result.
 func (g *Genesis) Hash() format.Hash {
+	g = g.Founding()
 	b := codec.AppendBytes([]byte{tagGenesis}, g.Network)
 	b = codec.AppendUint(b, uint64(g.Time.Unix()))
 	b = codec.AppendUint(b, g.Time.Nanosecond())

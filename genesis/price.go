@@ -36,7 +36,7 @@ func (c *Charter) Price(tx *format.Tx) uint64 {
 // FirstWith returns the first height at which an application has some rules or later ones, and whether a charter gives it those yet.
 func (b *Book) FirstWith(part format.Part, rules uint64) (format.Height, bool) {
 	for _, c := range *b.charters.Load() {
-		if c.Applications[part].Rules >= rules {
+		if c.Tenant(part).Rules >= rules {
 			return c.Start, true
 		}
 	}

@@ -30,6 +30,7 @@ Without --motion the signer acts by itself: as a council that is an account, or 
   remove NAME
   rotate NAME @CONSENSUS @NODE                   'megablock amend keys' prints this call
   move NAME MESH API
+  install NAME RULES bundles | singles_only CONFIG   an application: RULES is 1 for a new one on the kit, and CONFIG is JSON in quotes, or ""
   application NAME rules NUMBER | schema 0xHASH | state suspended | state running
   application NAME max_growth | free_growth | time_share | byte_share | leg_price | public_rate NUMBER
   set byte_price | growth_price | row_price | max_rows NUMBER

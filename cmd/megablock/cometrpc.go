@@ -59,12 +59,12 @@ func (c *cli) cometRPC(ctx context.Context, application string, f gatewayFlags) 
 	if err := s.checkApplication(application); err != nil {
 		return err
 	}
-	if !isABCI(s.genesis, application) {
+	if !isABCI(s.Network(), application) {
 		return fmt.Errorf("%s is no ABCI application: use 'megablock tx' and 'megablock query'", application)
 	}
-	part, _ := s.genesis.Part(application)
+	part, _ := s.Network().Part(application)
 	var settings abci.Settings
-	if config := s.genesis.Applications[part].Config; len(config) > 0 {
+	if config := s.Network().Applications[part].Config; len(config) > 0 {
 		if err := json.Unmarshal(config, &settings); err != nil {
 			return fmt.Errorf("the config of %s: %w", application, err)
 		}

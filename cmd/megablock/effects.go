@@ -76,7 +76,7 @@ func (s *session) effects(ctx context.Context, legs []format.Leg, outputs format
 	}
 	for _, purse := range purses {
 		for _, coin := range purse.Coins {
-			wanted = append(wanted, schema.Catalog{Genesis: s.genesis}.Issuer(coin.Asset))
+			wanted = append(wanted, schema.Catalog{Genesis: s.Network()}.Issuer(coin.Asset))
 		}
 	}
 	c := s.catalog(ctx, wanted...)

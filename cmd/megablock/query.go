@@ -55,7 +55,7 @@ func (c *cli) queryCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeLegs,
 	}, func(ctx context.Context, s *session, args []string) (view, error) {
-		words, err := wordsFor(s.genesis, args, os.Stdin)
+		words, err := wordsFor(s.networkFor(args), args, os.Stdin)
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +80,7 @@ func (c *cli) queryCommand() *cobra.Command {
 			return nil, err
 		}
 		value := rawText(answer.Value)
-		if len(answer.Value) == 0 || isCall(s.genesis, question) {
+		if len(answer.Value) == 0 || isCall(s.Network(), question) {
 			value = s.accounts.valueText(answer.Value)
 		}
 		v := answerView{Height: answer.Height, Found: call || answer.Value != nil, Value: value, Verified: s.proof(answer.Certificate)}

@@ -46,7 +46,7 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 	}
 	for part, t := range next.Applications {
 		// One that cannot undo work has one program at a time, which is replaced only afterwards.
-		if t.Rules != old.Applications[part].Rules && !t.SinglesOnly {
+		if part < len(old.Applications) && t.Rules != old.Applications[part].Rules && !t.SinglesOnly {
 			needQuorum(fmt.Sprintf("is known to have a program of %s with rules %d", t.Name, t.Rules), func(slot int) bool {
 				apps := statusOf(slot).GetApplications()
 				return part < len(apps) && apps[part].GetNewestRules() >= t.Rules

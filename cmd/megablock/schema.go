@@ -144,14 +144,14 @@ func (s *session) catalog(ctx context.Context, applications ...string) catalog {
 	found := make([]*client.Schema, len(applications))
 	var fetching sync.WaitGroup
 	for i, application := range applications {
-		if !isABCI(s.genesis, application) {
+		if !isABCI(s.Network(), application) {
 			fetch, _ := s.schemas.LoadOrStore(application, sync.OnceValues(func() (*client.Schema, error) { return s.fetchSchema(ctx, application) }))
 			fetching.Go(func() { found[i], _ = fetch.(func() (*client.Schema, error))() })
 		}
 	}
 	fetching.Wait()
 	schemas := map[string]*schema.Schema{}
-	c := catalog{Catalog: schema.Catalog{Genesis: s.genesis, Of: func(application string) *schema.Schema { return schemas[application] }}}
+	c := catalog{Catalog: schema.Catalog{Genesis: s.Network(), Of: func(application string) *schema.Schema { return schemas[application] }}}
 	for i, application := range applications {
 		if found[i] == nil {
 			continue

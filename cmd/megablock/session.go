@@ -325,15 +325,29 @@ func (s *session) partName(part format.Part) string {
 	if part == format.NodePart {
 		return "(node)"
 	}
-	return s.genesis.Applications[part].Name
+	if int(part) >= len(s.Network().Applications) {
+		s.Part("") // which looks for the charters that the client lacks
+	}
+	if applications := s.Network().Applications; int(part) < len(applications) {
+		return applications[part].Name
+	}
+	return fmt.Sprint("(application ", part, ")")
+}
+
+// networkFor returns the genesis with the application that a command's arguments begin with, if the network has that.
+func (s *session) networkFor(args []string) *genesis.Genesis {
+	if names := strings.Fields(strings.Join(args, " ")); len(names) > 0 && format.ValidName(names[0]) && names[0] != "as" {
+		s.Part(names[0])
+	}
+	return s.Network()
 }
 
 func (s *session) checkApplication(name string) error {
-	if _, ok := s.genesis.Part(name); ok {
+	if _, ok := s.Part(name); ok {
 		return nil
 	}
-	names := make([]string, len(s.genesis.Applications))
-	for i, app := range s.genesis.Applications {
+	names := make([]string, len(s.Network().Applications))
+	for i, app := range s.Network().Applications {
 		names[i] = app.Name
 	}
 	return fmt.Errorf("this network has no application %q: choose from %s", name, strings.Join(names, ", "))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	. "tidewater.example/megablock/e2e/harness"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
@@ -193,4 +195,42 @@ func TestStrangersGetNoRoomOnceGrowthHasAPrice(t *testing.T) {
 	if _, err := Ask(c.Nodes[0].Raw.Submit, &apiv1.SubmitRequest{Transaction: must.Get(c.Client.Sign(stranger)).Bytes}); ErrorCode(err) != apiv1.ErrorCode_ERROR_CODE_UNFUNDED {
 		t.Errorf("a stranger that buys growth: %v", err)
 	}
+}
+
+func TestApplicationsAreAddedUnderLoad(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1, 0)
+	OutliveRetention(n)
+	c, u := convene(n), &upgrade{Network: n, sums: map[format.Height]uint64{}}
+	home, late, follower, stop := "--home="+c.ClientHome(), n.Nodes[3], n.Nodes[4], c.KeepPaying()
+	Check(t, keyfile.Save(config.Home(strings.TrimPrefix(home, "--home=")).AccountKeyFile("alice"), Alice))
+	Kill(follower)
+	AwaitPrunedPast(&Network{T: t, Genesis: n.Genesis, Nodes: c.operators}, 1)
+	for _, v := range n.Nodes[:3] {
+		v.ServeCounter(Self(t))
+	}
+	WantText(t, c.amend(home, `install counter 1 bundles "", install notary 1 bundles "{}"`), "the application counter is added")
+	u.add(7)
+	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: u.Highest()}, u.sum)
+	WantText(t, Run(t, "tx", home, "--from", "alice", "counter add 3, ledger transfer @"+Payee.String()+" GBP 1"), "applied")
+	u.sum += 3
+	WantText(t, Run(t, "query", home, "counter", "count"), "10")
+	WantText(t, Run(t, "roots", home), "counter", "notary")
+
+	t.Log("a validator that lacks the program stays ready, and says so")
+	AwaitReady(late)
+	WantText(t, strings.Join(late.Status().GetWarnings(), " "), "the council has added counter")
+	StopCleanly(late)
+	late.ServeCounter(Self(t))
+	Start(late)
+
+	t.Log("a wiped follower has only the genesis")
+	Check(t, os.RemoveAll(follower.DataDir()))
+	follower.ServeCounter(Self(t))
+	Start(follower)
+	AwaitReady(late, follower)
+	u.add(7)
+	for _, v := range n.Nodes {
+		u.expectCount(v, client.ReadOptions{MinHeight: u.Highest()}, u.sum)
+	}
+	stop()
 }

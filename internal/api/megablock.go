@@ -129,7 +129,7 @@ func (s *Server) megablock(ctx context.Context, w *wish) (_ *apiv1.Megablock, er
 		return nil, err
 	}
 	described := &apiv1.Megablock{Certificate: block.Certificate.Bytes, Transcript: block.Transcript}
-	if next := w.firstPart + len(block.Parts); next <= len(s.genesis.Applications) {
+	if next := w.firstPart + len(block.Parts); next <= len(block.Certificate.Manifest.Apps) {
 		if !w.paged {
 			return nil, errNeedsPages
 		}

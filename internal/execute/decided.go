@@ -98,7 +98,7 @@ func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Ta
 	if err != nil {
 		return nil, format.SubBlock{}, err
 	}
-	return block.tasks[part], block.manifest.Apps[part], nil
+	return block.tasks[part], block.manifest.App(part), nil
 }
 
 func (v nodeView) Queued(height format.Height, part format.Part) ([]*replica.Task, error) {

@@ -127,7 +127,7 @@ func (s *Store) Unmade(part format.Part, from, to format.Height) (unmade []forma
 // Lacks reports whether history has a height, and not an application's results of it.
 func (s *Store) Lacks(height format.Height, part format.Part) (bool, error) {
 	c, err := s.Certificate(height)
-	if err == nil && c.Manifest.Apps[part].Results != (format.Hash{}) {
+	if err == nil && c.Manifest.App(part).Results != (format.Hash{}) {
 		err = s.db.view(key(height, kindResults, byte(part)), func([]byte) {})
 	}
 	if errors.Is(err, pebble.ErrNotFound) {

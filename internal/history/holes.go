@@ -102,7 +102,7 @@ func (s *Store) StepOver(part format.Part, height format.Height, root format.Has
 	if err != nil {
 		return 0 // It has been pruned meanwhile. Any other fault, the next reader meets.
 	}
-	if sub := c.Manifest.Apps[part]; sub.Root != root && !sub.IsUnnamed() {
+	if sub := c.Manifest.App(part); sub.Root != root && !sub.IsUnnamed() {
 		return 0
 	}
 	return run.last
@@ -115,7 +115,7 @@ func (s *Store) unnamedBase(held extent, part format.Part, height format.Height)
 		if next.base <= height || held.whole(next.base) {
 			continue
 		}
-		if c, err := s.Certificate(next.base); err == nil && c.Manifest.Apps[part].IsUnnamed() {
+		if c, err := s.Certificate(next.base); err == nil && c.Manifest.App(part).IsUnnamed() {
 			return next.base
 		}
 	}
@@ -184,14 +184,14 @@ func (s *Store) unchanged(part format.Part, from, to format.Height) (bool, error
 		if err != nil {
 			return false, err
 		}
-		if height == to && record.Manifest.Apps[part].IsUnnamed() {
+		if height == to && record.Manifest.App(part).IsUnnamed() {
 			return true, nil // It has never run.
 		}
 		oldest, err := record.Unsettled(s.genesis)
 		if err != nil {
 			return false, err
 		}
-		roots[i], fronts[i] = record.Manifest.Apps[part].Root, oldest[part]
+		roots[i], fronts[i] = record.Manifest.App(part).Root, oldest[part]
 	}
 	return roots[0] == roots[1] && (!s.genesis.Applications[part].SinglesOnly || fronts[0] == fronts[1] && fronts[0] > 0), nil
 }
@@ -266,7 +266,7 @@ func (s *Store) lastBusy(part format.Part, heights stretch) (format.Height, erro
 		if err != nil {
 			return 0, err
 		}
-		if !c.Manifest.Apps[part].IsEmpty() {
+		if !c.Manifest.App(part).IsEmpty() {
 			return height, nil
 		}
 	}

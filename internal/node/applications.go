@@ -41,6 +41,10 @@ const BuiltInRulesVariable = "MEGABLOCK_BUILT_IN_RULES_FROM"
 // which is nil if the operator runs it.
 func (s *settings) link(name string, options Options) (protocol.Endpoint, *supervise.Process, error) {
 	app := s.config.Applications[name]
+	genesisFile, err := s.genesisFileOf(name)
+	if err != nil {
+		return protocol.Endpoint{}, nil, err
+	}
 	if path, ok := strings.CutPrefix(app.Address, "unix:"); ok {
 		return protocol.Endpoint{Address: "unix:" + s.home.Path(path)}, nil, nil
 	}
@@ -49,13 +53,16 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 	}
 	command := app.Command
 	if len(command) == 0 {
-		if !slices.Contains(options.BuiltIn, name) {
+		if !slices.Contains(options.BuiltIn, name) && genesisFile != s.home.GenesisFile() { // It is away until it is installed.
+			socket, err := s.home.Socket(name)
+			return protocol.Endpoint{Address: "unix:" + socket}, nil, err
+		} else if !slices.Contains(options.BuiltIn, name) {
 			return protocol.Endpoint{}, nil, fmt.Errorf(
 				"the genesis has the application %s, which is not built in: give it a command or an address under [applications.%[1]s] in %s", name, s.home.ConfigFile())
 		}
 		command = append(slices.Clone(options.AppCommand), name)
 	}
-	endpoint, process, err := Command(s.home, s.config, s.home.GenesisFile(), name, command)
+	endpoint, process, err := Command(s.home, s.config, genesisFile, name, command)
 	if err != nil {
 		return protocol.Endpoint{}, nil, err
 	}
@@ -66,6 +73,16 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 		process.Env = append(process.Env, fmt.Sprint(BuiltInRulesVariable, "=", from))
 	}
 	return endpoint, process, nil
+}
+
+// genesisFileOf returns the file that an application starts from. For one that was added it writes that first.
+func (s *settings) genesisFileOf(name string) (string, error) {
+	part, _ := s.genesis.Part(name)
+	if int(part) < len(s.genesis.Founding().Applications) {
+		return s.home.GenesisFile(), nil
+	}
+	path := s.home.Path("genesis." + name + ".json")
+	return path, s.genesis.UpTo(int(part) + 1).Save(path)
 }
 
 // Command returns the process by which a node runs an application's command, and

@@ -33,6 +33,10 @@ A call for links pins no key, since the validator at that address may have chang
 
 **A quorum that vouches is that of two heights above the newest certificate.** [`spec/handover.pml`](../../spec/handover.pml) shows the double signature that the open height's roster allows.
 
+**An added application makes each node open itself again,** in turns over 32 heights. Some hundred places take the applications from the genesis, so the node runs on a wider genesis that keeps the network's hash.
+Manifests, heads and placements have only their own height's parts, and a missing part reads as unnamed, which the first heights of a chain already needed. The application is not a node's reason to be unready until it has run there once.
+A node was back in 45 ms, and its applications 100 ms later, with tiny states. Large ones take as long as any restart, and with under four validators the chain waits for each.
+
 **A suspension leaves queued singles alone.** The plan settled them as refused, in the application's own sub-block, which needs a path through execution that works without the process. Not built.
 
 **Whoever cannot pay falls back on the public,** so a row is never worse than none. The public's debt is one number for each application, in the head. The door leaves an eighth of that quota alone, since all validators admit at once.
@@ -64,7 +68,7 @@ In the simulation, 6 of 150 seeds of whole nodes come to a change of roster, sin
 
 ## Left to build
 
-- Adding an application. The number of parts is fixed in manifests' checks, records, history and the executor.
+- Retiring an application, and a check that the validators have an added one's program.
 - The end of `rules_from` and `--backlog-from`. A vote replaces both, and the node derives the first from the charter, but be37683 documents them and its chains' replays need them.
 - An ABCI application's next program is put in place by hand, so that application pauses for as long as two thirds of the operators take.
 - Prices in a new network, a client that finds the growth that it needs, the cashier, and the charge in the receipt.

@@ -128,6 +128,10 @@ func (p *page) countApplications(s *summary) error {
 		return err
 	}
 	for part, app := range p.Genesis.Applications {
+		if part >= len(record.Settled) { // It had yet to be added.
+			s.Singles, s.Legs, s.Behind = append(s.Singles, 0), append(s.Legs, 0), append(s.Behind, 0)
+			continue
+		}
 		singles, behind := 0, 0
 		for _, ordered := range record.Settled[part] {
 			r, err := p.History.Record(ordered)
@@ -142,7 +146,7 @@ func (p *page) countApplications(s *summary) error {
 			}
 		}
 		s.Singles, s.Behind = append(s.Singles, singles), append(s.Behind, behind)
-		s.Legs = append(s.Legs, record.Manifest.Apps[part].Legs)
+		s.Legs = append(s.Legs, record.Manifest.App(format.Part(part)).Legs)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ func (t *Terms) at(height format.Height) genesis.Tenant {
 	if t == nil {
 		return genesis.Tenant{}
 	}
-	return t.Book.At(height).Applications[t.Part]
+	return t.Book.At(height).Tenant(t.Part)
 }
 
 // complete says from which height a program can run, if it has dropped some rules. No operator need know that.

@@ -90,5 +90,5 @@ func (r *Replica) checkRules(info protocol.Info) error {
 	if queued, _ := r.queuedBelow(from, info.Height); queued && r.SinglesOnly {
 		return nil
 	}
-	return fmt.Errorf("the charter asks for rules %d, and its program has only %d: replace that", book.At(info.Height + 1).Applications[r.Part].Rules, info.NewestRules)
+	return fmt.Errorf("the charter asks for rules %d, and its program has only %d: replace that", book.At(info.Height+1).Tenant(r.Part).Rules, info.NewestRules)
 }

@@ -55,7 +55,7 @@ func (i importer) run(ctx, offer context.Context) error {
 	if err != nil {
 		return err
 	}
-	sub := c.Manifest.Apps[i.part]
+	sub := c.Manifest.App(i.part)
 	if sub.IsUnnamed() {
 		return errGone // Every honest chunk would be taken for a lie.
 	}

@@ -101,7 +101,7 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 	start, startErr := s.certificate(seeking, info.Height)
 	end, endErr := s.certificate(seeking, i.height)
 	// On a state that is wrong, honest writes would look like lies.
-	if startErr != nil || endErr != nil || start.Manifest.Apps[i.part].Root != info.Root {
+	if startErr != nil || endErr != nil || start.Manifest.App(i.part).Root != info.Root {
 		return 0, ctx.Err()
 	}
 	q := request{kind: kindWrites, height: i.height, part: i.part, from: info.Height}
@@ -118,7 +118,7 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 			root, err = i.app.Seal(ctx, version)
 		}
 		switch {
-		case err == nil && root == end.Manifest.Apps[i.part].Root:
+		case err == nil && root == end.Manifest.App(i.part).Root:
 			return version, nil
 		case err == nil, errors.Is(err, protocol.ErrBadChunk):
 			s.peers.blame(peer, lied("the writes up to height %d do not give its root", i.height))

@@ -67,7 +67,7 @@ func Run(ctx context.Context, c Config) {
 			continue
 		}
 		var asking sync.WaitGroup
-		for part, tenant := range charter.Applications {
+		for part, tenant := range charter.Applications[:min(len(charter.Applications), len(applications))] {
 			if a := &applications[part]; !tenant.SinglesOnly && (a.hasAgenda || time.Since(a.described) > schemaLife) {
 				asking.Go(func() { c.tend(ctx, a, format.Part(part), tenant.Name, height) })
 			}

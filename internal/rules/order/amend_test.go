@@ -161,3 +161,35 @@ func TestEveryPriceIsPaidOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnApplicationIsUnknownUntilItsFirstHeight(t *testing.T) {
+	g, install := named(t, 1), leg("install", "new", 1, "bundles", `{ "a": 1 }`)
+	for _, bad := range []format.Leg{
+		leg("install", "a", 1, "bundles", ""), leg("install", "no name", 1, "bundles", ""), leg("install", "new", 1, "both", ""), leg("install", "new", 1, "bundles", "{"),
+	} {
+		g.want(format.CodeBadCall, g.vote(0, bad))
+	}
+	g.pass(install, leg("application", "new", "time_share", 2))
+	wide := g.book.Network()
+	if added := wide.Applications[3]; wide.Hash() != g.genesis.Hash() || string(added.Config) != `{"a":1}` {
+		t.Fatalf("the network has another hash, or the application %+v", added)
+	}
+	// A node that has been opened again must agree with one that has not, up to that height.
+	reopened := must.Get(order.Restore(wide, g.last, g))
+	for g.Height()+1 < g.book.Newest().Start {
+		txs := []*format.Tx{newTx(uint64(g.Height()), g.Height()+1, 0, "new"), newTx(uint64(g.Height()), g.Height()+1, 0, "a", "new")}
+		settlement := must.Get(reopened.Order(g.time, batchesOf(txs...)).Settle(make([]int, 3), nil))
+		reopened.Advance(settlement)
+		if codes := g.order(txs...); settlement.Node != g.last.Node || len(codes) != 2 {
+			t.Fatalf("at height %d they differ, or the codes are %q", g.Height(), codes)
+		}
+	}
+	batches := batchesOf(newTx(1, g.Height()+1, 0, "new"))
+	if _, err := g.Order(g.time, batches).Settle(make([]int, 3), nil); err == nil {
+		t.Error("a node that lacks the application goes on")
+	}
+	ordering := reopened.Order(g.time, batches)
+	if _, err := ordering.Settle(make([]int, 3), nil); err == nil || len(must.Get(ordering.Settle([]int{0, 0, 0, 1}, nil)).Work[3].Segments) != 1 {
+		t.Error("its first height has no part for it")
+	}
+}

@@ -2,7 +2,6 @@ package order
 
 import (
 	"fmt"
-	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -22,8 +21,8 @@ func (s *State) openTill() *till {
 	if !c.HasPrices() {
 		return nil
 	}
-	t := &till{charter: c, window: uint64(s.genesis.Window), spent: slices.Clone(s.progress.PublicSpent)}
-	for part, spent := range t.spent {
+	t := &till{charter: c, window: uint64(s.genesis.Window), spent: make([]uint64, len(c.Applications))}
+	for part, spent := range s.progress.PublicSpent {
 		rate := c.Applications[part].PublicRate
 		t.spent[part] = min(spent-min(spent, rate), rate*t.window)
 	}

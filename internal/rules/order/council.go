@@ -1,7 +1,9 @@
 package order
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 
 	"tidewater.example/megablock/format"
@@ -162,15 +164,39 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	return f
 }
 
-// application changes one of an application's terms.
-func (t *sitting) application(_ format.Address, args format.Values) fault {
-	part, ok := t.genesis.Part(args[0].Data)
-	if !ok {
-		return reject(format.CodeUnknownApplication, "the network has no such application")
-	}
+// maxConfigBytes leaves a charter room for the config of every application.
+const maxConfigBytes = 64 << 10
+
+// install adds an application. It holds nothing at first, and issues only assets that begin with its name.
+func (t *sitting) install(_ format.Address, args format.Values) fault {
 	c, f := t.amend()
 	if f != nil {
 		return f
+	}
+	tenant := genesis.NewTenant(genesis.Application{Name: args[0].Data, SinglesOnly: args[2].Data == "singles_only"})
+	var config bytes.Buffer
+	switch tenant.Rules = args[1].Uint; {
+	case !format.ValidName(tenant.Name) || c.Part(tenant.Name) >= 0 || len(c.Applications) == format.MaxApps:
+		return reject(format.CodeBadCall, "the name is taken or not valid, or the network has %d applications", format.MaxApps)
+	case tenant.Rules > maxRules || !tenant.SinglesOnly && args[2].Data != "bundles":
+		return reject(format.CodeBadCall, "an application has rules up to %d, and takes bundles or singles_only", maxRules)
+	case len(args[3].Data) > maxConfigBytes || args[3].Data != "" && json.Compact(&config, []byte(args[3].Data)) != nil:
+		return reject(format.CodeBadCall, "a config is empty, or JSON of at most %d bytes", maxConfigBytes)
+	}
+	tenant.Config = config.Bytes()
+	c.Applications = append(c.Applications, tenant)
+	return nil
+}
+
+// application changes one of an application's terms.
+func (t *sitting) application(_ format.Address, args format.Values) fault {
+	c, f := t.amend()
+	if f != nil {
+		return f
+	}
+	part := c.Part(args[0].Data)
+	if part < 0 {
+		return reject(format.CodeUnknownApplication, "the network has no such application")
 	}
 	tenant, field, value := &c.Applications[part], args[1].Data, args[2]
 	// Room is only ever added: a state may have filled what it had.

@@ -54,6 +54,7 @@ var methods = map[string]method{
 	"set":         {"parameter, value", []format.Kind{text, anyKind}, true, (*sitting).set},
 	"application": {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).application},
 	"add":         {"name, consensus key, node key, operator, mesh, api", []format.Kind{text, address, address, address, text, text}, true, (*sitting).add},
+	"install":     {"name, rules, bundles or singles_only, config", []format.Kind{text, number, text, text}, true, (*sitting).install},
 	"remove":      {"name", []format.Kind{text}, true, (*sitting).remove},
 	"validator":   {"name, field, value", []format.Kind{text, text, anyKind}, true, (*sitting).validator},
 	"rotate":      {"name, consensus key, node key", []format.Kind{text, address, address}, false, (*sitting).rotate},

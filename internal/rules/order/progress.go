@@ -32,9 +32,8 @@ func Contents(batches []*format.Batch) format.Hash {
 
 // ordered returns the progress after a cut.
 func (p Progress) ordered(height format.Height, applications int, batches []*format.Batch) Progress {
-	if p.Busy == nil {
-		p.Busy, p.Saved = slices.Repeat([]format.Height{height}, applications), make([]format.Height, applications)
-		p.PublicSpent = make([]uint64, applications)
+	for len(p.Busy) < applications {
+		p.Busy, p.Saved, p.PublicSpent = append(slices.Clip(p.Busy), height), append(slices.Clip(p.Saved), 0), append(slices.Clip(p.PublicSpent), 0)
 	}
 	p.Contents = Contents(batches)
 	for _, batch := range batches {

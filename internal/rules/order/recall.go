@@ -62,7 +62,7 @@ func ReadLeftover(archive Archive, height format.Height, slot Slot) (Leftover, e
 // Leftovers returns the encodings of all that the record's height ordered and left
 // waiting. It calls batches, for those of the height's cut, only if there is any.
 func (r *Record) Leftovers(g *genesis.Genesis, batches func() ([]*format.Batch, error)) (map[Slot][]byte, error) {
-	head, err := readHeadFrom(g, r.head, r.Manifest.Height)
+	head, err := readHeadFrom(g, r, r.Manifest.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +104,9 @@ func Recall(g *genesis.Genesis, archive Archive, height format.Height, transcrip
 	work := make([]Work, len(g.Applications))
 	for part, share := range bundle.Split(len(work), bundles, transcript) {
 		work[part].Legs, work[part].Rules = share, r.earlier.rules(height, format.Part(part))
+		if part >= len(r.settled) { // It had yet to be added.
+			continue
+		}
 		for _, ordered := range r.settled[part] {
 			segment, err := r.Segment(ordered, format.Part(part))
 			if err != nil {
@@ -122,7 +125,7 @@ type leftovers struct {
 }
 
 func (l leftovers) rules(height format.Height, part format.Part) uint64 {
-	return l.archive.Book().At(height).Applications[part].Rules
+	return l.archive.Book().At(height).Tenant(part).Rules
 }
 
 func (l leftovers) segment(ordered format.Height, part format.Part) (*Segment, error) {
