@@ -89,7 +89,7 @@ type member struct {
 	// trips are the last two round trips. The shorter counts, so that one hiccup
 	// does not send the traffic far away.
 	trips  [2]time.Duration
-	unwell bool // it is behind, or lacks an application, by its own word
+	unwell bool // it is behind or busy, or lacks an application, by its own word
 
 	sample sample    // for the next survey
 	lostAt time.Time // when a survey last found that its lane does not deliver

@@ -54,6 +54,7 @@ const (
 )
 
 type modelNode struct {
+	busy atomic.Bool
 	apiv1connect.NodeServiceClient
 	model   *model
 	session *session
@@ -93,7 +94,7 @@ func (n *modelNode) GetStatus(ctx context.Context, request *connect.Request[apiv
 	if !wait.Sleep(ctx, n.trip+time.Millisecond) {
 		return nil, ctx.Err()
 	}
-	status := &apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: uint64(n.model.Height())}
+	status := &apiv1.GetStatusResponse{Admitting: true, Ready: true, Height: uint64(n.model.Height()), Busy: n.busy.Load()}
 	for place, sample := range request.Msg.GetSamples() {
 		if n.lacks(format.ID(sample)) {
 			status.Missing = append(status.Missing, uint32(place))
@@ -521,6 +522,30 @@ func TestABacklogIsNotFed(t *testing.T) {
 		m.latency = usual
 		m.run(2 * time.Second)
 		m.expect("backlog", during, 11*time.Second, 1.05)
+	})
+}
+
+func TestABusyNodeIsSparedUnlessAllAreBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 4)
+		near := func() float64 {
+			m.run(time.Second)
+			s := m.run(time.Second)
+			return float64(s.near.Load()) / float64(s.sent)
+		}
+		for i, n := range m.nodes {
+			n.busy.Store(isNear(i))
+		}
+		if share := near(); share > 0.02 {
+			t.Errorf("the busy one gets %v of the traffic", share)
+		}
+		for _, n := range m.nodes {
+			n.busy.Store(true)
+		}
+		if share := near(); share < 0.95 {
+			t.Errorf("when all are busy, %v of the traffic is near", share)
+		}
+		m.run(time.Second)
 	})
 }
 

@@ -107,7 +107,7 @@ func (r *router) probed(endpoint int, s *survey, status *apiv1.GetStatusResponse
 	trip := now.Sub(m.probedAt)
 	m.trips = [2]time.Duration{trip, m.trips[0]}
 	// One height may have been on its way to it.
-	m.unwell = !status.GetReady() || seen > 1 && format.Height(status.GetHeight()) < seen-1
+	m.unwell = !status.GetReady() || status.GetBusy() || seen > 1 && format.Height(status.GetHeight()) < seen-1
 	m.downSince = time.Time{}
 	m.avoidUntil = time.Time{}
 	for _, place := range status.GetMissing()[:min(len(status.GetMissing()), len(s.samples))] {

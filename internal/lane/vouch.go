@@ -65,6 +65,14 @@ func (l *Lanes) Behind() bool {
 	return l.pool.isStarved(time.Now()) && l.pool.verified() < l.pool.limits.step
 }
 
+// Busy reports whether this node has lately been starved. A transaction costs its entry validator
+// several times what it costs the others, so clients should then enter elsewhere.
+func (l *Lanes) Busy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pool.wasStarved(time.Now())
+}
+
 func (l *Lanes) isStarved() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -197,6 +197,8 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	return errs
 }
 
+func (executor) Busy() bool { return false }
+
 func (x executor) Closed() error {
 	if err := x.health.Load().Lane; errors.Is(err, lane.ErrDiskLow) {
 		return err

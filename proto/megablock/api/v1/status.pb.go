@@ -299,8 +299,11 @@ type GetStatusResponse struct {
 	Warnings []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The height from which the newest charter holds. While that lies ahead, pending
 	// says in words what it changes, in 20 lines at most.
-	CharterStart  uint64   `protobuf:"varint,31,opt,name=charter_start,json=charterStart,proto3" json:"charter_start,omitempty"`
-	Pending       []string `protobuf:"bytes,32,rep,name=pending,proto3" json:"pending,omitempty"`
+	CharterStart uint64   `protobuf:"varint,31,opt,name=charter_start,json=charterStart,proto3" json:"charter_start,omitempty"`
+	Pending      []string `protobuf:"bytes,32,rep,name=pending,proto3" json:"pending,omitempty"`
+	// It has lately been short of CPU. It still admits, but a client that has a
+	// choice should submit elsewhere.
+	Busy          bool `protobuf:"varint,33,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +511,13 @@ func (x *GetStatusResponse) GetPending() []string {
 		return x.Pending
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 // A Stall is what a node knows of a height that does not commit.
@@ -1069,7 +1079,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xa4\a\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xb8\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1097,7 +1107,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\amissing\x18\x19 \x03(\rR\amissing\x12\x1a\n" +
 	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12#\n" +
 	"\rcharter_start\x18\x1f \x01(\x04R\fcharterStart\x12\x18\n" +
-	"\apending\x18  \x03(\tR\apending\"\x83\x01\n" +
+	"\apending\x18  \x03(\tR\apending\x12\x12\n" +
+	"\x04busy\x18! \x01(\bR\x04busy\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
