@@ -96,6 +96,8 @@ func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) 
 // fetchWrites returns a version with the certified root of the importer's height, or zero if no peer has led to one.
 func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol.Version, error) {
 	s := i.source
+	s.leaping.Add(1)
+	defer s.leaping.Add(-1)
 	seeking, cancel := context.WithTimeout(ctx, lastChance)
 	defer cancel()
 	start, startErr := s.certificate(seeking, info.Height)

@@ -13,9 +13,9 @@ import (
 	"tidewater.example/megablock/internal/mesh"
 )
 
-// The pause between two passes over a peer's heights doubles from firstPause. It grows to failingPause
-// while the peer fails, since that may pass, and to longestPause while it only declines.
-const firstPause, failingPause, longestPause = time.Second, 16 * time.Second, 10 * time.Minute
+// The pause between two passes over a peer's heights doubles from firstPause to longestPause. Meanwhile one that
+// has failed is asked for a single height every probeEvery, since its fault may pass.
+const firstPause, longestPause, probeEvery = time.Second, 10 * time.Minute, 8 * time.Second
 
 // startsEach keeps a liar that serves every other height from using up the stretches that a keeper needs.
 const startsEach = 8
@@ -70,6 +70,7 @@ type peer struct {
 	starts   int                  // see [startsEach]
 	pause    time.Duration
 	again    time.Time // when the next pass begins; zero during one
+	probeAt  time.Time
 }
 
 func (p *Planner) peer(id mesh.Peer) *peer {
@@ -122,10 +123,14 @@ func (p *peer) next(now time.Time, w Wants) (Job, bool) {
 		}
 	}
 	if p.again.IsZero() && !(Wants{Sets: p.tried}).Empty() {
-		if p.pause = min(max(2*p.pause, firstPause), longestPause); p.failing {
-			p.pause = min(p.pause, failingPause)
+		p.pause = min(max(2*p.pause, firstPause), longestPause)
+		p.again, p.probeAt = now.Add(p.pause), now.Add(probeEvery)
+	}
+	for class := Class(0); class < classes && !now.Before(p.probeAt); class++ {
+		if top := w.Sets[class].Within(p.tried[class]).Minus(p.declined[class]).Top().Last; top > 0 {
+			p.tried[class], p.probeAt = p.tried[class].Minus(heights.Only(top)), now.Add(probeEvery)
+			return p.next(now, w)
 		}
-		p.again = now.Add(p.pause)
 	}
 	return Job{}, false
 }
@@ -163,6 +168,9 @@ func (p *Planner) Done(job Job, unserved heights.Set, failed []mesh.Peer) {
 		member := p.peer(id)
 		member.failing = len(unserved) > 0 && (job.Class == Blocks || slices.Contains(failed, id))
 		if len(unserved) == 0 {
+			if !member.again.IsZero() { // It has served between two passes, so the next begins at once.
+				member.again = member.probeAt.Add(-probeEvery)
+			}
 			if job.starts {
 				member.starts++
 			}
