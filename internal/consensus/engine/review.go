@@ -10,7 +10,7 @@ import (
 
 const (
 	// leftOutFor is for how long work may have waited when its proposer's last proposal arrived, if the next
-	// leaves it out. It covers checking a batch's signatures, and to that come two round trips for a poll.
+	// leaves it out. It covers checking a batch's signatures, and to that come two round trips for holdings to clear it.
 	leftOutFor = 200 * time.Millisecond
 	// longestTenure is after how long a proposer gets no further height, however well it does.
 	longestTenure = 4 * time.Second

@@ -466,7 +466,7 @@ func TestTheFirstProposerThatIsPresentBuildsDuringTheHeightBelow(t *testing.T) {
 }
 
 // Voters fetch and run what a coming proposer announces. One that has been passed could make
-// them fetch what nobody has sent, and so put honest lanes in doubt.
+// them fetch what nobody has sent.
 func TestTheProposerOfASkippedTurnIsNotHeeded(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		s.passBy(1, 1, 2, 3)
