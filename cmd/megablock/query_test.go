@@ -1,18 +1,14 @@
 package main
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/base/must"
 )
 
 func TestWhatHasNoProofSaysSo(t *testing.T) {
@@ -50,10 +46,6 @@ func TestAValueOutsideTheKitsEncodingIsShownAsItIs(t *testing.T) {
 
 func TestAnABCIApplicationsBytesAreNeverShownAsACall(t *testing.T) {
 	s := session{genesis: &genesis.Genesis{Applications: []genesis.Application{{Name: "kit"}, {Name: "abci", SinglesOnly: true}}}}
-	node := httptest.NewServer(http.NotFoundHandler())
-	defer node.Close()
-	s.Client = must.Get(client.New(client.Config{Genesis: s.genesis, Endpoints: []client.Endpoint{{URL: node.URL}}}))
-	defer s.Close()
 	call := format.EncodeCall("foo")
 	got := s.legTexts([]format.Leg{{App: "kit", Call: call}, {App: "abci", Call: call}})
 	if want := []string{"kit foo", "abci " + rawText(call)}; !slices.Equal(got, want) {

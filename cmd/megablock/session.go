@@ -334,6 +334,14 @@ func (s *session) partName(part format.Part) string {
 	return fmt.Sprint("(application ", part, ")")
 }
 
+// Network returns the genesis with the applications that have been added. A session that is offline knows of none.
+func (s *session) Network() *genesis.Genesis {
+	if s.Client == nil {
+		return s.genesis
+	}
+	return s.Client.Network()
+}
+
 // networkFor returns the genesis with the application that a command's arguments begin with, if the network has that.
 func (s *session) networkFor(args []string) *genesis.Genesis {
 	if names := strings.Fields(strings.Join(args, " ")); len(names) > 0 && format.ValidName(names[0]) && names[0] != "as" {

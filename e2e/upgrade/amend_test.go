@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -233,4 +234,25 @@ func TestApplicationsAreAddedUnderLoad(t *testing.T) {
 		u.expectCount(v, client.ReadOptions{MinHeight: u.Highest()}, u.sum)
 	}
 	stop()
+}
+
+func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
+	c := startCouncil(t, 1, 1)
+	online, vault := "--home="+c.ClientHome(), config.Home(c.ClientHome())
+	approve := func(name string, key ed25519.PrivateKey, args ...string) {
+		file := filepath.Join(t.TempDir(), name+".json")
+		Check(t, keyfile.Save(vault.AccountKeyFile(name), key))
+		Run(t, append([]string{"amend", online, "--from", format.AddressOf(key).Checksummed(), "--prepare", file, "--reference", "1"}, args...)...)
+		Run(t, "sign", "--home", string(vault), "--key", name, file)
+		WantText(t, Run(t, "send", online, file), "applied")
+		RunFailing(t, "duplicate", "send", online, file)
+	}
+	board := testnet.Key("", "")
+	for _, v := range c.operators {
+		approve(v.Name, v.Key(v.Home.OperatorKeyFile()), "--motion", "1", "set council @"+format.AddressOf(board).String())
+	}
+	c.awaitStart(c.AwaitCharter(func(c *genesis.Charter) bool { return c.Council == format.AddressOf(board) }))
+	RunFailing(t, "the council is an account", "amend", online, "--key", c.Nodes[0].Home.OperatorKeyFile(), "--motion", "2", "set row_price 1")
+	approve("board", board, "validator validator1 power 3")
+	c.AwaitCharter(func(c *genesis.Charter) bool { return c.Roster[1].Power == 3 })
 }

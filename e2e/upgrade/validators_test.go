@@ -181,3 +181,47 @@ func TestADeadValidatorIsRemovedAndOneThatWasAwayTakesItsNewKeys(t *testing.T) {
 	stop()
 	c.CheckNewest(away, follower)
 }
+
+func TestAValidatorMovesAwayFromAThiefThatKeepsRunning(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1, 1)
+	stolen, stop := c.Nodes[3], c.KeepPaying()
+	clean, add := c.recruit("clean")
+	clean.Name, clean.Power = stolen.Name, 1
+	entry, name := must.Get(format.ParseCall(add.Call)).Args, format.Text(stolen.Name)
+	receipt := must.Get(c.Client.Submit(Patient(t), SignedBy(stolen.Key(stolen.Home.OperatorKeyFile()),
+		client.NodeLeg("rotate", name, entry[1], entry[2]), client.NodeLeg("move", name, entry[4], entry[5]))))
+	Start(clean)
+	c.awaitStart(&genesis.Charter{Start: receipt.Height + genesis.Notice})
+	AwaitReady(clean)
+	Await(t, "the old keys to have no peer", func() bool { return stolen.Status().GetPeers() == 0 })
+
+	Kill(c.Nodes[0]) // The chain now needs the new keys.
+	c.AwaitMore(30)
+	stop()
+	c.CheckNewest(clean)
+	if height := stolen.Status().GetHeight(); height > uint64(receipt.Height+genesis.Notice) {
+		t.Errorf("the old keys have followed the chain to height %d", height)
+	}
+}
+
+func TestNodesOutgrowTheirRoomForValidators(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1, 1, 0)
+	stop := c.KeepPaying()
+	var last *Node
+	for round := range 2 {
+		var motion []format.Leg
+		for i := range 9 {
+			v, add := c.recruit(fmt.Sprint("recruit", 9*round+i))
+			last, motion, c.Nodes = v, append(motion, add), c.Nodes[:5]
+		}
+		c.awaitStart(c.pass(motion...))
+	}
+	c.Nodes = append(c.Nodes, last)
+	Start(last)
+	AwaitReady(c.Nodes...)
+	WantText(t, c.Nodes[0].Logs(), "opening the node again")
+	c.pass(power(last, 2))
+	c.awaitSignature(last)
+	stop()
+	c.CheckNewest(c.Nodes...)
+}
