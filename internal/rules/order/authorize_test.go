@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -149,4 +150,17 @@ func TestStrangersFillOnlyHalfTheTable(t *testing.T) {
 	g.wantCredit(account(9), 5)
 	d.Expiry++
 	g.want(format.CodeNoCredit, between(d, []byte{3}, 0))
+}
+
+func TestAStrangerCannotKeepAnAccountFromItsReferences(t *testing.T) {
+	bug := knownbug.Expect(t, "while rows are free, anyone can use up those that strangers may open")
+	g := adopted(t, 1)
+	g.pass(leg("set", "max_rows", 10))
+	g.skip(genesis.Notice)
+	for key := range byte(10) {
+		g.order(g.referring(10+key, 1, legA))
+	}
+	if codes := g.order(g.referring(1, 1, legA)); codes != nil {
+		bug.Errorf("the account is told %q", codes)
+	}
 }
