@@ -174,6 +174,8 @@ func (s *server) writes(ctx context.Context, from mesh.Peer, app protocol.Applic
 	if ctx.Err() != nil || errors.Is(err, protocol.ErrHeightNotKept) && isBelow(ctx, app, q.height) {
 		return page{verdict: notYet}, nil
 	}
-	s.past.Charge(from, int(time.Since(began).Seconds()*replayBytesPerSec))
+	if errors.Is(err, protocol.ErrHeightNotKept) { // Any other error is this application's fault, and must not cost the peer its share.
+		s.past.Charge(from, min(int(time.Since(began).Seconds()*replayBytesPerSec), protocol.MaxChunkBytes))
+	}
 	return page{}, err
 }
