@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -45,6 +46,7 @@ func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []err
 	l.mu.Lock()
 	l.submissions = append(l.submissions, s)
 	l.mu.Unlock()
+	runtime.Gosched() // Callers that woke together then share a group, even on one core.
 	for waits := true; waits; {
 		select {
 		case <-s.done:
