@@ -64,6 +64,7 @@ In the simulation, 6 of 150 seeds of whole nodes come to a change of roster, sin
   Newcomers could also have been cut off from the only copies of the last batches. A leaver now stays connected for 64 heights, without power. A replaced key does not.
 - **`UNFUNDED` came back as `OVERLOADED`** for a window after each start, by the rule that a refusal for backlog says that the bytes are not on their way. The client then tried for a minute. It now gives up after five.
 - **A wiped node took true links for forgeries,** if the one that it had asked for came by another way meanwhile. It then asked for ever. The black-box audit found it.
+- **A wiped validator stopped on a true block** whose header named a roster that it had no link to yet. The votes verified, since the keys were the same, and CometBFT panics when a quorum votes for a block that it finds invalid. Such a block no longer reaches it. Two of 1,500 simulated networks found this.
 - A copy that lacked the rules opened and closed a session ten times a second, and logged each. It now stays away.
 
 ## Left to build
