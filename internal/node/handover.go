@@ -112,11 +112,15 @@ func (s *settings) addresses() []string {
 }
 
 // sourcesAs returns callers that present a key, each over a connection of its own.
-func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) (sources []links.Source) {
+func (s *settings) sourcesAs(key ed25519.PrivateKey, addresses []string) []links.Source {
 	caller, err := mesh.New(mesh.Config{Genesis: s.genesis.Hash(), Key: key})
 	if err != nil {
 		return nil // There is no such key.
 	}
+	return callersOf(caller, addresses)
+}
+
+func callersOf(caller *mesh.Mesh, addresses []string) (sources []links.Source) {
 	for _, address := range addresses {
 		sources = append(sources, func(ctx context.Context, topic mesh.Topic, request []byte) ([]byte, error) {
 			return caller.CallAt(ctx, address, topic, request)
@@ -159,7 +163,11 @@ func (s *settings) peers(executed format.Height) []mesh.Validator {
 
 // addHandover has the node follow the changes of validators.
 func (n *node) addHandover(executor *execute.Executor) {
-	n.links.Serve(n.network, func() []byte {
+	network := n.network
+	if n.relay != nil { // A follower may need links to find a seat.
+		network = n.relay.Network
+	}
+	n.links.Serve(network, func() []byte {
 		if c, err := n.consensus.Certificate(n.consensus.Newest()); err == nil {
 			return c.Bytes
 		}
@@ -169,8 +177,8 @@ func (n *node) addHandover(executor *execute.Executor) {
 		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
 		Sources: n.linkSources, Learn: n.consensus.Learn,
 	}.Run)
+	n.add("new applications", n.awaitApplication)
 	if n.pass == nil { // With one, its mesh has no validators.
-		n.add("new applications", n.awaitApplication)
 		n.add("handover", n.followRosters)
 	}
 }
@@ -187,7 +195,10 @@ func (n *node) linkSources() (sources []links.Source) {
 			})
 		}
 	}
-	if n.pass != nil { // No validator admits it without that.
+	if n.pass != nil { // Only its own mesh presents that, and a second connection to a source would end the first.
+		if sources == nil {
+			return callersOf(n.mesh, n.addresses())
+		}
 		return sources
 	}
 	// A node that was away while its keys were replaced is admitted only with the next.
