@@ -34,7 +34,14 @@
 | No compaction for tombstones (38 s of the profile's 146 before), and an index of cold values | 133 | 9 |
 | A sweep hashes only keys (10 s of 102 before), and a page's inner nodes are hashed together | 115 | 7 |
 
-The store then took 1.3 GiB and 3.2 GB of disk. Its genesis took 43 s, and a restart 3.3 to 4.4 s.
+The store then took 1.3 GiB and 3.2 GB of disk. Its genesis took 43 s, and a restart 3.3 to 4.4 s. With the default 384 MiB, on a machine that was far busier:
+
+| | CPU ms a height | MiB | GB on disk | Genesis, s | Restart, s |
+|---|---|---|---|---|---|
+| 65 million keys, 700 heights | 162 | 1,518 | 5.6 | 112 | 5.9 |
+| 30 million with `-uniform`, 400 heights | 326 | 1,656 | 3.9 | 49 | 8.1 |
+
+Four such heights are a second of the ledger at full load. So uniform keys take 1.3 cores for it alone, which a validator of four lacks. 100 million keys were not tried, for want of disk.
 
 `trial run workloads/steady.json --validators 4 --cores 4`, at 30,000 transactions a second on a quiet machine of 32 cores. Every answer was right.
 
@@ -50,4 +57,4 @@ That last run failed its limits on bundles (2,460 ms) and on memory. Its p99 was
 
 - A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
 - Only keys that the forecast guesses are read ahead: the sender and the first address, in one table. Any other cold key stalls a build by one read, which nobody pays for.
-- A genesis runs on one thread. Uniform keys, a limit on the kernel's cache and a cold disk were not measured.
+- A genesis runs on one thread. A limit on the kernel's cache and a cold disk were not measured, nor were proofs of old heights in a large state. Each of those opens most of a bucket's pages.
