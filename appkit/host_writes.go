@@ -12,7 +12,7 @@ import (
 )
 
 // Writes returns one page of the net writes between two committed heights: each key and its value, after their lengths.
-// If they are too many it says that the height is not kept, and the other copy takes a snapshot.
+// If they are too many it refuses, and the other copy takes a snapshot.
 func (h *Host) Writes(ctx context.Context, from, to format.Height, page int) (encoded []byte, err error) {
 	if page < 0 || page >= protocol.WritesPages {
 		return nil, fmt.Errorf("no page %d among %d", page, protocol.WritesPages)
@@ -30,7 +30,7 @@ func (h *Host) Writes(ctx context.Context, from, to format.Height, page int) (en
 			encoded = codec.AppendBytes(codec.AppendBytes(encoded, w.Key), w.Value)
 		}
 		if len(encoded) > protocol.MaxChunkBytes {
-			return nil, fmt.Errorf("%w: the writes from %d to %d are too many", protocol.ErrHeightNotKept, from, to)
+			return nil, fmt.Errorf("%w: the writes from %d to %d are too many", protocol.ErrBadQuery, from, to)
 		}
 	}
 	return encoded, ctx.Err()

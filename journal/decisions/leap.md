@@ -32,6 +32,7 @@ by two new calls, `Writes` and `Apply`. The node seals the result, and commits i
 ## What failed
 
 - A peer was charged for the time of any `Writes` that failed. An application that hung and then crashed so cost an honest asker its share (simulation seed 1512).
+  Charging only for refusals had the same flaw (seed 20270952). Time is now never charged: a page that would be too large has its own error, and costs a full page.
 
 ## What is left
 

@@ -163,19 +163,16 @@ func (i importer) applyWrites(ctx context.Context, q request, peer mesh.Peer, ve
 	return version, nil
 }
 
-// writes asks an application for a page of net writes, and charges the peer. A refusal may have cost a merge too.
+// writes asks an application for a page of net writes, and charges the peer. Too many have cost a whole page's merge.
 func (s *server) writes(ctx context.Context, from mesh.Peer, app protocol.Application, q request) (page, error) {
-	began := time.Now()
 	writes, err := app.Writes(ctx, q.from, q.height, q.cursor)
-	if err == nil {
-		s.past.Charge(from, len(writes))
-		return page{payload: slices.Clip(writes)}, nil
-	}
-	if ctx.Err() != nil || errors.Is(err, protocol.ErrHeightNotKept) && isBelow(ctx, app, q.height) {
+	s.past.Charge(from, len(writes))
+	switch {
+	case errors.Is(err, protocol.ErrBadQuery):
+		s.past.Charge(from, protocol.MaxChunkBytes)
+		return page{verdict: gone}, nil
+	case ctx.Err() != nil, errors.Is(err, protocol.ErrHeightNotKept) && isBelow(ctx, app, q.height):
 		return page{verdict: notYet}, nil
 	}
-	if errors.Is(err, protocol.ErrHeightNotKept) { // Any other error is this application's fault, and must not cost the peer its share.
-		s.past.Charge(from, min(int(time.Since(began).Seconds()*replayBytesPerSec), protocol.MaxChunkBytes))
-	}
-	return page{}, err
+	return page{payload: slices.Clip(writes)}, err
 }
