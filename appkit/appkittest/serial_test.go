@@ -47,7 +47,7 @@ func startAll(t *testing.T) *Network {
 // propose finds a transcript as a proposer does, with calls that now and then end early.
 func (n *Network) propose(t *testing.T, o *order.Ordering, r *rand.Rand) format.Transcript {
 	everyApp := bundle.Set(1)<<len(n.apps) - 1
-	s := schedule.New(o, everyApp, schedule.Below{}, schedule.LimitsFor(time.Second, 0, time.Hour))
+	s := schedule.New(o, everyApp, schedule.Below{}, schedule.LimitsFor(time.Second, schedule.Cut{}, time.Hour))
 	versions := map[format.Part]protocol.Version{}
 	for elapsed := time.Millisecond; ; elapsed += time.Millisecond {
 		pass, ok := s.Next()

@@ -31,7 +31,9 @@ func stepsBeside(waiting int) []step {
 	door, record := schedule.NewDoor(interval, settlement.Waiting()), settlement.Record(&format.Manifest{Height: ordering.Height}, network.Window)
 	return []step{
 		{"Order", func() { w.order() }},
-		{"FirstPass", func() { schedule.New(ordering, everyApp, w.below, schedule.LimitsFor(interval, 0, time.Hour)).Next() }},
+		{"FirstPass", func() {
+			schedule.New(ordering, everyApp, w.below, schedule.LimitsFor(interval, schedule.Cut{}, time.Hour)).Next()
+		}},
 		{"Settle", func() { must.Get(ordering.Settle(segments, nil)) }},
 		{"After", func() { w.state.After(settlement) }},
 		{"Door", func() { door.Advance(settlement, true) }},

@@ -10,7 +10,7 @@ import (
 // The legs must run once more before the deadline, which may take as long as finding them did.
 func TestThePassesLeaveHalfOfTheTimeUntilTheDeadline(t *testing.T) {
 	const left = 100 * time.Millisecond
-	if limits := schedule.LimitsFor(interval, 100_000, left); limits.Most > left/2 {
+	if limits := schedule.LimitsFor(interval, schedule.Cut{Singles: 100_000}, left); limits.Most > left/2 {
 		t.Errorf("they may take %v", limits.Most)
 	}
 }

@@ -42,12 +42,13 @@ func (b Below) window() (size int) {
 	return min(max(size, firstWindow), mostWindow)
 }
 
-// IsWorthRehearsing reports whether a rehearsal pays, where a megablock has so many bundles to choose from.
-// One that has its cut makes only the calls that the passes would, and makes them while the segments run.
-// One that follows the lanes makes many more.
-func IsWorthRehearsing(bundles int, hasCut bool) bool {
-	return bundles >= busyBundles || hasCut && bundles > busyBundles/32
-}
+// IsWorthScouting reports whether a proposer with so many bundles should rehearse them while its segments run.
+// That makes only the calls that its passes would.
+func IsWorthScouting(bundles int) bool { return bundles > busyBundles/32 }
+
+// IsWorthRehearsing reports whether the next proposer should scout bundles as they arrive, above a cut with so many
+// transactions and so many bundles to choose from. That makes many more calls, so it pays only if the segments are too short for it.
+func IsWorthRehearsing(bundles, ordered int) bool { return bundles >= max(busyBundles, ordered/8) }
 
 // needsTime reports whether the megablock has left bundles that can run, and that are known to
 // need the passes' time.

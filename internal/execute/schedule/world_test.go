@@ -111,7 +111,8 @@ func (w *world) skip(hints format.Manifest) { w.commit(w.order(), &hints, nil) }
 
 // decide plays an honest proposer.
 func (w *world) decide() *order.Settlement {
-	ordered, o := len(w.cut), w.order()
+	ordered := schedule.CutOf([]*format.Batch{{Txs: w.cut}})
+	o := w.order()
 	s := schedule.New(o, everyApp&^w.stalled, w.below, schedule.LimitsFor(interval, ordered, time.Hour))
 	rehearsal := w.rehearsal
 	s.StartFrom(&rehearsal)
