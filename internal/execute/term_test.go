@@ -143,3 +143,39 @@ func TestAnApplicationThatWasLeftOutCatchesUpWithinATerm(t *testing.T) {
 		t.Error("its bundle still waits")
 	})
 }
+
+func TestANeededVoterWaitsForACopyThatIsSlowAndNotForOneThatHangs(t *testing.T) {
+	closed := make(chan struct{})
+	close(closed)
+	for name, k := range map[string]struct {
+		support      contract.Support
+		hangs, votes bool
+	}{
+		"it is needed":           {support: contract.Support{Vouched: closed}, votes: true},
+		"nobody has the results": {},
+		"a quorum has prevoted":  {support: contract.Support{Vouched: closed, Prevoted: closed}},
+		"its copy hangs":         {support: contract.Support{Vouched: closed}, hangs: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, vaultGenesis(4))
+			voter, waits := c.nodes[1], c.round(0).Budget
+			if !k.hangs {
+				voter.process("a").callTime.Store(int64(waits.Results * 3 / 2))
+			}
+			c.submit(touching("a"))
+			c.decide(0)
+			time.Sleep(time.Second)
+			c.nodes[3].stop() // so that the others' reports are no quorum
+			if k.hangs {
+				voter.process("a").stall(4 * time.Second)
+			}
+			c.submit(touching("a"))
+			m, round, began := c.propose(0), c.round(0), time.Now()
+			round.Support = k.support
+			votes := voter.Verify(t.Context(), round, m.Encode())
+			if took := time.Since(began); votes != k.votes || !votes && took > round.Budget.Results {
+				t.Errorf("%s: its vote is %t after %v", name, votes, took)
+			}
+		})
+	}
+}

@@ -3,10 +3,12 @@ package execute
 import (
 	"context"
 	"errors"
+	"time"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
+	"tidewater.example/megablock/internal/execute/replica"
 )
 
 // furtherWaits is how many more of a round's waits for data a block gets that others have vouched for.
@@ -20,23 +22,50 @@ func (x *Executor) awaitPlan(ctx context.Context, round contract.Round, m *forma
 	usual, cancel := context.WithTimeout(ctx, round.Budget.Data)
 	defer cancel()
 	h, p, err := x.tryPlan(usual, round, m)
-	if !errors.Is(err, context.DeadlineExceeded) || round.Number >= budget.BriskRounds || !isClosed(round.Vouched) || isClosed(round.Prevoted) {
+	if !errors.Is(err, context.DeadlineExceeded) || !needsThisVote(round) {
 		return h, p, err
 	}
-	further, cancel := context.WithTimeout(ctx, furtherWaits*round.Budget.Data)
+	further, cancel := whileNeeded(ctx, round, furtherWaits*round.Budget.Data)
 	defer cancel()
-	go func() {
-		select {
-		case <-round.Prevoted:
-			cancel()
-		case <-further.Done():
-		}
-	}()
 	h, p, again := x.tryPlan(further, round, m)
 	if errors.Is(again, context.Canceled) {
 		return nil, nil, err
 	}
 	return h, p, again
+}
+
+// awaitSlowCopy does the same for an application's results, for as long as they take on this machine at its recent pace.
+// A copy that hangs thus gets little more. It returns the moment from which the round's own waits count.
+func awaitSlowCopy(ctx context.Context, round contract.Round, a *replica.Replica, b replica.Base, tasks []*replica.Task) time.Time {
+	began := time.Now()
+	patience, warning := patienceFor(round, a, tasks)
+	usual, cancel := context.WithTimeout(ctx, patience-warning)
+	defer cancel()
+	if len(a.Await(usual, b, tasks)) == len(tasks) || !needsThisVote(round) {
+		return began
+	}
+	overdue := time.Now()
+	further, cancel := whileNeeded(ctx, round, a.Patience(tasks, (1+furtherWaits)*round.Budget.Patience)-patience)
+	defer cancel()
+	a.Await(further, b, tasks)
+	return began.Add(time.Since(overdue))
+}
+
+func needsThisVote(round contract.Round) bool {
+	return round.Number < budget.BriskRounds && isClosed(round.Vouched) && !isClosed(round.Prevoted)
+}
+
+// whileNeeded returns a context that ends after a wait, or is cancelled once a quorum has prevoted.
+func whileNeeded(ctx context.Context, round contract.Round, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	go func() {
+		select {
+		case <-round.Prevoted:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
 }
 
 func (x *Executor) tryPlan(ctx context.Context, round contract.Round, m *format.Manifest) (*openHeight, *plan, error) {
