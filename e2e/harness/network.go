@@ -119,7 +119,7 @@ func StartNetwork(t *testing.T, powers ...int64) *Network {
 
 // Connect returns a new client of some nodes, or by default of all validators.
 func (n *Network) Connect(nodes ...*Node) *client.Client {
-	options := client.Config{Genesis: n.Genesis, Retry: client.Retry{After: time.Second, Tries: int(Patience / time.Second)}}
+	options := client.Config{Genesis: n.Genesis, Dir: n.T.TempDir(), Retry: client.Retry{After: time.Second, Tries: int(Patience / time.Second)}}
 	for _, v := range nodes {
 		options.Endpoints = append(options.Endpoints, client.Endpoint{URL: "http://" + v.API})
 	}

@@ -26,11 +26,14 @@ type Store struct {
 	adding sync.Mutex
 }
 
-// Open reads a directory, which need not exist. A nil fs is the real disk.
+var errDamaged = errors.New("the link's file is damaged")
+
+// Open reads a directory, which need not exist, up to the first link that is missing or damaged. Peers have the rest.
+// A nil fs is the real disk.
 func Open(fs vfs.FS, dir string, g *genesis.Genesis) (*Store, error) {
 	s := &Store{fs: cmp.Or(fs, vfs.Default), dir: dir, book: genesis.NewBook(g)}
 	for index := 0; ; index++ {
-		if err := s.load(index); errors.Is(err, os.ErrNotExist) {
+		if err := s.load(index); errors.Is(err, os.ErrNotExist) || errors.Is(err, errDamaged) {
 			return s, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("read %s: %w", s.path(index), err)
@@ -68,7 +71,7 @@ func (s *Store) Link(index int) ([]byte, error) {
 	}
 	link := content[min(len(content), len(format.Hash{})):]
 	if sum := format.Sum(link); !bytes.HasPrefix(content, sum[:]) {
-		return nil, errors.New("it is damaged")
+		return nil, errDamaged
 	}
 	return link, nil
 }

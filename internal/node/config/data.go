@@ -37,7 +37,7 @@ func (d Data) Application(name string) string { return d.path("applications/" + 
 
 // Dirs returns the directories that lie directly in d.
 func (d Data) Dirs() []string {
-	return []string{d.Engine(), d.Batches(), d.History(), d.Activity(), d.Evidence(), d.Application("")}
+	return []string{d.Engine(), d.Batches(), d.History(), d.Links(), d.Activity(), d.Evidence(), d.Application("")}
 }
 
 // Links holds the proofs of the charters.
