@@ -85,6 +85,9 @@ type Lanes interface {
 	// Behind reports whether this node leaves signatures to others for now, and so has little to cut.
 	Behind() bool
 
+	// LastFetch returns when this node last had to fetch data.
+	LastFetch() time.Time
+
 	// Publish sends an encoded transcript to every validator. It does not wait.
 	Publish(transcript []byte)
 

@@ -23,6 +23,9 @@ Terms of one height did better here than in the prototypes at 100 validators (94
 A third is paused, and one of the rest checks under half of the signatures (`-day 13 -fault lame`, 10 s). Without vouching: 10,955 and 9,110, with 17 honest rounds lost each. With it: 698 and 691.
 A third seed says nothing, since it left one region of clients without a validator.
 
+The longer wait was at first only for data. With 100 validators and `-steal 1.2`, the needed voter then refused a block, it seems for its late results, the application was left out of every other height, and `paused` had 3,100.
+It now waits for results too, as long as its own pace explains. With 22 validators, honest refusals went from 1, 0, 1 to none. The p99 did not clearly move: 2,770, 1,777, 1,758 against 2,564, 2,684, 1,731.
+
 Not built: vouching for any voter that lags, and not only one that is behind with signatures. On real machines the slowest needed voter spent 38% of its node's time on them.
 But it must check them a minute later all the same, so a machine that is always slow would gain nothing.
 
@@ -73,6 +76,7 @@ Such a machine can tell beforehand. Of 32 verifications, those that lost 54, 45,
 With 40 validators, 16 s: 781, 986, 878 without the rule, and 831, 895, 631 with it. In the first seed no slow machine drew a term. The rest of that p99 is probably clients of starved validators.
 
 Two first versions failed. Without a least delay, on quick links someone is last at every height, and all declined. And ending a deputy's run by complaints cost slow heights in mid-term, so the lagging now simply stop declining after 4 s.
+A siege then showed that a third could make its victims lag by keeping batches from them, and so take more terms. One that has lately fetched no longer declines.
 
 ## Framing
 

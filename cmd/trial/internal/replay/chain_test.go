@@ -119,6 +119,8 @@ func (s *stage) UncheckedBatches(ctx context.Context, cut format.Cut, proposer m
 
 func (*stage) Behind() bool { return false }
 
+func (*stage) LastFetch() time.Time { return time.Time{} }
+
 func (s *stage) Transcript(context.Context, format.Hash, mesh.Peer) ([]byte, error) {
 	return s.transcript, nil
 }
