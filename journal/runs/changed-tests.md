@@ -59,4 +59,4 @@ The backfill now says that it is unfinished in both cases, so they are listed am
 At be37683 one run found 32 transactions with "neither a receipt nor a lapse". The audit gave itself 15 s to settle what was open, but began to count before its last streams had ended.
 A stream may wait 40 s for a lapse, so after a late stall no time was left, nothing was sent again, and the audit stopped before those transactions could expire.
 To check that, the last job was made to take 16 s after the fault "kill half", with the program of be37683. The audit as it was then blamed 715 transactions. With the 15 s counted from the last job's end, it blamed none.
-The rule and the 15 s are otherwise unchanged. This change was made by the reader, and has had no second one.
+The rule and the 15 s are otherwise unchanged. The reader made this change, and another model that read it found the rule no laxer.
