@@ -100,6 +100,15 @@ func TestTheClientGuide(t *testing.T) {
 	follow(t, "../../docs/use/guide-client.md", "../../examples/bundle.mjs")
 }
 
+func TestTheTypeScriptGuide(t *testing.T) {
+	Need(t, "bash", "node", "npm")
+	if _, err := os.Stat("../../clients/typescript/node_modules"); err != nil {
+		t.Skip("it installs packages, so run npm ci in clients/typescript first")
+	}
+	TakeSlot(t)
+	follow(t, "../../docs/use/guide-typescript.md", "../../clients/typescript/examples/settle.ts")
+}
+
 func TestTheCouncilsGuide(t *testing.T) {
 	Need(t, "bash")
 	TakeSlot(t)

@@ -29,6 +29,13 @@ export function fill(element, ...list) {
   if (!fresh.isEqualNode(element)) element.replaceChildren(...fresh.childNodes);
 }
 
+export const card = (...content) => html('section.card', content);
+export const heightLink = h => html('a', {href: `#/height/${h}`}, number(h));
+export const accountLink = address => html('a.code', {href: `#/account/${address}`, title: address}, `@${short(address)}`);
+
+// readable shows a call or a value, with its addresses as links.
+export const readable = text => html('code', text.split(/@([0-9a-f]{64})\b/).map((piece, i) => (i % 2 ? accountLink(piece) : piece)));
+
 export const sum = list => list.reduce((a, b) => a + b, 0);
 export const number = n => BigInt(n).toLocaleString('en');
 export const plural = (n, noun) => `${number(n)} ${noun}${Number(n) === 1 ? '' : 's'}`;

@@ -1,10 +1,12 @@
 // The search box, and the views of a height, a transaction and state. The
 // address's fragment names the view, so that each can be linked to.
 
-import {byId, fill, html, number, plural, short} from './dom.js';
+import {accountLink, byId, card, fill, heightLink, html, number, plural, readable, short} from './dom.js';
+import {compose, offerComposing} from './compose.js';
 import {call, get} from './node.js';
 import {transactions} from './figures.js';
 import {quorum, signers} from './signers.js';
+import {historyOf, verifyHeight, verifyReads, verifyTransaction} from './verify.js';
 
 let network;
 
@@ -17,17 +19,18 @@ export function startLookUps(of) {
     location.hash = fragmentFor(text);
   });
   addEventListener('hashchange', route);
+  offerComposing();
   route();
 }
 
 function fragmentFor(text) {
   if (/^[0-9a-f]{64}$/i.test(text)) return `#/transaction/${text.toLowerCase()}`;
   if (/^\d[\d,]*$/.test(text)) return `#/height/${text.replaceAll(',', '')}`;
-  if (text.startsWith('@')) return `#/account/${encodeURIComponent(text.slice(1))}`;
+  if (/^(@|mb1\w{58}$)/i.test(text)) return `#/account/${encodeURIComponent(text.replace(/^@/, ''))}`;
   return text && `#/state/${encodeURIComponent(text)}`;
 }
 
-const views = new Map(Object.entries({height, transaction, account, state}));
+const views = new Map(Object.entries({height, transaction, account, state, compose}));
 
 async function route() {
   const fragment = location.hash;
@@ -42,13 +45,7 @@ async function route() {
   if (query === undefined) scrollTo(0, 0);
 }
 
-const card = (...content) => html('section.card', content);
 const facts = pairs => html('dl', Object.entries(pairs).map(([name, value]) => value && [html('dt', name), html('dd', value)]));
-const heightLink = h => html('a', {href: `#/height/${h}`}, number(h));
-const accountLink = address => html('a.code', {href: `#/account/${address}`, title: address}, `@${short(address)}`);
-
-// readable shows a call or a value, with its addresses as links.
-const readable = text => html('code', text.split(/@([0-9a-f]{64})\b/).map((piece, i) => (i % 2 ? accountLink(piece) : piece)));
 
 // A bundle that was rejected is said to have aborted.
 function outcome(t) {
@@ -72,7 +69,7 @@ async function height(subject, query) {
           (m.unrun ? `; ${number(m.unrun)} never ran` : ''),
         'Root': html('code', m.root),
         'Signed by': [quorum(network, m), html('ul.signers', signers(network, [m]))],
-      })),
+      }), verifyHeight(m)),
     html('div.split',
       card(html('table.parts',
         html('tr', html('th', 'Sub-block'), html('th.count', 'Singles'), html('th.count', 'Legs'), html('th.wide', 'State root')),
@@ -83,6 +80,8 @@ async function height(subject, query) {
   ];
 }
 
+const gist = t => (t.legs?.length === 1 ? readable(t.legs[0].call) : t.legs?.map(leg => leg.application).join(' → '));
+
 async function listing(h, application, query) {
   const [skip, failed] = [Math.max(0, parseInt(query.get('skip')) || 0), query.has('failed')];
   const parameters = (from, only) => `application=${encodeURIComponent(application)}&skip=${from}${only ? '&failed' : ''}`;
@@ -92,7 +91,6 @@ async function listing(h, application, query) {
   if (found instanceof Error) return card(title, html('p.quiet', found.message));
 
   const end = skip + found.transactions.length;
-  const gist = t => (t.legs?.length === 1 ? readable(t.legs[0].call) : t.legs?.map(leg => leg.application).join(' → '));
   return card(
     html('div.heading', title, html('span.quiet', end > skip ? `${number(skip + 1)}–${number(end)} of ${number(found.total)}` : 'none'),
       html('nav', to(failed ? 'Show all' : 'Only failures', 0, !failed), skip > 0 && to('‹ First', 0, failed), end < found.total && to('Next ›', end, failed))),
@@ -122,7 +120,7 @@ async function transaction(id) {
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
       'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), whatWasKept(t)],
-    })),
+    }), verifyTransaction(t, network)),
     t.legs && card(html('ol.legs', t.legs.map((leg, i) => legOf(t, leg, i)))),
   ];
 }
@@ -174,16 +172,30 @@ function query(application, kind, text) {
 
 // The node knows no application's keys. The page asks each for the one that is
 // customary, and state lets a person ask for any other.
-async function account(address) {
-  if (!/^[0-9a-f]{64}$/i.test(address)) throw new Error('An account is @ and 64 hexadecimal digits. “megablock keys” lists your own.');
+async function account(typed, parameters) {
+  if (!/^([0-9a-f]{64}|mb1\w+)$/i.test(typed)) throw new Error('An account is mb1…, or @ and 64 hexadecimal digits. “megablock keys” lists your own.');
+  const address = (await import('./client.js')).Address.parse(typed).hex;
   const asked = network.applications.filter(name => !network.singlesOnly?.includes(name));
   const answers = await Promise.all(asked.map(name => query(name, 'key', `account @${address}`).catch(error => error)));
   const absent = asked.filter((_, i) => !(answers[i] instanceof Error || answers[i].value));
-  return card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
+  const reads = asked.map((application, i) => ({application, key: `account @${address}`, answer: answers[i]}));
+  return [card(html('h1', 'Account'), html('p', html('code', `@${address}`)),
     html('dl', asked.map((name, i) => !absent.includes(name) && [html('dt', name),
       html('dd', value(answers[i]), answers[i].height && html('p.quiet', 'at height ', heightLink(answers[i].height)))])),
     html('p.quiet.note', 'These are the fields under the key “account @…”. ', absent.length > 0 && `There is none in ${absent.join(', ')}. `,
-      'For another key or a query, search for an application’s name followed by it.'));
+      'For another key or a query, search for an application’s name followed by it.'), verifyReads(reads.filter(read => !(read.answer instanceof Error)))),
+  history(address, parameters.get('before') ?? undefined)];
+}
+
+function history(address, before) {
+  const body = html('div', html('p.quiet', 'Loading…'));
+  historyOf(address, before).then(({entries, older, oldestHeight}) => fill(body,
+    html('ul.listing', entries.map(t => html('li', html('a.code', {href: `#/transaction/${t.id}`}, `…${t.id.slice(-8)}`),
+      html('span.gist', gist(t), t.memo && html('span.quiet', ' ', html('bdi', t.memo))), heightLink(t.height), outcome(t)))),
+    html('p.quiet.note', entries.length > 0 ? 'Each entry is verified. That none is left out is this node’s word. ' : 'Nothing here. ',
+      older ? html('a', {href: `#/account/${address}?before=${older}`}, 'Older ›') : `This node keeps the heights from ${number(oldestHeight)} on.`)),
+  error => fill(body, html('p.warn', error.message)));
+  return html('section.card', {id: 'history', 'data-before': before ?? ''}, html('h2', 'History'), body);
 }
 
 async function state(text) {
@@ -191,10 +203,12 @@ async function state(text) {
   if (!network.applications.includes(application)) {
     throw new Error('Search for a height, a transaction’s ID, @ and an address, or an application’s name followed by a key or a query.');
   }
-  let answer = await query(application, 'key', question);
+  const read = await query(application, 'key', question);
+  let answer = read;
   if (!answer.value) answer = await query(application, 'call', question).catch(error => (error.cause === 'invalid_argument' ? answer : error));
   if (!answer.value) await checkQuestion(application, question);
-  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: answer.height && heightLink(answer.height)}));
+  return card(html('h1', application), facts({Asked: readable(question), Answer: value(answer), Height: answer.height && heightLink(answer.height)}),
+    answer === read && !network.singlesOnly?.includes(application) && verifyReads([{application, key: question, answer}]));
 }
 
 // checkQuestion fails if the application's schema has no table or query by the question's first word.

@@ -1,0 +1,315 @@
+import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
+import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
+import type { Charter, Genesis } from "./format/genesis.js";
+import { decodeTransaction, type SignedTransaction } from "./format/transaction.js";
+import type { Address } from "./format/values.js";
+import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
+import { Chain } from "./net/chain.js";
+import { type Fate, Fates } from "./net/fates.js";
+import type { Access, Endpoint, Node } from "./net/node.js";
+import { type Limits, NotYet, Router } from "./net/router.js";
+import { Sender } from "./net/sender.js";
+import { ReferenceTurns, SharedSigning } from "./queues.js";
+import type { Query, Row, Schema } from "./schema.js";
+import { draft, signTogether, type Transaction } from "./signing.js";
+import type { Certificate } from "./verify/certificate.js";
+import { type Entry, placeOf, type Subject, verifyPage } from "./verify/history.js";
+import { type Megablock, verifyMegablock } from "./verify/megablock.js";
+import { verifyRead } from "./verify/state.js";
+import { type Receipt, Verifier } from "./verify/verifier.js";
+
+const readMs = 20_000;
+const readHedgeMs = 500;
+/** A megablock may be slow because it is large. */
+const megablockMs = 120_000;
+const megablockHedgeMs = 5000;
+const submitMs = 180_000;
+const mostKeys = 256;
+const mostKeyBytes = 16 << 10;
+/** A node waits this long for a history's next entry. */
+const historyWaitMs = 2000;
+
+export interface Config extends Access {
+  genesis: Genesis;
+  /** The nodes to use. By default they are the validators, and change as those do. */
+  endpoints?: Endpoint[];
+}
+
+export interface ReadOptions extends Limits {
+  /** Reads at exactly this height, in place of the newest. */
+  height?: number;
+  /** Never reads below this height, such as that of another client's receipt. */
+  minHeight?: number;
+}
+
+export interface SubmitOptions extends Limits {
+  /** Is awaited before each signed transaction is sent. Store its bytes, and after a crash `send` them again. */
+  onSigned?: (transaction: SignedTransaction) => unknown;
+}
+
+export interface HistoryOptions extends Limits {
+  /** A height, or the `next` of an earlier page from any node. */
+  cursor?: string;
+  newestFirst?: boolean;
+  limit?: number;
+  /** Waits up to 2 s for a first entry. */
+  wait?: boolean;
+}
+
+/** Every entry is verified. That none is left out, and that the page is the last, is one node's word. */
+export interface Page {
+  entries: Entry[];
+  next: string;
+  done: boolean;
+  oldestHeight: number;
+}
+
+/** A client of one network. It believes the genesis, and what it can verify from there. */
+export class Client {
+  readonly genesis: Genesis;
+  readonly #verifier: Verifier;
+  readonly #chain: Chain;
+  readonly #fates: Fates;
+  readonly #sender: Sender;
+  readonly #signing = new SharedSigning();
+  readonly #references = new ReferenceTurns();
+
+  constructor({ genesis, endpoints, ...access }: Config) {
+    this.genesis = genesis;
+    this.#verifier = new Verifier(genesis);
+    this.#chain = new Chain(this.#verifier, new Router(this.#verifier, endpoints, access));
+    this.#fates = new Fates(this.#chain);
+    this.#sender = new Sender(this.#chain, this.#fates);
+  }
+
+  /** The highest height that the client has verified. No read of the newest state is older. */
+  get height(): number {
+    return this.#verifier.height;
+  }
+
+  /** The charter in force at that height, or the genesis. */
+  get charter(): Charter {
+    return this.#verifier.charterAt(this.height);
+  }
+
+  /** Learns the newest height from over a third of the power. Later reads show all that an honest one of them had by then. */
+  async sync(limits: Limits = {}): Promise<number> {
+    await this.#persist(() => this.#chain.sync(), limits);
+    return this.height;
+  }
+
+  /** Signs a transaction that expires in half a window, and sends nothing. */
+  async sign(transaction: Transaction, limits: Limits = {}): Promise<SignedTransaction> {
+    await this.#refresh(limits);
+    for (const { application } of ("proposal" in transaction ? transaction.proposal.body : transaction).legs) if (application) await this.#part(application, limits);
+    const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)));
+    const adopted = this.charter !== this.genesis; // a shared signature needs a charter
+    return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
+  }
+
+  /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed`, `Refused` or `Unsettled`. */
+  async send(bytes: Uint8Array, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Receipt> {
+    return this.#sender.send(decodeTransaction(bytes), timeoutMs, signal);
+  }
+
+  /**
+   * Signs and sends a transaction, and returns its verified receipt, whatever the outcome. It signs anew only on proof that the
+   * last has lapsed. Call it many times at once for volume. After `Unsettled` the transaction may still settle; after any other error it will not.
+   */
+  submit(transaction: Transaction, { timeoutMs = submitMs, signal, onSigned }: SubmitOptions = {}): Promise<Receipt> {
+    const settle = async () => {
+      for (const deadline = performance.now() + timeoutMs; ; ) {
+        const left = () => Math.max(0, Math.ceil(deadline - performance.now()));
+        const signed = await this.sign(transaction, { timeoutMs: left(), signal });
+        await onSigned?.(signed);
+        try {
+          return await this.#sender.send(signed, left(), signal);
+        } catch (error) {
+          if (!(error instanceof Lapsed)) throw error;
+          await this.sync({ timeoutMs: left(), signal });
+        }
+      }
+    };
+    const { reference, legs } = "proposal" in transaction ? transaction.proposal.body : transaction;
+    const holder = "proposal" in transaction ? transaction.proposal.body.parties[0] : legs[0]?.party;
+    return reference ? this.#references.take((holder?.account ?? transaction.key.address).hex, settle) : settle();
+  }
+
+  /** What has become of a transaction. Only a receipt and `lapsed` are proven. */
+  async receipt(id: string, limits: Limits = {}): Promise<Exclude<Fate, "undecided">> {
+    const canonical = hex(unhex(id.trim(), 32));
+    await this.#refresh(limits);
+    return this.#persist(async () => {
+      const fate = await this.#fates.ask(canonical);
+      if (fate === "undecided") throw new Unanswered("too few nodes agree on the transaction's fate");
+      return fate;
+    }, limits);
+  }
+
+  /** Reads a key, and verifies its value or its absence. */
+  async read<T>({ application, key, decode }: Row<T>, options: ReadOptions = {}): Promise<{ value: T | undefined; certificate: Certificate }> {
+    const { values: [value], certificate } = await this.#readSome(application, [key], options);
+    return { value: value.length > 0 ? decode(value) : undefined, certificate };
+  }
+
+  /** Reads any number of one application's keys at one height. */
+  async readAll<T>(rows: Row<T>[], options: ReadOptions = {}): Promise<{ values: (T | undefined)[]; certificate: Certificate }> {
+    wellFormed(new Set(rows.map((row) => row.application)).size === 1, "the rows must be of one application");
+    const values: (T | undefined)[] = [];
+    for (let { height } = options; ; ) {
+      let bytes = 0;
+      const keys = rows.slice(values.length, values.length + mostKeys).map((row) => row.key).filter((key, i) => (bytes += key.length) <= mostKeyBytes || i === 0);
+      const { certificate, ...page } = await this.#readSome(rows[0].application, keys, { ...options, height });
+      for (const value of page.values) values.push(value.length > 0 ? rows[values.length].decode(value) : undefined);
+      if (values.length === rows.length) return { values, certificate };
+      height = certificate.height;
+    }
+  }
+
+  /** Proves the values of the first of some keys. */
+  async #readSome(application: string, keys: Uint8Array[], options: ReadOptions) {
+    const part = await this.#part(application, options);
+    const question = keys.length > 1 ? { keys } : { question: { case: "key" as const, value: keys[0] } };
+    return this.#at(options, async (node, heights, signal) => {
+      const { reads, ...reply } = await node.api.query({ application, ...question, proof: {}, ...heights }, { signal });
+      const certificate = await this.#chain.certificate(node, Number(reply.height), reply.certificate?.encoding);
+      const root = certificate.applications.at(part)?.state;
+      if (!root?.some(Boolean)) throw new NotYet(`no quorum has computed the state of ${application} yet`);
+      proven(reads.length >= 1 && reads.length <= keys.length, "the answer has no proof, or too many");
+      const values = keys.length > 1 ? reads.map((read) => read.value) : [reply.value];
+      values.forEach((value, i) => verifyRead(root, keys[i], value, reads[i].proof));
+      return { height: certificate.height, values, certificate };
+    });
+  }
+
+  /** Runs a named query. Nothing can prove its answer, which is one node's word. */
+  async query<T>({ application, call, decode }: Query<T>, options: ReadOptions = {}): Promise<{ unverified: T; height: number }> {
+    await this.#part(application, options);
+    const { value, height } = await this.#at(options, async (node, heights, signal) => {
+      const reply = await node.api.query({ application, question: { case: "call", value: call }, ...heights }, { signal });
+      await this.#chain.confirm(node, Number(reply.height));
+      return { height: Number(reply.height), value: reply.value };
+    });
+    return { unverified: decode(value), height };
+  }
+
+  /** The verified roots and time of a height. */
+  roots(options: ReadOptions = {}): Promise<Certificate> {
+    return this.#at(options, async (node, heights, signal) => {
+      const reply = await node.api.getRoots({ proof: {}, ...heights }, { signal });
+      return this.#chain.certificate(node, Number(reply.height), reply.certificate?.encoding);
+    });
+  }
+
+  /** All that a height settled, with its transactions, and the purses between each bundle's legs. */
+  megablock(options: ReadOptions = {}): Promise<Megablock & { height: number }> {
+    return this.#at({ timeoutMs: megablockMs, ...options }, async (node, heights, signal) => {
+      const ask = (where: object) => node.bulk.getMegablock({ withTransactions: true, paged: true, ...where }, { signal });
+      const { height, megablock: first } = await ask(heights);
+      const certificate = await this.#chain.certificate(node, Number(height), first?.certificate);
+      const parts: SubBlock[] = [];
+      for (let page = first; ; page = (await ask({ height, firstPart: parts.length })).megablock) {
+        proven(page?.parts.length && parts.length + page.parts.length <= certificate.applications.length + 1, "a page has no parts, or too many");
+        parts.push(...page.parts);
+        if (page.nextPart === 0) return { ...verifyMegablock(certificate, first?.transcript ?? empty, parts), height: certificate.height };
+        proven(page.nextPart === parts.length && parts.length <= certificate.applications.length, "the next page does not follow");
+      }
+    }, megablockHedgeMs);
+  }
+
+  /** An application's schema. It is verified if the charter holds its hash. */
+  async schema(application: string, limits: Limits = {}): Promise<{ schema: Schema; verified: boolean }> {
+    const part = await this.#part(application, limits);
+    return this.#ask(limits, readHedgeMs, async (node, signal) => {
+      const { schema } = await node.api.getSchema({ application }, { signal });
+      const hashes = [this.charter, this.#verifier.newest].flatMap((charter) => charter.applications.at(part)?.schema ?? []);
+      proven(hashes.length === 0 || hashes.some((h) => equal(h, hash(utf8(schema)))), "the schema is not the charter's");
+      return { schema: JSON.parse(schema || "{}") as Schema, verified: hashes.length > 0 };
+    });
+  }
+
+  /** A page of the transactions that touched an account or an application. */
+  async history(subject: Subject, { cursor, newestFirst = false, limit = 20, wait, ...limits }: HistoryOptions = {}): Promise<Page> {
+    if (cursor) placeOf(cursor);
+    if ("application" in subject) await this.#part(subject.application, limits);
+    const whose = "application" in subject ? subject : { account: subject.account.hex, reference: subject.reference };
+    return this.#ask(limits, readHedgeMs + (wait ? historyWaitMs : 0), async (node, signal) => {
+      const minHeight = BigInt(this.height);
+      const reply = await node.api.getHistory({ ...whose, cursor, newestFirst, limit, wait, minHeight, proof: {} }, { signal });
+      proven(reply.height >= minHeight && reply.entries.length <= (limit || 20), "the page is stale or too long");
+      const entries: Entry[] = [];
+      for (const sent of reply.entries) {
+        const { id, body } = decodeTransaction(sent.transaction);
+        entries.push({ transaction: body, receipt: await this.#chain.receipt(node, id, sent.receipt, reply.certificates) });
+      }
+      verifyPage(subject, entries, cursor, reply.next, newestFirst);
+      // A cursor from the future would make a subscriber skip all that comes until then.
+      if (!cursor || placeOf(reply.next).height > placeOf(cursor).height) await this.#chain.confirm(node, placeOf(reply.next).height - 1);
+      return { entries, next: reply.next, done: reply.done, oldestHeight: Number(reply.oldestHeight) };
+    });
+  }
+
+  /** Follows a history from a cursor, without a gap or a repeat. Store each page's `next` along with what you make of its entries. */
+  async *subscribe(subject: Subject, cursor: string | undefined, limits: Limits = {}): AsyncGenerator<Page, never> {
+    for (;;) {
+      const page = await this.history(subject, { ...limits, cursor, limit: 200, wait: true });
+      cursor = page.next;
+      yield page;
+    }
+  }
+
+  /** The transaction that used a reference of an account. That there is none is one node's word, about the heights that it keeps. */
+  async reference(account: Address, reference: bigint, limits: Limits = {}): Promise<Entry | undefined> {
+    wellFormed(reference > 0n, "a reference is not zero");
+    for (let cursor: string | undefined; ; ) {
+      const page = await this.history({ account, reference }, { ...limits, cursor, newestFirst: true, limit: 1 });
+      if (page.entries.length > 0 || page.done || page.next === cursor) return page.entries.at(0);
+      cursor = page.next;
+    }
+  }
+
+  /** Ends all calls and connections. */
+  close(): void {
+    this.#chain.router.close();
+    this.#sender.close();
+  }
+
+  /** An application's index. One that the client does not know may just have been installed. */
+  async #part(application: string, { timeoutMs, signal }: Limits): Promise<number> {
+    const find = () => this.#verifier.newest.applications.findIndex((a) => a.name === application);
+    if (find() < 0) await this.sync({ timeoutMs, signal });
+    const part = find();
+    wellFormed(part >= 0, `the network has no application "${application}"`);
+    return part;
+  }
+
+  #refresh(limits: Limits): Promise<void> {
+    return this.#chain.fresh ? Promise.resolve() : this.#persist(() => this.#chain.refresh(), limits);
+  }
+
+  /** Repeats work that chooses its own nodes. */
+  #persist<T>(work: () => Promise<T>, { timeoutMs = readMs, signal }: Limits): Promise<T> {
+    const attempt = () => work().catch((cause: Error) => Promise.reject(new NotYet(cause.message, { cause })));
+    return this.#chain.router.race({ attempt, hedgeMs: timeoutMs, timeoutMs, signal });
+  }
+
+  async #ask<T>({ timeoutMs = readMs, signal }: Limits, hedgeMs: number, attempt: (node: Node, signal: AbortSignal) => Promise<T>): Promise<T> {
+    await this.#refresh({ timeoutMs, signal });
+    return this.#chain.router.race({ attempt, hedgeMs, timeoutMs, signal });
+  }
+
+  /** Asks for something at a height, and holds the answer to that. */
+  #at<T extends { height: number }>(
+    { height = 0, minHeight = 0, ...limits }: ReadOptions,
+    ask: (node: Node, heights: { height: bigint; minHeight: bigint }, signal: AbortSignal) => Promise<T>,
+    hedgeMs = readHedgeMs,
+  ): Promise<T> {
+    const [exact, least] = [BigInt(height), BigInt(minHeight)];
+    return this.#ask(limits, hedgeMs, async (node, signal) => {
+      const floor = exact ? 0n : least > this.height ? least : BigInt(this.height);
+      const answer = await ask(node, { height: exact, minHeight: floor }, signal);
+      proven(exact ? answer.height === height : answer.height >= floor, `the answer is of height ${answer.height}, which was not asked for`);
+      return answer;
+    });
+  }
+}

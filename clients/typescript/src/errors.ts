@@ -1,0 +1,54 @@
+import { ErrorCode, type Error as Detail } from "./gen/megablock/api/v1/error_pb.js";
+
+/** Bytes or arguments that break the encoding's rules. */
+export class Malformed extends Error {
+  override name = "Malformed";
+}
+
+/** An answer that does not verify. */
+export class Forged extends Error {
+  override name = "Forged";
+}
+
+/** A node's refusal. One reaches the caller only once over a third of the power, or every endpoint, has given it. */
+export class Refused extends Error {
+  override name = "Refused";
+  /** One of the API's stable codes, such as `QUERY_REJECTED`. */
+  readonly code: string;
+
+  constructor(readonly detail: Detail) {
+    super(`${ErrorCode[detail.code]}: ${detail.message}`);
+    this.code = ErrorCode[detail.code];
+  }
+}
+
+/** No node gave an answer that verifies in time. The cause is the last failure. */
+export class Unanswered extends Error {
+  override name = "Unanswered";
+}
+
+/** A transaction was sent, and may yet settle. Send the same bytes again, or ask for its receipt: do not sign anew. */
+export class Unsettled extends Error {
+  override name = "Unsettled";
+
+  constructor(readonly id: string, readonly bytes: Uint8Array, cause: unknown) {
+    super(`transaction ${id} has no receipt yet, and may still settle: ${String(cause)}`, { cause });
+  }
+}
+
+/** Over a third of the power has signed that no height can order the transaction, so it is safe to sign anew. */
+export class Lapsed extends Error {
+  override name = "Lapsed";
+
+  constructor(readonly id: string) {
+    super(`transaction ${id} expired before any height ordered it`);
+  }
+}
+
+export function wellFormed(condition: unknown, otherwise: string): asserts condition {
+  if (!condition) throw new Malformed(otherwise);
+}
+
+export function proven(condition: unknown, otherwise: string): asserts condition {
+  if (!condition) throw new Forged(otherwise);
+}

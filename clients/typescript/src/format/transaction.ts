@@ -1,0 +1,201 @@
+import { wellFormed } from "../errors.js";
+import { compare, decode, hash, hex, type Reader, tag, utf8, Writer, zeros } from "./bytes.js";
+import { type Path, readPath, writePath } from "./merkle.js";
+import { Address, decodeValues, showCall, showValue, type Value, writeValue } from "./values.js";
+
+const maxLegs = 16;
+const maxBytes = 128 << 10;
+const maxSeals = 32;
+const maxFeeds = 64;
+const maxPath = 10;
+
+/** Any `threshold` of some keys. */
+export class Policy {
+  readonly keys: readonly Address[];
+
+  constructor(readonly threshold: number, keys: readonly Address[]) {
+    this.keys = keys.toSorted((a, b) => compare(a.bytes, b.bytes));
+    wellFormed(keys.length <= maxSeals && threshold >= 1 && threshold <= keys.length, "a policy has 1 to 32 keys, and a threshold from 1 to their number");
+    wellFormed(new Set(keys.map((key) => key.hex)).size === keys.length, "a policy has a key twice");
+  }
+
+  encode(): Uint8Array {
+    const w = new Writer().u8(this.threshold);
+    return w.list(this.keys, (key) => w.raw(key.bytes)).done();
+  }
+
+  /** The address of a new account with these keys, and what the node leg `lock` takes to give them to an old one. */
+  get lock(): Address {
+    return this.keys.length === 1 ? this.keys[0] : new Address(hash(tag("K"), this.encode()));
+  }
+}
+
+/** An account, and the keys that its lock stands for. */
+export interface Party {
+  account: Address;
+  policy: Policy;
+}
+
+/** Stands, among a leg's arguments, for a value that an earlier leg returns. Both count from 0. */
+export class Feed {
+  constructor(readonly leg: number, readonly value: number) {}
+}
+
+export interface Leg {
+  /** Empty for a node leg. */
+  application: string;
+  call: Uint8Array;
+  /** What is inserted into the call, by rising offset. */
+  feeds?: { offset: number; from: Feed }[];
+  /** Whom it acts for, if not the sender. */
+  party?: Party;
+}
+
+/** Makes a leg for an application that is written on appkit, or with an empty name for the node. */
+export function leg(application: string, method: string, ...values: (Value | Feed)[]): Leg {
+  const w = new Writer().name(method);
+  const feeds: Leg["feeds"] = [];
+  for (const value of values) {
+    if (value instanceof Feed) feeds.push({ offset: w.done().length, from: value });
+    else writeValue(w, value);
+  }
+  return { application, call: w.done(), feeds };
+}
+
+/** A leg's call as the command line writes it, with `%1.0` for a feed of value 0 of leg 1. */
+export function showLeg({ call, feeds = [] }: Leg): string {
+  try {
+    const after = feeds.flatMap(({ offset, from }, i) => [`%${from.leg}.${from.value}`, ...decodeValues(call.subarray(offset, feeds[i + 1]?.offset)).map(showValue)]);
+    return [showCall(call.subarray(0, feeds[0]?.offset)), ...after].join(" ");
+  } catch {
+    return showValue(call);
+  }
+}
+
+/** All that a transaction's signature covers. */
+export interface Body {
+  sender: Address;
+  salt: bigint;
+  expiry: bigint;
+  genesis: Uint8Array;
+  /** If there are parties, each leg has one of them. */
+  legs: Leg[];
+  memo: Uint8Array;
+  parties: Party[];
+  reference?: bigint;
+  /** In Unix milliseconds. */
+  times?: { notBefore: bigint; notAfter: bigint };
+  growth?: bigint;
+}
+
+export interface Seal {
+  /** An index into its party's policy. */
+  key: number;
+  path: Path;
+  signature: Uint8Array;
+}
+
+export interface SignedTransaction {
+  id: string;
+  body: Body;
+  bytes: Uint8Array;
+}
+
+function check({ legs, parties, reference, times, growth }: Body): void {
+  wellFormed(legs.length >= 1 && legs.length <= maxLegs, `a transaction has 1 to ${maxLegs} legs`);
+  wellFormed(reference !== 0n && growth !== 0n, "a reference or a growth is zero");
+  wellFormed(new Set(parties.map((party) => party.account.hex)).size === parties.length, "an account is a party twice");
+  wellFormed(parties.every((party) => legs.some((leg) => leg.party?.account.equals(party.account))), "a party acts in no leg");
+  wellFormed(parties.reduce((seals, party) => seals + party.policy.threshold, 0) <= maxSeals, `the parties need over ${maxSeals} seals`);
+  wellFormed(!times || (parties.length > 0 && reference), "times need parties and a reference");
+  wellFormed(!times || (times.notAfter > 0n && times.notBefore <= times.notAfter && times.notAfter < 2n ** 63n), "the times are out of order or range");
+  const feeds = legs.flatMap(({ call, feeds = [] }, i) => feeds.map(({ offset, from }, j) =>
+    from.leg < i && from.value < 16 && offset <= call.length && offset >= (feeds[j - 1]?.offset ?? 0)));
+  wellFormed(feeds.length <= maxFeeds && feeds.every(Boolean), `there are at most ${maxFeeds} feeds, each of one of an earlier leg's 16 values`);
+  if (legs.some((leg) => !leg.application)) {
+    wellFormed(legs.every((leg) => !leg.application) && !growth && feeds.length === 0, "node legs mix with no other legs, growth or feeds");
+  }
+}
+
+export function encodeBody(body: Body): Uint8Array {
+  check(body);
+  const { legs, parties, reference, times, growth } = body;
+  const w = new Writer().raw(tag("T")).raw(body.sender.bytes).u64(body.salt).u64(body.expiry).raw(body.genesis);
+  w.list(legs, (leg) => (leg.application ? w.name(leg.application) : w.u8(0)).bytes(leg.call)).bytes(body.memo);
+  if (parties.length > 0) {
+    w.u8(1).list(parties, (party) => w.raw(party.account.bytes).raw(party.policy.encode()));
+    for (const leg of legs) w.u8(parties.findIndex((party) => leg.party?.account.equals(party.account)));
+  }
+  if (reference !== undefined) w.u8(2).uint(reference);
+  if (times) w.u8(3).uint(times.notBefore).uint(times.notAfter);
+  if (growth !== undefined) w.u8(4).uint(growth);
+  const feeds = legs.flatMap((leg, i) => (leg.feeds ?? []).map((feed) => ({ i, ...feed })));
+  if (feeds.length > 0) w.u8(5).list(feeds, ({ i, offset, from }) => w.u8(i).uint(offset).u8(from.leg).u8(from.value));
+  return w.done();
+}
+
+export function readBody(r: Reader): Body {
+  const address = () => new Address(r.raw(32));
+  r.expect("T");
+  const body: Body = {
+    sender: address(), salt: r.u64(), expiry: r.u64(), genesis: r.raw(32),
+    legs: r.list(() => ({ application: r.text(), call: r.bytes(), feeds: [] }), maxLegs), memo: r.bytes(), parties: [],
+  };
+  const takes = (section: number) => r.left !== 64 && r.takes(section); // the last 64 bytes are the signature
+  if (takes(1)) {
+    body.parties = r.list(() => ({ account: address(), policy: new Policy(r.u8(), r.list(address, maxSeals)) }), maxLegs);
+    for (const leg of body.legs) leg.party = body.parties[r.u8()];
+  }
+  if (takes(2)) body.reference = r.uint();
+  if (takes(3)) body.times = { notBefore: r.uint(), notAfter: r.uint() };
+  if (takes(4)) body.growth = r.uint();
+  if (takes(5)) r.list(() => body.legs.at(r.u8())?.feeds?.push({ offset: r.number(), from: new Feed(r.u8(), r.u8()) }), maxFeeds);
+  wellFormed(compare(encodeBody(body), r.since(0)) === 0, "a transaction is not in its one encoding");
+  return body;
+}
+
+const idOf = (body: Body, signed: Uint8Array) => hex(new Writer().u64(body.expiry).raw(hash(signed).subarray(0, 24)).done());
+
+/** The last height that can order the transaction with this ID. */
+export const expiryOf = (id: string): number => Number(`0x${id.slice(0, 16)}`);
+
+/** A body without what its sender chooses, which is what parties seal if it has times. */
+export const unsent = (body: Body): Body => ({ ...body, sender: new Address(zeros), salt: 0n, expiry: 0n });
+
+/** The message that a key signs for a party. */
+export const sealed = (body: Body, account: Address): Uint8Array =>
+  new Writer().raw(tag("P")).raw(account.bytes).raw(hash(encodeBody(body.times ? unsent(body) : body))).done();
+
+/** Joins a body, whose encoding is `signed`, to its signatures. */
+export function assemble(body: Body, signed: Uint8Array, seals: Seal[], path: Path, signature: Uint8Array): SignedTransaction {
+  wellFormed([signature, ...seals.map((seal) => seal.signature)].every((s) => s.length === 64), "a signature has 64 bytes");
+  const w = new Writer().raw(signed);
+  if (seals.length > 0) w.u8(0x80);
+  for (const seal of seals) writePath(w.u8(seal.key), seal.path).raw(seal.signature);
+  if (path.length > 0) writePath(w.u8(0x81), path);
+  const bytes = w.raw(signature).done();
+  wellFormed(bytes.length <= maxBytes, `a transaction has at most ${maxBytes} bytes, and this has ${bytes.length}`);
+  return { id: idOf(body, signed), body, bytes };
+}
+
+/** Decodes a transaction. It checks no signature, since neither an ID nor a receipt covers those. */
+export function decodeTransaction(bytes: Uint8Array): SignedTransaction {
+  wellFormed(bytes.length <= maxBytes, `a transaction has at most ${maxBytes} bytes`);
+  return decode(bytes, (r) => {
+    const body = readBody(r);
+    const id = idOf(body, r.since(0));
+    wellFormed(body.parties.length === 0 || r.takes(0x80), "a transaction has parties and no seals");
+    for (const { policy } of body.parties) {
+      for (let i = 0, last = -1; i < policy.threshold; i++) {
+        const { key }: Seal = { key: r.u8(), path: readPath(r, maxPath), signature: r.raw(64) };
+        wellFormed(key > last && key < policy.keys.length, "seals are out of order");
+        last = key;
+      }
+    }
+    wellFormed(r.left === 64 || (r.takes(0x81) && readPath(r, maxPath).length > 0), "a transaction does not end in a signature");
+    r.raw(64);
+    return { id, body, bytes };
+  });
+}
+
+export const memoBytes = (memo: string | Uint8Array = ""): Uint8Array => (typeof memo === "string" ? utf8(memo) : memo);

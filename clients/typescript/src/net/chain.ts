@@ -1,0 +1,131 @@
+// Keeps the verifier abreast of the network: its newest height, and its charters.
+import { Forged, proven, Refused, Unanswered } from "../errors.js";
+import { empty } from "../format/bytes.js";
+import { powerOf } from "../format/genesis.js";
+import { decodeReceipt } from "../format/results.js";
+import type { Certificate as Encoded, Receipt as Sent } from "../gen/megablock/api/v1/api_pb.js";
+import type { Certificate } from "../verify/certificate.js";
+import { type Receipt, type Verifier, verifyReceipt } from "../verify/verifier.js";
+import { explain, type Node } from "./node.js";
+import type { Router } from "./router.js";
+
+export const callMs = 10_000;
+/** How long a sync waits for more answers, if a faulty third could keep it from having enough. */
+const patienceMs = 3000;
+const pollIntervals = 8;
+const pollMs = 500;
+
+export class Chain {
+  // These are by the wall clock, which also runs while a laptop sleeps.
+  #syncedAt = -Infinity;
+  #polledAt = -Infinity;
+  #turn = 0;
+  #refreshing?: Promise<unknown>;
+
+  constructor(readonly verifier: Verifier, readonly router: Router) {}
+
+  get intervalMs(): number {
+    return this.verifier.charterAt(this.verifier.height).blockIntervalMs;
+  }
+
+  /** Learns a node's newest height, and all charters up to there. */
+  async follow(node: Node, timeoutMs = callMs): Promise<void> {
+    for (const { verifier } = this; ; ) {
+      const [first, began] = [verifier.charters.length - 1, performance.now()];
+      const reply = await node.api.getLinks({ first }, { timeoutMs });
+      node.roundTripMs = performance.now() - began;
+      reply.links.forEach((link, i) => verifier.addLink(first + i, link));
+      if (reply.links.length > 0) continue; // there may be more
+      if (reply.height < verifier.height) return; // it has no news
+      return verifier.checkComplete(first, verifier.certificate(Number(reply.height), reply.certificate), reply.nodeHashes, reply.head);
+    }
+  }
+
+  /** Verifies a certificate that a node has sent, which may be of validators that the client has yet to hear of. */
+  async certificate(node: Node, height: number, bytes: Uint8Array = empty): Promise<Certificate> {
+    try {
+      return this.verifier.certificate(height, bytes);
+    } catch (error) {
+      if (!(error instanceof Forged)) throw error;
+      await this.follow(node);
+      return this.verifier.certificate(height, bytes);
+    }
+  }
+
+  async receipt(node: Node, id: string, sent: Sent | undefined, certificates: (Encoded | undefined)[]): Promise<Receipt> {
+    proven(sent, "the receipt is missing");
+    const claim = decodeReceipt(sent.proof);
+    const encoded = certificates.find((c) => c?.height === BigInt(claim.height))?.encoding;
+    return verifyReceipt(claim, sent.outputs, id, await this.certificate(node, claim.height, encoded));
+  }
+
+  /** Has a node prove that the network has reached the height that it names in a reply without proof. */
+  async confirm(node: Node, height: number): Promise<void> {
+    if (height <= this.verifier.height) return;
+    const reply = await node.api.getRoots({ height: BigInt(height), proof: {} }, { timeoutMs: callMs }).catch((error: unknown) => {
+      const failure = explain(error);
+      throw failure instanceof Refused && failure.code !== "OVERLOADED" ? new Forged(`the node names height ${height}, and cannot prove it`) : failure;
+    });
+    await this.certificate(node, height, reply.certificate?.encoding);
+  }
+
+  /** Asks every node for its height, until the answers must include an honest validator's. */
+  sync(): Promise<void> {
+    const { router, verifier } = this;
+    return new Promise((resolve, reject) => {
+      const [asked, answered, failures] = [new Set<Node>(), new Set<Node>(), [] as unknown[]];
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      let over = false;
+      const done = () => {
+        clearTimeout(timer);
+        if (!over) this.#syncedAt = this.#polledAt = Date.now();
+        over = true;
+        resolve();
+      };
+      const review = () => {
+        if (over) return;
+        for (const node of router.nodes.filter((node) => !asked.has(node))) { // a new charter may bring new ones
+          asked.add(node);
+          this.follow(node).then(() => answered.add(node), (error: unknown) => {
+            failures.push(explain(error));
+            router.blame(node, failures.at(-1));
+          }).finally(review);
+        }
+        const outvotable = 3n * powerOf(router.validatorsOf(asked)) <= 2n * powerOf(verifier.charterAt(verifier.height).validators);
+        const [mayDoWithFewer, allHeard] = [outvotable && answered.size > 0, answered.size + failures.length === asked.size];
+        if (router.includesHonest(answered) || (mayDoWithFewer && allHeard)) return done();
+        if (mayDoWithFewer) timer ??= setTimeout(done, patienceMs);
+        if (!allHeard) return;
+        const cause = failures.find((failure) => failure instanceof Refused) ?? failures[0];
+        reject(new Unanswered(`only ${answered.size} of ${asked.size} nodes show their height: ${String(cause)}`, { cause }));
+      };
+      review();
+    });
+  }
+
+  /** Whether `refresh` has nothing to do. */
+  get fresh(): boolean {
+    return !this.#refreshing && !this.#syncDue && !this.#pollDue;
+  }
+
+  get #syncDue(): boolean {
+    return Date.now() - this.#syncedAt > (this.verifier.genesis.window * this.intervalMs) / 2;
+  }
+
+  get #pollDue(): boolean {
+    return Math.abs(Date.now() - this.#polledAt) > pollIntervals * this.intervalMs;
+  }
+
+  /** Syncs if the client has not for half a window, and otherwise asks one more node now and then, so that none can keep it in the past. */
+  async refresh(): Promise<void> {
+    if (this.#syncDue) {
+      this.#refreshing ??= this.sync().finally(() => (this.#refreshing = undefined));
+    } else if (this.#pollDue) {
+      const { nodes } = this.router;
+      const node = nodes[this.#turn++ % nodes.length];
+      this.#polledAt = Date.now();
+      this.#refreshing ??= this.follow(node, pollMs).catch((error: unknown) => this.router.blame(node, explain(error))).finally(() => (this.#refreshing = undefined));
+    }
+    await this.#refreshing;
+  }
+}

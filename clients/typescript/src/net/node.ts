@@ -1,0 +1,55 @@
+import { type Client, ConnectError, createClient, type Interceptor } from "@connectrpc/connect";
+import { dial } from "#platform";
+import { Refused, wellFormed } from "../errors.js";
+import { NodeService } from "../gen/megablock/api/v1/api_pb.js";
+import { ErrorSchema } from "../gen/megablock/api/v1/error_pb.js";
+import type { Connection, TLS } from "../platform/web.js";
+
+const replyBytes = 16 << 20;
+const pageBytes = 256 << 20;
+
+export interface Endpoint {
+  url: string;
+  /** The validator that answers there, if the charter gives it another URL. Without one, a node's word counts for no power. */
+  validator?: string;
+  /** A member's token for this node. It is sent only over https, or to a loopback address. */
+  token?: string;
+  /** For a proxy that lacks HTTP/2. Each transaction then takes a call of its own, as it does in a browser. */
+  http1?: boolean;
+}
+
+export interface Access {
+  tls?: TLS;
+  /** Connect's interceptors, which see every call. */
+  interceptors?: Interceptor[];
+}
+
+export type API = Client<typeof NodeService>;
+
+/** One node, and what the client has learnt of it. It connects at the first call. */
+export class Node {
+  readonly api: API;
+  /** For pages of megablocks. */
+  readonly bulk: API;
+  readonly connection: Connection;
+  roundTripMs = Infinity;
+  avoidedUntil = 0;
+
+  constructor(readonly endpoint: Endpoint, { tls, interceptors = [] }: Access) {
+    const { url, token, http1 } = endpoint;
+    if (token) {
+      const { protocol, hostname } = new URL(url);
+      wellFormed(protocol === "https:" || /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname), `a token for ${url} would travel unencrypted`);
+      interceptors = [...interceptors, (next) => (request) => (request.header.set("Authorization", `Bearer ${token}`), next(request))];
+    }
+    this.connection = dial({ url, interceptors, tls, http1 });
+    this.api = createClient(NodeService, this.connection.transport(replyBytes));
+    this.bulk = createClient(NodeService, this.connection.transport(pageBytes));
+  }
+}
+
+/** The refusal that a failed call carries, or else its error. */
+export function explain(error: unknown): unknown {
+  const detail = error instanceof ConnectError ? error.findDetails(ErrorSchema).at(0) : undefined;
+  return detail ? new Refused(detail) : error;
+}

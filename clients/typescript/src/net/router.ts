@@ -1,0 +1,195 @@
+// Where a request goes, and when it goes somewhere else too.
+import { Refused, Unanswered, wellFormed } from "../errors.js";
+import { ErrorCode } from "../gen/megablock/api/v1/error_pb.js";
+import type { Verifier } from "../verify/verifier.js";
+import { type Access, type Endpoint, explain, Node } from "./node.js";
+
+const avoidMs = 10_000;
+/** Nodes within this of the quickest eighth are as good as those. */
+const nearMs = 25;
+/** First attempts keep to one node for this long, so that they share a message, and it checks a shared signature once. */
+const stickMs = 20;
+const firstPauseMs = 25;
+const longestPauseMs = 2000;
+const longestHedgeMs = 8000;
+/** Each request earns a part of a hedge, so that hedges cannot double the load on a network that is slow for all. */
+const hedgeEarned = 0.3;
+const mostHedgesSaved = 100;
+
+/** Refusals that no honest node would answer otherwise. Every other failure is worth another try. */
+const verdicts = new Set([ErrorCode.MALFORMED, ErrorCode.TOO_LARGE, ErrorCode.WRONG_NETWORK, ErrorCode.UNKNOWN_APPLICATION, ErrorCode.BAD_SIGNATURE,
+  ErrorCode.QUERY_REJECTED, ErrorCode.UNFUNDED, ErrorCode.UNAUTHORIZED]);
+/** Refusals that end a request once every node has given them. */
+const lacks = new Set([ErrorCode.PRUNED, ErrorCode.NOT_A_MEMBER]);
+/** Refusals of a node that is not worth asking for a while. */
+const faults = new Set([ErrorCode.CATCHING_UP, ErrorCode.DISSENTING, ErrorCode.INTERNAL, ErrorCode.NOT_A_MEMBER]);
+
+/** An attempt that has no answer yet, through no fault of its node. */
+export class NotYet extends Error {
+  override name = "NotYet";
+}
+
+export interface Limits {
+  signal?: AbortSignal;
+  timeoutMs?: number;
+}
+
+export interface Request<T> extends Limits {
+  timeoutMs: number;
+  /** How long an attempt may take before another begins beside it. */
+  hedgeMs: number;
+  attempt(node: Node, signal: AbortSignal): Promise<T>;
+}
+
+export class Router {
+  readonly #nodes = new Map<string, Node>();
+  readonly #cancels = new Set<(reason: unknown) => void>();
+  #closed?: Error;
+  #hedges = mostHedgesSaved;
+  #favourite?: { node: Node; until: number };
+
+  constructor(private readonly verifier: Verifier, private readonly endpoints: Endpoint[] | undefined, private readonly access: Access) {
+    wellFormed(this.nodes.length > 0, "there is no endpoint, and the genesis names no validator's API");
+  }
+
+  /** The given endpoints, or else those of the validators that are in force or announced. */
+  get nodes(): Node[] {
+    const { verifier } = this;
+    const listed = () => [...new Set([verifier.charterAt(verifier.height), verifier.newest])].flatMap((charter) => charter.validators)
+      .filter((v) => v.power > 0n && URL.canParse(v.api)).map((v): Endpoint => ({ url: v.api }));
+    return [...new Set((this.endpoints ?? listed()).map((endpoint) => {
+      const node = this.#nodes.get(endpoint.url) ?? new Node(endpoint, this.access);
+      this.#nodes.set(endpoint.url, node);
+      return node;
+    }))];
+  }
+
+  /** The validators that these nodes speak for, each once. */
+  validatorsOf(nodes: Iterable<Node>) {
+    const endpoints = [...nodes].map((node) => node.endpoint);
+    return this.verifier.charterAt(this.verifier.height).validators
+      .filter((v) => endpoints.some(({ url, validator }) => (validator ? validator === v.name : url === v.api)));
+  }
+
+  includesHonest(nodes: Iterable<Node>): boolean {
+    return this.verifier.includesHonest(this.validatorsOf(nodes));
+  }
+
+  /** Has a node avoided if its failure calls for that. */
+  blame(node: Node, failure: unknown): void {
+    if (failure instanceof Refused ? faults.has(failure.detail.code) : !(failure instanceof NotYet)) node.avoidedUntil = performance.now() + avoidMs;
+  }
+
+  #first(): Node {
+    const now = performance.now();
+    if (!this.#favourite || this.#favourite.until < now || this.#favourite.node.avoidedUntil > now) {
+      const sorted = preferred(this.nodes).sort((a, b) => a.roundTripMs - b.roundTripMs || 0);
+      const reach = sorted[sorted.length >> 3].roundTripMs + nearMs;
+      this.#favourite = { node: anyOf(sorted.filter((node) => node.roundTripMs <= reach)), until: now + stickMs };
+    }
+    return this.#favourite.node;
+  }
+
+  /** Makes attempts, one node after another and side by side if they are slow, until one succeeds. */
+  race<T>({ attempt, hedgeMs, timeoutMs, signal }: Request<T>): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const over = new AbortController();
+      const busy = new Set<Node>();
+      const failures = new Map<Node, unknown>();
+      let [failed, hedged] = [0, 0];
+      let last: unknown;
+      let timer: ReturnType<typeof setTimeout> | undefined;
+
+      const end = (settle: () => void) => {
+        clearTimeout(timer);
+        clearTimeout(deadline);
+        signal?.removeEventListener("abort", aborted);
+        this.#cancels.delete(fail);
+        over.abort("the request is over");
+        settle();
+      };
+      const fail = (reason: unknown) => end(() => reject(reason));
+      const aborted = () => fail(signal?.reason);
+      const after = (ms: number, then: () => void) => {
+        clearTimeout(timer);
+        timer = setTimeout(then, ms);
+      };
+      const awaitHedge = () => after(Math.min(hedgeMs * 2 ** hedged, Math.max(hedgeMs, longestHedgeMs)), () => {
+        if (hedged++ === 0 && this.#hedges < 1) return awaitHedge();
+        this.#hedges = Math.max(0, this.#hedges - 1);
+        another();
+      });
+      const another = () => {
+        const idle = this.nodes.filter((node) => !busy.has(node));
+        const untried = idle.filter((node) => !failures.has(node));
+        if (idle.length > 0) launch(anyOf(preferred(untried.length > 0 ? untried : idle)));
+        else awaitHedge();
+      };
+      const launch = (node: Node) => {
+        busy.add(node);
+        awaitHedge();
+        attempt(node, over.signal).then((value) => {
+          for (const slower of busy) {
+            if (slower === node) break;
+            slower.avoidedUntil = performance.now() + avoidMs;
+          }
+          end(() => resolve(value));
+        }, (error: unknown) => {
+          if (over.signal.aborted) return;
+          const failure = (last = explain(error));
+          busy.delete(node);
+          failures.set(node, failure);
+          this.blame(node, failure);
+          const verdict = failure instanceof Refused && this.#confirmed(failure, failures);
+          if (verdict) return fail(verdict);
+          after(pauseMs(failure, failed++, failures.size < this.nodes.length), another);
+        });
+      };
+
+      const deadline = setTimeout(() => fail(new Unanswered(`no verified answer within ${timeoutMs} ms${last ? `: ${String(last)}` : ""}`, { cause: last })), timeoutMs);
+      if (this.#closed ?? signal?.aborted) return fail(this.#closed ?? signal?.reason);
+      signal?.addEventListener("abort", aborted);
+      this.#cancels.add(fail);
+      this.#hedges = Math.min(mostHedgesSaved, this.#hedges + hedgeEarned);
+      launch(this.#first());
+    });
+  }
+
+  /** The refusal to pass on, if enough nodes have given its code. They must agree in the words too, or it says that they do not. */
+  #confirmed(refusal: Refused, failures: Map<Node, unknown>): Refused | undefined {
+    const { code, message } = refusal.detail;
+    const agreed = (words?: string) => {
+      const agreeing = this.nodes.filter((node) => {
+        const failure = failures.get(node);
+        return failure instanceof Refused && failure.detail.code === code && failure.detail.message === (words ?? failure.detail.message);
+      });
+      const all = agreeing.length === this.nodes.length;
+      return verdicts.has(code) ? all || this.includesHonest(agreeing) : all && lacks.has(code);
+    };
+    if (agreed(message)) return refusal;
+    if (failures.size >= this.nodes.length && agreed()) return new Refused({ ...refusal.detail, message: `too few confirm these words: ${message}` });
+  }
+
+  close(): void {
+    this.#closed = new Error("the client is closed");
+    for (const cancel of this.#cancels) cancel(this.#closed);
+    for (const node of this.#nodes.values()) node.connection.close();
+  }
+}
+
+const anyOf = <T>(list: T[]): T => list[Math.floor(Math.random() * list.length)];
+
+function preferred(nodes: Node[]): Node[] {
+  const now = performance.now();
+  const good = nodes.filter((node) => node.avoidedUntil <= now);
+  return good.length > 0 ? good : nodes;
+}
+
+/** How long to wait after a failure. What a node asks for is only its word, so it counts for little at first. */
+function pauseMs(failure: unknown, earlier: number, anyUntried: boolean): number {
+  const detail = failure instanceof Refused ? failure.detail : undefined;
+  const backlog = detail?.backlog || detail?.code === ErrorCode.BACKLOG;
+  if (anyUntried && !backlog && detail?.code !== ErrorCode.OVERLOADED && !(failure instanceof NotYet)) return 0;
+  const pause = firstPauseMs * 2 ** earlier;
+  return Math.min(longestPauseMs, Math.max(pause, backlog ? Math.min(detail?.retryAfterMs ?? 0, 10 * pause) : 0));
+}

@@ -1,0 +1,38 @@
+// What differs between platforms, for browsers. package.json chooses between this and node.ts.
+import type { Interceptor, Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+import { ed25519 } from "@noble/curves/ed25519";
+
+/** A member's certificate and key, and the authorities to trust, in PEM. A browser has its own. */
+export interface TLS {
+  cert?: string;
+  key?: string;
+  ca?: string;
+}
+
+export interface Dial {
+  url: string;
+  interceptors: Interceptor[];
+  tls?: TLS;
+  http1?: boolean;
+}
+
+export interface Connection {
+  transport(readMaxBytes: number): Transport;
+  /** Whether it can carry a stream both ways. */
+  duplex: boolean;
+  close(): void;
+}
+
+export function dial({ url, interceptors }: Dial): Connection {
+  const direct: typeof fetch = (input, init) => fetch(input, { ...init, redirect: "error" });
+  return { transport: () => createConnectTransport({ baseUrl: url, interceptors, useBinaryFormat: true, fetch: direct }), duplex: false, close() {} };
+}
+
+export function signingKey(seed: Uint8Array): { publicKey: Uint8Array; sign(message: Uint8Array): Uint8Array } {
+  return { publicKey: ed25519.getPublicKey(seed), sign: (message) => ed25519.sign(message, seed) };
+}
+
+/** Checks a signature by the rules of ZIP-215, as validators do. */
+export const verify = (signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean =>
+  signature.length === 64 && ed25519.verify(signature, message, key, { zip215: true });

@@ -1,0 +1,156 @@
+import { randomBytes } from "@noble/hashes/utils";
+import { base64 } from "@scure/base";
+import { signingKey, verify } from "#platform";
+import { wellFormed } from "./errors.js";
+import { concat, decode, equal, hash, hex, Reader, tag, unhex } from "./format/bytes.js";
+import { tree } from "./format/merkle.js";
+import { assemble, type Body, encodeBody, type Leg, memoBytes, type Party, Policy, readBody, type Seal, sealed, type SignedTransaction, unsent } from "./format/transaction.js";
+import { Address } from "./format/values.js";
+
+/** Makes plain Ed25519 signatures. A hardware module can be one. */
+export interface Signer {
+  readonly address: Address;
+  sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** A key in memory. */
+export class Key implements Signer {
+  readonly address: Address;
+  readonly sign: (message: Uint8Array) => Uint8Array;
+
+  /** Takes a seed of 32 bytes, or the text of a key's file. */
+  constructor(seed: Uint8Array | string) {
+    const key = signingKey(typeof seed === "string" ? unhex(seed.trim(), 32) : Uint8Array.from(seed));
+    this.address = new Address(key.publicKey);
+    this.sign = key.sign;
+  }
+}
+
+/** Has legs act for an account whose lock is a policy, or one key. Name the account if its keys have been replaced. */
+export function actingFor(keys: Policy | Address, account?: Address): (leg: Leg) => Leg {
+  const policy = keys instanceof Policy ? keys : new Policy(1, [keys]);
+  const party = { account: account ?? policy.lock, policy };
+  return (leg) => ({ ...leg, party });
+}
+
+export interface Terms {
+  legs: Leg[];
+  memo?: string | Uint8Array;
+  /** A number that the first party, or else the sender, can use only once. */
+  reference?: bigint;
+  /** Bytes of state bought for each leg. */
+  growth?: bigint;
+}
+
+/** What to sign and send. `key` is the sender, who pays the network. It and the cosigners seal for the legs' parties. */
+export type Transaction = { key: Signer; cosigners?: Signer[] } & (Terms | { proposal: Proposal });
+
+function bodyOf({ legs, memo, reference, growth }: Terms, genesis: Uint8Array, sender?: Address): Body {
+  const parties: Party[] = [];
+  if (legs.some((leg) => leg.party)) {
+    legs = legs.map((leg) => (leg.party || !sender ? leg : actingFor(sender)(leg)));
+    for (const { party } of legs) {
+      wellFormed(party, "each leg of a proposal must act for a party");
+      const known = parties.find((other) => other.account.equals(party.account));
+      wellFormed(!known || known.policy.lock.equals(party.policy.lock), `the party ${party.account} has two policies`);
+      if (!known) parties.push(party);
+    }
+  }
+  return unsent({ genesis, legs, memo: memoBytes(memo), parties, reference, growth } as Body);
+}
+
+interface Signature {
+  party: number;
+  key: Address;
+  signature: Uint8Array;
+}
+
+/** Seals for every party, from signatures that were made before and from signers. */
+async function seal(body: Body, made: readonly Signature[], signers: Signer[]): Promise<Seal[]> {
+  const seals: Seal[] = [];
+  for (const [party, { account, policy }] of body.parties.entries()) {
+    const sources = policy.keys.flatMap((address, key) => {
+      const signature = made.find((s) => s.party === party && s.key.equals(address))?.signature;
+      const signer = signature ? { sign: () => signature } : signers.find((s) => s.address.equals(address));
+      return signer ? [{ key, signer }] : [];
+    });
+    wellFormed(sources.length >= policy.threshold, `the party ${account} has ${sources.length} of the ${policy.threshold} seals that it needs`);
+    for (const { key, signer } of sources.slice(0, policy.threshold)) seals.push({ key, path: [], signature: await signer.sign(sealed(body, account)) });
+  }
+  return seals;
+}
+
+/** A transaction that lacks only its sender's signature. */
+export interface Draft {
+  body: Body;
+  signed: Uint8Array;
+  seals: Seal[];
+}
+
+export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64()): Promise<Draft> {
+  const [terms, made] = "proposal" in t ? [t.proposal.body, t.proposal.signatures] : [bodyOf(t, genesis, t.key.address), []];
+  wellFormed(equal(terms.genesis, genesis), "the proposal is for another network");
+  const body = { ...terms, sender: t.key.address, salt, expiry };
+  return { body, signed: encodeBody(body), seals: await seal(body, made, [t.key, ...(t.cosigners ?? [])]) };
+}
+
+/** Signs up to 1,024 drafts of one sender with one signature. */
+export async function signTogether(key: Signer, drafts: Draft[]): Promise<SignedTransaction[]> {
+  wellFormed(drafts.length >= 1 && drafts.length <= 1024, "one signature stands for 1 to 1,024 transactions");
+  const shared = drafts.length > 1 ? tree(drafts.map((d) => hash(d.signed))) : undefined;
+  const signature = await key.sign(shared ? concat(tag("R"), shared.root) : drafts[0].signed);
+  return drafts.map((d, i) => assemble(d.body, d.signed, d.seals, shared?.paths[i] ?? [], signature));
+}
+
+const threeDaysMs = 3 * 24 * 3600 * 1000;
+
+/** A transaction that its parties seal offline, and that anyone may then send. `megablock sign` and `send` take its JSON. */
+export class Proposal {
+  readonly signatures: Signature[] = [];
+
+  private constructor(readonly body: Body) {
+    wellFormed(body.times && equal(encodeBody(body), encodeBody(unsent(body))), "a proposal has times, and no sender, salt or expiry");
+  }
+
+  /** It is good for three days, unless the terms say otherwise. */
+  static create(genesis: { hash: Uint8Array }, terms: Terms & { reference: bigint; notBefore?: Date; notAfter?: Date }): Proposal {
+    const notBefore = terms.notBefore?.getTime() ?? 0;
+    const notAfter = terms.notAfter?.getTime() ?? Math.max(notBefore, Date.now()) + threeDaysMs;
+    return new Proposal({ ...bodyOf(terms, genesis.hash), times: { notBefore: BigInt(notBefore), notAfter: BigInt(notAfter) } });
+  }
+
+  /** Reads a proposal's file, and checks each of its seals. */
+  static parse(file: string): Proposal {
+    const json = JSON.parse(file.replace(/^\uFEFF/, "")) as { proposal: string; seals?: { party?: number; key: string; signature: string }[] } | null;
+    wellFormed(typeof json?.proposal === "string", "the file holds no proposal");
+    // readBody knows where a body ends by the signature that follows.
+    const proposal = new Proposal(decode(concat(base64.decode(json.proposal), new Uint8Array(64)), (r) => [readBody(r), r.raw(64)] as const)[0]);
+    for (const { party = 0, key, signature } of json.seals ?? []) proposal.#add({ party, key: Address.parse(key), signature: base64.decode(signature) });
+    return proposal;
+  }
+
+  /** What the signers compare, over a channel that they trust. */
+  get digest(): string {
+    return hex(hash(encodeBody(this.body)));
+  }
+
+  /** Seals for each party that has the signer among its keys. */
+  async sign(signer: Signer): Promise<this> {
+    const mine = [...this.body.parties.entries()].filter(([, { policy }]) => policy.keys.some((key) => key.equals(signer.address)));
+    wellFormed(mine.length > 0, `no party has the key ${signer.address}`);
+    for (const [party, { account }] of mine) this.#add({ party, key: signer.address, signature: await signer.sign(sealed(this.body, account)) });
+    return this;
+  }
+
+  #add(s: Signature): void {
+    const party = this.body.parties[s.party];
+    wellFormed(party?.policy.keys.some((key) => key.equals(s.key)) && verify(s.signature, sealed(this.body, party.account), s.key.bytes),
+      `the seal of ${s.key} is not for this proposal`);
+    if (!this.signatures.some((other) => other.party === s.party && other.key.equals(s.key))) this.signatures.push(s);
+  }
+
+  toJSON(): object {
+    const seals = this.signatures.map(({ party, key, signature }) => ({ party, key: key.hex, signature: base64.encode(signature) }));
+    return { proposal: base64.encode(encodeBody(this.body)), seals };
+  }
+}

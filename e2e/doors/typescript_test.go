@@ -1,0 +1,71 @@
+package doors
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+const typescript = "../../clients/typescript"
+
+var compile = sync.OnceValues(exec.Command("npm", "--prefix", typescript, "run", "--silent", "build").CombinedOutput)
+
+// needTypeScript compiles the client and its tests, strictly.
+func needTypeScript(t *testing.T) {
+	Need(t, "node", "npm")
+	if _, err := os.Stat(typescript + "/node_modules"); err != nil {
+		t.Skip("run npm ci in clients/typescript")
+	}
+	if output, err := compile(); err != nil {
+		t.Fatalf("tsc: %v\n%s", err, output)
+	}
+}
+
+// node runs one of the client's compiled test programs, which must succeed.
+func node(t *testing.T, home, program string, args ...string) {
+	cmd := exec.CommandContext(t.Context(), "node", append([]string{typescript + "/dist/test/" + program}, args...)...)
+	cmd.Env = append(cmd.Environ(), "MEGABLOCK_HOME="+home)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", program, err, output)
+	}
+}
+
+// startForTypeScript starts the network that clients/typescript/test/network.ts describes, and returns its home.
+func startForTypeScript(t *testing.T) string {
+	needTypeScript(t)
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
+	n.SetPace(256)
+	Start(n.Nodes...)
+	AwaitReady(n.Nodes...)
+	n.AwaitCharter(func(c *genesis.Charter) bool { return c.Adopted() && HasEveryOperator(c) })
+	home := config.Home(n.ClientHome())
+	Check(t, keyfile.Save(home.AccountKeyFile("alice"), Alice))
+	for i, v := range n.Nodes {
+		Check(t, keyfile.Save(home.AccountKeyFile(fmt.Sprint("operator", i)), v.Key(v.Home.OperatorKeyFile())))
+		Check(t, keyfile.Save(home.AccountKeyFile(fmt.Sprint("node", i)), v.Key(v.Home.NodeKeyFile())))
+	}
+	return string(home)
+}
+
+func TestTypeScriptPassesTheGoldenVectors(t *testing.T) {
+	TakeSlot(t)
+	needTypeScript(t)
+	node(t, "", "vectors.test.js")
+}
+
+func TestTypeScriptRefusesForgeries(t *testing.T) {
+	node(t, startForTypeScript(t), "forgeries.test.js")
+}
+
+func TestTypeScriptSettlesAndFollowsTheValidators(t *testing.T) {
+	home := startForTypeScript(t)
+	node(t, home, "benchmark.js", home, "10", "1", "100")
+	node(t, home, "settle.test.js")
+}

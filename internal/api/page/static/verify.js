@@ -1,0 +1,88 @@
+// Checks what the node has said against the validators' signatures, with the TypeScript client. The
+// page and the genesis come from the same node, so each verdict names the genesis, for the reader to compare.
+
+import {fill, html, short} from './dom.js';
+
+const limits = {timeoutMs: 6000};
+let connection;
+
+// connect loads the client when a view first needs it.
+export function connect() {
+  connection ??= Promise.all([import('./client.js'), fetch('genesis.json').then(reply => reply.text())]).then(([sdk, text]) => ({
+    sdk, client: new sdk.Client({genesis: sdk.parseGenesis(text), endpoints: [{url: new URL('.', location.href).href}]}),
+  }));
+  connection.catch(() => { connection = undefined; });
+  return connection;
+}
+
+class Mismatch extends Error {}
+
+function expectSame(pairs) {
+  for (const [what, [shown, proven]] of Object.entries(pairs)) {
+    if (String(shown ?? '') !== String(proven ?? '')) throw new Mismatch(`the proven ${what} is “${proven ?? ''}”, and the node says “${shown ?? ''}”.`);
+  }
+}
+
+// verdict is a line that is filled in once a check has said what it has verified.
+function verdict(check) {
+  const line = html('p.proof.note', html('span.quiet', 'Verifying…'));
+  const say = (tone, word, ...rest) => fill(line, html(`strong.${tone}`, word), ' ', rest);
+  connect().then(async connected => {
+    const genesis = connected.sdk.hex(connected.client.genesis.hash);
+    say('good', 'Verified', html('span.quiet', 'from the genesis ', html('code', {title: genesis}, short(genesis)), `: ${await check(connected)}.`));
+  }).catch(error => (error instanceof Mismatch ? say('bad', 'False:', html('bdi', error.message)) : say('warn', 'Not verified:', html('bdi', error.message))));
+  return line;
+}
+
+export const verifyHeight = m => verdict(async ({sdk, client}) => {
+  const {headerTime, combined, applications} = await client.roots({height: m.height, ...limits});
+  expectSame({time: [m.time, headerTime], root: [m.root, sdk.hex(combined)]});
+  applications.forEach(({state}, i) => expectSame({'state root': [m.roots[i] || '0'.repeat(64), sdk.hex(state)]}));
+  return 'the time and the roots';
+});
+
+// Two spellings of a call are the same if they have the same encoding.
+const respell = (sdk, text) => text.match(/"(?:[^"\\]|\\.)*"|\S+/g)?.map(word => sdk.showValue(sdk.parseCall(`_ ${word}`).values[0])).join(' ');
+const sameCall = (sdk, shown, proven) => (shown === proven ? [] : [respell(sdk, shown), respell(sdk, proven)]);
+
+export const verifyTransaction = (t, network) => verdict(async ({sdk, client}) => {
+  const receipt = await client.receipt(t.id, limits);
+  if (typeof receipt === 'string') throw new Error(`the node has no receipt, and calls the transaction ${receipt}.`);
+  const {status, leg = 0, code, reason} = receipt.outcome;
+  expectSame({outcome: [t.state, status], height: [t.height, receipt.height], leg: [t.leg ?? 0, leg], code: [t.code, code], reason: [t.reason, reason]});
+  if (!t.sender || status === 'refused' || status === 'expired') return 'the outcome';
+
+  const {entries: [entry]} = await client.history({account: sdk.Address.parse(t.sender)}, {cursor: sdk.cursorOf(receipt), limit: 1, ...limits});
+  if (entry?.receipt.id !== t.id) throw new Error('the transaction is not in the history of that sender.');
+  const {sender, reference, legs} = entry.transaction;
+  expectSame({'sender': [t.sender, sender.hex], 'reference': [t.reference, reference], 'number of legs': [t.legs?.length, legs.length]});
+  // The node shows a call with its fed values, and only the receipt of a transaction that applied has those.
+  const kit = legs.every(({application, feeds}) => !network.singlesOnly?.includes(application) && (status === 'applied' || feeds.length === 0));
+  const fed = (word, from, value) => (from ? sdk.showValue(sdk.decodeValues(receipt.outputs[from].values[value])[0]) : word);
+  legs.forEach((proven, i) => expectSame({
+    party: [t.legs[i].party ?? t.sender, (proven.party?.account ?? sender).hex],
+    application: proven.application ? [t.legs[i].application, proven.application] : [],
+    call: kit ? sameCall(sdk, t.legs[i].call, sdk.showLeg(proven).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed)) : [],
+  }));
+  return kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties';
+});
+
+export const verifyReads = reads => verdict(async ({sdk, client}) => {
+  await Promise.all(reads.map(async ({application, key, answer}) => {
+    const {name, values} = sdk.parseCall(key);
+    const {value = []} = await client.read(sdk.row(application, name, ...values), {height: Number(answer.height), ...limits});
+    expectSame({[`value in ${application}`]: sameCall(sdk, answer.valueText ?? '', value.map(sdk.showValue).join(' '))});
+  }));
+  return 'each value, and each absence';
+});
+
+// historyOf gives a page of an account's history, newest first, in the shape of the node's own listings.
+export async function historyOf(address, before) {
+  const {sdk, client} = await connect();
+  const page = await client.history({account: sdk.Address.parse(address)}, {cursor: before, newestFirst: true, ...limits});
+  const entries = page.entries.map(({transaction, receipt}) => ({
+    id: receipt.id, height: receipt.height, state: receipt.outcome.status, memo: sdk.textOf(transaction.memo),
+    legs: transaction.legs.map(leg => ({application: leg.application, call: sdk.showLeg(leg)})),
+  }));
+  return {entries, older: !page.done && page.next, oldestHeight: page.oldestHeight};
+}
