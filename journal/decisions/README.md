@@ -6,6 +6,7 @@
 - [adversaries](adversaries.md): Adversaries, and what they broke
 - [api-bounds](api-bounds.md): What a stranger can hold of a node
 - [application-protocol](application-protocol.md): The application protocol
+- [archive-claims](archive-claims.md): Archives claim what they lack, and no timer calls a backfill done
 - [backfill](backfill.md): History after a snapshot
 - [batch-log](batch-log.md): The batch log
 - [bench](bench.md): Proposers that fail lose their turns
@@ -14,54 +15,84 @@
 - [budget](budget.md): One budget for a round
 - [bundles](bundles.md): Bundles: a transcript, found by passes and verified in one call
 - [catchup-sharing](catchup-sharing.md): Sharing in catch-up
+- [charter](charter.md): The charter, the council and the table of rows
 - [checker](checker.md): The checker
 - [client-routing](client-routing.md): Where a client sends, and when it sends again
 - [client-survey](client-survey.md): How a client learns that a transaction is lost
 - [client-trust](client-trust.md): What a client believes
 - [consensus-engine](consensus-engine.md): How much of CometBFT to use
+- [conveyor](conveyor.md): More bundles through one pool
 - [critical-path](critical-path.md): What the engine adds to a height
 - [current](current.md): Current and ready
 - [disks-and-clocks](disks-and-clocks.md): Slow, full and damaged disks, and wrong clocks
+- [door](door.md): The door: one pace for each lane, and turns in front of it
 - [doubt](doubt.md): Doubt: whose complaint counts
 - [early-build](early-build.md): Building the next megablock during the vote
 - [executor](executor.md): The executor: a tree of steps, and a node that waits for no application
 - [extreme-inputs](extreme-inputs.md): Random tests with extreme inputs, in the checks
 - [flaky-tests](flaky-tests.md): Tests that fail by chance, and rules that no test holds
+- [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
+- [histories](histories.md): An account's history
+- [holdings](holdings.md): Holdings, in place of polls
 - [isolation](isolation.md): Keeping a slow application from the others
 - [kit-api](kit-api.md): What an author writes
 - [kit-speed](kit-speed.md): The speed of executing and sealing
+- [kit-types](kit-types.md): Lists, scans, due work and later assets
 - [lanes](lanes.md): Lanes: gaps, reports, credit and hand-offs
 - [late-work](late-work.md): Reading work that waited
+- [leap](leap.md): A return is a leap
+- [log-of-leaves](log-of-leaves.md): Old proofs from a log of changed leaves
 - [lost-rounds](lost-rounds.md): How a third cost honest proposers their rounds
 - [mesh](mesh.md): The mesh: connections, and knowing who is up
 - [model](model.md): A model of the engine as it is
 - [money](money.md): Where the money is, in twelve applications
+- [near-a-full-disk](near-a-full-disk.md): Near a full disk
 - [no-gain](no-gain.md): Prototypes for speed that gained nothing
+- [one-signature](one-signature.md): One signature for many transactions
+- [owed-signatures](owed-signatures.md): Signatures that a starved voter owes
 - [own-less](own-less.md): What of our own earns its place?
 - [pacing](pacing.md): The block interval, and dead proposers
+- [packets](packets.md): Batches leave with the votes
 - [page](page.md): A page that a busy validator can afford
+- [pages](pages.md): State on disk, in pages
 - [polls](polls.md): Polls: taking withheld data out of the round
 - [probation](probation.md): A faulty third under load
 - [processes](processes.md): One node, thirteen processes
 - [proposers](proposers.md): Who proposes, and what an absent proposer costs
+- [pull-scheduler](pull-scheduler.md): One pure scheduler chooses whom to ask for history
 - [rations](rations.md): Rations: a flood of singles on one application
 - [reads](reads.md): What answers may cost, and who may ask
 - [receipt-index](receipt-index.md): Finding a receipt by its ID
 - [receipts](receipts.md): Getting receipts out
 - [rehearsal](rehearsal.md): Taking the scouting out of the build
+- [relays](relays.md): Followers that feed each other
+- [reloading](reloading.md): Changing who may connect without a restart
 - [replay-or-snapshot](replay-or-snapshot.md): Replay or snapshot
 - [replay-speed](replay-speed.md): The speed of a replay
 - [returning](returning.md): Returning validators, and stalls that are everywhere
+- [rolled-back-disk](rolled-back-disk.md): A rolled-back disk: a memo, five sixths, and a recovery that needs no operator
+- [roofline](roofline.md): The roofline, and what has moved it
+- [rosters](rosters.md): Changing validators, rules and prices while the network runs
+- [safe-defaults](safe-defaults.md): Safe defaults: real money, retention, addresses and what people type
 - [scheduler](scheduler.md): One scheduler for a height
+- [schemas](schemas.md): Schemas
 - [scouting](scouting.md): What a bundle costs its proposer
 - [signatures](signatures.md): Verifying signatures
 - [signer](signer.md): Never signing twice
+- [signers](signers.md): Parties, replaced keys, references and offline signing
 - [simulation](simulation.md): The simulation
 - [spare-time](spare-time.md): Signatures in spare time
+- [sql-index](sql-index.md): The SQL index: whole heights, in the database's own transactions
+- [standard-doors](standard-doors.md): Standard doors and packages
+- [starved](starved.md): A starved quorum on one machine
 - [store](store.md): The kit's store
 - [tail](tail.md): What set the p99 of a bad day
 - [termination](termination.md): Why every height ends
+- [terms](terms.md): Terms, vouching, and what a failed round costs
+- [test-tiers](test-tiers.md): Tests in tiers
+- [transaction-forms](transaction-forms.md): Sections, seals and paths in a transaction
 - [trial](trial.md): The trial: one judge for one machine and for a hundred
 - [turns](turns.md): Whose bundle goes next
 - [upgrades](upgrades.md): Heights from before an upgrade
+- [wants-and-inventories](wants-and-inventories.md): One list of wants, and inventories that say whom to ask

@@ -36,6 +36,9 @@ With polls that was 452 ms among 19. The lanes lose three topics, two offences a
 **The price.** Faulty validators that hold a batch count towards its quorum, whether or not they vote. Its victims then fetch it within the round, where a prefetch would have been earlier.
 In the siege `vouch` 3.6% of verifications waited for data, no round failed, and the p99 was 429 ms.
 
+On 100 real machines `withhold` had a p99 of 2,540 ms, where polls had had 4,160 before terms and vouching. The median validator fetched 350 kB a second and verified in 25 ms, so the slowest voters set the pace, and not the data.
+In `inject` the restricted lanes kept the backlog of signatures from ever emptying. Groups took 2 ms in place of 17, and the median validator took itself for starved. The other lanes now gather by themselves; that gain is not measured.
+
 ## What failed
 
 - **Voters held withheld batches against the proposer.** Those who had the batch, and the faulty, were a quorum, and deposed seven honest proposers in 12 s. Voters are not told holdings, since that would cost 100 times the bytes.

@@ -35,4 +35,8 @@ It applies from 16 validators, and not while a third of the links are full.
 | Its median and busiest machine, in cores | 2.4, 3.1 | 2.3, 2.8 |
 | Its p50 and p99 in ms | 450, 629 | 450, 645 |
 
-That rig has six heights a second, so fewer votes to share. Its count before is the sum of its messages, less the reports and holdings that rode.
+On 100 real machines at 30,000 tx/s that was not enough: 6,500 packets a second. Heights took 225 ms, so of 3,340 writes 880 were votes, about 900 were reports that had waited 80 ms for a vote in vain, and 1,560 were batches.
+Reports now wait up to 200 ms, a batch may have 10 KiB, and the period of small batches is two fifths of a height, up to twice its length. That has not been run on real machines, nor has 6,000 tx/s.
+In the rig's `paused` with `-steal 1.2` writes fell from 1,560 to 1,300 a second. The p99 went from 1,551 to 3,669 ms with seed 3, where two rounds were lost at the onset, and from 1,801 to 1,388 with seed 4.
+
+In a calm the rig has six heights a second, so fewer votes to share. Its count before is the sum of its messages, less the reports and holdings that rode.

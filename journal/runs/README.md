@@ -3,9 +3,12 @@
 <!-- Generated by journal/index. -->
 
 - [attacks-until-be37683](attacks-until-be37683.md): What each attack cost at be37683, and its tests
+- [audits-after-be37683](audits-after-be37683.md): The black-box audit after be37683
 - [audits-until-be37683](audits-until-be37683.md): Every promise, its verdict at be37683, and the audits until then
 - [bad-day](bad-day.md): What real machines said about the bad day
+- [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
 - [first-version](first-version.md): The first version
 - [growth](growth.md): Growth in a long run
+- [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release

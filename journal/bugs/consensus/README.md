@@ -8,6 +8,7 @@
 - [false-builder](false-builder.md): A proposer could name another validator as the builder of its megablock
 - [halts-that-stay](halts-that-stay.md): Three halts of consensus that stay open
 - [honest-opening-called-a-lie](honest-opening-called-a-lie.md): A late recovery called an honest validator a liar
+- [horcrux](horcrux.md): Restarting one Horcrux cosigner could stall a validator for good
 - [late-conflicts-unreported](late-conflicts-unreported.md): Conflicting signatures reached every validator, and none reported them
 - [lock-without-its-polka](lock-without-its-polka.md): A damaged justification left a lock that nothing could release
 - [many-validators](many-validators.md): With 313 validators or more, every proposer panicked

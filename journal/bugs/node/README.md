@@ -19,6 +19,7 @@
 - [halt-waits-for-an-import](halt-waits-for-an-import.md): At a chain's second upgrade, a node that had lost an application's data never halted
 - [hang-up-stopped-a-node](hang-up-stopped-a-node.md): SIGHUP stopped a node for good, even under nohup
 - [moved-data-not-synced](moved-data-not-synced.md): A power loss soon after a move of the data destroyed the history
+- [orphans-as-process-one](orphans-as-process-one.md): As process 1 of a container, the node reaped no orphans
 - [restart-trusts-the-page-cache](restart-trusts-the-page-cache.md): After a failed sync, a restart trusted the page cache
 - [rules-from-beside-a-command](rules-from-beside-a-command.md): A built-in application with a `command` did not get `rules_from`
 - [stalled-log-froze-a-node](stalled-log-froze-a-node.md): A node froze when the reader of its log stalled
