@@ -40,7 +40,11 @@ func slowStore(fs vfs.FS, p *player) vfs.FS {
 	var syncs atomic.Int64
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if waits := p.fault().saving; len(waits) > 0 && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "certificates") {
-			time.Sleep(waits[int(syncs.Add(1))%len(waits)])
+			turn := int(syncs.Add(1))
+			if slices.Contains(p.fault().outOfStep, p.plug.self) {
+				turn++
+			}
+			time.Sleep(waits[turn%len(waits)])
 		}
 		return nil
 	}))
@@ -92,6 +96,19 @@ func TestNobodyIsAbsentIfEveryDiskStutters(t *testing.T) {
 		for _, h := range r.watch(10 * time.Second) {
 			if h.round > 0 {
 				t.Fatalf("the turns of %v have failed", h.failed)
+			}
+		}
+	})
+}
+
+// Some are outrun whenever their own disk stalls. The deputy's would do no better.
+func TestNobodyLagsIfDisksStutterOutOfStep(t *testing.T) {
+	onRig(t, slices.Repeat([]int64{1}, 7), func(t *testing.T, r *rig) {
+		r.strike(fault{saving: []time.Duration{0, 0, 300 * time.Millisecond}, outOfStep: []int{1, 2, 3}}, 1, 2, 3, 4, 5, 6)
+		r.watch(30 * time.Second)
+		for i, seat := range r.seats {
+			if history := seat.rollCall.lag.outrun.Load(); history != 0 {
+				t.Errorf("validator %d counts itself outrun: %b", i, history)
 			}
 		}
 	})
