@@ -52,3 +52,33 @@ func TestANodeCannotForgeRepeatOrReorderAHistory(t *testing.T) {
 		t.Errorf("another account's history gives %v", err)
 	}
 }
+
+func TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	chain.Indexed = true
+	q := client.HistoryQuery{Subject: format.Subject{Account: settle(chain, echo("skipped")).Sender()}}
+	chain.Commit(apitest.Plan{})
+	chain.Restore()
+	node := chain.Serve(0, nil)
+	node.Set(apitest.Health{Backfill: 2})
+	settle(chain, echo("held"))
+	c := openOnce(t, chain, node.URL)
+	wantRefusal := func() {
+		t.Helper()
+		page, err := c.History(t.Context(), q, client.ReadOptions{})
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED {
+			t.Fatalf("%+v gives %+v, %v", q, page, err)
+		}
+	}
+	wantRefusal()
+	q.NewestFirst = true
+	page := must.Get(c.History(t.Context(), q, client.ReadOptions{}))
+	if q.Cursor = page.Next; len(page.Entries) != 1 || page.Done {
+		t.Fatalf("the newest page is %+v", page)
+	}
+	wantRefusal()
+	node.Set(apitest.Health{}) // No peer has the rest.
+	if page := must.Get(c.History(t.Context(), q, client.ReadOptions{})); !page.Done || page.Oldest != chain.Height() {
+		t.Fatalf("the last page is %+v", page)
+	}
+}

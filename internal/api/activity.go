@@ -60,6 +60,13 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 	case err != nil:
 		return nil, err
 	}
+	// A page that starts or ends with the oldest height says that nothing came before.
+	if starts, ends := !q.Backward && q.Cursor == (format.Cursor{}), q.Backward && page.Done; (starts || ends) && s.mayRegainBelow(page.Oldest) {
+		if starts || len(page.Entries) == 0 {
+			return nil, refuse(apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, "this node is still fetching the heights below %d", page.Oldest)
+		}
+		page.Done = false
+	}
 	response := &apiv1.GetHistoryResponse{Height: uint64(page.Newest), OldestHeight: uint64(page.Oldest), Next: page.Next.String(), Done: page.Done}
 	for _, e := range page.Entries {
 		c, err := s.history.Certificate(e.Receipt.Height)
@@ -76,6 +83,12 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+// mayRegainBelow reports whether history, which began at a height a moment ago, may yet begin lower, as after a leap.
+// It looks at the backfill first, since that may end meanwhile.
+func (s *Server) mayRegainBelow(oldest format.Height) bool {
+	return oldest > 1 && (s.config.Catchup.Status().Backfill > 0 || s.history.Oldest() < oldest)
 }
 
 func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ error) {

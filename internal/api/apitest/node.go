@@ -56,6 +56,7 @@ type Health struct {
 	Lane        error         // what the lane says of every submission
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
+	Backfill    format.Height // how many skipped heights it has yet to fetch
 	Kept        format.Height // the oldest height that the applications can read
 	Doubt       error         // why it is not current, other than that
 	Goal        format.Height // the height at which it found the network
@@ -305,7 +306,7 @@ func (s source) Check() error {
 }
 
 func (s source) Status() catchup.Status {
-	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag}
+	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag, Backfill: s.health.Load().Backfill}
 	if s.health.Load().Lag > 0 {
 		status.Phase = catchup.Replaying
 	}

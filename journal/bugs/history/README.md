@@ -25,6 +25,7 @@
 - [failed-reads-held-a-follower](failed-reads-held-a-follower.md): A follower whose only source had a bad sector stayed behind without a bound
 - [history-grows-in-an-outage](history-grows-in-an-outage.md): History grew without bound while an application was down
 - [history-unsynced-without-commits](history-unsynced-without-commits.md): While no application committed, a power loss took heights
+- [history-without-its-beginning](history-without-its-beginning.md): After a leap, an account's history began at the leap
 - [hole-in-history](hole-in-history.md): A hole in history passed for proof that a payment had lapsed
 - [hung-peer-hid-the-keeper](hung-peer-hid-the-keeper.md): Beside a validator that hung, an archive stopped asking the one that had its heights
 - [import-waits-for-a-passed-height](import-waits-for-a-passed-height.md): An import waits two minutes for a height that the only running copy has passed

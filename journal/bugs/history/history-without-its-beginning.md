@@ -1,0 +1,14 @@
+# After a leap, an account's history began at the leap
+
+**How it showed.** A validator that had leapt to height 711 answered `GetHistory`, newest first, with `done` at that height, and left out 700 heights of payments that it was about to fetch.
+The reply had `oldest_height`, but a subscription from the beginning does not show that, and neither does the TypeScript client's `reference`, which would have said that a payment was never made. A client does not ask a second node after an answer.
+
+**Found by.** `TestNoReceiptIsLostByFaultsDuringAReturn`, at its first run.
+
+**Cause.** "The oldest height that the node keeps" was written for pruning, where it is much the same on all nodes and only rises. After a jump it is the tip. With the leap, that follows any absence of a few seconds.
+
+**Fix.** While a backfill is open, a page that would start or end with the oldest height is refused as `HEIGHT_NOT_REACHED`, or is not `done` if it has entries. The client then asks another node, or waits. `PRUNED` would have ended a subscription to one node.
+
+**Tests.** That one, and `TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast`.
+
+**Cost.** A peer that lists a gap and never serves it keeps that node from saying where a history begins, until the gap leaves the retention.
