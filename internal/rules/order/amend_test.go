@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -73,6 +74,31 @@ func TestVotesCountByTheRosterInForce(t *testing.T) {
 	}
 	g.want("", g.vote(2, grant))
 	g.wantCredit(account(1), 5)
+}
+
+func TestAnOperatorThatIsBeingReplacedLeavesNoVoteBehind(t *testing.T) {
+	g, grant := named(t, 1, 1, 1, 1), leg("grant", account(1), 0, 5, 16)
+	replace := leg("validator", "v3", "operator", account(9))
+	early := g.sign(operatorKey(3), leg("vote", 2), grant)
+	if codes := g.order(g.vote(0, replace), g.vote(1, replace), g.vote(2, replace), early); codes[3] != format.CodeUnauthorized {
+		t.Errorf("the codes are %q", codes)
+	}
+	g.order(g.vote(3, grant))
+	g.skip(genesis.Notice)
+	if g.order(g.vote(0, grant), g.vote(1, grant)); g.Row(account(1)) != nil {
+		t.Error("half of the power has passed a motion, with the vote of a retired key")
+	}
+}
+
+func TestAStrangerStoresNothingForFreeOnceBytesHaveAPrice(t *testing.T) {
+	bug := knownbug.Expect(t, "what ordering rejects, and node legs, cost nothing")
+	g := named(t, 1)
+	g.enact(leg("set", "byte_price", 1))
+	for _, tx := range []*format.Tx{g.sealed(account(7), legA), g.sign(keyOf(7), leg("give", account(8), 0))} {
+		if g.Admit(tx).Status == format.Applied {
+			bug.Errorf("%v is admitted from a sender without credit", tx.Legs)
+		}
+	}
 }
 
 func TestAnOperatorChangesItsOwnValidatorOnceADay(t *testing.T) {

@@ -20,7 +20,8 @@ func authorize(tx *format.Tx, lockOf func(format.Address) format.Address) format
 		if party.Policy.Lock() != lockOf(party.Account) {
 			return format.Reject(leg, format.CodeUnauthorized, fmt.Sprintf("the keys of party %d are not those of its account", actor))
 		}
-		mayPay = mayPay || party.Account == sender && party.Policy.Has(sender)
+		// Seals with times do not cover the sender, so one key of several could have the account pay for them again and again.
+		mayPay = mayPay || party.Account == sender && party.Policy.Has(sender) && !sections.HasTimes()
 	}
 	if !mayPay {
 		return format.Reject(0, format.CodeUnauthorized, "the sender's key no longer acts alone for its account")
@@ -51,6 +52,9 @@ func checkActors(c *genesis.Charter, tx *format.Tx, parts []format.Part) format.
 
 // relock replaces the keys of the account that the leg acts for.
 func (t *sitting) relock(actor format.Address, args format.Values) fault {
+	if actor == (format.Address{}) { // as in a motion
+		return reject(format.CodeUnauthorized, "the zero address is nobody's, and gets no keys")
+	}
 	lock := args[0].Address()
 	if lock == (format.Address{}) {
 		return reject(format.CodeBadCall, "nobody could sign for the zero address")

@@ -164,3 +164,28 @@ func TestAStrangerCannotKeepAnAccountFromItsReferences(t *testing.T) {
 		bug.Errorf("the account is told %q", codes)
 	}
 }
+
+// Escrow takes the zero address for "no arbiter", and money that is paid to it for lost.
+func TestTheOperatorsCannotGiveTheZeroAddressKeys(t *testing.T) {
+	g := adopted(t, 1)
+	g.want(format.CodeUnauthorized, g.vote(0, leg("lock", twoOfThree().Lock())))
+	g.want(format.CodeUnauthorized, g.sealed(format.Address{}, legA))
+}
+
+// Seals with times leave the sender open, and a duplicate is charged like any other.
+func TestOneKeyOfSeveralCannotSpendTheirCreditOnOldSeals(t *testing.T) {
+	g := named(t, 1)
+	g.enact(leg("set", "byte_price", 1), leg("grant", account(1), 0, 10_000, 16))
+	g.want("", g.sign(keyOf(1), leg("lock", twoOfThree().Lock())))
+	d := g.draft(legA)
+	d.Parties, d.Actors, d.Reference = []format.Party{{Account: account(1), Policy: twoOfThree()}}, []uint8{0}, 1
+	send := func() *format.Tx {
+		d.Seals = []format.Seal{d.Seal(0, account(1), keyOf(2)), d.Seal(0, account(1), keyOf(3))}
+		return must.Get(d.Sign(keyOf(1)))
+	}
+	agreed := send()
+	g.queued(agreed)
+	d.NotAfter = 100
+	g.want(format.CodeUnauthorized, send())
+	g.wantCredit(account(1), uint64(10_000-len(agreed.Signed())))
+}

@@ -107,9 +107,11 @@ func (t *sitting) vote(tx *format.Tx) format.Outcome {
 
 // voters returns the slots that a vote speaks for.
 func (t *sitting) voters(tx *format.Tx) (slots []int, _ fault) {
-	c := t.charter(t.height)
+	c, coming := t.charter(t.height), cmp.Or(t.draft, t.newest)
 	for slot, operator := range c.Operators {
-		if operator.Key == tx.Actor(0) && operator.Key != (format.Address{}) {
+		// A vote stands for its slot, so that of an operator who is being replaced would count as its successor's.
+		stays := cmp.Or(coming.Operators[slot].Key, operator.Key) == operator.Key
+		if operator.Key == tx.Actor(0) && operator.Key != (format.Address{}) && stays {
 			slots = append(slots, slot)
 		}
 	}
@@ -120,7 +122,7 @@ func (t *sitting) voters(tx *format.Tx) (slots []int, _ fault) {
 	case c.Council != format.Address{}:
 		return nil, reject(format.CodeUnauthorized, "the council is an account, and not the operators")
 	case len(slots) == 0:
-		return nil, reject(format.CodeUnauthorized, "only an operator that the charter in force names may vote")
+		return nil, reject(format.CodeUnauthorized, "only an operator that the charter in force names, and that is not being replaced, may vote")
 	case args[0].Uint != t.motions+1:
 		return nil, reject(format.CodeStaleMotion, "the next motion is number %d, not %d", t.motions+1, args[0].Uint)
 	}

@@ -91,7 +91,7 @@ func wrongKeys(tx *format.Tx, tables ...map[format.Address]format.Address) (leg 
 		}
 	}
 	return 0, lockOf(sender) != sender && !slices.ContainsFunc(sections.Parties, func(p format.Party) bool {
-		return p.Account == sender && slices.Contains(p.Policy.Keys, sender)
+		return p.Account == sender && slices.Contains(p.Policy.Keys, sender) && sections.NotAfter == 0
 	})
 }
 
