@@ -146,7 +146,7 @@ func (r reading) receipt(id format.ID, told *apiv1.Receipt, certificates []*apiv
 	if err != nil {
 		return nil, err
 	}
-	return certificate.receipt(parsed, nil)
+	return r.verifier.receipt(certificate, parsed, nil)
 }
 
 // An inquiry tallies what endpoints say of one transaction.

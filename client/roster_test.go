@@ -97,3 +97,19 @@ func TestRetiredKeysCannotLeadTheNextRunBack(t *testing.T) {
 		t.Errorf("it would read from height %d, and believe %+v", next.minHeight, next.router.validatorAt(1))
 	}
 }
+
+// Retired keys can still sign any height of their own time, and a receipt may be of any height.
+func TestRetiredKeysCannotForgeTheReceiptOfALaterTransaction(t *testing.T) {
+	s := newSuccession(t)
+	const height = handover - 1
+	for expiry, believed := range map[format.Height]bool{height + s.genesis.Window - 1: true, height + s.genesis.Window: false} {
+		tx := must.Get(format.Draft{Expiry: expiry, Legs: []format.Leg{{App: "a"}}}.Sign(newKey(0)))
+		results := format.Results{{Ordered: height, List: []format.Result{{ID: tx.ID}}}}
+		forged := sealed(s.genesis, s.genesis.Roster(), certificatetest.Key, &format.Manifest{Height: height, Node: format.SubBlock{Results: results.Root()}})
+		v := NewVerifier(s.genesis)
+		must.Do(v.Links(0, s.link))
+		if _, err := v.Receipt(results.Receipt(height, format.NodePart, 0, 0).Append(nil), forged); (err == nil) != believed {
+			t.Errorf("a receipt of height %d for a transaction that expires at %d: %v", height, expiry, err)
+		}
+	}
+}

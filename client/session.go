@@ -247,7 +247,7 @@ func (c *Client) handleSettlement(s *session, settlement *apiv1.Settlement) erro
 		if err != nil {
 			return unverifiable("receipt: %w", err)
 		}
-		receipt, err := (*slot).receipt(parsed, &s.trail)
+		receipt, err := c.verifier.receipt(*slot, parsed, &s.trail)
 		if err != nil {
 			return err
 		}

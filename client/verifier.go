@@ -116,10 +116,14 @@ func (v *Verifier) Receipt(receipt, evidence []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verified.receipt(parsed, nil)
+	return v.receipt(verified, parsed, nil)
 }
 
-func (c *Certificate) receipt(r format.Receipt, trail *format.Trail) (*Receipt, error) {
+func (v *Verifier) receipt(c *Certificate, r format.Receipt, trail *format.Trail) (*Receipt, error) {
+	// Keys that were retired long ago can still certify the heights of their time.
+	if r.ID.Expiry() >= r.Height+v.book.Genesis().Window {
+		return nil, unverifiable("a receipt of height %d, when the transaction could not be ordered yet", r.Height)
+	}
 	if err := trail.Verify(&r, c.Manifest); err != nil {
 		return nil, unverifiable("%w", err)
 	}
