@@ -124,16 +124,18 @@ func (d *duel) open(t *testing.T) {
 
 // payOutDeals has a deal released and one refunded. Its three parties differ, and each tries to collect before and after.
 func (d *duel) payOutDeals(t *testing.T) {
-	leg, n, all := modeltest.Leg, format.Uint, format.Text("all")
+	leg, n, eur, all := modeltest.Leg, format.Uint, format.Text("EUR"), format.Text("all")
 	payer, payee, arbiter := d.real.Address("bob").Value(), d.real.Address("alice").Value(), d.real.Address("carol").Value()
 	for i, end := range []string{"release", "refund"} {
 		reference := n(uint64(1 + i))
 		collect := func() {
 			for _, who := range []string{"carol", "bob", "alice", "bob"} {
 				d.run(t, who, leg("escrow", "collect", payer, reference), leg("escrow", "sponsor", all))
+				d.run(t, who, leg("escrow", "claim", payer, reference, eur), leg("ledger", "deposit", payee, eur, all))
 			}
 		}
 		d.run(t, "bob", leg("escrow", "open", reference, payee, arbiter, n(60), n(5)), leg("escrow", "fund", payer, reference, payee, arbiter, all))
+		d.run(t, "bob", leg("ledger", "withdraw", eur, n(7)), leg("escrow", "pledge", payer, reference, payee, arbiter, eur, all))
 		collect()
 		d.run(t, "carol", leg("escrow", end, payer, reference))
 		collect()

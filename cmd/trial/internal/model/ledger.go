@@ -2,6 +2,14 @@ package model
 
 import "tidewater.example/megablock/format"
 
+// currency is the ledger's "known asset". The ledger also knows those that other applications issue. None of
+// the twelve issues one, so nobody holds any, and each method ends in a rejection with the given code.
+func (l *leg) currency(i int, code string) int {
+	issuer := format.IssuerOf(l.text(i))
+	require(!format.ValidName(l.text(i)) || issuer == "" || issuer == "ledger", code)
+	return l.asset(i)
+}
+
 func foundLedger(app *application) {
 	app.issuer = true
 	accounts := newAccounts(app, each(funding), func(balances Amounts) Amounts { return balances })
@@ -24,29 +32,30 @@ func foundLedger(app *application) {
 	}
 
 	app.on("transfer @to asset amount", func(l *leg) {
-		to, asset, amount := l.address(0), l.asset(1), l.positive(2)
-		require(to != l.sender, "invalid")
+		require(l.address(0) != l.sender, "invalid")
+		amount := l.positive(2)
+		to, asset := l.address(0), l.currency(1, "funds")
 		charge(l.sender, asset, amount)
 		credit(to, asset, amount)
 	})
 	app.on("withdraw asset amount", func(l *leg) {
-		asset, amount := l.asset(0), l.positive(1)
+		amount, asset := l.positive(1), l.currency(0, "funds")
 		charge(l.sender, asset, amount)
 		l.give(asset, amount)
 	})
 	app.on("deposit @to asset portion", func(l *leg) {
-		asset := l.asset(1)
+		asset := l.currency(1, "purse")
 		credit(l.address(0), asset, l.portion(2, asset))
 	})
 	app.on("issue @to asset amount", func(l *leg) {
-		asset, amount, total := l.asset(1), l.positive(2), supply.load()
+		amount, asset, total := l.positive(2), l.currency(1, "denied"), supply.load()
 		require(l.sender == issuer.load(), "denied")
 		raise(&total[asset], amount)
 		supply.store(total)
 		credit(l.address(0), asset, amount)
 	})
 	app.on("burn asset amount", func(l *leg) {
-		asset, amount, total := l.asset(0), l.positive(1), supply.load()
+		amount, asset, total := l.positive(1), l.currency(0, "denied"), supply.load()
 		charge(l.sender, asset, amount)
 		lower(&total[asset], amount)
 		supply.store(total)

@@ -271,8 +271,8 @@ func (m *Model) Read(key Key, height format.Height) ([]byte, error) {
 // Worth returns the money that a key with the given value accounts for. Over
 // all keys it sums to zero, because the supply counts as negative.
 func (m *Model) Worth(key Key, value []byte) Amounts {
-	if table, _ := m.table(key); table != nil {
-		return table.worthOf(value)
+	if table, args := m.table(key); table != nil {
+		return table.worthOf(args, value)
 	}
 	return Amounts{}
 }

@@ -99,13 +99,15 @@ func (o owned[R]) update(steps func(*leg, *R) (stays bool)) func(*leg) {
 		id := ownedID{l.address(0), l.uint(1)}
 		*r = o.find(id)
 		require(!r.hasLapsed(l.now), "not_found")
-		before := l.purse.Coins[usd]
+		before := l.purse.Coins
 		if !steps(l, &r.Object) {
 			o.delete(id)
 			return
 		}
-		if paidInto := l.purse.Coins[usd] < before; paidInto {
-			r.Lapses = 0
+		for a, after := range l.purse.Coins {
+			if paidInto := after < before[a]; paidInto {
+				r.Lapses = 0
+			}
 		}
 		o.set(id, *r)
 	}

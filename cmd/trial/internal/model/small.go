@@ -20,9 +20,16 @@ func foundEscrow(app *application) {
 		deals.create(l, add(l.now, l.positive(3)), deal{l.sender, l.address(1), l.address(2), open, 0})
 		till.tip(l)
 	})
-	app.on("fund @payer reference @payee @arbiter portion", deals.update(func(l *leg, d *deal) bool {
+	mayPayIn := func(l *leg, d *deal) {
 		require(d.Payee == l.address(2) && d.Arbiter == l.address(3), "changed")
 		require(d.State == open, "closed")
+	}
+	mayCollect := func(l *leg, d *deal) {
+		require(d.State != open, "early")
+		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
+	}
+	app.on("fund @payer reference @payee @arbiter portion", deals.update(func(l *leg, d *deal) bool {
+		mayPayIn(l, d)
 		raise(&d.Held, l.portion(4, usd))
 		return true
 	}))
@@ -39,11 +46,40 @@ func foundEscrow(app *application) {
 		return true
 	}))
 	app.on("collect @payer reference", deals.update(func(l *leg, d *deal) bool {
-		require(d.State != open, "early")
-		require(d.State == released && l.sender == d.Payee || d.State == refunded && l.sender == d.Payer, "denied")
+		mayCollect(l, d)
 		require(d.Held != 0, "funds")
 		l.give(usd, l.returns(d.Held))
 		d.Held = 0
+		return true
+	}))
+
+	// These methods exist from rules 1 on. No workload sends one before that.
+	type pledgeID struct {
+		Deal  ownedID
+		Asset string
+	}
+	type pledge struct{ Amount uint64 }
+	pledges := newTable(app, "pledge", func(pledgeID) (none pledge, _ bool) { return none, false }, nil)
+	pledges.worth = func(id pledgeID, p pledge) (worth Amounts) {
+		if a := slices.Index(Assets[:], id.Asset); a >= 0 {
+			worth[a] = p.Amount
+		}
+		return worth
+	}
+	app.on("pledge @payer reference @payee @arbiter asset portion", deals.update(func(l *leg, d *deal) bool {
+		mayPayIn(l, d)
+		id, asset := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(4)}, slices.Index(Assets[:], l.text(4))
+		require(asset >= 0, "purse")
+		pledges.set(id, pledge{add(pledges.get(id).Amount, l.portion(5, asset))})
+		return true
+	}))
+	app.on("claim @payer reference asset", deals.update(func(l *leg, d *deal) bool {
+		mayCollect(l, d)
+		id := pledgeID{ownedID{l.address(0), l.uint(1)}, l.text(2)}
+		held, present := pledges.lookup(id)
+		require(present, "funds")
+		l.give(l.asset(2), l.returns(held.Amount))
+		pledges.delete(id)
 		return true
 	}))
 }

@@ -18,7 +18,7 @@ type store interface {
 	forget(height format.Height)
 
 	read(key format.Values, height format.Height) []byte
-	worthOf(value []byte) Amounts
+	worthOf(key format.Values, value []byte) Amounts
 	appendWritten(keys []Key) []Key
 	appendSample(keys []Key, count int) []Key
 }
@@ -30,7 +30,7 @@ type table[K comparable, R any] struct {
 	app     *application
 	name    string
 	genesis func(K) (R, bool)
-	worth   func(R) Amounts // nil if the records hold no money
+	worth   func(K, R) Amounts // nil if the records hold no money
 
 	rows    map[K]row[R]
 	changes []change[K, R] // by the running transaction
@@ -52,8 +52,11 @@ type change[K comparable, R any] struct {
 
 func newTable[K comparable, R any](app *application, name string, genesis func(K) (R, bool), worth func(R) Amounts) *table[K, R] {
 	t := &table[K, R]{
-		app: app, name: name, genesis: genesis, worth: worth,
+		app: app, name: name, genesis: genesis,
 		rows: map[K]row[R]{}, replaced: map[format.Height]map[K]row[R]{},
+	}
+	if worth != nil {
+		t.worth = func(_ K, record R) Amounts { return worth(record) }
 	}
 	app.tables = append(app.tables, t)
 	return t
@@ -83,7 +86,7 @@ type cell[R any] struct{ *table[struct{}, R] }
 
 func newCell[R any](app *application, name string, first R, worth func(R) Amounts) cell[R] {
 	t := newTable(app, name, func(struct{}) (R, bool) { return first, true }, worth)
-	t.book(row[R]{}, row[R]{first, true})
+	t.book(struct{}{}, row[R]{}, row[R]{first, true})
 	return cell[R]{t}
 }
 
@@ -132,21 +135,21 @@ func (t *table[K, R]) write(key K, r row[R]) {
 	}
 	old, written := t.row(key)
 	t.changes = append(t.changes, change[K, R]{key, old, written})
-	t.book(old, r)
+	t.book(key, old, r)
 	t.rows[key] = r
 }
 
 // book keeps the application's books equal to the worth of its records.
-func (t *table[K, R]) book(from, to row[R]) {
+func (t *table[K, R]) book(key K, from, to row[R]) {
 	if t.worth != nil {
-		t.app.books.move(t.worth(to.record), t.worth(from.record))
+		t.app.books.move(t.worth(key, to.record), t.worth(key, from.record))
 	}
 }
 
 func (t *table[K, R]) undo() {
 	for _, c := range slices.Backward(t.changes) {
 		current, _ := t.row(c.key)
-		t.book(current, c.old)
+		t.book(c.key, current, c.old)
 		if t.rows[c.key] = c.old; !c.written {
 			delete(t.rows, c.key)
 		}
@@ -192,12 +195,13 @@ func (t *table[K, R]) read(args format.Values, height format.Height) []byte {
 	return encode(r.record).Append(nil)
 }
 
-func (t *table[K, R]) worthOf(value []byte) Amounts {
+func (t *table[K, R]) worthOf(args format.Values, value []byte) Amounts {
+	var key K
 	var record R
-	if values, err := format.ParseValues(value); err != nil || t.worth == nil || !decode(values, &record) {
+	if values, err := format.ParseValues(value); err != nil || t.worth == nil || !decode(args, &key) || !decode(values, &record) {
 		return Amounts{}
 	}
-	return t.worth(record)
+	return t.worth(key, record)
 }
 
 func (t *table[K, R]) key(key K) Key {
