@@ -4,7 +4,11 @@ import { test } from "node:test";
 import { exchange, ledger } from "../examples/applications.js";
 import { expiryOf } from "../src/format/transaction.js";
 import { actingFor, Feed, leg, Policy, query, Refused, Unsettled } from "../src/index.js";
-import { alice, connect, dollars, key, newKey, patient, pay, reach, urls } from "./network.js";
+import { Chain } from "../src/net/chain.js";
+import { Fates } from "../src/net/fates.js";
+import { Router } from "../src/net/router.js";
+import { Verifier } from "../src/verify/verifier.js";
+import { alice, connect, dollars, genesis, key, newKey, patient, pay, reach, urls } from "./network.js";
 
 const client = connect();
 
@@ -86,4 +90,11 @@ test("it follows a change of validators", async () => {
     const { certificate } = await c.submit({ key: alice, legs: [pay(newKey().address)] });
     assert.deepEqual([certificate.totalPower, c.charter.validators[3].power], [7n, 0n]);
   }
+
+  // These two had half of the power, and now have under a third. A client that asks without a sync knows only the genesis.
+  const verifier = new Verifier(genesis);
+  const router = new Router(verifier, [{ url: urls[0] }, { url: urls[2] }], {});
+  const fate = await new Fates(new Chain(verifier, router)).ask((client.height - 1).toString(16).padStart(16, "0").padEnd(64, "0"));
+  router.close();
+  assert.notEqual(fate, "lapsed");
 });

@@ -2,17 +2,20 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Malformed } from "../src/errors.js";
+import { Forged, Malformed } from "../src/errors.js";
 import { concat, decode, empty, hex, unhex, zeros } from "../src/format/bytes.js";
 import { decodeCharter, parseGenesis } from "../src/format/genesis.js";
 import { readPath } from "../src/format/merkle.js";
-import { decodeManifest, decodeOutputs, decodeReceipt, encodeLapse, hasOutputs, resultsRoot } from "../src/format/results.js";
-import { decodeTransaction, Feed, leg, Policy, sealed } from "../src/format/transaction.js";
+import { decodeManifest, decodeOutputs, decodeReceipt, encodeLapse, hasOutputs, nodePart, resultsRoot } from "../src/format/results.js";
+import { type Body, decodeTransaction, expiryOf, Feed, leg, Policy, sealed } from "../src/format/transaction.js";
 import { Address, encodeCall, parseCall, showCall } from "../src/format/values.js";
 import * as web from "../src/platform/web.js";
 import { application } from "../src/schema.js";
 import { actingFor, draft, Key, Proposal, signTogether, type Terms } from "../src/signing.js";
+import type { Certificate } from "../src/verify/certificate.js";
+import { belongs, type Entry } from "../src/verify/history.js";
 import { decodeResults, decodeTranscript, readPurse } from "../src/verify/megablock.js";
+import { type Receipt, verifyReceipt } from "../src/verify/verifier.js";
 
 const file = (path: string) => readFileSync(new URL(`../../../../${path}`, import.meta.url), "utf8").trim();
 const vectors = Object.fromEntries(file("format/testdata/vectors.txt").split("\n").map((line) => line.split(" ") as [string, string]));
@@ -72,6 +75,25 @@ test("manifests, receipts, outputs and lapses", () => {
   assert.deepEqual([hasOutputs(withOutputs), hex(resultsRoot(withOutputs))], [true, vectors["outputs.results.root"]]);
   assert.deepEqual(decodeOutputs(bytesOf("outputs")).map((o) => [o.values.map(hex), o.events.map(showCall)]), [[[], []], [["0162"], ["filled 7 USD"]]]);
   assert.equal(hex(encodeLapse(genesis, [vectors["single.id"], vectors["bundle.id"]])), vectors.lapse);
+});
+
+test("retired keys cannot forge the receipt of a later transaction", () => {
+  const [claim, certificate] = [decodeReceipt(bytesOf("receipt")), decodeManifest(bytesOf("manifest")) as Certificate];
+  const ahead = expiryOf(claim.id) - claim.height;
+  assert.equal(verifyReceipt(claim, empty, claim.id, certificate, ahead + 1).id, claim.id);
+  assert.throws(() => verifyReceipt(claim, empty, claim.id, certificate, ahead), Forged);
+});
+
+test("what belongs in a history", () => {
+  const entry = (body: Partial<Body>, receipt: Partial<Receipt>): Entry =>
+    ({ transaction: { ...decodeTransaction(bytesOf("single")).body, ...body }, receipt: { part: nodePart, outputs: [], ...receipt } as Receipt });
+  const usedBy = (code: string) => belongs({ account: sender.address, reference: 7n }, entry({ reference: 7n }, { outcome: { status: "rejected", leg: 0, code, reason: "" } }));
+  assert.deepEqual(["funds", "duplicate", "unknown_application", "singles_only", "too_large"].filter(usedBy), ["funds"]);
+
+  // The fed value completes a text, and only then does the address after it decode.
+  const call = concat(encodeCall("m"), Uint8Array.of(2, 2, 3), payee.bytes);
+  const legs = [raw("a", 1), { application: "b", call, feeds: [{ offset: 4, from: new Feed(0, 0) }] }];
+  assert.ok(belongs({ account: payee }, entry({ legs }, { outcome: { status: "applied" }, outputs: [{ values: [Uint8Array.of(1, 65)], events: [] }] })));
 });
 
 test("results, purses and transcripts", () => {

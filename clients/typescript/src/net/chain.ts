@@ -56,7 +56,7 @@ export class Chain {
     proven(sent, "the receipt is missing");
     const claim = decodeReceipt(sent.proof);
     const encoded = certificates.find((c) => c?.height === BigInt(claim.height))?.encoding;
-    return verifyReceipt(claim, sent.outputs, id, await this.certificate(node, claim.height, encoded));
+    return verifyReceipt(claim, sent.outputs, id, await this.certificate(node, claim.height, encoded), this.verifier.genesis.window);
   }
 
   /** Has a node prove that the network has reached the height that it names in a reply without proof. */

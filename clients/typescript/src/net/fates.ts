@@ -1,6 +1,6 @@
 // Asks all nodes what has become of transactions, since no one node's word makes it safe to sign anew.
 import { proven } from "../errors.js";
-import type { Validator } from "../format/genesis.js";
+import { hex } from "../format/bytes.js";
 import { expiryOf } from "../format/transaction.js";
 import { Fate_State as State } from "../gen/megablock/api/v1/api_pb.js";
 import type { Receipt } from "../verify/verifier.js";
@@ -17,7 +17,8 @@ interface Inquiry {
   id: string;
   resolve(fate: Fate): void;
   said: Map<Node, State>;
-  lapses: Map<string, Validator>;
+  /** The node keys that have signed its lapse. */
+  lapses: Set<string>;
 }
 
 export class Fates {
@@ -27,7 +28,7 @@ export class Fates {
 
   ask(id: string): Promise<Fate> {
     return new Promise((resolve) => {
-      if (this.#gathered.push({ id, resolve, said: new Map(), lapses: new Map() }) > 1) return;
+      if (this.#gathered.push({ id, resolve, said: new Map(), lapses: new Set() }) > 1) return;
       setTimeout(() => {
         while (this.#gathered.length > 0) void this.#askAll(this.#gathered.splice(0, mostIds));
       }, gatherMs);
@@ -46,6 +47,8 @@ export class Fates {
     const { fates, certificates, lapseSignature } = await node.api.getReceipts({ ids, minHeight: BigInt(floor), proof: {} }, { timeoutMs: callMs });
     proven(fates.length === ids.length && fates.every((fate, i) => fate.id === ids[i]), "the fates are of other transactions");
     const lapsed = new Set(fates.filter((fate) => fate.state === State.UNKNOWN && fate.height >= expiryOf(fate.id)));
+    // The signers may have been retired since the height that the client knows.
+    for (const fate of lapsed) if (expiryOf(fate.id) > verifier.height) await this.chain.confirm(node, Number(fate.height));
     const signer = lapsed.size === 0 ? undefined :
       verifier.lapseSigner([...lapsed].map((fate) => fate.id), lapseSignature, router.validatorsOf([node]).at(0)?.name);
 
@@ -56,7 +59,8 @@ export class Fates {
         continue;
       }
       proven(height >= floor || state === State.PRUNED, "a fate is stale");
-      if (signer && lapsed.has(fates[i]) && verifier.includesHonest(lapses.set(signer.name, signer).values())) resolve("lapsed");
+      if (signer && lapsed.has(fates[i])) lapses.add(hex(signer.nodeKey));
+      if (verifier.includesHonest(verifier.charterAt(verifier.height).validators.filter((v) => lapses.size > 0 && lapses.has(hex(v.nodeKey))))) resolve("lapsed");
       const agreeing = [...said.set(node, state).keys()].filter((other) => said.get(other) === state);
       // Once it has expired, the others may yet prove that it has lapsed.
       const enough = agreeing.length === router.nodes.length || (router.includesHonest(agreeing) && !lapsed.has(fates[i]));

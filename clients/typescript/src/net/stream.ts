@@ -116,7 +116,7 @@ export class SubmitStream {
       const outputs = hasOutputs(claim) ? (settlement.outputs[withOutputs++] ?? empty) : empty;
       if (!this.#waiting.has(claim.id)) continue; // so a node cannot keep the client busy with certificates that it does not need
       certificate ??= await this.chain.certificate(this.node, height, this.#certificates.get(height % 256));
-      const receipt = verifyReceipt(claim, outputs, claim.id, certificate);
+      const receipt = verifyReceipt(claim, outputs, claim.id, certificate, this.chain.verifier.genesis.window);
       this.#waiting.get(claim.id)?.forEach((waiter) => waiter.resolve(receipt));
     }
   }

@@ -1,7 +1,8 @@
 // What belongs in a history, and in which order: docs/reference/signers.md.
 import { proven, wellFormed } from "../errors.js";
-import { nodePart, type Place } from "../format/results.js";
-import type { Body } from "../format/transaction.js";
+import { concat, empty } from "../format/bytes.js";
+import { nodePart, type Output, type Place } from "../format/results.js";
+import type { Body, Leg } from "../format/transaction.js";
 import { Address, leadingValues } from "../format/values.js";
 import type { Receipt } from "./verifier.js";
 
@@ -14,7 +15,16 @@ export interface Entry {
 }
 
 /** A transaction that ordering rejects with one of these has not used its reference. */
-const orderingCodes = ["unauthorized", "unsupported", "not_adopted", "suspended", "untimely", "table_full", "no_credit", "stale_reference", "duplicate"];
+const orderingCodes = [
+  "not_adopted", "unsupported", "unauthorized", "unknown_application", "singles_only", "too_large", "suspended",
+  "untimely", "table_full", "no_credit", "stale_reference", "duplicate",
+];
+
+/** A leg's call as it ran. */
+function fed({ call, feeds = [] }: Leg, outputs: Output[]): Uint8Array {
+  const rest = feeds.flatMap(({ offset, from }, i) => [outputs.at(from.leg)?.values.at(from.value) ?? empty, call.subarray(offset, feeds[i + 1]?.offset)]);
+  return concat(call.subarray(0, feeds[0]?.offset), ...rest);
+}
 
 export function belongs(subject: Subject, { transaction: t, receipt: { outcome, outputs, part } }: Entry): boolean {
   if (outcome.status === "refused" || outcome.status === "expired") return false;
@@ -26,7 +36,7 @@ export function belongs(subject: Subject, { transaction: t, receipt: { outcome, 
   }
   if (isSubject(t.sender) || t.parties.some((party) => isSubject(party.account))) return true;
   return outcome.status === "applied" && [
-    ...[...t.legs.map((leg) => leg.call), ...outputs.flatMap((output) => output.events)].flatMap((call) => leadingValues(call, "call")),
+    ...[...t.legs.map((leg) => fed(leg, outputs)), ...outputs.flatMap((output) => output.events)].flatMap((call) => leadingValues(call, "call")),
     ...outputs.flatMap((output) => output.values).flatMap((value) => leadingValues(value, "values")),
   ].some(isSubject);
 }

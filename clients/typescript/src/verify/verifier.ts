@@ -3,6 +3,7 @@ import { proven } from "../errors.js";
 import { concat, decode, equal, hash, tag } from "../format/bytes.js";
 import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
 import { type Claim, decodeOutputs, encodeLapse, hasOutputs, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
+import { expiryOf } from "../format/transaction.js";
 import { type Certificate, verifyCertificate } from "./certificate.js";
 
 /** How a transaction ended, verified from the genesis. */
@@ -16,10 +17,12 @@ export interface Receipt extends Place {
 
 const keptCertificates = 512;
 
-export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, certificate: Certificate): Receipt {
+export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, certificate: Certificate, window: number): Receipt {
   const { height, part, ordered, index, outcome, path } = claim;
   proven(claim.id === id, "the receipt is of another transaction");
   proven(height === certificate.height, "the receipt is of another height than its certificate");
+  // Keys that were retired long ago can still certify the heights of their time.
+  proven(expiryOf(id) < height + window, "the receipt is of a height that could not order the transaction yet");
   const roots = part === nodePart ? certificate.node : certificate.applications.at(part);
   proven(roots && equal(resultsRoot(claim), roots.results), "the receipt does not lead to the results root");
   proven(hasOutputs(claim) ? !path[1].left && equal(path[1].hash, hash(tag("O"), outputs)) : outputs.length === 0, "the outputs are not the receipt's");
