@@ -54,6 +54,11 @@ func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
 		if err := s.accounts.checkPayees([]string{"@" + strings.TrimPrefix(args[0], "@")}); err != nil {
 			return nil, err
 		}
+		if cmd.Name() == "lock" {
+			if err := s.checkLock(ctx, flags.from, account.Address()); err != nil {
+				return nil, err
+			}
+		}
 		values := format.Values{account}
 		for _, word := range args[1:] {
 			credit, err := strconv.ParseUint(word, 10, 64)
@@ -66,6 +71,19 @@ func (c *cli) rowCommand(use, short string, arguments int) *cobra.Command {
 	})
 	flags.register(c, cmd)
 	return cmd
+}
+
+// checkLock refuses the address of another account that has replaced its keys. A lock names keys, so it would be the old ones.
+func (s *session) checkLock(ctx context.Context, from string, lock format.Address) error {
+	if own, _ := s.accounts.readAccount(from); own == lock {
+		return nil
+	}
+	party, err := s.party(ctx, lock)
+	if err == nil && party.Policy.Lock() != lock {
+		err = fmt.Errorf("%s has replaced its keys, and this would give the account to the old ones: its keys are now %s",
+			s.accounts.name(lock), s.accounts.name(party.Policy.Lock()))
+	}
+	return err
 }
 
 // readAccount reads a key's name or an address, with or without its @.

@@ -98,7 +98,7 @@ func (c *cli) deliver(ctx context.Context, s *session, f signingFlags, legs []fo
 	if f.prepare != "" {
 		return s.prepare(f, t)
 	}
-	if err := s.addSigners(&t, f); err != nil {
+	if err := s.addSigners(ctx, &t, f); err != nil {
 		return nil, err
 	}
 	return c.dispatch(ctx, s, f, t)
@@ -162,7 +162,7 @@ func (s *session) addParties(ctx context.Context, t *client.Transaction, from fo
 }
 
 // addSigners has the home's keys seal for every party, and the sponsor or else one of them send.
-func (s *session) addSigners(t *client.Transaction, f signingFlags) (err error) {
+func (s *session) addSigners(ctx context.Context, t *client.Transaction, f signingFlags) (err error) {
 	for _, party := range t.Parties {
 		held := 0
 		for _, key := range party.Policy.Keys {
@@ -171,7 +171,8 @@ func (s *session) addSigners(t *client.Transaction, f signingFlags) (err error) 
 				if err != nil {
 					return err
 				}
-				if t.Cosigners, held = append(t.Cosigners, private), held+1; t.Key == nil || key == t.Parties[0].Account {
+				t.Cosigners, held = append(t.Cosigners, private), held+1
+				if key == t.Parties[0].Account || t.Key == nil && (key == party.Account || s.actsAlone(ctx, key)) {
 					t.Key = private
 				}
 			}
@@ -185,6 +186,12 @@ func (s *session) addSigners(t *client.Transaction, f signingFlags) (err error) 
 		t.Key, err = s.sponsorKey(f.sponsor)
 	}
 	return err
+}
+
+// actsAlone reports whether a key is known to be its own account's lock still, and so may send for others.
+func (s *session) actsAlone(ctx context.Context, key format.Address) bool {
+	party, err := s.party(ctx, key)
+	return err == nil && party.Policy.Lock() == key
 }
 
 // sponsorKey returns the named key, or without a name one that is used only this once.

@@ -80,6 +80,12 @@ func TestTwoBanksSettleOnceWithKeysThatAreOffline(t *testing.T) {
 	// It is also the issuer, so no single key can mint any more.
 	WantText(t, run("tx --from alice ledger issue @bank USD 8"), "outcome applied")
 	WantText(t, run("query ledger account @bank"), "value 110 410 0 0")
+
+	// Her name no longer stands for her keys. The old one may still seal for another account, but cannot send.
+	RunFailing(t, "has replaced its keys", in(online, "account lock --from first @alice")...)
+	run("keys join shared 1 @alice" + keys)
+	run("tx --from alice ledger transfer @shared USD 1")
+	WantText(t, run("tx --from shared ledger transfer @bank USD 1"), "outcome applied")
 }
 
 func TestALegSpendsWhatAnEarlierOneReturned(t *testing.T) {
