@@ -44,6 +44,7 @@
 - [leap](leap.md): A return is a leap
 - [log-of-leaves](log-of-leaves.md): Old proofs from a log of changed leaves
 - [lost-rounds](lost-rounds.md): How a third cost honest proposers their rounds
+- [manual](manual.md): The manual: mechanisms and limits, and not every rule of the code
 - [mesh](mesh.md): The mesh: connections, and knowing who is up
 - [model](model.md): A model of the engine as it is
 - [money](money.md): Where the money is, in twelve applications

@@ -135,7 +135,7 @@ The last column says what checks each promise here. The rules are [`trial`'s](..
 | A node exits only for a cause, cleanly on SIGTERM, and takes its applications with it. | Kept | Rule 6, `TestAHangUpNeverStopsANodeAsIfItWereDone`, `TestApplicationsAreRestartedAndDieWithTheirNode` |
 | With members listed, a stranger gets only the two health checks. | Kept. The outside audit tried tokens, and no certificates. | `TestNodesThatServeOnlyMembers`, `TestOnlyMembersAndProbesAreServed` |
 | The mesh is closed to strangers, and no request can crash a node. | Kept | `TestAStrangerGetsNothing`, `TestBadRequestsDisturbNothing`, `TestExtremeRequestsEndNoNodeAndNoApplication` |
-| Floods and peers cost no more than [security.md](../../docs/design/security.md#what-each-input-can-cost) says.\* | Kept by six floods at once, since [a fix](../bugs/api/sent-replies-pile-up.md), as to memory. On four crowded cores they [held up payments for up to 28 s](../../docs/design/security.md#what-is-not-defended). Kept too by 17 floods of a faulty validator and follower, on every topic. Those of 16 validators at once [held up payments for up to 15 s](../../docs/design/security.md#what-is-not-defended). What a faulty proposer costs was staged mostly without whole nodes, which [found one bound broken](../bugs/history/replay-holds-many-cuts.md), now mended. | `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, `TestFloodsOfAFaultyValidatorAndFollowerStayWithinTheStatedCosts`, and the tests in that table |
+| Floods and peers cost no more than [bounds.md](../../docs/reference/bounds.md) says.\* | Kept by six floods at once, since [a fix](../bugs/api/sent-replies-pile-up.md), as to memory. On four crowded cores they [held up payments for up to 28 s](../../docs/design/security.md#what-is-not-defended). Kept too by 17 floods of a faulty validator and follower, on every topic. Those of 16 validators at once [held up payments for up to 15 s](../../docs/design/security.md#what-is-not-defended). What a faulty proposer costs was staged mostly without whole nodes, which [found one bound broken](../bugs/history/replay-holds-many-cuts.md), now mended. | `TestMixedFloodsFromManyAddressesStayWithinTheStatedMemory`, `TestFloodsOfAFaultyValidatorAndFollowerStayWithinTheStatedCosts`, and the tests in that table |
 
 ## The runs
 

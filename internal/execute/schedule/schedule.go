@@ -3,7 +3,7 @@
 // user makes the calls, reads the clock and draws the lots.
 //
 // No result depends on it, since a voter accepts any true transcript. docs/design/scheduling.md
-// gives the rules on one page.
+// explains it on one page.
 package schedule
 
 import (
