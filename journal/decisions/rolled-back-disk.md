@@ -13,7 +13,7 @@ The argument that nothing could be done assumed that a node has only its disk an
 3. **Five sixths.** Otherwise the silent, together with half of all the power, must be no quorum. Then every quorum has a member that answered, is honest and remembers,
    while liars hold under a third, and liars and rolled-back keys at most half. So no decided height is hidden, and the node vouches.
 4. **It then recovers by itself,** since its votes at the open heights may have reached only the silent. It bars those rounds, opens beyond them and takes its lock from five sixths, as `recover-signer` does from all.
-   The bar rests on the first answers: by later ones, each of a hundred keys would open two rounds beyond the last. A claim over three rounds beyond a third of the power counts as silence, so no liar sends it far.
+   The bar rests on the first answers: by later ones, each of a hundred keys would open two rounds beyond the last. A claim counts as silence if it lies over three rounds beyond the last believed one, or over 64 beyond a third of the power, so no liar sends it far.
 5. **Two thirds that have forgotten** say so in their answers. A recovery then signs nothing until `--void-above`. A record that is lost only because of `recover-signer` does not count, so one command ends a blackout.
 
 The 15 s remain as a delay before 3 and 4, and permit nothing.
@@ -37,6 +37,14 @@ In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all
 - **Signing at once after five sixths have answered.** That was the prototype. It leaves the fork that the model finds.
 - **Recovering even when all have answered** ([the patch](rolled-back-disk-always-recover.patch)). It would also cover votes that only liars remember.
   But a rebooted key then needs five sixths to *vote*, so one of four that answers and cannot vote halts the chain. 20 of the first 397 bare seeds failed for want of progress, with the same operator.
+
+## What the simulation found later
+
+- **Seed 20274632: an opening was taken for a lie.** At first only claims within three rounds of a third of the power were believed. After a blackout one key opened in round 3, a second beyond it in round 5,
+  and the rest counted the second as silent. With one more silent validator they waited for an operator. Each believed claim now earns the lead anew. To believe is always safe, since liars are counted in the half,
+  and a liar's round is taken only where its silence would have halted the chain. `TestARebootBelievesAnOpeningThatFollowsAnother`.
+- **Seed 20280220: the unit of power mattered.** An amendment had doubled powers of 2, 3 and 4. A rebooted key then waited for the smallest, because 4 and half of 18 make the quorum of 13, though no set of validators has 9.
+  The half is now rounded down to a multiple of the powers' greatest common divisor. So four of five with power 10 each recover by themselves, as they did with power 1. `TestTheUnitOfPowerDoesNotDecideWhetherARebootNeedsAnOperator`.
 
 ## What is left
 

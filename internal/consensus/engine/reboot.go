@@ -17,15 +17,33 @@ import (
 // behind every height at which it may have signed. If the chain needs the key while some are silent, the key
 // recovers by itself. If those hold over a sixth of the power, it waits for them or for its operator.
 
-// unattendedLead is how far beyond a third of the power a validator's round is believed by a recovery that
+// unattendedLead is how far beyond a believed round a validator's own is believed by a recovery that
 // no operator watches. An honest key's opening lies three rounds beyond.
 const unattendedLead = 3
 
 // hidesNoQuorum reports whether those who have not been heard are no quorum, even together with half of
 // all the power, which may be lying or rolled back. That takes about five sixths.
 func (r *roster) hidesNoQuorum(heard func(validator int) bool) bool {
-	total := r.members.Total()
-	return total-r.weigh(heard)+total/2 < r.quorum
+	total, unit := r.members.Total(), int64(0)
+	for _, v := range r.members { // Every share is a multiple of their greatest common divisor.
+		for power := v.Power; power > 0; {
+			unit, power = power, unit%power
+		}
+	}
+	return total-r.weigh(heard)+total/2/unit*unit < r.quorum
+}
+
+// lastCredibleRound returns the furthest claim that is believed, given the round that a third of the power claims.
+// Keys that recover one after another each open beyond the last, so every believed claim earns a further lead.
+// A liar gains little by that: its round is taken only where its silence would have halted the chain.
+func lastCredibleRound(claims []int, shared int) int {
+	last := shared
+	for _, claim := range slices.Sorted(slices.Values(claims)) {
+		if claim <= min(last+unattendedLead, shared+maxRoundLead) {
+			last = max(last, claim)
+		}
+	}
+	return last
 }
 
 // credibleClaims returns the round that each validator claims at a height. It is -1 for one
@@ -39,7 +57,7 @@ func (v *voter) credibleClaims(height format.Height) []int {
 		}
 	}
 	claims := claimedRounds(e.inbox.voters(height), nil)
-	limit := max(e.roster().sharedRound(func(validator int) int { return claims[validator] })+unattendedLead, claims[v.self])
+	limit := max(lastCredibleRound(claims, e.roster().sharedRound(func(validator int) int { return claims[validator] })), claims[v.self])
 	for validator, claim := range claims {
 		if !answered.Has(validator) || claim > limit {
 			claims[validator] = -1
