@@ -47,11 +47,11 @@ type importer struct {
 	root format.Hash // from the height's certificate
 }
 
-// run fails with [errGone] if peers do not serve the snapshot. Its first chunk is sought
-// while offer lasts. Until that has come the import changes nothing, and holds up nothing else.
+// run fails with [errGone] if peers do not serve the snapshot. Its certificate and first chunk are
+// sought while offer lasts. Until they have come the import changes nothing, and holds up nothing else.
 func (i importer) run(ctx, offer context.Context) error {
 	s, began := i.source, time.Now()
-	c, err := s.certificate(ctx, i.height)
+	c, err := s.certificate(offer, i.height)
 	if err != nil {
 		return err
 	}

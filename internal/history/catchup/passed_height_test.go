@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,26 @@ func (e exporters) Call(ctx context.Context, to mesh.Peer, _ mesh.Topic, message
 		return nil, ctx.Err()
 	}
 	return e.servers[to].answer(ctx, e.self, message)
+}
+
+// The node has pruned the height while a leap to it failed, and too few peers say that they have too.
+func TestAnImportAwaitsItsCertificateNoLongerThanItsFirstChunk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		g, network := historytest.Genesis(validators, 1, window), exporters{servers: map[mesh.Peer]*server{}}
+		store, log := catchuptest.OpenInMemory(t, g)
+		for peer := mesh.Peer(1); peer < validators; peer++ {
+			network.servers[peer] = newServer(Config{History: store}, newMetrics(nil, nil))
+		}
+		s := New(Config{Genesis: g, Network: network, History: store, Log: log, Engine: newEngine(), Snapshots: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		offer, withdraw := s.offer(ctx, 0, protocol.Info{}, 0, false)
+		defer withdraw()
+		if err := (importer{source: s, app: strandedCopy{}, height: 20}).run(ctx, offer); !errors.Is(err, errGone) {
+			t.Errorf("the replay was held up until: %v", err)
+		}
+	})
 }
 
 // An application was out everywhere. The copies that came back first replayed past the height that an import

@@ -28,6 +28,7 @@
 - [history-without-its-beginning](history-without-its-beginning.md): After a leap, an account's history began at the leap
 - [hole-in-history](hole-in-history.md): A hole in history passed for proof that a payment had lapsed
 - [hung-peer-hid-the-keeper](hung-peer-hid-the-keeper.md): Beside a validator that hung, an archive stopped asking the one that had its heights
+- [import-awaited-a-pruned-certificate](import-awaited-a-pruned-certificate.md): An import awaited a pruned certificate for ever, and its application never ran again
 - [import-waits-for-a-passed-height](import-waits-for-a-passed-height.md): An import waits two minutes for a height that the only running copy has passed
 - [liar-chose-the-refusal](liar-chose-the-refusal.md): One liar could choose why a read was refused
 - [liar-spoiled-every-landmark](liar-spoiled-every-landmark.md): A liar could spoil every landmark, and keep an application from being restored
