@@ -170,6 +170,27 @@ func TestPagesAgreeWithAPlainReadingThroughRestartsAndDamage(t *testing.T) {
 	f.check(x)
 }
 
+func TestAStartKeepsOnlyFilesThatAreWholeAndOfItsOwnHistory(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	x, stop := f.start(700)
+	f.growUnevenly(25)
+	f.check(x)
+	stop()
+	files := must.Get(filepath.Glob(f.dir + "/*"))
+	must.Do(os.Truncate(files[0], 0))
+	must.Get(Open(f.dir, f.store, slog.New(slog.DiscardHandler)))
+	if left := must.Get(filepath.Glob(f.dir + "/*")); len(left) == 0 || !slices.Equal(left, files[1:]) {
+		t.Errorf("of %q it keeps %q", files, left)
+	}
+
+	anew := newFixture(t, 3, 20) // as after recover-signer --void-above 0
+	anew.dir = f.dir
+	x, stop = anew.start(700)
+	defer stop()
+	anew.growUnevenly(25)
+	anew.check(x)
+}
+
 func TestASubscriberIsWokenByItsOwnEntries(t *testing.T) {
 	f := newFixture(t, 2, 2)
 	x, stop := f.start(runPostings)

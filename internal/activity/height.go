@@ -1,6 +1,7 @@
 package activity
 
 import (
+	"errors"
 	"fmt"
 
 	"tidewater.example/megablock/format"
@@ -194,7 +195,7 @@ func (x *Index) fromBatch(height format.Height, number int, id format.ID) (*form
 	entry, err := x.history.Logs().Get(digests[number])
 	if err != nil {
 		_, why := x.history.Batches(height) // which tells pruning from damage
-		return nil, fmt.Errorf("%w (%w)", why, err)
+		return nil, errors.Join(why, err)
 	}
 	batch, err := format.ParseBatch(entry.Bytes)
 	if err != nil {

@@ -50,19 +50,20 @@ func Open(dir string, store *history.Store, log *slog.Logger) (*Index, error) {
 	}
 	x := &Index{dir: dir, history: store, log: log, runPostings: runPostings, grown: make(chan struct{})}
 	var covered format.Height
+	last, _ := store.Last()
 	for _, file := range files {
 		r := new(run)
 		if _, err := fmt.Sscanf(file.Name(), runName, &r.first, &r.last, &r.count); err != nil {
 			continue
 		}
-		if r.first <= covered {
+		// A power loss cuts files short. Heights that history has lost may have been given up, and come again with other contents.
+		if info, err := file.Info(); err != nil || info.Size() != r.fileBytes() || r.first <= covered || r.last > last {
 			_ = os.Remove(filepath.Join(dir, file.Name())) // It is tried again at the next start.
 			continue
 		}
 		x.runs, covered = append(x.runs, r), r.last
 	}
-	last, _ := store.Last()
-	x.runs = append(x.runs, newRun(max(last, covered)+1))
+	x.runs = append(x.runs, newRun(last+1))
 	return x, nil
 }
 

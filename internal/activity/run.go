@@ -110,6 +110,10 @@ func (r *run) path(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf(runName, r.first, r.last, r.count))
 }
 
+func (r *run) fileBytes() int64 {
+	return int64(r.count*postingBytes + (r.count+pagePostings-1)/pagePostings*crc32.Size)
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum also covers where a page belongs.
