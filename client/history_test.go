@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -60,7 +61,7 @@ func TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast(t *testing.T) {
 	chain.Commit(apitest.Plan{})
 	chain.Restore()
 	node := chain.Serve(0, nil)
-	node.Set(apitest.Health{Backfill: 2})
+	node.Set(apitest.Health{Sought: heights.Of(heights.Range{Last: chain.Height()})})
 	settle(chain, echo("held"))
 	c := openOnce(t, chain, node.URL)
 	wantRefusal := func() {
@@ -71,7 +72,9 @@ func TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast(t *testing.T) {
 		}
 	}
 	wantRefusal()
-	q.NewestFirst = true
+	q.Cursor.Height = 1 // where a subscriber was when the node leapt
+	wantRefusal()
+	q.Cursor.Height, q.NewestFirst = 0, true
 	page := must.Get(c.History(t.Context(), q, client.ReadOptions{}))
 	if q.Cursor = page.Next; len(page.Entries) != 1 || page.Done {
 		t.Fatalf("the newest page is %+v", page)

@@ -61,9 +61,9 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 		return nil, err
 	}
 	// A page that starts or ends with the oldest height says that nothing came before.
-	if starts, ends := !q.Backward && q.Cursor == (format.Cursor{}), q.Backward && page.Done; (starts || ends) && s.mayRegainBelow(page.Oldest) {
+	if starts, ends := !q.Backward && q.Cursor == (format.Cursor{}), q.Backward && page.Done; (starts || ends) && s.regains(page.Oldest-1) {
 		if starts || len(page.Entries) == 0 {
-			return nil, refuse(apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, "this node is still fetching the heights below %d", page.Oldest)
+			return nil, errFetchingPast
 		}
 		page.Done = false
 	}
@@ -83,12 +83,6 @@ func (s *Server) GetHistory(ctx context.Context, request *connect.Request[apiv1.
 		}
 	}
 	return connect.NewResponse(response), nil
-}
-
-// mayRegainBelow reports whether history, which began at a height a moment ago, may yet begin lower, as after a leap.
-// It looks at the backfill first, since that may end meanwhile.
-func (s *Server) mayRegainBelow(oldest format.Height) bool {
-	return oldest > 1 && (s.config.Catchup.Status().Backfill > 0 || s.history.Oldest() < oldest)
 }
 
 func (s *Server) historyQuery(r *apiv1.GetHistoryRequest) (q activity.Query, _ error) {

@@ -106,6 +106,16 @@ func (s *Server) wanted(request heightRequest) (height format.Height, exact bool
 // those below, for its own use. Right after a snapshot it is the newest height.
 func (s *Server) oldest() format.Height { return min(s.history.Oldest(), s.height()) }
 
+// regains reports whether history, which a moment ago began above a height, is on its way down to it, as after a leap.
+// It looks at the backfill first, since that may end meanwhile.
+func (s *Server) regains(height format.Height) bool {
+	if height == 0 {
+		return false
+	}
+	sought := s.config.Catchup.Sought()
+	return sought.Has(height) || sought.Top().Last > height && s.history.Keeps(height) || s.history.Oldest() <= height
+}
+
 // certificateFor returns the certificate of the height that answers a request.
 func (s *Server) certificateFor(ctx context.Context, request *apiv1.GetRootsRequest) (c *certificate.Certificate, err error) {
 	height, exact, err := s.wanted(request)

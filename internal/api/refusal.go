@@ -75,6 +75,7 @@ var (
 	errExpired       = refuse(apiv1.ErrorCode_ERROR_CODE_EXPIRED, "the expiry has passed, and no height ordered the transaction")
 	errTxTooLarge    = refuse(apiv1.ErrorCode_ERROR_CODE_TOO_LARGE, "a transaction has at most %d bytes", format.MaxTxBytes)
 	errNotAMember    = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this node serves only its members: present a member's certificate or token")
+	errFetchingPast  = refuse(apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, "this node has skipped heights, and is still fetching them")
 	errInternal      = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
 	errDiskLow       = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "%v; use another", lane.ErrDiskLow)
 	errClosedNetwork = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this network serves only its members, and this follower lists none: its operator can set api.members or api.serve_anyone")
@@ -146,7 +147,9 @@ func (s *Server) refusalFor(err error) refusal {
 		}
 		return refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "%s", turned.Outcome.Reason)
 	}
-	if pruned, ok := errors.AsType[*history.PrunedError](err); ok {
+	if pruned, ok := errors.AsType[*history.PrunedError](err); ok && s.regains(pruned.Height) {
+		return errFetchingPast // PRUNED would end whatever follows this node.
+	} else if ok {
 		return prunedBelow(pruned.Oldest)
 	}
 	switch {

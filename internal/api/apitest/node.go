@@ -22,6 +22,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history/catchup"
+	"tidewater.example/megablock/internal/history/heights"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/mesh"
 	"tidewater.example/megablock/internal/mesh/blame"
@@ -56,7 +57,7 @@ type Health struct {
 	Lane        error         // what the lane says of every submission
 	Application error         // what the applications say of every query
 	Lag         format.Height // how far the network is ahead
-	Backfill    format.Height // how many skipped heights it has yet to fetch
+	Sought      heights.Set   // the skipped heights that it is fetching
 	Kept        format.Height // the oldest height that the applications can read
 	Doubt       error         // why it is not current, other than that
 	Goal        format.Height // the height at which it found the network
@@ -305,8 +306,10 @@ func (s source) Check() error {
 	return health.Doubt
 }
 
+func (s source) Sought() heights.Set { return s.health.Load().Sought }
+
 func (s source) Status() catchup.Status {
-	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag, Backfill: s.health.Load().Backfill}
+	status := catchup.Status{Phase: catchup.Live, Height: s.chain.Height(), Newest: s.chain.Height() + s.health.Load().Lag}
 	if s.health.Load().Lag > 0 {
 		status.Phase = catchup.Replaying
 	}

@@ -9,6 +9,8 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/execute/feed"
+	"tidewater.example/megablock/internal/history/catchup/plan"
+	"tidewater.example/megablock/internal/history/heights"
 )
 
 // A Phase is what a node is doing to reach the tip.
@@ -56,6 +58,13 @@ func (s *Source) Status() Status {
 	}
 	status.Detail = strings.Join(slices.DeleteFunc(details, func(detail string) bool { return detail == "" }), "; ")
 	return status
+}
+
+// Sought returns the heights that history lacks in whole or in part, and that some peer in reach lists or may have.
+func (s *Source) Sought() heights.Set {
+	_, w, _ := s.backfill.wants() // The backfill itself meets any fault.
+	open, _, _ := s.backfill.open(w)
+	return open.Sets[plan.Blocks].Plus(open.Sets[plan.Results])
 }
 
 const (

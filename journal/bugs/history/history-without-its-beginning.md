@@ -9,6 +9,9 @@ The reply had `oldest_height`, but a subscription from the beginning does not sh
 
 **Fix.** While a backfill is open, a page that would start or end with the oldest height is refused as `HEIGHT_NOT_REACHED`, or is not `done` if it has entries. The client then asks another node, or waits. `PRUNED` would have ended a subscription to one node.
 
-**Tests.** That one, and `TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast`.
+**Two of its kind.** `Megablocks` and `Subscribe` on a single node ended with `PRUNED` if they stood in the gap, so a member's reader died at each restart of its own node. A height that the backfill seeks is now `HEIGHT_NOT_REACHED`. Receipts still read as pruned, as promised.
+And a start believed every file of the index. One from before `recover-signer --void-above` hid the payments of the new heights, and those that a power loss had emptied were found one by one, five seconds apart. It now drops those beyond history, and those of a wrong size.
+
+**Tests.** That one, `TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast` and `TestAStartKeepsOnlyFilesThatAreWholeAndOfItsOwnHistory`.
 
 **Cost.** A peer that lists a gap and never serves it keeps that node from saying where a history begins, until the gap leaves the retention.
