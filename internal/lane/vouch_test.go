@@ -54,19 +54,26 @@ func onVotersStage(t *testing.T, test func(t *testing.T, s *stage)) {
 
 func TestOnlyOverAThirdOfTheLanesCanShowThatANodeIsBehind(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for lanes, want := range map[int]bool{2: false, 3: true} {
+	for _, c := range []struct {
+		lanes        int
+		forged, want bool // A forger's lane is restricted, and so is checked last on any machine.
+	}{{2, false, false}, {3, false, true}, {2, true, false}, {3, true, false}} {
 		onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
-			for lane := range lanes {
+			for lane := range c.lanes {
 				for range 3 * checkLag / (groupTxs * signatureTime) {
-					s.deliver(1+lane, s.junk(groupTxs)...)
+					if c.forged {
+						s.deliver(1+lane, s.junk(groupTxs)...)
+					} else {
+						s.deliver(1+lane, newTxsFor(s.genesisHash, groupTxs)...)
+					}
 				}
 			}
 			for range 10 {
 				s.deliver(5, newTxsFor(s.genesisHash, 1)...)
 				time.Sleep(checkLag / 5)
 			}
-			if s.Behind() != want {
-				t.Errorf("with %d of 7 lanes flooded, behind is %t", lanes, !want)
+			if s.Behind() != c.want {
+				t.Errorf("with %d of 7 lanes flooded, forged %t, behind is %t", c.lanes, c.forged, !c.want)
 			}
 			if time.Sleep(2 * starvedFor); s.Behind() {
 				t.Error("it stays behind")
