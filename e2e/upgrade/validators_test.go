@@ -134,6 +134,9 @@ func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	}
 	c.awaitStart(c.pass(motion...))
 	c.AwaitMore(20)
+	for _, v := range founders {
+		Await(t, v.Name+" to see that it has left", func() bool { return !v.Status().GetReady() })
+	}
 	StopCleanly(founders...)
 	c.operators = recruits
 
