@@ -111,6 +111,14 @@ func (c *council) awaitSignature(v *Node) {
 	})
 }
 
+// The node opens itself again, which must not pass for a reboot: beside an absent quarter that waits for an operator.
+func TestAValidatorReplacesItsKeysWhileAnotherIsDown(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1, 1)
+	StopCleanly(c.Nodes[3])
+	c.awaitStart(c.pass(nextKeys(c.Nodes[2])))
+	c.awaitSignature(c.Nodes[2])
+}
+
 func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	c := startCouncil(t, 1, 1, 1)
 	founders, stop := slices.Clone(c.Nodes), c.KeepPaying()
