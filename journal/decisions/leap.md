@@ -38,4 +38,4 @@ by two new calls, `Writes` and `Apply`. The node seals the result, and commits i
 
 - It has not been timed on a quiet machine, beside the commit before it, or at 100 validators. The rig in fake time scales its bytes down, so its nodes would never choose a leap.
 - One application that cannot leap, as no ABCI one can, keeps its whole node to the old rule.
-- A follower whose only honest link carries no more than the chain's bytes still stays behind (seed 9415720), since it must replay from its jump to the tip.
+- A follower whose only honest link carries no more than the chain's bytes still stays behind, since it must replay from its jump to the tip.

@@ -27,3 +27,22 @@ The middle three were guesses about a cause that was not there. Small replies sl
 - With lateness measured against the nearest known peer, eight faulty peers that all took 230 ms were the nearest, and 400 heights of 400 came late. A node whose peers are all far now tries the others once.
 - A round that ended while its last call was open never saw all peers decline, so an import did not move on.
 - A test with random histories found that a peer with room and one forgotten call kept a round from ending.
+
+## Two seeds
+
+Seeds 9415720 and 12221732 still left a follower behind. In both its one honest validator is 1.2 s away, and three faulty ones withhold replies. A trace of the scheduler showed two causes.
+
+- **A round trip was believed for too long.** The estimate could only double every 30 s, so after a link had gone from 3 ms to 1.2 s, the peer's room stayed at five calls for four minutes.
+  It is now the quickest reply of the last 30 s. A full link of our own raises it no faster, since the room is twice what a trip delivers. `TestAPeersRoomGrowsAgainAfterItsLinkHasTurnedSlow`.
+- **Silent peers were fed.** Whenever the honest peer was full, a spare call went to one that had answered nothing for minutes. The piece came back only by another spare, and the replay waited for it.
+  The faulty ended with 90 open calls each, while the honest link carried 3 to 11 kB a second of its 16. Such a peer now gets a piece only once every other has answered about it, or is silent too.
+  `TestAPeerThatHasForgottenItsCallsIsAskedOnlyAfterTheOthers`.
+
+| Version | 9415720: heights behind at the end | 12221732 |
+|---|---|---|
+| Before | 820 | 840 |
+| The first change alone | 173, after two more snapshots | Passes |
+| The second alone | Passes | 507 |
+| Both | Passes: it replays 11.5 heights a second, and the chain makes 10 | Passes |
+
+Each cell is one run, and a change alters a seed's history. The link of 9415720 has little to spare, so a later history of it may fail without any new bug.

@@ -1,6 +1,6 @@
 # A distant node beside silent validators gave up each replay for another snapshot
 
-The snapshots are mended. **The second cause is open,** and costs availability alone.
+The snapshots were mended first, and the second cause by [the pull scheduler](../../decisions/pull-scheduler.md#two-seeds), with which both seeds pass. The rest of this entry is from before that.
 
 **How it showed.** Simulation seed 9415720 failed at 6feae25, as one of 30,000. A follower on links of 1 s had one honest validator, and three faulty ones that left half of its requests unanswered.
 It took 28 snapshots of the node's state in seven minutes, and never became ready. Its applications were imported at heights that the next snapshot passed.

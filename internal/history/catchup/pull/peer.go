@@ -65,8 +65,9 @@ type peer struct {
 	window        int           // twice their bytes
 	quickest      time.Duration // of its replies of late, or zero before its first delivery
 	quickestAt    time.Time
-	paidAt        time.Time // when the least share of its serving rate will have paid for its replies
-	lateAt        time.Time // when one last ended that was not prompt
+	runnerUp      time.Duration // the quickest since then, which takes its place after [memory]
+	paidAt        time.Time     // when the least share of its serving rate will have paid for its replies
+	lateAt        time.Time     // when one last ended that was not prompt
 	blamedAt      time.Time
 	failedAt      time.Time     // when the last did, unless it was served
 	serving       format.Height // that of the last, plus one, if it was served
@@ -169,8 +170,8 @@ func (p *peer) end(now time.Time, c *Call, outcome Outcome, bytes int) {
 	p.failedAt, p.serving = time.Time{}, c.Piece.Height+1
 	p.replies++
 	took := max(now.Sub(c.sent), 1)
-	if took <= p.quickest || p.quickestAt.Add(memory).Before(now) {
-		p.quickest, p.quickestAt = min(took, cmp.Or(2*p.quickest, took)), now
+	if p.runnerUp = min(took, cmp.Or(p.runnerUp, took)); took <= p.quickest || p.quickestAt.Add(memory).Before(now) {
+		p.quickest, p.quickestAt, p.runnerUp = p.runnerUp, now, 0
 	}
 	p.delivered, p.paidAt = p.delivered+bytes, c.sent.Add(max(p.paidAt.Sub(c.sent), 0)+time.Duration(bytes)*prompt/shareBytes)
 	// Of a slow reply, only a part came within the last round trip.

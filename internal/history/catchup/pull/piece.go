@@ -87,6 +87,12 @@ func (p *Piece) mayAsk(peer mesh.Peer) bool {
 	return !p.asked[peer] && !p.isAt(peer) && !slices.Contains(p.Excluded, peer) && (p.Among == nil || slices.Contains(p.Among, peer))
 }
 
+// isNewTo reports whether a peer may be asked, and has never answered.
+func (p *Piece) isNewTo(peer mesh.Peer) bool {
+	_, answered := p.lacks[peer]
+	return !answered && p.mayAsk(peer)
+}
+
 // overdue reports whether all its holders, if it has any, are so for a peer that is a round trip away.
 func (s *search) overdue(now time.Time, trip time.Duration) bool {
 	if len(s.open) == 0 {

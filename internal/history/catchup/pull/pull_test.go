@@ -63,6 +63,44 @@ func TestAPeersRoomDoublesWithEachRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAPeersRoomGrowsAgainAfterItsLinkHasTurnedSlow(t *testing.T) {
+	r := newRig(1)
+	for range sampled {
+		r.serve(0, 1000)
+	}
+	var calls []*Call
+	for end := r.now.Add(memory + 10*time.Second); r.now.Before(end); {
+		for range mesh.MaxSyncCalls {
+			r.want(Piece{})
+		}
+		calls = r.after(0)
+		r.now = r.now.Add(time.Second)
+		for _, c := range calls {
+			r.Done(r.now, c, Served, 1000)
+		}
+	}
+	if len(calls) != mesh.MaxSyncCalls {
+		t.Errorf("it gets %d calls in a round trip", len(calls))
+	}
+}
+
+func TestAPeerThatHasForgottenItsCallsIsAskedOnlyAfterTheOthers(t *testing.T) {
+	r := newRig(2)
+	forgotten := r.want(Piece{Bytes: leastWindow})
+	r.after(0)
+	r.Drop(forgotten)
+	r.after(longPatience)
+	r.want(Piece{Height: 1, Bytes: leastWindow})
+	next := r.want(Piece{Height: 2, Bytes: leastWindow})
+	calls := r.after(0)
+	if len(calls) != 1 || calls[0].Peer != 1 {
+		t.Fatalf("there are %d calls, want one to the peer that answers", len(calls))
+	}
+	if calls = r.after(longPatience); !slices.ContainsFunc(calls, func(c *Call) bool { return c.Piece == next }) {
+		t.Error("nobody is asked once both are silent")
+	}
+}
+
 func TestTheLowestPieceGoesFirst(t *testing.T) {
 	r := newRig(1)
 	r.want(Piece{Height: 2, Bytes: leastWindow})

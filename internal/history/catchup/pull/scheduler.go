@@ -140,7 +140,9 @@ func (s *Scheduler) Step(now time.Time, reach []Candidate) (calls []*Call, given
 			break
 		}
 		// A peer whose room is all taken by calls that it has forgotten may be the only one that has the piece.
-		if c := s.deal(now, piece, func(p *peer) bool { return p.hasRoom() && !p.behind || p.stuck && len(piece.open) == 0 }); c != nil {
+		// But what it is given takes long to get back, so the others have their turn first.
+		orphan := len(piece.open) == 0 && !slices.ContainsFunc(s.reach, func(p *peer) bool { return !p.stuck && piece.isNewTo(p.Peer) })
+		if c := s.deal(now, piece, func(p *peer) bool { return p.hasRoom() && !p.behind || p.stuck && orphan }); c != nil {
 			s.spares = append(s.spares, c)
 		}
 	}
