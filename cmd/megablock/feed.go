@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
 )
 
@@ -52,4 +53,17 @@ func fedLegs(legs []format.Leg, sections format.Sections, outputs format.Outputs
 		})
 	}
 	return legs
+}
+
+// checkFeeds refuses a call that [fedLegs] would show as some values, although a feed lies inside one. Whoever
+// chooses the length of what is fed would then choose what the values after it are.
+func checkFeeds(t client.Transaction) error {
+	shown := fedLegs(t.Legs, t.Sections, nil)
+	for _, f := range t.Feeds {
+		_, inside := format.ParseCall(t.Legs[f.Leg].Call[:f.Offset])
+		if _, unreadable := format.ParseCall(shown[f.Leg].Call); inside != nil && unreadable == nil {
+			return fmt.Errorf("leg %d has a feed inside a value, and so may run otherwise than it reads", f.Leg)
+		}
+	}
+	return nil
 }

@@ -123,6 +123,9 @@ func readProposals(g *genesis.Genesis, files []string) (all *client.Proposal, _ 
 			return nil, err
 		}
 		p, err := client.ParseProposal(text)
+		if err == nil {
+			err = checkFeeds(p.Transaction())
+		}
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", file, err)
