@@ -45,6 +45,8 @@ In 2,500 seeds it acted 364 times, keys made 181 openings by themselves, and all
   and a liar's round is taken only where its silence would have halted the chain. `TestARebootBelievesAnOpeningThatFollowsAnother`.
 - **Seed 20280220: the unit of power mattered.** An amendment had doubled powers of 2, 3 and 4. A rebooted key then waited for the smallest, because 4 and half of 18 make the quorum of 13, though no set of validators has 9.
   The half is now rounded down to a multiple of the powers' greatest common divisor. So four of five with power 10 each recover by themselves, as they did with power 1. `TestTheUnitOfPowerDoesNotDecideWhetherARebootNeedsAnOperator`.
+- **Seed 20322074: a halt that named no remedy.** A key rebooted a second time during its recovery, now beside over a sixth that stayed silent. It so vouched for nobody, and the one other honest validator waited for that.
+  Its status asked only who had passed its rounds, found no quorum, and did not call the operator. It now also asks who has answered. `TestAKeyThatRebootsInItsRecoveryNamesTheSilentToItsOperator`.
 
 ## What is left
 

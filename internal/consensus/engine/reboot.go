@@ -142,20 +142,28 @@ func (v *voter) passedOrForgot(record *signer.Record) func(validator int) bool {
 // awaitedAfterReboot names the validators for which the key waits, if only they or the operator can end that.
 func (v *voter) awaitedAfterReboot() []string {
 	e, record := v.engine, v.signer.Record()
-	var heard func(validator int) bool
-	switch {
-	case record.Unattended && !record.Lost:
-		heard = v.passedOrForgot(record)
-	case record.Lost || record.Recovering || !v.doubts():
-		return nil
-	default:
-		claims := v.credibleClaims(e.Newest() + 1)
-		heard = func(validator int) bool { return claims[validator] >= 0 }
-	}
-	if e.roster().hidesNoQuorum(heard) || e.roster().weigh(heard) < e.roster().quorum {
+	if record.Lost || record.Recovering && !record.Unattended {
 		return nil
 	}
-	return e.roster().namesBut(heard)
+	if record.Unattended {
+		if awaited := e.roster().awaited(v.passedOrForgot(record)); awaited != nil {
+			return awaited
+		}
+	}
+	// After another reboot a recovering key doubts again. It then vouches for nobody, so the others may never pass its rounds.
+	if !v.doubts() {
+		return nil
+	}
+	claims := v.credibleClaims(e.Newest() + 1)
+	return e.roster().awaited(func(validator int) bool { return claims[validator] >= 0 })
+}
+
+// awaited names those who have not been heard, if the others are a quorum and yet too few.
+func (r *roster) awaited(heard func(validator int) bool) []string {
+	if r.hidesNoQuorum(heard) || r.weigh(heard) < r.quorum {
+		return nil
+	}
+	return r.namesBut(heard)
 }
 
 func whyRebooted(awaited []string) string {
