@@ -253,6 +253,8 @@ func TestMegablocksAreEncodedInTurn(t *testing.T) {
 				m.call(apiv1connect.NodeServiceGetMegablockProcedure, "application/json", request)
 			}
 			m.awaitAnswers(t, calls)
+			// A stream that has timed out may still be encoding, and the next burst has a connection of its own.
+			apitest.Await(t, "the burst's turns have ended", func() bool { return encodingJSON() == 0 })
 		}
 	})
 	if peak > 5*256/2 { // buffers are larger than their contents, and four are being filled

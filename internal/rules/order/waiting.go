@@ -250,7 +250,7 @@ func (w Waiting) detach(height format.Height) Waiting {
 // appendOutline appends the bundles' positions to b, in about a byte each, and what
 // pins their IDs to pinned.
 func (w *Waiting) appendOutline(b, pinned []byte) (_, _ []byte) {
-	b = codec.AppendList(slices.Grow(b, w.Len()+16*len(w.pages)+64), w.pages, func(p *Page, b []byte) []byte {
+	b = codec.AppendList(append(make([]byte, 0, len(b)+w.Len()+16*len(w.pages)+64), b...), w.pages, func(p *Page, b []byte) []byte {
 		pinned = append(pinned, p.digest[:]...)
 		return codec.AppendBytes(codec.AppendUint(b, p.Bundles[0].Position.Ordered), p.steps)
 	})
