@@ -249,7 +249,8 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     const inside = x.must && [...manifests.values()].filter((m) => [...m.signers.values()].every((t) => t > x.from + 100 && t < x.t - 100)).length, e = { node: "all", t1: x.t };
     if (x.must) expect(x.must === "move" ? inside : !inside, x.rule ?? (x.must === "move" ? "recovery" : "quorum"), `${inside} heights committed while the chain had to ${x.must}`, { ...e, t1: x.from });
     if (x.exited && !x.halts && !x.mayExit && expect(excused(x.exited, x.t), "recovery", `${x.exited} ended by itself with ${x.status}: ${x.words?.split("\n").at(-1)}`, e)) note("exit_of_a_twin", `${x.exited} with ${x.status}`, e);
-    if (x.excused) expect(answered("GetStatus").some((s) => s.reply.equivocations?.some((q) => q.validator === x.excused)), "equivocation", `nobody reports the twin of ${x.excused}`, e);
+    // Twins need not conflict, since each abstains when it hears of the other. The rule `conflict` is for those that do.
+    if (x.twins) expect(x.noticed || answered("GetStatus").some((s) => s.reply.equivocations?.some((q) => q.validator === x.twins)), "equivocation", `nobody reports the twin of ${x.twins}`, e);
     if (x.wrong) expect(answered("GetStatus").some((s) => s.t1 > x.t && s.reply.disagreements?.some((d) => d.kind === x.wrong)), "quorum", `no alarm of ${x.wrong}`, e);
     expect(!x.unhealed, "recovery", `not all validators came back in time: ${x.unhealed}`, e);
   }

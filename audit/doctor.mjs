@@ -117,12 +117,13 @@ const neverGains = (r) => { // it is watched once more, and stays at height 1
 const dissent = (who, later) => (r) => { // these alone differ, at a height so much later than the last before the fault
   const { t } = r.events.findLast((x) => x.wrong), height = `${Math.max(...[...r.chain.decided].filter(([, at]) => at < t).map(([h]) => h)) + later}`;
   for (const node of who) r.call((e) => e.node === node && e.reply?.phase, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", application: "notary", height }]));
-}, QUARANTINE = "short: quarantine: half compute another result";
+}, QUARANTINE = "short: quarantine: half compute another result", TWICE = "crowd: one validator signs twice, in another way for each witness";
 const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge if it is not returns.mjs
   ["a height commits over a dissent", "dissent", "equal: wrong results on a third", (r) => r.call((e) => e.reply?.ready, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", height: "7" }]))],
   ["a hung application holds up all", "isolation", "equal: pause an application everywhere", (r) => { const x = r.event((x) => x.without); r.chain.decided = new Map([...r.chain.decided].map(([h, t]) => [h, t > x.from + 500 ? t + 4000 : t])); }],
   ["a recent height is pruned after a crash", "reach", "equal: kill a third", (r) => r.call((e) => e.call === "Query" && e.reply && e.request.height, refuse("PRUNED"))],
   ["two nodes have seen different votes of one key", "equivocation", "equal: kill half", (r) => r.call((e) => e.reply?.stall?.voters?.some((v) => v.prevote) && e.t1 < r.event((x) => x.must).t, (e) => (e.reply.stall.voters.find((v) => v.prevote).prevote.block = "00"))],
+  ["nobody notices a twin", "equivocation", "equal: one validator twice", (r) => { r.events.push({ ...r.event((x) => x.twins), noticed: false }); r.calls = r.calls.filter((e) => !e.reply?.equivocations); }, check],
   ["a key is overwritten", "irreplaceable", "equal: none", (r) => r.events.push({ ...r.event((x) => x.keysOf), after: "another" })],
   ["an application outlives its node", "recovery", "equal: kill a third", (r) => r.events.push({ ...r.event((x) => x.must), orphans: 1, of: "validator3" })],
   ["a node answers from before its pause", "waking", "returns: asked on waking: paused for 9 s, and hears nothing", (r) => r.call((e) => e.burst && refused("Query")(e), answer)],
@@ -157,6 +158,8 @@ const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge i
   ["a restart stops the chain", "restart", "far: restart a validator while another is down", nothingCommits],
   ["a reboot comes without a warning", "reboot", "far: reboot a validator while another is down", (r) => r.events.push({ ...r.event((x) => x.rebooted), warning: "" })],
   ["a status would void a receipt", "void", "unequal: all lose their records, and are recovered", (r) => { const x = r.event((x) => x.voids); r.events.push({ ...x, voids: x.voids.map((h) => h - 1) }); }],
+  ["a witness keeps a conflict to itself", "conflict", TWICE, (r) => r.call((e) => e.conflict && !e.conflict.forged, (e) => delete e.reply.equivocations)],
+  ["a witness believes a forgery", "conflict", TWICE, (r) => r.call((e) => e.conflict?.forged, (e) => (e.reply.equivocations = [e.conflict]))],
   ["a stranger draws on a till", "founding", "crowd: found a network", (r) => r.events.push({ ...r.event((x) => x.founded), tips: ["applied"] })],
   ["a new home prunes", "founding", "crowd: found a network", (r) => r.events.push({ ...r.event((x) => x.founded), oldest: 2 })],
   ["a node on a thin link never gains", "thin_link", "far: thin link: three times the chain's rate", neverGains],

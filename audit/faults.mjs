@@ -1,6 +1,7 @@
 // Runs one network through a schedule of faults under load, and returns the record.
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { say } from "./conflict.mjs";
 import { found } from "./founding.mjs";
 import { Load } from "./load.mjs";
 import { create } from "./network.mjs";
@@ -100,11 +101,14 @@ async function thin(x, n, times, bytes, count, ms, more = () => ({})) {
     await chase(x, n, "thin_link", { ...oneWay(others, [n], how), ...more(how) }, 60000, `on a link of ${times} times the ${rate} bytes a second that it is sent when it is current`);
   } finally { end(); }
 }
-async function everLater(x, n, peers, what) { // by replay, from an empty data folder
+async function replaying(n, during) { // whenever it starts meanwhile, it neither leaps nor takes a snapshot
+  n.configure("snapshots", false);
+  await during().finally(() => n.configure("snapshots", true));
+}
+async function everLater(x, n, peers, what) { // from an empty data folder
   await until(90000, () => x.load.height > 500);
-  await down([n]); await n.restore(null, ["data"]); n.configure("snapshots", false);
-  await chase(x, n, "late_peers", oneWay(peers, [n], { delay: 400, later: 1500, since: Date.now(), most: 60000 }), 60000, what);
-  n.configure("snapshots", true);
+  await down([n]); await n.restore(null, ["data"]);
+  await replaying(n, () => chase(x, n, "late_peers", oneWay(peers, [n], { delay: 400, later: 1500, since: Date.now(), most: 60000 }), 60000, what));
 }
 const far = (x, ms) => oneWay(x.all, x.all, { delay: ms, exact: true });
 // A node is away for `ms`, and is asked everything just before it can answer and just after. If `deaf`, its links then stay silent for a while.
@@ -183,6 +187,10 @@ async function harry(x, n, times, when) {
   }
   if (!hits) throw new Error(`${n.name} was never seen in the phase in which to kill it`);
   x.note({ harried: hits });
+}
+async function harried(x, n, copy, phase) { // while it returns on a thin link, from an old copy of its disk or from none
+  await down([n]); await n.restore(copy);
+  await x.links(oneWay(x.but([n]), [n], { shared: n.name, capacity: 3000000 }), () => (start([n]), harry(x, n, 8, (s) => s.phase === phase)));
 }
 async function damaged(x, n, pattern) {
   await x.stop(n); await n.save("sound");
@@ -315,7 +323,7 @@ export const FAULTS = {
   "one validator twice": async (x) => { // all the others turn to the twin until it votes, and then half turn back
     const [n] = x.third, others = x.validators.filter((v) => v !== n), restart = async (nodes) => { await down(nodes); start(nodes); };
     x.excuse([n]);
-    const twin = await n.twin(x.sparePort), usual = new Map(others.map((v) => [v, v.direct(n.name, `127.0.0.1:${x.sparePort}`)]));
+    const logged = n.lastWords.length, twin = await n.twin(x.sparePort), usual = new Map(others.map((v) => [v, v.direct(n.name, `127.0.0.1:${x.sparePort}`)]));
     const back = (nodes) => { nodes.forEach((v) => v.direct(n.name, usual.get(v))); return restart(nodes); };
     x.all.push(twin); start([twin]); x.load.loops.push(x.load.watch(twin));
     await restart(others);
@@ -324,6 +332,7 @@ export const FAULTS = {
     await until(20000, () => x.half.every((v) => v.status?.voting));
     await x.window("move", sleep(6000));
     await until(20000, () => x.all.some((v) => v.status?.equivocations));
+    x.note({ twins: n.name, noticed: (n.lastWords.slice(logged) + twin.lastWords).includes("its key runs twice") });
     x.all.pop(); await down([twin]);
     await back(others.filter((v) => !x.half.includes(v)));
   },
@@ -354,17 +363,17 @@ export const RETURNS = { ...FIRST,
     await each(x.all, (n, i) => x.load.streamOnce(n, batches.filter((_, k) => k % x.all.length === i), 100));
     x.note({ surge: true, from });
   },
-  "kills during a replay": async (x) => {
-    const [n] = x.third;
-    await down([n]); await n.restore();
-    await x.links(oneWay(x.but([n]), [n], { shared: n.name, capacity: 3000000 }), () => (start([n]), harry(x, n, 8, (s) => s.phase === "PHASE_REPLAYING")));
+  "kills during a leap": async (x) => { // at 2 ms a height, the replay would take over a second
+    await until(90000, () => x.load.height > 600);
+    await harried(x, x.third[0], "old", "PHASE_RESTORING");
   },
-  "an application is wiped during a replay": async (x) => {
+  "kills during a replay": (x) => replaying(x.third[0], () => harried(x, x.third[0], null, "PHASE_REPLAYING")),
+  "an application is wiped during a replay": (x) => replaying(x.third[0], async () => {
     const [n] = x.third;
     await down([n]); await n.restore("old", ["data"]); start([n]);
     await until(20000, () => Number(n.status?.height) > x.load.height / 2);
     await n.swapApplication("ledger"); await n.swapApplication("oracle", "old");
-  },
+  }),
   "wipe each third as soon as the last votes": async (x) => { for (const n of x.validators) { await wipe([n]); await until(60000, () => n.status?.voting); } },
   "second wipe: as soon as the first third is ready": (x) => secondWipe(x, (n) => n.status?.ready, "a second third was wiped when the first was ready again"),
   "second wipe: as soon as the first third runs": (x) => secondWipe(x, (n) => n.status?.peers, "a second third was wiped when the first was running again"),
@@ -482,15 +491,32 @@ export const FAR = { ...FIRST,
     await moves(x, "far_links", 120000, "one validator of four is down, and another has restarted behind round trips of 3.2 s"); start(x.third);
   }),
 };
+const CONFLICTS = [{ kind: "proposal" }, { kind: "prevote" }, { kind: "precommit" }, { kind: "prevote", blocks: [0, 1] }, { kind: "precommit", blocks: [1, 0] },
+  { kind: "proposal", later: 16 }, { kind: "precommit", later: 16 }, { kind: "prevote", below: 16 }, { kind: "prevote", forged: true }]; // the second half comes so many heights `later`, or both are so far `below` the tip
 export const CROWD = { ...FIRST, // one validator has over two thirds, and nine have little, so that eight neighbours are under a third
   "found a network": async (x) => x.note(await found(x.client, x.sparePort + 5)),
   "thin link: twice the chain's rate, and one peer serves only small heights": (x) => thin(x, x.third[0], 2, 60000, 4, 1000, (how) => oneWay(x.last, x.third, { ...how, rate: 30000 })),
   "ever later: eight peers of nine": (x) => everLater(x, x.third[0], x.over, "while eight peers with under a third of the power answer ever later"),
+  "one validator signs twice, in another way for each witness": async (x) => { // in rounds that it never reaches, so that no witness hears of another's conflict
+    const [n] = x.third;
+    x.excuse([n]);
+    const reach = async (height) => { if (!(await until(60000, () => x.load.height >= height))) throw new Error(`the chain does not reach height ${height}`); };
+    await reach(16);
+    await each(x.but([n]), async (witness, i) => {
+      const { kind, blocks = [1, 2], later = 0, below = 0, forged } = CONFLICTS[i], now = x.load.height, position = { kind, height: now + 1 - below, round: 100 + i };
+      const links = [await say(n, witness, x.genesis, position, blocks[0])];
+      await reach(now + later);
+      links.push(await say(n, witness, x.genesis, position, blocks[1], forged));
+      await until(5000, () => witness.status?.equivocations);
+      await x.load.ask(witness, "GetStatus", {}, { ms: 10000, conflict: { validator: n.name, ...position, forged } });
+      links.forEach((link) => link.destroy());
+    });
+  },
 };
 
 export async function audit({ sets, schedule, faults, configure, rate, commands, deadline, log, ...layout }) {
   const events = [], note = (e) => events.push({ t: Date.now(), ...e });
-  const net = await create(layout, { onDisk: (node) => note({ disk: node.name }), onOrphans: (node, n) => note({ orphans: n, of: node.name }), onExit: (node, status) => {
+  const net = await create(layout, { onDisk: (node, parts) => note({ disk: node.name, parts }), onOrphans: (node, n) => note({ orphans: n, of: node.name }), onExit: (node, status) => {
     if (node.stopping) return;
     node.exit = status;
     note({ exited: node.name, status, halts: node.halts, mayExit: node.mayExit, words: node.lastWords.slice(-4000) });

@@ -268,13 +268,15 @@ export class Load {
     }
   }
   // After the last fault: settles what is open, then asks every validator about every transaction ever sent.
-  // The `ms` for settling begin once the last job has ended, since a stream may wait 40 s for a lapse.
+  // Each transaction has `ms` from when it is first sent again, since thousands may be open, and a stream may wait 40 s for a lapse before that.
   async finish(ms) {
     this.stopped = true;
     while (this.busy) await sleep(50);
-    const deadline = Date.now() + ms;
-    while (this.open.size && Date.now() < deadline) {
-      const some = [...this.open.values()].sort(() => Math.random() - 0.5).slice(0, 256);
+    let deadline = Date.now() + ms;
+    while (this.open.size) {
+      const some = [...this.open.values()].slice(0, 256); // the same ones, until they are settled
+      for (const tx of some) tx.due ??= (deadline = Date.now() + ms);
+      if (Date.now() > some[0].due) break;
       await Promise.all(some.map((tx) => this.submit(tx)));
       await this.ask(this.any(), "GetReceipts", { ids: some.map((tx) => tx.id), proof: {} });
     }

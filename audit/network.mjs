@@ -67,7 +67,7 @@ export class Node {
   }
   get disk() { return this.power ? ["data", "signer"] : ["data"]; }
   async restore(name, parts = this.disk, from = this) { // with no name, only removes
-    this.onDisk(this);
+    this.onDisk(this, parts);
     for (const part of parts) {
       await exec("rm", ["-rf", `${this.home}/${part}`]);
       if (name) await exec("cp", ["-a", `${from.home}.${name}/${part}`, `${this.home}/${part}`]);

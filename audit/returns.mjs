@@ -6,7 +6,7 @@ import * as W from "./wire.mjs";
 const num = (x) => Number(x ?? 0), codeOf = (error) => error?.code?.replace("ERROR_CODE_", "");
 const printed = (e) => { try { return JSON.parse(e.output.split("\n")[0]); } catch { return {}; } };
 
-export function returns({ nodes, events, calls, half }, { settled, decided, top, sent, paid, manifests, model }) {
+export function returns({ genesis: { applications }, nodes, events, calls, half }, { settled, decided, top, sent, paid, manifests, model }) {
   const { result, expect, count, note } = verdicts(events), told = [], of = (kind) => events.filter((x) => x[kind]), at = (x, node = "all") => ({ node, t1: x.t - 1 });
   for (const e of calls) if (num(e.reply?.height) > (told.at(-1)?.height ?? 0)) told.push({ t1: e.t1, height: num(e.reply.height) });
   const seen = (t) => told[lastBefore(told, t)]?.height ?? 0, statuses = calls.filter((e) => e.call === "GetStatus" && e.reply);
@@ -34,6 +34,12 @@ export function returns({ nodes, events, calls, half }, { settled, decided, top,
     if (first.block !== block && !twice.has(position) && twice.add(position)) expect(after("excused"), after("rolledBack") ? "rollback" : "equivocation", `a key signed two votes: ${position} is ${first.block} on ${first.node}, and ${block} on ${e.node}`, e);
   }
   count("votes_compared", votes.size);
+  // A node that was sent both halves of a conflict reports just that, unless one was forged.
+  for (const e of calls.filter((e) => e.conflict)) {
+    const words = (q) => `${q.validator}'s ${q.kind}s at height ${q.height}, round ${num(q.round)}`, shown = (e.reply?.equivocations ?? []).map(words).join(), { forged } = e.conflict;
+    const wrong = forged ? `a node blames a validator for a forgery: ${shown}` : `a node was sent two of ${words(e.conflict)}, and reports ${shown || "nothing"}`;
+    if (expect(e.reply && shown === (forged ? "" : words(e.conflict)), "conflict", wrong, e) && !forged) count("conflicts_reported");
+  }
 
   // Where a quorum is connected, heights commit.
   for (const x of of("moves")) {
@@ -92,7 +98,21 @@ export function returns({ nodes, events, calls, half }, { settled, decided, top,
     for (const e of all) if (of("surge").some((x) => e.t1 > x.from && e.t1 < x.t)) { expect(legsOf(id).length > 1, "backlog", `the single ${id} is refused as BACKLOG in a surge of bundles`, e); count("refused_in_a_surge"); }
   }
 
-  // History: within the retention after an outage, all that an archive had, and the last 60 heights of state where no snapshot can have been taken.
+  // An application may leap over what would take more than a second to replay, at 2 ms a height and 50 MiB a second. That is judged by what the audit has sent, and not by the node's word.
+  const replayMs = Array(top + 1).fill(2), leaps = new Map(), disks = of("disk").map((x) => ({ ...x, node: x.disk, t1: x.t }));
+  for (const [id, { height }] of settled) replayMs[height] += (sent.get(id)?.bytes?.length ?? 0) / 52429; // in base64, which leaves a third for all else
+  for (let h = 1; h <= top; h++) replayMs[h] += replayMs[h - 1];
+  for (const e of [...statuses, ...disks].sort((a, b) => a.t1 - b.t1)) {
+    const tip = Math.min(top, seen(e.t1)), node = num(e.reply?.height);
+    for (const { name, height } of e.reply?.applications ?? applications.filter(({ name }) => (e.parts ?? ["data"]).some((part) => `data/applications/${name}/`.startsWith(`${part}/`)))) { // what was replaced may be empty
+      const key = `${e.node} ${name}`, all = leaps.get(key) ?? leaps.set(key, []).get(key), open = all.at(-1)?.to === Infinity && all.at(-1);
+      if (replayMs[tip] - replayMs[Math.min(top, node, num(height))] > 1000) open || all.push({ from: e.t1, to: Infinity });
+      else if (open && e.reply && num(height) >= (open.landed ??= node)) open.to = num(height); // the node lands first
+    }
+  }
+  const leapt = (e) => leaps.get(`${e.node} ${e.request.application}`)?.some((x) => x.from < e.t1 && e.request.height < x.to);
+
+  // History: within the retention after an outage, all that an archive had, and the last 60 heights of state where no snapshot or leap can have been taken.
   const snapshots = Object.values(nodes).some((n) => n.prunes) ? 0 : Math.min(...events.filter((x) => x.halted).map((x) => x.t)), damaged = of("damaged"), archives = of("archive");
   for (const e of calls.filter((e) => e.call)) {
     const kept = archives.find((x) => x.archive === e.node && x.t < e.t0), { application, height } = e.request;
@@ -103,8 +123,8 @@ export function returns({ nodes, events, calls, half }, { settled, decided, top,
     }
     const pruned = codeOf(e.error) === "PRUNED";
     if (kept && height <= kept.had) expect(!pruned, application ? "reach" : "archive", `${e.call} at ${height} is pruned on an archive that had run ${kept.had} heights before it went away`, e);
-    if (application && height && e.t1 < snapshots && !damaged.some((x) => x.damaged === e.node && x.from < e.t1) && !e.lost && height >= Math.max(seen(e.t1), num(e.error?.height)) - 60) {
-      expect(!pruned, "reach", `${application} at ${height} is pruned, by a node at ${e.error?.height} that names ${e.error?.oldestHeight} and has taken no snapshot`, e);
+    if (application && height && e.t1 < snapshots && !leapt(e) && !damaged.some((x) => x.damaged === e.node && x.from < e.t1) && !e.lost && height >= Math.max(seen(e.t1), num(e.error?.height)) - 60) {
+      expect(!pruned, "reach", `${application} at ${height} is pruned, by a node at ${e.error?.height} that names ${e.error?.oldestHeight} and had no cause to skip it`, e);
       count("reads_of_the_last_60_heights");
     }
   }

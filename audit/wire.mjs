@@ -189,8 +189,8 @@ export function proto(b = NONE) {
   while (r.more) { const t = r.uint(); (fields[t >> 3] ??= []).push(t & 7 ? r.bytes() : r.big()); }
   return fields;
 }
-const field = (n, b) => cat(n * 8 + 2, bytes(b));
-const fixed = (n, v) => (v ? cat(n * 8 + 1, u64be(v).reverse()) : NONE);
+export const field = (n, b) => cat(n * 8 + 2, bytes(b));
+export const fixed = (n, v) => (v ? cat(n * 8 + 1, u64be(v).reverse()) : NONE);
 function rfc6962(items) {
   if (items.length === 1) return H(0, items[0]);
   const k = 2 ** Math.ceil(Math.log2(items.length) - 1);
