@@ -1,15 +1,36 @@
 # The black-box audit after be37683
 
-Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine whose load was two to four times its cores. Neither tried P54, since the surge had nothing refused.
+Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine whose load was two to four times its cores. The first two did not try P54, since the surge had nothing refused.
 
 | Commit | Last line |
 |---|---|
 | 01519dd0 | `PASS broken=P9,P25 kept=71/74 accepted=P9,P25 faults=117 skipped=0 unstaged=0 violations=3 lies_caught=97/97 seconds=711` |
 | 420e1caf | `FAIL broken=P9,P14,P16,P25,P43,P45,P66 kept=66/74 accepted=P9,P25 faults=117 skipped=0 unstaged=0 violations=5 lies_caught=97/97 seconds=824` |
+| c404755e | `FAIL broken=P9,P11,P25,P26,P49,P60 kept=68/74 accepted=P9,P25 incomplete=returns faults=117 skipped=0 unstaged=1 violations=864 lies_caught=97/97 seconds=943` |
 
-Two runs between them were stopped early: one shared its ports with another audit, which can no longer happen, and one was overtaken by a change of the seeds.
+Two runs between the first two were stopped early: one shared its ports with another audit, which can no longer happen, and one was overtaken by a change of the seeds.
+
+## On 420e1caf
 
 - **P14, P16 and P45, in "unequal: wipe a third".** A wiped validator stayed in `restoring` until it was restarted, and charged all six honest peers with forgery:
   "height 2 did not announce the link's charter". By reading, `catchup/links.go` asks for the book's next link and verifies the reply against the live book, which may have gained that link meanwhile.
+  The product was at fault, and e5e55a8e mends it.
 - **P43 and P66, in "unequal: one validator twice".** Both copies voted on and off for 25 s and logged that the key runs twice, but no status showed an equivocation.
-  It is not known whether any node received both halves of a conflict. In three runs of four validators with signatures logged, all 17 conflicts were reported by all three others. The rule is unchanged.
+  **The audit was at fault.** The fault was staged 16 times more, with a program that logged every statement of that key which a node signed or heard. Each copy abstains once it hears of the other,
+  so both signed at only 1 to 7 positions of a run, and they mostly differed only if the key drew a term just then. In 15 runs they differed, and at least five of the six others reported it.
+  In one they signed the same at all six, and the audit failed just as it had. The first failure's records have no signatures, so that it was such a run is an inference.
+
+  A twin must now be reported, or say itself that its key runs twice. That alone would be laxer, so the new rule `conflict` leaves nothing to chance: each of nine nodes is sent both halves of
+  another conflict, on two connections, and must report just that one. One half is forged, and must not be reported.
+
+## On c404755e
+
+The load reached twelve times the cores. All four promises that broke were the audit's fault.
+
+- **P26, P49 and P60: 860 reads of the last 60 heights were pruned on nodes that had "taken no snapshot".** They had leapt or imported, which a node now does when a replay would take over a second, and not twenty.
+  The promise excepts what lies below a leap. The rule `reach` now excepts it for each copy that was so far behind, by the audit's own count of heights and bytes. Judged again, no read is left.
+  Users do lose something: a validator that was away for about a minute has no proven reads of those heights, where it used to replay them.
+  A first rule looked only at the applications' heights. It blamed three reads on a node whose history was old and whose applications were not: those leap with it.
+- **"Kills during a replay" could not be staged,** since nothing was replayed. It and its sibling now set `snapshots = false`, and "kills during a leap" is new.
+- **P11: 28 transactions had neither a receipt nor a lapse.** None had been admitted or had expired, and none was sent again at the end. After two long stalls about 3,000 were open,
+  and at a height and a half a second the audit's 15 s ran out before it came to these. Each now has 15 s from when it is first sent again.

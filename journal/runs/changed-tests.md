@@ -1,7 +1,7 @@
 # A second reading of every test that changed after be37683
 
 The reader was a model that wrote none of these changes. It compared each function, constant and variable of the tests, the harness and the simulation at be37683 and at 36d1c356,
-apart from moves, renamed helpers and `SkipIfShort`. About 360 differ. Most only follow a new signature or path, or add a check, and are not listed. Later commits have not been read.
+apart from moves, renamed helpers and `SkipIfShort`. About 360 differ. Most only follow a new signature or path, or add a check, and are not listed. [Later commits](#after-36d1c356) are at the end, and mend some of these.
 
 ## Looser than before
 
@@ -60,3 +60,43 @@ At be37683 one run found 32 transactions with "neither a receipt nor a lapse". T
 A stream may wait 40 s for a lapse, so after a late stall no time was left, nothing was sent again, and the audit stopped before those transactions could expire.
 To check that, the last job was made to take 16 s after the fault "kill half", with the program of be37683. The audit as it was then blamed 715 transactions. With the 15 s counted from the last job's end, it blamed none.
 The rule and the 15 s are otherwise unchanged. The reader made this change, and another model that read it found the rule no laxer.
+
+## After 36d1c356
+
+Another model that wrote none of them read the whole difference of the tests, the harness, the simulation, the models, `trial` and `.ci/run` up to fb414500, new files included.
+Where an assertion was gone, it put that back in a scratch copy and ran it. Changes that only add a check, or follow a signature, are not listed.
+
+### Mended since the first reading
+
+| Test | Now |
+|---|---|
+| `TestThePaceOfASurgeCountsTheConfirmation` | It bounds the height's time by three quarters of the pace, where it counted bundles. 6,380 run in a reckoned 112 ms, of 112.5. With `legWork` set to 0, all 15,000 run and it fails. Its 2 µs a leg are the product's own figure, so it cannot show that figure wrong. |
+| `TestMelee` | `TestMeleeAcrossReboots` checks safety across reboots again. |
+| `TestALiarLeavesABackfillAStretchForAnHonestKeeper` | It passes unmarked, against the planner, with a keeper that comes late. |
+
+### Looser than before
+
+| Test | What it no longer demands | Verdict |
+|---|---|---|
+| `TestEveryValidatorIsReplacedUnderLoad` | That a removed validator stops being ready. That went when it came to stay connected for 64 heights. | Needless: with the assertion back it passes, and no other test has it. |
+| `TestAnArchiveSkipsNothingThatAPeerIsStillSending` | That twelve heights arrive. It looks only at the first. | Needless: all twelve do. |
+| `TestNoLiarHoldsAnArchiveForGood` (gone) | That a liar which declines at the last moment cannot hold an archive. | Its other two liars are in `TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne`, with one hour for two. This one has no successor. Staged anew, it holds the archive for 38 minutes. |
+| `TestAPeerThatClaimsEveryHeightHidesNoKeeperAndIsNamed` | That the backfill ends beside that liar, after a few claims. | As ruled: no peer ends a want. The status must name the liar. |
+| `TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight` | That the import gives way within 25 heights. The chain now grows by 170 between tries. | It was marked, so nothing that held is lost. But the bug is bounded to 512 heights, and not gone. |
+| `TestAnArchiveComesBackWhileAnApplicationIsDown`, `TestAnArchiveComesBackBesideAnApplicationWithoutSnapshots`, `TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot` | That an archive's history waits for its applications and keepers before it jumps. | By design only its applications wait. `TestAnArchiveReturnsWithoutAnApplicationWhichLaterRunsAllThatItHolds` shows that they lose nothing by it, but only on the kit. |
+| `TestMembersNeedCredentialsThatTheNetworkCannotRead` | That a member without credentials is refused at the start. | By design: it is nobody, which `TestDeletingAMembersLastTokenRevokesIt` now demands unmarked. |
+
+### Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestWhatIsAdmittedInASurgeSettlesSoon` | Two heights' worth may wait, for 1,800 bundles. | That was two heights' worth. The surge of 2,700 must settle in 4 heights for 8, and there is a larger one. |
+| `TestAnArchiveSkipsNothingThatAnAbsentValidatorMayHave`, `TestAnArchiveSkipsNothingThatAValidatorFailsToRead`, and the tests that use `firstState` | The history jumps, and an application's copy must wait. | The scripts and times are the same, and the first height must still arrive. |
+| Two tests of a descent below what nobody has | They run the node's own backfill, where they stepped one by hand. | The same heights and results must arrive. |
+| `TestALongReplyIsNotGivenUpWhileItsPagesArrive`, `TestAnImportThatMovesOnSkipsNoResultsThatNoPeerSupplies` | Other constants. | They have the same values. |
+| `TestTheClientCanReadTheMegablockThatEndsAnOutage` | It knows a full queue by its words, and not its code. | That is only its set-up. |
+| `TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets` | It waits 7/4 of a period, for 5/4. | It follows the sender's wait for a vote. No holdings may leave alone, as before. |
+| `TestNoFormRunsWithoutItsMeaning`, `TestACouncilOfTwoInThreeKeys` | Feeds, prices and upgrades have left the lists of what is not built. | They are built, and have tests of their own. |
+| `testdata/forgeries.json` | Each forger has 256 heights at once, for five times 12. | In 12 it mostly drew no term. It also keeps its turns when it lags. |
+| The simulation | Some motions change the roster, applications leap, and two lemmas check the wants. | Both moved plants must still be caught. A roster changes only by scaling every power, so no seed has other validators than its first. |
+| The bad day's rig | A message whose topic rides with a vote costs no CPU. | It follows the product. Its figures rest on that assumption. |
