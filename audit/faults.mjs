@@ -311,7 +311,9 @@ export const FAULTS = {
     const height = x.load.height + 20;
     x.all.forEach((n) => { n.configure("halt_height", height); n.halts = true; });
     start(x.all);
-    await until(20000, () => x.validators.filter((n) => !n.child).length > 1); await until(2000, () => x.all.every((n) => !n.child));
+    const stopped = () => x.validators.filter((n) => !n.child).length > 1;
+    await until(60000, () => x.load.height >= height || stopped());
+    await until(15000, stopped); await until(2000, () => x.all.every((n) => !n.child));
     const late = x.all.filter((n) => n.child).map((n) => n.name);
     await down(x.all); x.note({ halted: height, late });
     x.all.forEach((n) => { n.configure("halt_height", 0); n.halts = false; n.upgrade(height + 1); });
