@@ -1,12 +1,13 @@
 # The black-box audit after be37683
 
-Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine whose load was two to four times its cores. The first two did not try P54, since the surge had nothing refused.
+Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine that ran other tests meanwhile, with a load of two to twelve times its cores. The first two did not try P54, since the surge had nothing refused.
 
 | Commit | Last line |
 |---|---|
 | 01519dd0 | `PASS broken=P9,P25 kept=71/74 accepted=P9,P25 faults=117 skipped=0 unstaged=0 violations=3 lies_caught=97/97 seconds=711` |
 | 420e1caf | `FAIL broken=P9,P14,P16,P25,P43,P45,P66 kept=66/74 accepted=P9,P25 faults=117 skipped=0 unstaged=0 violations=5 lies_caught=97/97 seconds=824` |
 | c404755e | `FAIL broken=P9,P11,P25,P26,P49,P60 kept=68/74 accepted=P9,P25 incomplete=returns faults=117 skipped=0 unstaged=1 violations=864 lies_caught=97/97 seconds=943` |
+| fb414500, with the new rules below | `FAIL broken=P9,P25,P70,P71 kept=70/74 accepted=P9,P25 faults=119 skipped=0 unstaged=0 violations=4 lies_caught=100/100 seconds=1060` |
 
 Two runs between the first two were stopped early: one shared its ports with another audit, which can no longer happen, and one was overtaken by a change of the seeds.
 
@@ -25,7 +26,7 @@ Two runs between the first two were stopped early: one shared its ports with ano
 
 ## On c404755e
 
-The load reached twelve times the cores. All four promises that broke were the audit's fault.
+All four promises that broke were the audit's fault.
 
 - **P26, P49 and P60: 860 reads of the last 60 heights were pruned on nodes that had "taken no snapshot".** They had leapt or imported, which a node now does when a replay would take over a second, and not twenty.
   The promise excepts what lies below a leap. The rule `reach` now excepts it for each copy that was so far behind, by the audit's own count of heights and bytes. Judged again, no read is left.
@@ -34,3 +35,10 @@ The load reached twelve times the cores. All four promises that broke were the a
 - **"Kills during a replay" could not be staged,** since nothing was replayed. It and its sibling now set `snapshots = false`, and "kills during a leap" is new.
 - **P11: 28 transactions had neither a receipt nor a lapse.** None had been admitted or had expired, and none was sent again at the end. After two long stalls about 3,000 were open,
   and at a height and a half a second the audit's 15 s ran out before it came to these. Each now has 15 s from when it is first sent again.
+
+## On fb414500
+
+- **P70 and P71: "no validator stopped" at the halt height.** The machine was starved: two networks at once made under one height a second for minutes, and a clean stop took 6 s.
+  The audit gave a start of all nodes, 20 heights and the halt 20 s together, and the first two took 16. When it killed the nodes, two had saved the height and were about to exit. None had run beyond it.
+  No document promises a time, so the audit was at fault. The halt now has 15 s from when the height is reached, where an idle machine used to leave it about 16.
+  The start and the 20 heights have the 60 s of any recovery, which is more than before.
