@@ -86,7 +86,8 @@ type Host struct {
 	store     *store.Store
 	limit     sizeLimit
 	room      uint64
-	schema    []byte // or nil
+	founders  func() map[Address]bool // or nil
+	schema    []byte                  // or nil
 	trials    trials
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
 	// Anyone may send a query that hangs, so those must not crowd out executions.
@@ -114,6 +115,7 @@ func Open(app App, options Options) (*Host, error) {
 		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		limit:      limitOf(&app, options),
 		room:       roomOf(&app, options),
+		founders:   foundersOf(options.Genesis),
 		executions: make(running, maxRunning),
 		queries:    make(running, maxRunning),
 	}

@@ -2,9 +2,11 @@ package appkit
 
 import (
 	"cmp"
+	"sync"
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/app/protocol"
 )
 
 // RecordOverhead is what each record counts toward the limit of a state, beside
@@ -55,4 +57,44 @@ func (l sizeLimit) check(before, after trie.Size) *Rejection {
 		return errNoLongerRecords
 	}
 	return nil
+}
+
+// checkReserve takes the place of [sizeLimit.check] once a network with founders is past the limit. Those who are
+// entitled can add records up to a bound that the others cannot reach, even by making their records longer.
+func (l sizeLimit) checkReserve(before, after trie.Size, entitled bool) *Rejection {
+	size, adds := sizeLimit(after.Bytes), after.Records > before.Records
+	switch {
+	case !entitled && (adds || size > l+l/2 && after.Bytes > before.Bytes):
+		return errReserved
+	case adds && size <= 2*l-l/4:
+		return nil
+	}
+	return l.check(before, after)
+}
+
+// foundersOf returns a set that is made on first use, since few states ever fill. It is nil if there are no founders.
+func foundersOf(g *genesis.Genesis) func() map[Address]bool {
+	if len(g.Founders) == 0 {
+		return nil
+	}
+	return sync.OnceValue(func() map[Address]bool {
+		set := make(map[Address]bool, len(g.Founders))
+		for _, founder := range g.Founders {
+			set[founder] = true
+		}
+		return set
+	})
+}
+
+// checkSize judges a leg that has run.
+func (e *execution) checkSize(item *protocol.Item, leg protocol.Leg, before trie.Size) *Rejection {
+	after := e.draft.Size()
+	rejection := e.limit.check(before, after)
+	if e.founders != nil && sizeLimit(after.Bytes) > e.limit {
+		rejection = e.limit.checkReserve(before, after, item.LegGrowth != nil || e.founders()[*cmp.Or(leg.Sender, &item.Sender)])
+	}
+	if rejection == nil && item.LegGrowth != nil {
+		return checkGrowth(before, after, *item.LegGrowth)
+	}
+	return rejection
 }

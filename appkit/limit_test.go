@@ -73,6 +73,43 @@ func TestAFullStateTakesNoNewRecordAndAllElseGoesOn(t *testing.T) {
 	}
 }
 
+func TestFoundersAndBuyersHaveAReserveThatOthersCannotReach(t *testing.T) {
+	const limit = 146 + 10*138 // the anchor, and ten notes of one letter
+	options, founder := tallyOptions(), Address{7}
+	options.Genesis.Applications[0].MaxGrowth, options.Genesis.Founders = limit, []Address{founder}
+	h := noError(Open(notebook, options))
+	t.Cleanup(func() { _ = h.Close() })
+	for id := range uint64(10) {
+		settle(t, h, note(id, 1))
+	}
+	sends, acts, sponsors, buys, stints := note(11, 1), note(12, 1), note(13, 1), note(13, 1), note(13, 1)
+	sends.Sender, acts.Legs[0].Sender, buys.LegGrowth, stints.LegGrowth = founder, &founder, new(uint64(138)), new(uint64(137))
+	sponsors.Sender, sponsors.Legs[0].Sender = founder, &Address{8}
+	longer := note(11, 200)
+	longer.Sender = founder
+	for _, step := range []struct {
+		what string
+		item protocol.Item
+		code string
+	}{
+		{"a stranger's new note", note(10, 1), CodeFull},
+		{"its longer one", note(1, limit/2), ""},
+		{"one beyond half as much again", note(1, limit/2+1), CodeFull},
+		{"a stranger's that a founder only sends", sponsors, CodeFull},
+		{"a founder's", sends, ""},
+		{"one with too little bought", stints, CodeFull},
+		{"one with enough", buys, ""},
+		{"a founder's beyond the reserve", acts, CodeFull},
+		{"a deletion", note(2, 0), ""},
+		{"one that a stranger sends for a founder", acts, ""},
+		{"a founder's longer one", longer, ""},
+	} {
+		if code := settle(t, h, step.item)[0].Code; code != step.code {
+			t.Errorf("%s: the code is %q, want %q", step.what, code, step.code)
+		}
+	}
+}
+
 func TestAFirstStateBeyondTheLimitIsRefused(t *testing.T) {
 	options, app := tallyOptions(), newTallyApp(t).App
 	options.Genesis.Applications[0].MaxGrowth = 200

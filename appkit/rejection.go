@@ -44,6 +44,7 @@ var (
 
 	errNoNewRecords    = &Rejection{CodeFull, "the application's state is at its limit, and takes no new records"}
 	errNoLongerRecords = &Rejection{CodeFull, "the application's state is at twice its limit, and no record may grow"}
+	errReserved        = &Rejection{CodeFull, "the application's free room is used up: have a sender with credit buy growth"}
 	errNoGrowth        = &Rejection{CodeFull, "the leg adds more bytes to the state than its transaction has bought"}
 
 	// What was panicked with stays out of the reason: it may hold an address in

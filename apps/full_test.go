@@ -34,12 +34,12 @@ func TestTheFirstStateTakesLittleOfTheRoomToGrow(t *testing.T) {
 }
 
 // startCramped returns a network whose applications have room for some hundreds of records.
-func startCramped(t *testing.T) *appkittest.Network {
+func startCramped(t *testing.T, founders ...string) *appkittest.Network {
 	sections := apps.Genesis(len(funded))
 	for i := range sections {
 		sections[i].MaxGrowth = 320_000
 	}
-	network := must.Get(appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: funded}))
+	network := must.Get(appkittest.New(appkittest.Config{Apps: apps.All(), Sections: sections, Accounts: funded, Founders: founders}))
 	t.Cleanup(network.Close)
 	return network
 }
@@ -127,10 +127,22 @@ func TestAFullStateGetsBackTheRoomOfItsExpiredRecords(t *testing.T) {
 	}
 }
 
-// Erin owns nothing, and opens accounts with the tips of a till.
 func TestAStrangerCannotKeepAPayeeFromItsMoney(t *testing.T) {
-	bug := knownbug.Expect(t, "anyone can use up an application's room, and then nobody can open an account there")
-	network := startCramped(t)
+	network := startCramped(t, "alice", "dave")
+	collectBesideAStranger(t, network, t.Errorf)
+	network.Play(t, "alice: ledger transfer @newcomer USD 1")
+	if outcome := network.Send("erin", "loyalty visit 0 1", "ledger deposit @another USD all"); outcome.Code != appkit.CodeFull {
+		t.Errorf("the stranger is told: %v", outcome)
+	}
+}
+
+func TestAStrangerCannotKeepANewcomerFromItsMoney(t *testing.T) {
+	bug := knownbug.Expect(t, "anyone can use up an application's free room, and then a newcomer needs credit to open an account")
+	collectBesideAStranger(t, startCramped(t, "alice"), bug.Errorf)
+}
+
+// Erin owns nothing, and opens accounts with the tips of a till.
+func collectBesideAStranger(t *testing.T, network *appkittest.Network, full func(string, ...any)) {
 	network.Play(t, `
 		bob: escrow open 7 @dave @carol 60 0; ledger withdraw USD 500; escrow fund @bob 7 @dave @carol all
 		bob: escrow release @bob 7`)
@@ -141,7 +153,7 @@ func TestAStrangerCannotKeepAPayeeFromItsMoney(t *testing.T) {
 	}
 	switch outcome := network.Send("dave", "escrow collect @bob 7", "ledger deposit @dave USD all"); {
 	case outcome.Code == appkit.CodeFull:
-		bug.Errorf("the payee is told: %v", outcome)
+		full("the payee is told: %v", outcome)
 		network.Play(t, "dave: escrow collect @bob 7; exchange deposit @dave USD 500") // Nothing is lost.
 	case outcome.Status != format.Applied:
 		t.Error(outcome)

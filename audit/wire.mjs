@@ -62,7 +62,8 @@ export function genesisHash(g) { // of a genesis as `testnet` writes it: whole m
     list(g.validators, (v) => cat(bytes(v.name), uint(v.power), unhex(v.consensus_key), unhex(v.node_key))),
     list(g.applications, (a) => cat(bytes(a.name), +!!a.singles_only, list(a.issues, bytes),
       list(Object.keys(a.holdings ?? {}).sort(), (x) => cat(bytes(x), uint(a.holdings[x]))), bytes(a.config ?? ""))),
-    uint(g.accounts.count), unhex(g.accounts.hash)));
+    uint(g.accounts.count), unhex(g.accounts.hash),
+    ...(g.founders?.length ? [list(g.applications, (a) => uint(a.max_growth ?? 0)), uint(g.founders.length), unhex(g.founders.join(""))] : [])));
 }
 export function sign(from, genesisHash, expiry, legs, memo = "") {
   const signed = cat("T", from.pub, crypto.randomBytes(8), u64be(expiry), unhex(genesisHash), uint(legs.length),

@@ -61,10 +61,12 @@ export function genesisHash(json) {
   const g = parseGenesis(json);
   const { count = 0, hash = "00".repeat(32) } = g.accounts ?? {};
   const growths = g.applications.map((a) => a.max_growth ?? 0);
+  const founders = g.founders ?? [];
   const encoded = join(
     "G", bytes(g.network), time(g.time), duration(g.block_interval), integer(g.window), bool(g.quarantine),
     list(g.validators.map(validator)), list(g.applications.map(application)), integer(count), hex(hash),
-    ...(growths.some((growth) => BigInt(growth) > 0n) ? [list(growths.map(integer))] : []),
+    ...(founders.length || growths.some((growth) => BigInt(growth) > 0n) ? [list(growths.map(integer))] : []),
+    ...(founders.length ? [integer(founders.length), hex(founders.join(""))] : []),
   );
   return createHash("sha256").update(encoded).digest();
 }

@@ -31,8 +31,11 @@ func (g *Genesis) Hash() format.Hash {
 	b = codec.AppendList(b, g.Applications, Application.append)
 	b = codec.AppendUint(b, g.Accounts.Count)
 	b = append(b, g.Accounts.Hash[:]...)
-	if slices.ContainsFunc(g.Applications, func(a Application) bool { return a.MaxGrowth != 0 }) {
+	if len(g.Founders) > 0 || slices.ContainsFunc(g.Applications, func(a Application) bool { return a.MaxGrowth != 0 }) {
 		b = codec.AppendList(b, g.Applications, func(a Application, b []byte) []byte { return codec.AppendUint(b, a.MaxGrowth) })
+	}
+	if len(g.Founders) > 0 {
+		b = append(codec.AppendUint(b, len(g.Founders)), addressBytes(g.Founders)...)
 	}
 	return format.Sum(b)
 }

@@ -42,6 +42,14 @@ func TestAGenesisWithoutMaxGrowthHashesNoGrowths(t *testing.T) {
 	}
 }
 
+const foundedFile, foundedHash = "testdata/founded.json", "31c77b02ecee750d83ed256cdba8890d196781a47f691b79cac48464fb587fe4"
+
+func TestHashVectorWithFounders(t *testing.T) {
+	if got := must.Get(genesis.Load(foundedFile)).Hash().String(); got != foundedHash {
+		t.Errorf("the hash has changed to %s", got)
+	}
+}
+
 func TestJavaScriptComputesTheSameHash(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("it needs Node.js")
@@ -50,9 +58,11 @@ func TestJavaScriptComputesTheSameHash(t *testing.T) {
 		import { readFileSync } from "node:fs";
 		import { genesisHash } from "../examples/encoding.mjs";
 		process.stdout.write(genesisHash(readFileSync(process.argv[1], "utf8")).toString("hex"));`
-	got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script, vectorFile).CombinedOutput()
-	if err != nil || string(got) != frozenHash() {
-		t.Errorf("got %s, %v", got, err)
+	for file, want := range map[string]string{vectorFile: frozenHash(), foundedFile: foundedHash} {
+		got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script, file).CombinedOutput()
+		if err != nil || string(got) != want {
+			t.Errorf("%s: got %s, %v", file, got, err)
+		}
 	}
 }
 
@@ -60,6 +70,7 @@ func TestJavaScriptComputesTheSameHash(t *testing.T) {
 func TestHashCoversEveryFieldButDirections(t *testing.T) {
 	directions := []string{".Validators.Mesh", ".Validators.API", ".Accounts.File"}
 	g := must.Get(genesis.Load(vectorFile))
+	g.Founders = must.Get(genesis.Load(foundedFile)).Founders
 	before := g.Hash()
 	covered := map[string]bool{}
 	changeEachField("", reflect.ValueOf(g).Elem(), func(path string) {

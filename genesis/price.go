@@ -9,6 +9,13 @@ import (
 // MaxPrice bounds each price, and MaxLegGrowth the bytes that are bought for a leg, so that no transaction's price can overflow.
 const MaxPrice, MaxLegGrowth = 1 << 32, 1 << 24
 
+// The first terms of a network whose genesis has founders. They are part of what such a genesis means, and must never change.
+const (
+	DefaultGrowthPrice = 1
+	DefaultRowPrice    = 1000
+	FounderCredit      = 1_000_000
+)
+
 // Part returns the index of the application called name, or -1.
 func (c *Charter) Part(name string) int {
 	return slices.IndexFunc(c.Applications, func(t Tenant) bool { return t.Name == name })

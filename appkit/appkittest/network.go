@@ -36,6 +36,8 @@ type Config struct {
 	Sections []genesis.Application
 	// Accounts names the genesis accounts. Any other name may send too.
 	Accounts []string
+	// Founders names the accounts that may add records to a state that is at its limit.
+	Founders []string
 }
 
 // Start is the time of every network's genesis.
@@ -74,6 +76,9 @@ func New(config Config) (*Network, error) {
 	}
 	n.genesis.BlockInterval.Duration, n.genesis.Window = time.Second, genesis.DefaultWindow(time.Second)
 	n.genesis.Validators = []genesis.Validator{{Power: 1, ConsensusKey: format.Address{2}, NodeKey: format.Address{3}}}
+	for _, name := range config.Founders {
+		n.genesis.Founders = append(n.genesis.Founders, n.Address(name))
+	}
 	if err := n.genesis.Validate(); err != nil {
 		return nil, err
 	}

@@ -39,13 +39,13 @@ func (c *cli) genesisCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "genesis VALIDATOR.json...",
 		Short: "Assemble a genesis from the entries that init wrote, without seeing any private key",
-		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.",
+		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.\nThe operator, the issuers and those who get money are its founders: they start with credit, and no stranger can use up their room.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, entries []string) (err error) {
 			if spec.BlockInterval < genesis.MinBlockInterval {
 				return fmt.Errorf("--block-interval must be at least %v", genesis.MinBlockInterval)
 			}
-			if spec.Applications, spec.Accounts, err = money.applications(); err != nil {
+			if err := money.found(&spec); err != nil {
 				return err
 			}
 			g, err := assemble(spec, entries, added)

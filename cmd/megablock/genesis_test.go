@@ -53,6 +53,9 @@ func TestAGenesisTakesAssetsIssuersAndBalances(t *testing.T) {
 	sheet := "\ufeffName,Asset,Account,Millionths\r\n\"Bank, North\",JPY," + bank.Checksummed() + ", 9007199254740993\r\n,,,\r\n"
 	succeed(t, found(t, map[string]string{"b.csv": sheet},
 		"--operator", treasurer.Checksummed(), "--asset", "USD,JPY="+bank.String(), "--balances", "b.csv"))
+	if got := must.Get(genesis.Load("genesis/genesis.json")).Founders; !cmp.Equal(got, []format.Address{treasurer, bank}) {
+		t.Errorf("the founders are %v", got)
+	}
 	var got ledger.Config
 	succeed(t, json.Unmarshal(must.Get(genesis.Load("genesis/genesis.json")).Applications[0].Config, &got))
 	want := []ledger.Asset{{Name: "USD", Issuer: treasurer}, {Name: "JPY", Issuer: bank, Balances: []ledger.Balance{{Account: bank, Amount: 9007199254740993}}}}

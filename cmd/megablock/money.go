@@ -15,11 +15,11 @@ import (
 	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/apps/ledger"
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/usertext"
+	"tidewater.example/megablock/internal/node/testnet"
 )
 
-// maxOpeningBalances keeps the genesis, which every client reads, within about 20 MB.
+// maxOpeningBalances keeps the genesis, which every client reads, within about 30 MB.
 const maxOpeningBalances = 100_000
 
 // moneyFlags say what money a new network starts with.
@@ -46,16 +46,16 @@ func (f *moneyFlags) register(cmd *cobra.Command) {
 	}
 }
 
-// applications returns the twelve's sections of the genesis, and the accounts that it lists.
-func (f moneyFlags) applications() ([]genesis.Application, []format.Address, error) {
+// found gives a spec the twelve's sections of the genesis, its accounts and its founders.
+func (f moneyFlags) found(spec *testnet.Spec) error {
 	var funded []format.Address
 	for _, text := range f.fund {
 		address, err := readPayee(text)
 		if err != nil {
-			return nil, nil, fmt.Errorf("--fund: %w", err)
+			return fmt.Errorf("--fund: %w", err)
 		}
 		if slices.Contains(funded, address) {
-			return nil, nil, fmt.Errorf("--fund lists %s twice", text)
+			return fmt.Errorf("--fund lists %s twice", text)
 		}
 		funded = append(funded, address)
 	}
@@ -64,17 +64,38 @@ func (f moneyFlags) applications() ([]genesis.Application, []format.Address, err
 	}
 	operator, err := readPayee(f.operator)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--operator: %w", err)
+		return fmt.Errorf("--operator: %w", err)
 	}
 	if f.demo {
-		return apps.Genesis(len(funded)), funded, nil
+		spec.Applications, spec.Accounts, spec.Founders = apps.Genesis(len(funded)), funded, funded
+		return nil
 	}
 	assets, err := f.readAssets(operator, funded)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	sections, err := apps.Found(assets, f.maxTip)
-	return sections, []format.Address{operator}, err
+	spec.Accounts, spec.Founders = []format.Address{operator}, founders(operator, assets)
+	spec.Applications, err = apps.Found(assets, f.maxTip)
+	return err
+}
+
+// founders lists the operator, the issuers and then the holders, each once. The first are surest of a row.
+func founders(operator format.Address, assets []ledger.Asset) []format.Address {
+	all := []format.Address{operator}
+	for _, a := range assets {
+		all = append(all, a.Issuer)
+	}
+	for _, a := range assets {
+		for _, b := range a.Balances {
+			all = append(all, b.Account)
+		}
+	}
+	listed := map[format.Address]bool{}
+	return slices.DeleteFunc(all, func(account format.Address) bool {
+		again := listed[account]
+		listed[account] = true
+		return again
+	})
 }
 
 func (f moneyFlags) readAssets(operator format.Address, funded []format.Address) (assets []ledger.Asset, err error) {

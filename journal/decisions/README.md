@@ -58,6 +58,7 @@
 - [page](page.md): A page that a busy validator can afford
 - [pages](pages.md): State on disk, in pages
 - [polls](polls.md): Polls: taking withheld data out of the round
+- [prices](prices.md): A new network's prices: sell only the reserve
 - [probation](probation.md): A faulty third under load
 - [processes](processes.md): One node, thirteen processes
 - [proposers](proposers.md): Who proposes, and what an absent proposer costs

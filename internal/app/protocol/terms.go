@@ -49,8 +49,9 @@ func (t *Terms) limit(request *ExecuteRequest) {
 	request.Items = slices.Clone(request.Items)
 	for i := range request.Items {
 		switch item := &request.Items[i]; {
-		case unbounded:
+		case unbounded && (request.Rules == 0 || len(t.Book.Genesis().Founders) == 0):
 			item.LegGrowth = nil
+		case unbounded: // What it has bought, if anything, admits it to the reserve.
 		case item.LegGrowth == nil:
 			item.LegGrowth = &tenant.FreeGrowth
 		default:

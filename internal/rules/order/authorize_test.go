@@ -153,15 +153,22 @@ func TestStrangersFillOnlyHalfTheTable(t *testing.T) {
 }
 
 func TestAStrangerCannotKeepAnAccountFromItsReferences(t *testing.T) {
-	bug := knownbug.Expect(t, "while rows are free, anyone can use up those that strangers may open")
-	g := adopted(t, 1)
+	referBesideAStranger(founded(t, account(1)), t.Errorf)
+}
+
+func TestAStrangerCannotKeepANewcomerFromItsReferences(t *testing.T) {
+	bug := knownbug.Expect(t, "anyone can use up the free rows, and then a newcomer needs a sponsor")
+	referBesideAStranger(founded(t, account(2)), bug.Errorf)
+}
+
+func referBesideAStranger(g *governed, refused func(string, ...any)) {
 	g.pass(leg("set", "max_rows", 10))
 	g.skip(genesis.Notice)
 	for key := range byte(10) {
 		g.order(g.referring(10+key, 1, legA))
 	}
 	if codes := g.order(g.referring(1, 1, legA)); codes != nil {
-		bug.Errorf("the account is told %q", codes)
+		refused("the account is told %q", codes)
 	}
 }
 

@@ -79,14 +79,14 @@ func (t *sitting) charge(till *till, tx *format.Tx) format.Outcome {
 // affords is [sitting.charge] for the door. It reserves nothing, since no signature has been checked. Others are
 // admitting at the same time, so it leaves the public a little, lest much be ordered only to be refused.
 func (s *State) affords(tx *format.Tx) format.Outcome {
-	till := s.openTill()
-	if till == nil {
+	price := s.Charter().Price(tx)
+	if price == 0 {
 		return format.Outcome{}
 	}
-	price := till.charter.Price(tx)
 	row, _ := s.affairs.table.find(tx.Sender())
 	if row = row.Refilled(s.height+1, s.genesis.Window); pay(&row, price) {
 		return format.Outcome{}
 	}
+	till := s.openTill()
 	return till.payPublicly(tx, price, till.window/8)
 }

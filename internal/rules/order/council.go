@@ -65,6 +65,9 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
 	}
 	_, f := t.provide(format.Address{})
+	if f == nil && len(t.genesis.Founders) > 0 {
+		t.endow()
+	}
 	return f
 }
 

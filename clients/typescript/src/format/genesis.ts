@@ -64,7 +64,7 @@ function nanoseconds(duration: string): bigint {
 export function parseGenesis(file: string): Genesis {
   const json = file.replace(/^\uFEFF/, "");
   JSON.parse(json); // What follows takes the syntax for granted.
-  const g = object(json, "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts");
+  const g = object(json, "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts", "founders");
   const [, seconds, fraction = "", zone] = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d+))?(Z|[+-]\d\d:\d\d)$/.exec(text(g.time)) ?? [];
   wellFormed(seconds, "the genesis has no time such as 2027-01-15T09:00:00Z");
   const interval = nanoseconds(text(g.block_interval));
@@ -84,7 +84,9 @@ export function parseGenesis(file: string): Genesis {
     w.bytes(utf8(a.config ?? ""));
   });
   w.uint(whole(accounts.count)).raw(unhex(text(accounts.hash) || "0".repeat(64), 32));
-  if (applications.some((a) => whole(a.max_growth))) w.list(applications, (a) => w.uint(whole(a.max_growth)));
+  const founders = members(g.founders);
+  if (founders.length || applications.some((a) => whole(a.max_growth))) w.list(applications, (a) => w.uint(whole(a.max_growth)));
+  if (founders.length) w.list(founders, (founder) => w.raw(unhex(text(founder), 32)));
 
   return {
     hash: hash(w.done()), start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,

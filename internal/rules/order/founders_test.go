@@ -1,0 +1,66 @@
+package order_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/rules/order"
+)
+
+// founded returns a chain of one validator whose first charter is in force.
+func founded(t *testing.T, founders ...format.Address) *governed {
+	g := newGoverned(t, 1)
+	g.genesis.Founders = founders
+	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+	g.want("", g.adoption(0))
+	g.skip(genesis.FirstNotice - 1)
+	return g
+}
+
+func TestOnlyCreditBuysGrowthAndTheRowsOfTheSecondHalf(t *testing.T) {
+	g := founded(t, account(1))
+	g.queued(g.sign(keyOf(2), legA))
+	g.queued(g.sign(keyOf(1), legA))
+	g.wantCredit(account(1), genesis.FounderCredit)
+
+	half := int(g.Charter().MaxRows / 2)
+	for i := 2; i < half; i++ {
+		d := g.draft(legA)
+		d.Reference = 1
+		g.queued(must.Get(d.Sign(seeded(i))))
+	}
+	g.want(format.CodeTableFull, g.referring(2, 1, legA))
+	g.want(format.CodeNoCredit, g.sign(seeded(2), leg("open", account(2))))
+	g.want("", g.sign(keyOf(1), leg("open", account(2))))
+	g.queued(g.referring(2, 1, legA))
+
+	d := g.draft(legA)
+	d.Growth = 400
+	g.want(format.CodeUnfunded, must.Get(d.Sign(keyOf(2))))
+	g.queued(must.Get(d.Sign(keyOf(1))))
+	g.wantCredit(account(1), genesis.FounderCredit-genesis.DefaultRowPrice-400*genesis.DefaultGrowthPrice)
+}
+
+func TestFoundersLeaveMostOfTheTableToOthers(t *testing.T) {
+	founders := []format.Address{account(1), account(1), {}}
+	for i := range genesis.RowsPerHeight * window {
+		founders = append(founders, format.AddressOf(seeded(i)))
+	}
+	g := founded(t, founders...)
+	quarter := g.Charter().MaxRows / 4
+	g.wantCredit(account(1), genesis.FounderCredit)
+	g.wantCredit(founders[quarter-1], genesis.FounderCredit)
+	if row := g.Row(founders[quarter]); row != nil {
+		t.Errorf("a founder beyond a quarter has the row %+v", row)
+	}
+	g.queued(g.referring(2, 1, legA))
+}
+
+func seeded(n int) ed25519.PrivateKey {
+	seed := format.Sum(fmt.Append(nil, n))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
