@@ -98,15 +98,17 @@ export function returns({ genesis: { applications }, nodes, events, calls, half 
     for (const e of all) if (of("surge").some((x) => e.t1 > x.from && e.t1 < x.t)) { expect(legsOf(id).length > 1, "backlog", `the single ${id} is refused as BACKLOG in a surge of bundles`, e); count("refused_in_a_surge"); }
   }
 
-  // An application may leap over what would take more than a second to replay, at 2 ms a height and 50 MiB a second. That is judged by what the audit has sent, and not by the node's word.
-  const replayMs = Array(top + 1).fill(2), leaps = new Map(), disks = of("disk").map((x) => ({ ...x, node: x.disk, t1: x.t }));
-  for (const [id, { height }] of settled) replayMs[height] += (sent.get(id)?.bytes?.length ?? 0) / 52429; // in base64, which leaves a third for all else
-  for (let h = 1; h <= top; h++) replayMs[h] += replayMs[h - 1];
+  // An application may leap over what would take more than a second to replay, at 2 ms a height and 50 MiB a second, or if it trails its own node by 16 MiB.
+  // That is judged by what the audit has sent, and not by the node's word.
+  const mib = Array(top + 1).fill(0), leaps = new Map(), disks = of("disk").map((x) => ({ ...x, node: x.disk, t1: x.t }));
+  for (const [id, { height }] of settled) mib[height] += (sent.get(id)?.bytes?.length ?? 0) / 2 ** 20; // in base64, which leaves a third for all else
+  for (let h = 1; h <= top; h++) mib[h] += mib[h - 1];
   for (const e of [...statuses, ...disks].sort((a, b) => a.t1 - b.t1)) {
-    const tip = Math.min(top, seen(e.t1)), node = num(e.reply?.height);
+    const tip = Math.min(top, seen(e.t1)), node = Math.min(top, num(e.reply?.height));
     for (const { name, height } of e.reply?.applications ?? applications.filter(({ name }) => (e.parts ?? ["data"]).some((part) => `data/applications/${name}/`.startsWith(`${part}/`)))) { // what was replaced may be empty
       const key = `${e.node} ${name}`, all = leaps.get(key) ?? leaps.set(key, []).get(key), open = all.at(-1)?.to === Infinity && all.at(-1);
-      if (replayMs[tip] - replayMs[Math.min(top, node, num(height))] > 1000) open || all.push({ from: e.t1, to: Infinity });
+      const least = Math.min(node, num(height));
+      if (2 * (tip - least) + 20 * (mib[tip] - mib[least]) > 1000 || mib[node] - mib[least] > 16) open || all.push({ from: e.t1, to: Infinity });
       else if (open && e.reply && num(height) >= (open.landed ??= node)) open.to = num(height); // the node lands first
     }
   }
