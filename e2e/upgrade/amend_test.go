@@ -51,7 +51,9 @@ func TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand(t *testing.T) {
 	WantText(t, c.amend(home, add+", "+rotate), "validator1 gets the consensus key", "in force")
 	v.Power = 0
 	Start(v)
-	AwaitReady(v, c.Nodes[1])
+	// The other validator has no quorum, and is rightly not ready, until this one is back with its new keys.
+	c.awaitStart(must.Get(c.Client.Terms(Patient(t), client.ReadOptions{})).InForce)
+	AwaitReady(v, c.Nodes[0], c.Nodes[1])
 	WantText(t, c.amend(home, "validator north power 1"), "the power of north goes from 0 of 2 to 1 of 3", "in force")
 	c.awaitSignature(v)
 	WantText(t, Run(t, "charter", home), "validator north", "north")
