@@ -66,11 +66,25 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 		c.Applications = map[string]config.Application{"counter": {Command: []string{Self(t)}}}
 	})
 	v.SmallDisk()
-	Check(t, os.WriteFile(filepath.Join(v.DataDir(), "ballast"), make([]byte, 1<<30-room), 0o600))
+	// History first outgrows the later retention. On a slow machine, most of the room would go to what Pebble only reserves.
+	Start(v)
+	large := SignedBy(Alice, client.Leg("counter", "nothing", format.Bytes(make([]byte, LargeBytes))))
+	var payers errgroup.Group
+	payers.SetLimit(RoundTxs)
+	for range 2 * retention / LargeBytes {
+		payers.Go(func() error {
+			_, err := n.Client.Submit(Patient(t), large)
+			return err
+		})
+	}
+	Check(t, payers.Wait())
+	StopCleanly(v)
+	ballast, rest := filepath.Join(v.DataDir(), "ballast"), filepath.Join(v.DataDir(), "rest")
+	leaveFree(t, v.DataDir(), room)
+	Check(t, os.Rename(rest, ballast))
 	Start(v)
 	AwaitReady(v)
 	v.Process.Doomed.Store(true)
-	large := SignedBy(Alice, client.Leg("counter", "nothing", format.Bytes(make([]byte, LargeBytes))))
 	ends := func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -103,8 +117,7 @@ func TestADiskThatHistoryHasFilledIsMendedByALowerRetention(t *testing.T) {
 	v.Configure(func(c *config.Config) { c.History.Retention = config.Retention{Bytes: retention} })
 	Start(v)
 	AwaitReady(v)
-	// How much that frees varies: the slower the machine, the more of the room Pebble had only reserved.
-	most := 1<<30 - room + retention*5/4 + must.Get(os.Stat(filepath.Join(v.DataDir(), "rest"))).Size()
+	most := retention*5/4 + must.Get(os.Stat(ballast)).Size() + must.Get(os.Stat(rest)).Size()
 	Await(t, "pruning", func() bool { return v.DataMiB() < min(full, most>>20) })
 }
 

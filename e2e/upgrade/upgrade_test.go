@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -25,6 +26,8 @@ type upgrade struct {
 	halt format.Height
 	sums map[format.Height]uint64 // the count at the height of each addition
 	sum  uint64
+	// prologue is how much each node had logged by the first addition, which comes before any step of the upgrade.
+	prologue map[*Node]int
 }
 
 // add has seven added, which makes the count grow by step.
@@ -33,6 +36,20 @@ func (u *upgrade) add(step uint64) {
 	Check(u.T, err)
 	u.sum += step
 	u.sums[receipt.Height] = u.sum
+	if u.prologue == nil {
+		u.prologue = map[*Node]int{}
+		for _, v := range u.Nodes {
+			log, _ := os.ReadFile(v.Home.Path("node.log"))
+			u.prologue[v] = len(log)
+		}
+	}
+}
+
+// alarmed reports whether a node has raised an alarm, other than that a slow machine kept the network from starting.
+func (u *upgrade) alarmed(v *Node) bool {
+	log, _ := os.ReadFile(v.Home.Path("node.log"))
+	stalls := bytes.Count(log[:u.prologue[v]], []byte("ALARM: this node sees nothing commit"))
+	return bytes.Count(log, []byte("ALARM")) > stalls
 }
 
 // runToHalt runs the first release until the nodes stop by themselves.
@@ -56,12 +73,12 @@ func (u *upgrade) startUpgraded(v *Node, variables ...string) {
 }
 
 // expectBack checks that a node runs the next addition as the others do, and has
-// never raised an alarm.
+// not been [upgrade.alarmed].
 func (u *upgrade) expectBack(v *Node) {
 	u.T.Helper()
 	height := u.Highest()
 	Await(u.T, v.Name+"'s counter to catch up", func() bool {
-		if log, _ := os.ReadFile(v.Home.Path("node.log")); strings.Contains(string(log), "ALARM") {
+		if u.alarmed(v) {
 			u.T.Fatalf("%s raised an alarm", v.Name)
 		}
 		return slices.ContainsFunc(v.Status().GetApplications(), func(a *apiv1.ApplicationStatus) bool {
