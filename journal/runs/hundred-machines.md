@@ -57,3 +57,8 @@ Then both builds ran `--only warmup,paused,withhold` on the same machines. That 
 **A wrong guess.** The rig in fake time had these faults at about 2 s. It does not charge for wake-ups or fresh pages, and its starved machines begin a fault at the tip.
 
 The three runs took 142 core-hours.
+
+## The second question
+
+Since then a returning or trailing copy leaps, a needed voter waits at its own machine's pace, and the rig has both collapses. Do they still come on real machines?
+The rig guessed wrongly once, so only the same cluster can tell: 100 validators of four cores and four generators, for one whole bad day.
