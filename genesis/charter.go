@@ -75,7 +75,7 @@ type Tenant struct {
 	// FreeGrowth is the bytes of state that a leg may add unbought, and LegPrice the credit that a leg costs.
 	FreeGrowth uint64 `json:"free_growth"`
 	LegPrice   uint64 `json:"leg_price"`
-	// TimeShare and ByteShare weigh its claim on a height against those of the others.
+	// TimeShare and ByteShare are always 1. They keep a place in the encoding for its claim on a height.
 	TimeShare uint64 `json:"time_share"`
 	ByteShare uint64 `json:"byte_share"`
 	// PublicRate is the credit a height that senders without a row may spend on it together.

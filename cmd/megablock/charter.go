@@ -139,9 +139,6 @@ func charterLines(c *genesis.Charter) []string {
 		if t.Suspended {
 			line += ", suspended"
 		}
-		if t.TimeShare != 1 || t.ByteShare != 1 {
-			line += fmt.Sprintf(", shares of %d in time and %d in bytes", t.TimeShare, t.ByteShare)
-		}
 		if t.FreeGrowth < genesis.MaxMaxGrowth {
 			line += fmt.Sprintf(", %d bytes of growth free for a leg", t.FreeGrowth)
 		}

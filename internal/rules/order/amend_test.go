@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -188,6 +189,17 @@ func TestEveryPriceIsPaidOnce(t *testing.T) {
 	})
 }
 
+func TestTheSharesCannotBeSet(t *testing.T) {
+	g := named(t, 1)
+	for _, field := range []string{"time_share", "byte_share"} {
+		motion := leg("application", "a", field, 2)
+		g.want(format.CodeUnsupported, g.vote(0, motion))
+		if next, outcome := order.Preview(g.genesis, g.Charter(), []format.Leg{motion}); next != nil || !strings.Contains(outcome.Reason, field+" cannot be set") {
+			t.Errorf("the preview says: %v", outcome)
+		}
+	}
+}
+
 func TestAnApplicationIsUnknownUntilItsFirstHeight(t *testing.T) {
 	g, install := named(t, 1), leg("install", "new", 1, "bundles", `{ "a": 1 }`)
 	for _, bad := range []format.Leg{
@@ -195,7 +207,7 @@ func TestAnApplicationIsUnknownUntilItsFirstHeight(t *testing.T) {
 	} {
 		g.want(format.CodeBadCall, g.vote(0, bad))
 	}
-	g.pass(install, leg("application", "new", "time_share", 2))
+	g.pass(install, leg("application", "new", "public_rate", 2))
 	wide := g.book.Network()
 	if added := wide.Applications[3]; wide.Hash() != g.genesis.Hash() || string(added.Config) != `{"a":1}` {
 		t.Fatalf("the network has another hash, or the application %+v", added)

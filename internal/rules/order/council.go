@@ -210,11 +210,12 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 		least, most uint64
 	}{
 		"leg_price": {&tenant.LegPrice, 0, genesis.MaxPrice}, "public_rate": {&tenant.PublicRate, 0, format.MaxRate},
-		"time_share": {&tenant.TimeShare, 1, maxShare}, "byte_share": {&tenant.ByteShare, 1, maxShare},
 		"free_growth": {&tenant.FreeGrowth, 0, genesis.MaxMaxGrowth},
 		"max_growth":  {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
 	}
 	switch n, known := numbers[field]; {
+	case field == "time_share" || field == "byte_share":
+		return reject(format.CodeUnsupported, "%s cannot be set, since it would have no effect in this release", field)
 	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:
 		return reject(format.CodeUnsupported, "under rules 0 an application takes its room from the genesis")
 	case known && (value.Kind != number || value.Uint < n.least || value.Uint > n.most):
@@ -233,8 +234,8 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 	return nil
 }
 
-// maxShare bounds an application's weight, and maxRules its rules.
-const maxShare, maxRules = 1 << 16, 1 << 32
+// maxRules bounds an application's rules.
+const maxRules = 1 << 32
 
 // Preview returns the charter that the council would make of one by some calls, or else why it could not. It knows no rows.
 func Preview(g *genesis.Genesis, c *genesis.Charter, motion []format.Leg) (*genesis.Charter, format.Outcome) {
