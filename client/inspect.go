@@ -17,6 +17,8 @@ type Details struct {
 	// Purses is what moved between a bundle's legs: the purse after each that its application
 	// accepted. In a bundle that was rejected, all of that was undone.
 	Purses []format.Purse
+	// Ordered is the height that ordered a bundle, if it ran.
+	Ordered format.Height
 }
 
 // Inspect returns the details behind a receipt, if asked with the transaction. It fetches the
@@ -64,7 +66,7 @@ func (r *Receipt) details(reply *apiv1.Megablock, transaction bool) (_ *Details,
 	}
 	details := &Details{Tx: settled[i].Tx}
 	if entry := i - (len(settled) - len(transcript)); entry >= 0 {
-		details.Purses = transcript[entry].Purses
+		details.Purses, details.Ordered = transcript[entry].Purses, transcript[entry].Bundle.Ordered
 	}
 	return details, nil
 }

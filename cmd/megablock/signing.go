@@ -44,7 +44,7 @@ func (f *signingFlags) register(c *cli, cmd *cobra.Command) {
 	// These two are off by default, since each sends nothing. Turn the first on to try a transaction, on one
 	// node's word (journal/decisions/client-trust.md), and the second to send it by other means, which no journal entry
 	// discusses.
-	flags.BoolVar(&f.dryRun, "dry-run", false, "show what each leg would do, and send nothing")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show what each leg would do and what it would cost, and send nothing")
 	flags.BoolVar(&f.signOnly, "sign-only", false, "print the signed transaction as a Submit request for curl, and send nothing")
 	_ = cmd.RegisterFlagCompletionFunc("from", c.completeKeys)
 	_ = cmd.RegisterFlagCompletionFunc("sponsor", c.completeKeys)

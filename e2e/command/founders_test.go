@@ -54,6 +54,10 @@ func TestFoundersAndWhomTheySponsorGoOnOnceAStrangerHasFilledAnApplication(t *te
 	}
 	Run(t, in(tx, "founder auction list 99999 100000 0")...)
 	RunFailing(t, "free room is used up", in(tx, "stranger --sponsor founder auction list 99 100000 0")...)
-	Run(t, in(tx, "stranger --sponsor founder --growth 1000 auction list 99 100000 0")...)
+	const bought = "stranger --sponsor founder --growth 1000 auction list 99 100000 0"
+	WantText(t, Run(t, in(tx, bought, "--dry-run")...), "1000 credit")
+	if paid := RunJSON[struct{ Charge uint64 }](t, in(tx, bought)...); paid.Charge != 1000 {
+		t.Errorf("the receipt shows a charge of %d", paid.Charge)
+	}
 	WantText(t, Run(t, in("account @founder")...), fmt.Sprint(genesis.FounderCredit-1000))
 }

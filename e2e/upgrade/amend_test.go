@@ -175,12 +175,21 @@ func TestStrangersGetNoRoomOnceGrowthHasAPrice(t *testing.T) {
 	c := startCouncil(t, 1)
 	home, alice := "--home="+c.ClientHome(), format.AddressOf(Alice)
 	c.amend(home, "set growth_price 2, application ledger free_growth 16, grant @"+alice.String()+" 0 5000 16")
+	credit := uint64(5000)
 	submit := func(want string, growth uint64, tx client.Transaction) {
 		t.Helper()
 		tx.Growth = growth
-		if receipt, err := c.Client.Submit(Patient(t), tx); err != nil || receipt.Outcome.Code != want {
+		price := must.Get(c.Client.Price(Patient(t), tx, client.ReadOptions{}))
+		receipt, err := c.Client.Submit(Patient(t), tx)
+		if err != nil || receipt.Outcome.Code != want {
 			t.Fatalf("with %d bytes bought: %+v, %v", growth, receipt, err)
 		}
+		charge := must.Get(c.Client.Charge(Patient(t), receipt, tx, client.ReadOptions{}))
+		row, _, _ := c.Client.Row(Patient(t), alice, client.ReadOptions{})
+		if charge != price || charge != credit-row.Credit {
+			t.Errorf("the price was %d, the charge is %d, and the sender has paid %d", price, charge, credit-row.Credit)
+		}
+		credit = row.Credit
 	}
 	submit(appkit.CodeFull, 0, Tip()) // The payee has no account.
 	submit(appkit.CodeFull, 10, Tip())
@@ -189,8 +198,9 @@ func TestStrangersGetNoRoomOnceGrowthHasAPrice(t *testing.T) {
 	bundle := SignedBy(Alice, client.Leg("ledger", "withdraw", format.Text("USD"), format.Uint(5)),
 		client.Leg("ledger", "deposit", public(testnet.Key("", "")), format.Text("USD"), format.Text("all")))
 	submit(appkit.CodeFull, 0, bundle)
+	submit(appkit.CodeFull, 10, bundle)
 	submit("", 400, bundle)
-	if row, _, _ := c.Client.Row(Patient(t), alice, client.ReadOptions{}); row.Credit != 5000-2*(10+400+2*400) {
+	if row, _, _ := c.Client.Row(Patient(t), alice, client.ReadOptions{}); row.Credit != 5000-2*(10+400+2*10+2*400) {
 		t.Errorf("the sender has %d credit left", row.Credit)
 	}
 	stranger := SignedBy(testnet.Key("", ""), Tip().Legs...)

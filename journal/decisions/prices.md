@@ -49,6 +49,12 @@ By arithmetic, except the time, which is from [the first report](../bugs/kit/sta
 | Take the other rows | 31 million credit | No new row, for good |
 | Fill a reserve as a founder | Nothing | As above. A founder's growth is not metered, so list only accounts that you know. |
 
+## Showing the charge
+
+A receipt's encoding is fixed, so the client derives the charge from the proven charter of the height that ordered the transaction. `Submit` does not, since that would add a round trip to every wait.
+A bundle's receipt names the height that ran it, so the client reads the transcript if prices have changed within its window, or if it was rejected.
+A bundle that is refused or suspended may have paid and waited, or not. Its receipt does not say, and the client says that it does not know.
+
 ## What is left
 
 - A newcomer cannot be told from a stranger, and nobody becomes a founder later. Two marked tests show that.

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// Price returns the credit that a transaction costs by the proven charter in force, and signs nothing. Prices change only
+// after a notice of 64 heights: see [Terms.Pending]. A first reference may also cost the sender [genesis.Charter.RowPrice].
+func (c *Client) Price(ctx context.Context, t Transaction, o ReadOptions) (uint64, error) {
+	tx, err := c.unsigned(t)
+	if err != nil {
+		return 0, err
+	}
+	terms, err := c.Terms(ctx, o)
+	if err != nil {
+		return 0, err
+	}
+	return terms.InForce.Price(tx), nil
+}
+
+// ErrChargeUnknown is the answer of [Client.Charge] for a transaction that never ran, if its receipt does not show whether or when it paid.
+var ErrChargeUnknown = errors.New("the receipt does not show whether or at what prices the transaction paid")
+
+// Charge returns the credit that was taken for the signing of a transaction that has this receipt: from its sender, or
+// if that had too little, from the public quota. It follows from proven charters and the receipt, and leaves out the price of a row.
+func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o ReadOptions) (uint64, error) {
+	tx, err := c.unsigned(t)
+	if err != nil {
+		return 0, err
+	}
+	o.MinHeight = max(o.MinHeight, receipt.Height)
+	if _, err := c.Terms(ctx, o); err != nil {
+		return 0, err
+	}
+	return charge(c.verifier.book, tx, receipt.Receipt, func() (format.Height, error) {
+		details, err := c.Inspect(ctx, receipt, false, o)
+		if err != nil {
+			return 0, err
+		}
+		return details.Ordered, nil
+	})
+}
+
+// charge calls ordered, for [Details.Ordered], only if the receipt leaves a doubt.
+func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() (format.Height, error)) (uint64, error) {
+	price, steady := book.At(r.Ordered).Price(tx), true
+	if r.Part != format.NodePart {
+		return price, nil
+	}
+	earliest := r.ID.Expiry() - min(r.ID.Expiry(), book.Genesis().Window-1)
+	for c := book.At(r.Ordered); steady && c.Start > earliest; {
+		c = book.At(c.Start - 1)
+		steady = c.Price(tx) == price
+	}
+	status := r.Outcome.Status
+	if steady && (price == 0 || status == format.Applied || status == format.Expired) {
+		return price, nil
+	}
+	if status <= format.Rejected { // An application may reject with any code, even one of ordering's.
+		if height, err := ordered(); err != nil {
+			return 0, err
+		} else if height > 0 {
+			return book.At(height).Price(tx), nil
+		}
+	}
+	switch r.Outcome.Code {
+	case format.CodeDuplicate, format.CodeStaleReference, format.CodeUntimely, format.CodeTableFull, format.CodeNoCredit:
+		return price, nil // Ordering looks at the reference after it has charged.
+	case format.CodeExpired, format.CodeSuspended, format.CodeBacklog:
+		if _, reference := tx.Reference(); tx.IsBundle() || reference != 0 && r.Outcome.Code == format.CodeBacklog {
+			return 0, ErrChargeUnknown
+		}
+	}
+	return 0, nil
+}
