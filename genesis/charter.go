@@ -3,6 +3,7 @@ package genesis
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -22,7 +23,9 @@ const (
 // Limits on a charter.
 const (
 	// MaxCharterBytes is room for [format.MaxValidators] validators, and for large configs.
-	MaxCharterBytes = 8 << 20
+	MaxCharterBytes = 15 << 20
+	// MaxFirstCharterBytes holds the most opening balances that a genesis may have, and leaves room for amendments.
+	MaxFirstCharterBytes = 11 << 20
 	// RowsPerHeight is the most rows of the table that a network may have for each height of its window.
 	RowsPerHeight = 128
 )
@@ -97,6 +100,14 @@ func (g *Genesis) Charter() *Charter {
 		c.Applications = append(c.Applications, NewTenant(a))
 	}
 	return c
+}
+
+// CheckCharterSize fails if the network could adopt no charter, since nobody could fetch or read one so large.
+func (g *Genesis) CheckCharterSize() error {
+	if size := len(g.Charter().Encode()); size > MaxFirstCharterBytes {
+		return fmt.Errorf("the genesis would make a charter of %d bytes, and the most is %d: shorten the applications' configs", size, MaxFirstCharterBytes)
+	}
+	return nil
 }
 
 // Adopted reports whether the charter is more than the terms of the genesis.

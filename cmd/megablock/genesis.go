@@ -104,7 +104,10 @@ func assemble(spec testnet.Spec, entries, added []string) (*genesis.Genesis, err
 		}
 		g.Validators = append(g.Validators, entry)
 	}
-	return g, g.Validate()
+	if err := g.Validate(); err != nil {
+		return nil, err
+	}
+	return g, g.CheckCharterSize()
 }
 
 // checkEntry refuses a validator that others could not name or reach.

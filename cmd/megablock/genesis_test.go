@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -47,6 +48,17 @@ func TestNoApplicationStartsWithMoneyUnlessItIsADemonstration(t *testing.T) {
 	if len(must.Get(genesis.Load("genesis/genesis.json")).Applications[3].Holdings) == 0 {
 		t.Error("a demonstration has an empty till")
 	}
+}
+
+func TestTheMostOpeningBalancesFitInACharter(t *testing.T) {
+	sheet := []byte("account,asset,millionths\n")
+	for i := range maxOpeningBalances {
+		sheet = fmt.Appendf(sheet, "%s,USD,100000000000000\n", format.Sum(fmt.Append(nil, i)))
+	}
+	succeed(t, found(t, map[string]string{"b.csv": string(sheet)}, "--operator", treasurer.String(), "--balances", "b.csv"))
+	charter := must.Get(genesis.Load("genesis/genesis.json")).Charter()
+	charter.Format = genesis.Format
+	must.Get(genesis.ParseCharter(charter.Encode()))
 }
 
 func TestAGenesisTakesAssetsIssuersAndBalances(t *testing.T) {

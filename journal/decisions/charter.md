@@ -36,6 +36,8 @@ So the table is pages and shards that are copied when written, and `State.After`
 - A program from before rules ignores the field, so under rules 1 it would have dissented. The node now sends it nothing.
 - Node legs were unbounded, serial and free. At 5.6 µs each, anyone with a row could have added seconds to a height. They are now rationed.
 - A node could have hidden every charter by offering `'N'` and the two hashes as the head. The client demands a longer one.
+- A charter holds the configs, and was limited to 8 MiB, while `genesis` takes 100,000 balances, or 9.8 MB. Such a network adopted one that no client could read, and its nodes could not start again.
+  The limit is now 15 MiB, and a first charter over 11 MiB is neither made nor adopted.
 
 ## Costs
 

@@ -59,6 +59,9 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 	if t.newest.Adopted() || t.draft != nil || !t.cast(format.Sum(encoded), slot) {
 		return nil
 	}
+	if err := t.genesis.CheckCharterSize(); err != nil {
+		return reject(format.CodeUnsupported, "%v", err)
+	}
 	t.draft, t.votes = t.newest.Clone(), nil
 	t.draft.Format = genesis.Format
 	for part, p := range programs {

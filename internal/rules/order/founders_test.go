@@ -1,8 +1,10 @@
 package order_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"testing"
 
 	"tidewater.example/megablock/format"
@@ -63,4 +65,18 @@ func TestFoundersLeaveMostOfTheTableToOthers(t *testing.T) {
 func seeded(n int) ed25519.PrivateKey {
 	seed := format.Sum(fmt.Append(nil, n))
 	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// A node that stored it could never start again.
+func TestNoCharterIsAdoptedThatCouldNotBeRead(t *testing.T) {
+	for size, code := range map[int]string{genesis.MaxFirstCharterBytes - 1000: "", genesis.MaxFirstCharterBytes: format.CodeUnsupported} {
+		g := newGoverned(t, 1)
+		g.genesis.Applications = slices.Clone(g.genesis.Applications)
+		g.genesis.Applications[0].Config = bytes.Repeat([]byte("1"), size)
+		g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
+		g.want(code, g.adoption(0))
+		if c := g.book.Newest(); c.Adopted() {
+			must.Get(genesis.ParseCharter(c.Encode()))
+		}
+	}
 }
