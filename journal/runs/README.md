@@ -11,5 +11,6 @@
 - [first-version](first-version.md): The first version
 - [growth](growth.md): Growth in a long run
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
+- [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release

@@ -1,0 +1,85 @@
+package disk
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/megablock/apps"
+	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/testnet"
+)
+
+func TestFaultsDuringAnUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, false) }
+
+func TestFaultsDuringAnArchivesUpgradeLoseNothing(t *testing.T) { upgradeAmongFaults(t, true) }
+
+// bequeath has the former release make and use a network of one, so that no peer can make up for a loss.
+func bequeath(t *testing.T, archive bool) (patient, *Books) {
+	root, losePower := mountFragile(t)
+	spec, home := must.Get(testnet.LocalNodes(1))[0], config.Home(filepath.Join(root, "disk", "home"))
+	former, err := FormerRelease()
+	Check(t, err)
+	Check(t, exec.Command(former, "init", "--home", string(home), "--mesh", spec.Mesh, "--api", spec.API, "--admin", spec.Admin).Run())
+	Check(t, os.Symlink(filepath.Join(root, "node.log"), home.Path("node.log"))) // so that a power loss spares it
+	t.Cleanup(func() { InspectLogs(t, filepath.Dir(string(home))) })
+	settings := regexp.MustCompile(`\narchive = \w+`).ReplaceAllString(ReadFile(t, home.ConfigFile()), fmt.Sprint("\narchive = ", archive))
+	Check(t, os.WriteFile(home.ConfigFile(), []byte(settings), 0o644))
+
+	n := &Network{T: t, Genesis: must.Get(genesis.Load(home.GenesisFile()))}
+	v := &Node{Network: n, NodeSpec: spec, Name: "the validator", Home: home, Raw: RawClient(spec.API), Program: former}
+	n.Nodes = []*Node{v}
+	n.EditGenesis(func(g *genesis.Genesis) {
+		g.Accounts, g.BlockInterval.Duration, g.Window = saveAccounts(home), genesis.MinBlockInterval, genesis.MaxWindow
+		g.Applications = slices.DeleteFunc(apps.Genesis(accountCount), isUnused)
+	})
+	Start(v)
+	AwaitReady(v)
+	b := &Books{Network: n}
+	stop := b.KeepPaying()
+	b.AwaitMore(200)
+	stop()
+	b.CheckNewest(v) // Its applications have then committed every payment's height. A later replay might skip the last.
+	StopCleanly(v)
+	v.Program = ""
+	v.Configure(func(c *config.Config) { c.StateMemory = 1 }) // so that the states move to pages
+	return patient{Node: v, losePower: losePower}, b
+}
+
+// upgradeAmongFaults has the first starts of this release fail, later and later, until it has taken some payments or lived for seconds.
+// To search for new failures, add -count 10 -extreme-seed 0.
+func upgradeAmongFaults(t *testing.T, archive bool) {
+	p, b := bequeath(t, archive)
+	inherited, last := b.Count(), b.Entries[b.Count()-1].Height
+	w := newWitness(b, p.Node)
+	stopAsking, stop := w.keepAsking(), b.KeepPaying()
+	faults := 0
+	for life := 20 * time.Millisecond; life < 4*time.Second && b.Count() < inherited+100; life += time.Duration(Dice.Int64N(int64(life / 2))) {
+		Start(p.Node)
+		time.Sleep(life)
+		OneOf(p.crash, p.blackOut)()
+		faults++
+	}
+	t.Logf("%d faults, by seed %d", faults, ChosenSeed())
+	Start(p.Node)
+	p.AwaitCharter(HasEveryOperator)
+	stop()
+	w.awaitWhole()
+	stopAsking()
+	for height := last; height > 0 && (archive || height+50 > last); height-- {
+		b.CheckState(p.Client, height)
+	}
+	b.CheckRecovered(p.Node)
+	if pages := must.Get(filepath.Glob(filepath.Join(p.data().Application("ledger"), "state/pages/*"))); len(pages) < 1000 {
+		t.Errorf("the ledger has %d files of pages", len(pages))
+	}
+	StopCleanly(p.Node)
+}
