@@ -44,6 +44,7 @@ type peers struct {
 	signed   map[mesh.Peer]format.Height // the newest that it is known to have precommitted
 	noted    format.Height               // the newest whose signers are known
 	supplied map[mesh.Peer]time.Time     // when a reply of its last passed the checks
+	surveyed map[mesh.Peer]time.Time     // when each last answered a survey
 	open     map[*time.Time]mesh.Peer    // each call, by when it was sent
 }
 
@@ -58,7 +59,7 @@ func newPeers(config Config, metrics *metrics) *peers {
 		network: config.Network, engine: config.Engine, record: config.Blame, metrics: metrics,
 		linger: func(call func(context.Context)) { go call(context.Background()) },
 		order:  order, followerKeys: config.Followers, pullers: map[format.Part]*puller{},
-		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{},
+		oldest: map[mesh.Peer]format.Height{}, signed: map[mesh.Peer]format.Height{}, supplied: map[mesh.Peer]time.Time{}, surveyed: map[mesh.Peer]time.Time{},
 		open: map[*time.Time]mesh.Peer{}, relayed: config.Relayed,
 	}
 }
@@ -107,7 +108,7 @@ func (p *peers) candidates() []pull.Candidate {
 		if !p.network.Up(peer) {
 			continue
 		}
-		c := pull.Candidate{Peer: peer, Oldest: p.oldest[peer], Newest: p.signed[peer]}
+		c := pull.Candidate{Peer: peer, Oldest: p.oldest[peer], Newest: p.signed[peer], Answers: time.Since(p.surveyed[peer]) < surveyEvery}
 		if i < len(p.order) {
 			if c.Distrusted = p.record.Cost(int(peer)).Has(blame.AskedLast); c.Newest == p.noted {
 				c.Newest = math.MaxUint64

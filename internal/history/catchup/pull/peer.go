@@ -32,6 +32,7 @@ type Candidate struct {
 	Distrusted bool
 	Oldest     format.Height // that it can replay, by its own word
 	Newest     format.Height // that it has shown itself to hold
+	Answers    bool          // it has just answered a question that did not go through the scheduler
 }
 
 // Doubt ranks peers for a question about a height that goes to only a few. The lowest is the likeliest to hold it.
@@ -144,7 +145,7 @@ func (p *peer) load(piece *Piece) int {
 	if p.late {
 		load += lateCalls
 	}
-	if p.serving == 0 { // Each new peer costs a connection.
+	if p.serving == 0 && !p.Answers { // Each new peer costs a connection, and may be silent.
 		load++
 	}
 	if p.suspect || p.serving == 0 && (p.Newest < piece.Height || len(piece.open) > 0) {

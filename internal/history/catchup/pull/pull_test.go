@@ -120,6 +120,15 @@ func TestACopyGoesToAPeerThatIsKnownToAnswer(t *testing.T) {
 	}
 }
 
+func TestALonePieceAndItsCopyGoToPeersThatHaveAnsweredElsewhere(t *testing.T) {
+	r := newRig(6)
+	r.reach[3].Answers, r.reach[5].Answers = true, true
+	r.want(Piece{})
+	if calls := append(r.after(0), r.after(patience)...); len(calls) != 2 || calls[0].Peer != 3 || calls[1].Peer != 5 {
+		t.Errorf("the calls are %+v", calls)
+	}
+}
+
 func TestAStripeDoesNotQueueBehindAPage(t *testing.T) {
 	r := newRig(2)
 	r.want(Piece{Bytes: 4 << 20})
