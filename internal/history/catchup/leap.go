@@ -19,6 +19,8 @@ import (
 const (
 	// A node whose applications leap skips a replay that would last longer than leapTime.
 	leapTime = snapshotTime / 20
+	// An application that trails its own node leaps beyond trailBytes. That is 3 s of Tidewater's traffic.
+	trailBytes = 16 << 20
 	// leapPeers are tried before a snapshot. All pages come from one, since only together they can be checked.
 	leapPeers = 3
 )
@@ -62,6 +64,50 @@ func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
 	}
 }
 
+// keepUp has an application leap that trails its node, and reports whether it has. A machine that is too slow for the load
+// would otherwise fall ever further behind, unnoticed, and all would wait for that backlog once the quorum needs it.
+//
+// A leap that fails is followed by no snapshot, since the replay that it would have saved is short.
+func (s *Source) keepUp(ctx context.Context, part format.Part, app protocol.Application, info protocol.Info) (leapt bool, _ error) {
+	began := time.Now()
+	i := importer{source: s, app: app, part: part, height: s.trailTarget(part, info), deadline: began.Add(offerTimeout)}
+	if i.height == 0 {
+		return false, nil
+	}
+	defer func() {
+		if !leapt {
+			s.pauseImports(part, replayShare*max(time.Since(began), leapTime))
+		}
+	}()
+	if safe, err := s.maySkip(ctx, i, info, info.Height); !safe || err != nil {
+		return false, err
+	}
+	if err := s.history.Sync(); err != nil {
+		return false, err
+	}
+	i.deadline = time.Now().Add(offerTimeout)
+	return i.leap(ctx, info, nil)
+}
+
+// trailTarget returns the height to which an application should leap to keep up with its node, or zero.
+func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height {
+	last, _ := s.history.Last()
+	target := min(last, max(s.Newest(), importLag)-importLag)
+	if !info.Leaps || info.Height == 0 || info.Height >= target || s.beyondHalt(target) || s.importsPaused(part) {
+		return 0
+	}
+	if volume, err := s.history.Volume(info.Height); err != nil || volume <= trailBytes/int64(max(s.config.Scale, 1)) {
+		return 0
+	}
+	// Unless its root has lately moved it may have been down everywhere, and then nobody is ahead.
+	middle, middleErr := s.history.Certificate((info.Height + target) / 2)
+	end, endErr := s.history.Certificate(target)
+	if middleErr != nil || endErr != nil || middle.Manifest.App(part).Root == end.Manifest.App(part).Root {
+		return 0
+	}
+	return target
+}
+
 // leap tries to commit the importer's height on the state that info describes, and reports whether it has.
 // If it has not, the committed state is as it was. An error is the application's, or history's.
 func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) (_ bool, err error) {
@@ -98,7 +144,11 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 	s := i.source
 	s.leaping.Add(1)
 	defer s.leaping.Add(-1)
-	seeking, cancel := context.WithTimeout(ctx, lastChance)
+	patience := lastChance
+	if !i.deadline.IsZero() {
+		patience = min(patience, time.Until(i.deadline))
+	}
+	seeking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	start, startErr := s.certificate(seeking, info.Height)
 	end, endErr := s.certificate(seeking, i.height)

@@ -24,6 +24,13 @@ const leftAt = 5
 // jumped to the tip, and its copy is returned. Unless that is sound, it has run another height in the place of its last.
 // The first of its peers have the given manners from its jump on.
 func startLeaping(t *testing.T, sound bool, manners ...manner) (*network, *appkit.Host) {
+	n, app := startLeftBehind(t, sound, 0, manners...)
+	n.jump(n.nodes[0])
+	return n, app
+}
+
+// startLeftBehind is startLeaping before the jump. Each byte of history stands for scale.
+func startLeftBehind(t *testing.T, sound bool, scale int, manners ...manner) (*network, *appkit.Host) {
 	n := newNetwork(t, historytest.Genesis(validators, 3, window))
 	app := appkit.App{Name: "app0", Run: func(leg *appkit.Leg) error {
 		height := uint64(leg.Height)
@@ -37,7 +44,7 @@ func startLeaping(t *testing.T, sound bool, manners ...manner) (*network, *appki
 	for i := range hosts {
 		hosts[i] = must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: t.TempDir()}))
 		t.Cleanup(func() { _ = hosts[i].Close() })
-		n.open(i, vfs.NewMem(), Config{Snapshots: true, Applications: []protocol.Application{hosts[i]}})
+		n.open(i, vfs.NewMem(), Config{Snapshots: true, Scale: scale, Applications: []protocol.Application{hosts[i]}})
 	}
 	n.cluster.Start()
 	single := []protocol.Item{{Legs: []protocol.Leg{{Call: format.EncodeCall("fill")}}, Single: true}}
@@ -64,7 +71,6 @@ func startLeaping(t *testing.T, sound bool, manners ...manner) (*network, *appki
 	for i, m := range manners {
 		n.nodes[1+i].face.behave(m)
 	}
-	n.jump(n.nodes[0])
 	return n, hosts[0]
 }
 
@@ -129,6 +135,50 @@ func TestACopyWithAWrongStateBlamesNoPeerAndTakesASnapshot(t *testing.T) {
 	n, app := startLeaping(t, false)
 	if n.expectAtTip(app) == 0 || n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
 		t.Error("it has taken no snapshot, or has blamed an honest peer")
+	}
+}
+
+// Its node is at the tip, and could replay every height for it.
+func TestACopyThatTrailsItsNodeLeapsUnlessThatSavesLittleOrFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		scale   int
+		manners []manner
+		leaps   bool
+	}{
+		"far behind":        {scale: trailBytes, leaps: true},
+		"past a forger":     {scale: trailBytes, manners: []manner{forgeWrites}, leaps: true},
+		"a little behind":   {scale: 1},
+		"among all forgers": {scale: trailBytes, manners: []manner{forgeWrites, forgeWrites, forgeWrites}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, app := startLeftBehind(t, true, c.scale, c.manners...)
+			o, want := n.nodes[0], format.Height(leftAt)
+			if n.follow(o); c.leaps {
+				want = 4*window - importLag
+			}
+			leapt, err := o.RestoreApplication(n.ctx, 0, app, leftAt)
+			if info := must.Get(app.Info(n.ctx)); leapt != c.leaps || err != nil || info.Height != want || info.Root != n.heights[want-1].Manifest.Apps[0].Root {
+				t.Fatalf("leapt: %v, %v; the application is at %+v", leapt, err, info)
+			}
+			if unmade := must.Get(o.history.Unmade(0, leftAt, want)); len(unmade) > 0 {
+				t.Errorf("it has skipped the results of %v", unmade)
+			}
+			if !c.leaps && o.trailTarget(0, must.Get(app.Info(n.ctx))) != 0 {
+				t.Error("it would try at once")
+			}
+		})
+	}
+}
+
+func TestACopyWhoseApplicationWasDownEverywhereDoesNotSeekToLeap(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeftBehind(t, true, trailBytes)
+	n.grow(5*window, 0)
+	if n.follow(n.nodes[0]); n.nodes[0].trailTarget(0, must.Get(app.Info(n.ctx))) != 0 {
+		t.Error("it seeks a state that nobody may have")
 	}
 }
 
