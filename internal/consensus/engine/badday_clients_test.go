@@ -135,7 +135,10 @@ func (c *dayClients) settle(validator int, results format.Results) {
 	for _, segment := range results {
 		for _, result := range segment.List {
 			r := c.byID[result.ID]
-			if r.known == nil {
+			if r == nil {
+				c.day.t.Errorf("validator %d settles %v, which no client has signed", validator, result.ID)
+				continue
+			} else if r.known == nil {
 				r.known = make([]bool, len(c.doubt))
 			}
 			if r.known[validator] = true; r.answer.IsZero() && slices.Contains(r.entries, validator) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/lane"
 	"tidewater.example/megablock/internal/lane/signature"
@@ -38,8 +37,11 @@ const (
 	costPasses    = 3500 * time.Nanosecond // only the proposer
 	costLegs      = 2200 * time.Nanosecond
 	costApply     = 2 * time.Microsecond
+	costRestore   = 2 * time.Microsecond // in a leap: the node's own state
+	costWrites    = 2 * time.Microsecond // and the applications'; width 3
 
 	timeSlice = 3 * time.Millisecond
+	crawl     = 6
 )
 
 var costPacket = flag.Duration("packet", 220*time.Microsecond, "what one write to a peer costs, and one read")
@@ -50,6 +52,8 @@ type machine struct {
 	steal    float64 // the share of the time for which its host takes the cores away
 	memo     testMemo
 	lame     atomic.Bool // a signature takes it five times as long, on one core
+	blind    atomic.Bool // every signature seems right to it
+	crawls   atomic.Bool // all but its packets take it crawl times as long
 
 	mu   sync.Mutex
 	free [4]time.Time
@@ -88,7 +92,9 @@ func (m *machine) spend(ctx context.Context, wall time.Duration, width int) {
 		for range width {
 			done = later(done, m.book(now, min(wall, timeSlice)))
 		}
-		time.Sleep(done.Sub(now))
+		if time.Sleep(done.Sub(now)); m.crawls.Load() {
+			time.Sleep((crawl - 1) * done.Sub(now))
+		}
 	}
 }
 
@@ -124,55 +130,9 @@ func (m *machine) Each(claims []format.Claim) (right []bool, _ []signature.Hint)
 	}
 	m.spend(context.Background(), wall/time.Duration(width), width)
 	for _, claim := range claims {
-		right = append(right, claim.Signature[0] == 0)
+		right = append(right, claim.Signature[0] == 0 || m.blind.Load())
 	}
 	return right, make([]signature.Hint, len(claims))
-}
-
-// A costedApp stands for all twelve applications. It takes their time, and its root is a hash of its calls.
-type costedApp struct {
-	protocol.Application // nil: the rest is never called
-	machine              *machine
-
-	mu    sync.Mutex
-	roots []format.Hash // by version
-	info  protocol.Info
-}
-
-func newCostedApp(m *machine) *costedApp {
-	return &costedApp{machine: m, roots: []format.Hash{{}, {1}}, info: protocol.Info{Name: "a", Bundles: true, Version: 1, Root: format.Hash{1}}}
-}
-
-func (a *costedApp) Info(context.Context) (protocol.Info, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.info, nil
-}
-
-func (a *costedApp) Execute(ctx context.Context, request protocol.ExecuteRequest) (protocol.ExecuteResponse, error) {
-	a.machine.spend(ctx, perTx(costSegment, len(request.Items)), 3)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	state := slices.Clone(a.roots[request.Parent][:])
-	for _, item := range request.Items {
-		state = append(state, item.Legs[0].Call...)
-	}
-	a.roots = append(a.roots, format.Sum(state))
-	version := len(a.roots) - 1
-	return protocol.ExecuteResponse{Version: protocol.Version(version), Results: make([]protocol.Result, len(request.Items)), Root: a.roots[version]}, ctx.Err()
-}
-
-func (a *costedApp) Seal(_ context.Context, version protocol.Version) (format.Hash, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.roots[version], nil
-}
-
-func (a *costedApp) Commit(_ context.Context, version protocol.Version, height format.Height) (format.Height, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.info.Version, a.info.Root, a.info.Height, a.info.Durable = version, a.roots[version], height, height
-	return height, nil
 }
 
 // A grid joins machines in four regions. One goroutine delivers all messages, a millisecond

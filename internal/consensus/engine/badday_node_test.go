@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,13 +36,14 @@ import (
 type dayNode struct {
 	*outlet
 	Chain
-	day    *day
-	engine *Engine
-	lanes  *lane.Lanes
-	disk   vfs.FS
-	app    *costedApp
-	stop   func()
-	close  func() error
+	day      *day
+	engine   *Engine
+	lanes    *lane.Lanes
+	executor *execute.Executor
+	disk     vfs.FS
+	app      *costedApp
+	stop     func()
+	close    func() error
 
 	confirming sync.Map // see legs
 	turns      atomic.Int64
@@ -51,8 +54,8 @@ type dayNode struct {
 func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *dayNode {
 	n, g := &dayNode{outlet: d.outlets[i], day: d, disk: fs, app: app}, d.genesis
 	logger := slog.New(slog.DiscardHandler)
-	if d.plan.trace && i == d.observer {
-		logger = slog.New(slog.NewTextHandler(d.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if d.plan.trace {
+		logger = slog.New(slog.NewTextHandler(d.t.Output(), nil)).With("node", i)
 	}
 	record := blame.New(g, slog.New(slog.DiscardHandler), nil)
 	log := must.Get(batchlog.Open("batches", batchlog.Options{FS: fs}))
@@ -70,14 +73,18 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 		Capacity: lane.DefaultCapacity * 5 / 4 / *txScale, Scale: *txScale, NewVerifier: func() lane.Verifier { return n.machine },
 	})
 	runtime.GOMAXPROCS(procs)
-	source := catchup.New(catchup.Config{Genesis: g, Network: n, Blame: record, History: store, Log: log, Engine: e, Logger: logger})
+	source := catchup.New(catchup.Config{
+		Genesis: g, Network: n, Blame: record, History: store, Log: log, Engine: e, Held: lanes.Held, Logger: logger,
+		Applications: []protocol.Application{app}, Snapshots: true, Scale: *txScale,
+		ServeRate: catchup.DefaultServeRate / *txScale, BackfillRate: catchup.DefaultBackfillRate / *txScale,
+	})
 	executor := must.Get(execute.New(execute.Config{
 		Genesis: g, History: dayHistory{store, n}, Catchup: source, Network: n, Lanes: dayLanes{lanes, n}, Proposes: e.Proposes, Logger: logger,
 		Applications: []protocol.Application{app},
 		Source:       feed.New(feed.Config{Genesis: g, Network: n, Engine: e, Lanes: lanes, History: store, Catchup: source}),
 	}))
 	n.Handle(legsTopic, func(_ mesh.Peer, notice []byte) { n.legs(notice) })
-	n.engine, n.lanes, n.Chain = e, lanes, executor
+	n.engine, n.lanes, n.executor, n.Chain = e, lanes, executor, executor
 	n.close = func() error { return errors.Join(store.Close(), log.Close()) }
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
@@ -117,7 +124,7 @@ func (l dayLanes) Cut(round, failed int, below []*format.Batch) format.Cut {
 		return nil
 	}
 	return slices.DeleteFunc(l.Lanes.Cut(round, failed, below), func(run format.Run) bool {
-		return run.Lane == l.node.day.observer && l.node.attacks("shun")
+		return run.Lane == l.node.day.observer && l.node.attacks("shun", "usurp")
 	})
 }
 
@@ -131,6 +138,17 @@ func countTxs(batches []*format.Batch) (txs int) {
 type dayHistory struct {
 	execute.History
 	node *dayNode
+}
+
+// Last is how the executor begins to load a state, which after a leap takes time.
+func (h dayHistory) Last() (format.Height, int64) {
+	last, at := h.History.Last()
+	if x := h.node.executor; x != nil && last > x.Height()+1 {
+		app := h.node.day.nodes[h.node.day.observer].app
+		writes, _ := app.Writes(context.Background(), x.Height(), last-2, 0)
+		h.node.spend(context.Background(), perTx(costRestore, len(writes)*protocol.WritesPages/writeBytes), 1)
+	}
+	return last, at
 }
 
 func (h dayHistory) AddResults(height format.Height, part format.Part, results format.Results) error {
@@ -147,27 +165,36 @@ func (h dayHistory) AddResults(height format.Height, part format.Part, results f
 //	outage    the same, and it is one of half, so that a backlog grows
 //	restart   it is killed, and starts from its disk after a while
 //	withhold  as in cmd/trial: all that it sends goes to some only, and it answers no call
+//	handover  the same, from the moment at which another third wakes
 //	stingy    the same, but it answers calls
 //	inject    as in cmd/trial: stray and invalid batches, slander, forged proposals and framed lanes
 //	lie       as in cmd/trial: false answers to peers, and no receipts for clients
 //	silent    it votes and answers, and never proposes
 //	dawdle    it proposes as late as voters allow
 //	censor    it proposes empty cuts
-//	shun      its cuts leave out one lane
+//	shun      its cuts leave out one lane, and it tells no holdings and passes no turn of the faulty
 //	frame     it keeps its batches from the coming proposers, who then seem to leave them out
+//	usurp     it frames the honest proposers, and shuns as their deputy
+//	forge     it proposes and votes for forgeries, and all honest validators but two can check under half of the signatures
 //	lame      it is cut off, and one other validator can check under half of the signatures
 //	starve    it is honest and the only one, and its host takes 80% of its time
 func (n *dayNode) attacks(faults ...string) bool {
-	return n.day.faulty[n.self].Load() && slices.Contains(faults, n.day.plan.fault)
+	return n.day.faulty[n.self].Load() && slices.Contains(faults, strings.Replace(n.day.plan.fault, "handover", "withhold", 1))
 }
 
-func (n *dayNode) txsOf(manifest []byte) (txs int) {
+func (n *dayNode) txsOf(manifest []byte) int { return countTxs(n.batchesOf(manifest)) }
+
+func (n *dayNode) batchesOf(manifest []byte) (batches []*format.Batch) {
 	for _, run := range must.Get(format.ParseManifest(manifest)).Cut {
 		for b := n.lanes.Held(run.Tip); b != nil && run.Count > 0; b, run.Count = n.lanes.Held(b.Prev), run.Count-1 {
-			txs += len(b.Txs)
+			batches = append(batches, b)
 		}
 	}
-	return txs
+	return batches
+}
+
+func hasForgery(b *format.Batch) bool {
+	return slices.ContainsFunc(b.Txs, func(tx *format.Tx) bool { return bytes.Equal(tx.Legs[0].Call, make([]byte, 4)) })
 }
 
 func (n *dayNode) Propose(ctx context.Context, round Round) ([]byte, error) {
@@ -179,6 +206,12 @@ func (n *dayNode) Propose(ctx context.Context, round Round) ([]byte, error) {
 			if b := n.stray(owner, false); b != nil && owner != n.self {
 				n.handlers[lane.TopicBatch.ID](mesh.Peer(owner), b)
 			}
+		}
+		time.Sleep(30 * time.Millisecond)
+	}
+	if n.attacks("forge") { // Voters first meet it in the round.
+		if b := n.stray(n.self, true); b != nil {
+			n.handlers[lane.TopicBatch.ID](n.Self(), b)
 		}
 		time.Sleep(30 * time.Millisecond)
 	}
@@ -232,13 +265,26 @@ func (n *dayNode) legs(notice []byte) func() {
 }
 
 // An average is safe for concurrent use.
-type average struct{ sum, count atomic.Int64 }
+type average struct{ sum, count, last atomic.Int64 }
 
-func (a *average) note(took time.Duration) { a.sum.Add(took.Milliseconds()); a.count.Add(1) }
-func (a *average) take() int64             { return a.sum.Swap(0) / max(a.count.Swap(0), 1) }
+func (a *average) note(took time.Duration) {
+	a.sum.Add(took.Milliseconds())
+	a.count.Add(1)
+	a.last.Store(took.Milliseconds())
+}
+
+func (a *average) take() int64 { return a.sum.Swap(0) / max(a.count.Swap(0), 1) }
 
 func (n *dayNode) Verify(ctx context.Context, round Round, manifest []byte) bool {
 	ok := n.Chain.Verify(ctx, round, manifest)
+	if !n.day.faulty[n.self].Load() && slices.ContainsFunc(n.batchesOf(manifest), hasForgery) {
+		if n.lanes.Busy() {
+			n.day.forgeries.Add(1)
+		}
+		if ok {
+			n.day.t.Errorf("validator %d accepts a forgery at height %d", n.self, round.Height)
+		}
+	}
 	if ok {
 		n.legs(fmt.Append(nil, round.Height, round.Number, n.txsOf(manifest)))()
 	} else if !n.day.faulty[n.self].Load() && !n.day.faulty[round.Proposer].Load() && n.engine.Newest() < round.Height {
@@ -273,7 +319,7 @@ func (n *dayNode) scheme(ctx context.Context) error {
 }
 
 func (n *dayNode) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
-	if topic != lane.TopicBatch || !n.day.faulty[n.self].Load() {
+	if topic != lane.TopicBatch {
 		n.outlet.Handle(topic, handler)
 		return
 	}
@@ -286,7 +332,7 @@ func (n *dayNode) Handle(topic mesh.Topic, handler func(mesh.Peer, []byte)) {
 }
 
 func (n *dayNode) Send(to mesh.Peer, topic mesh.Topic, message []byte) {
-	if topic.ID == lane.TopicHoldings.ID && n.attacks("inject") {
+	if topic.ID == lane.TopicHoldings.ID && n.attacks("inject", "shun") {
 		message = noHoldings
 	}
 	n.outlet.Send(to, topic, message)
@@ -306,9 +352,15 @@ func (n *dayNode) BroadcastSoon(topic mesh.Topic, message []byte) {
 
 func (n *dayNode) intercept(topic mesh.Topic, message []byte) bool {
 	switch {
+	case n.attacks("shun") && topic.ID == lane.TopicHoldings.ID:
+		return true
+	case n.attacks("shun", "usurp") && topic == wire.PassTopic:
+		turn := must.Get(wire.ParseTurn(message))
+		proposer := n.engine.proposers.expected(turn)
+		return proposer == nobody || n.day.faulty[proposer].Load()
 	case n.attacks("silent", "dawdle", "censor"):
 		return topic == wire.PassTopic
-	case n.attacks("frame") && topic.ID == lane.TopicBatch.ID:
+	case n.attacks("frame", "usurp") && topic.ID == lane.TopicBatch.ID:
 		next := wire.Turn{Height: n.engine.Newest() + 2}
 		victim := n.engine.proposers.expected(n.engine.inbox.firstLive(next))
 		for to := range n.outlets {

@@ -194,6 +194,24 @@ func TestAStarvedVoterThatIsNeededKeepsUp(t *testing.T) {
 	}
 }
 
+// Of the peers that have what it lacks, two in five answer no call.
+func TestAThirdThatWakesAsAnotherWithholdsWaitsForNoSilentPeer(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "handover", away: 11 * time.Second, seconds: 4, seed: 1, slowness: 0.55, stall: 12 * time.Millisecond}.run(t)
+	if back, last := d.returns.count.Load(), d.returns.last.Load(); back != 2 || last > 3000 {
+		t.Errorf("%d have voted again, the last after %d ms", back, last)
+	}
+}
+
+// A third proposes and prevotes forgeries. With it, the honest validators that are behind with signatures would be a quorum.
+func TestAThirdCannotForgeThroughVouching(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	d := dayPlan{validators: 7, fault: "forge", leaders: 2, seconds: 8, seed: 1, slowness: 1, stall: 12 * time.Millisecond}.run(t)
+	if d.forgeries.Load() == 0 {
+		t.Error("no voter has met a forgery while it was behind")
+	}
+}
+
 // Two proposers in a row answer the roll call and propose nothing, while 30,000 transactions come a second.
 func TestASilentSuccessorCostsNoMoreThanTheFirst(t *testing.T) {
 	slowtest.SkipIfShort(t)
