@@ -49,6 +49,7 @@
 - [model](model.md): A model of the engine as it is
 - [money](money.md): Where the money is, in twelve applications
 - [near-a-full-disk](near-a-full-disk.md): Near a full disk
+- [needed-and-behind](needed-and-behind.md): When the quorum needs a validator that is behind
 - [no-gain](no-gain.md): Prototypes for speed that gained nothing
 - [one-signature](one-signature.md): One signature for many transactions
 - [owed-signatures](owed-signatures.md): Signatures that a starved voter owes

@@ -36,6 +36,6 @@ by two new calls, `Writes` and `Apply`. The node seals the result, and commits i
 
 ## What is left
 
-- It has not been timed on a quiet machine, beside the commit before it, or at 100 validators. The rig in fake time scales its bytes down, so its nodes would never choose a leap.
+- It has not been timed on a quiet machine, beside the commit before it, or at 100 validators. [The rig in fake time](needed-and-behind.md) has since learnt to leap.
 - One application that cannot leap, as no ABCI one can, keeps its whole node to the old rule.
 - A follower whose only honest link carries no more than the chain's bytes still stays behind, since it must replay from its jump to the tip.
