@@ -7,7 +7,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -81,7 +83,20 @@ func Handler(config Config) http.Handler {
 	}, log.NewNopLogger())
 	mux := http.NewServeMux()
 	mux.Handle("POST /{$}", http.MaxBytesHandler(methods, maxRequestBytes))
-	return http.NewCrossOriginProtection().Handler(mux)
+	return http.NewCrossOriginProtection().Handler(byOwnName(mux))
+}
+
+// byOwnName keeps a page from passing for the same origin by having its name resolve to loopback (DNS rebinding).
+func byOwnName(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		name := (&url.URL{Host: r.Host}).Hostname()
+		if local != nil && local.IP.IsLoopback() && net.ParseIP(name) == nil && !strings.EqualFold(name, "localhost") {
+			http.Error(w, "on loopback, call this gateway localhost or by its IP address", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (g *gateway) status(c *rpc.Context) (*results.ResultStatus, error) {
