@@ -165,7 +165,7 @@ func (s *settings) peers(executed format.Height) []mesh.Validator {
 func (n *node) addHandover(executor *execute.Executor) {
 	network := n.network
 	if n.relay != nil { // A follower may need links to find a seat.
-		network = n.relay.Network
+		network = n.relay.Lobby()
 	}
 	n.links.Serve(network, func() []byte {
 		if c, err := n.consensus.Certificate(n.consensus.Newest()); err == nil {

@@ -105,12 +105,13 @@ func (n *node) guard(server *api.Server) {
 
 // recallNetwork returns what a follower goes by until a validator answers. One that has history and
 // no mark ran before there were marks, and may be all that is left of its network, so it does not wait.
+// Passes came after marks, and only from validators that have members.
 func (n *node) recallNetwork() api.Strangers {
 	mark, _ := os.ReadFile(n.home.NetworkMark())
 	switch height, _ := n.history.Last(); {
 	case string(mark) == networkMarks[false]:
 		return api.RefusedByNetwork
-	case string(mark) == networkMarks[true] || height > 0:
+	case string(mark) == networkMarks[true] || height > 0 && n.pass == nil:
 		return api.Served
 	}
 	return api.Undecided

@@ -56,6 +56,15 @@ func (n *node) loadPass() (err error) {
 	return err
 }
 
+// dialled returns the validators that the mesh starts with. A follower with a pass has none: its sources will stand there.
+func (n *node) dialled() []mesh.Validator {
+	validators := n.peers(math.MaxInt64)
+	if n.pass != nil {
+		clear(validators)
+	}
+	return validators
+}
+
 // openRelay gives a validator, and a follower with a pass, their part in feeding followers.
 func (n *node) openRelay() error {
 	c := relay.Config{Book: n.book, Key: n.nodeKey, Mesh: n.mesh, Network: n.network, Logger: n.log, Metrics: n.metrics}

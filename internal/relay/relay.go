@@ -138,6 +138,26 @@ func (r *Relay) Handle(topic mesh.Topic, handle func(mesh.Peer, []byte)) {
 	})
 }
 
+// Lobby returns the network on which a follower is answered without a seat. Its pass must still hold,
+// since the mesh remembers a key that it has admitted once.
+func (r *Relay) Lobby() mesh.Network { return lobby{r.Network, r} }
+
+type lobby struct {
+	mesh.Network
+	relay *Relay
+}
+
+func (l lobby) Serve(topic mesh.Topic, answer func(context.Context, mesh.Peer, []byte) ([]byte, error)) {
+	l.Network.Serve(topic, func(ctx context.Context, from mesh.Peer, request []byte) ([]byte, error) {
+		if credential, isVisitor := l.relay.config.Mesh.Visitor(from); isVisitor {
+			if _, err := l.relay.checkPass(credential); err != nil {
+				return nil, err
+			}
+		}
+		return answer(ctx, from, request)
+	})
+}
+
 // PassOn has a follower answer a topic's calls by making each of one of its sources.
 func (r *Relay) PassOn(topic mesh.Topic, timeout time.Duration) {
 	r.Serve(topic, func(ctx context.Context, _ mesh.Peer, request []byte) ([]byte, error) {

@@ -2,6 +2,7 @@
 
 <!-- Generated by journal/index. -->
 
+- [attack-on-followers-and-reads](attack-on-followers-and-reads.md): An attack on followers, past reads and the members' gate
 - [attack-on-signers-and-charter](attack-on-signers-and-charter.md): An attack on signers, the charter and the index
 - [attacks-until-be37683](attacks-until-be37683.md): What each attack cost at be37683, and its tests
 - [audits-after-be37683](audits-after-be37683.md): The black-box audit after be37683
