@@ -264,7 +264,9 @@ func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {
 		c, complaint := n.Connect(v), ""
 		Await(t, "a recovery from damage to "+path+", or a complaint", func() bool {
 			complaint = damageNamed.FindString(v.Logs())
-			return complaint != "" || v.Status().GetVoting() && b.ServedBy(c)
+			// The copy grows ever older, so the node may leap. It then votes before it has its history back.
+			status := v.Status()
+			return complaint != "" || status.GetVoting() && status.GetBackfillHeights() == 0 && b.ServedBy(c)
 		})
 		t.Logf("%s: %.300s", path, complaint)
 		v.Process.Stop()

@@ -97,6 +97,7 @@ func (r *recorder) stop() *auditRecord {
 
 // follow records the verified chain, against which all else is judged.
 func (r *recorder) follow(ctx context.Context) {
+	adoptions := len(r.n.Genesis.Validators)
 	for m, err := range r.n.Client.Megablocks(ctx, false, client.ReadOptions{Height: 1}) {
 		if err != nil {
 			if ctx.Err() == nil {
@@ -104,6 +105,14 @@ func (r *recorder) follow(ctx context.Context) {
 			}
 			return
 		}
+		// Each validator sends one node leg, to adopt the charter. Nothing else applies without an application.
+		m.Unrun = slices.DeleteFunc(m.Unrun, func(s client.Settled) bool {
+			adopts := adoptions > 0 && s.Outcome.Status == format.Applied
+			if adopts {
+				adoptions--
+			}
+			return adopts
+		})
 		r.write(func(record *auditRecord) {
 			record.times = append(record.times, time.UnixMilli(m.Certificate.Manifest.Time))
 			for _, s := range slices.Concat(slices.Concat(m.Singles...), m.Bundles, m.Unrun) {
