@@ -62,3 +62,43 @@ The three runs took 142 core-hours.
 
 Since then a returning or trailing copy leaps, a needed voter waits at its own machine's pace, and the rig has both collapses. Do they still come on real machines?
 The rig guessed wrongly once, so only the same cluster can tell: 100 validators of four cores and four generators, for one whole bad day.
+
+## The second answer
+
+**They still come.** Commit abfa9df6 ran the whole bad day once, on other machines, with a yardstick of 61 µs. The median machine lost 1 to 5% of its time, and the worst three of a phase 9 to 63%.
+It broke no rule and answered every request, in at most 1.44 attempts outside `no_quorum`. It took 89 core-hours.
+
+| p99 in ms | be37683 | 8310d35e | abfa9df6 | Its ms a height |
+|---|---|---|---|---|
+| `warmup` | 1,620 | 1,840 | 985 | 197 |
+| `shared`, bystanders | 1,990 | 1,930 | 900 | 191 |
+| `local` | 1,790 | 1,310 | 830 | 219 |
+| `paused` | 54,500 | 26,800 | 3,980 | 681 |
+| `waking` | 41,200 | 7,750 | 4,980 | 370 |
+| `power` | 44,000 | 6,300 | **23,600** | 1,048 |
+| `rebooting` | 31,200 | 2,520 | 5,100 | 625 |
+| `slow_links` | 6,100 | 2,210 | 2,070 | 463 |
+| `together` | 1,740 | 990 | 1,320 | 285 |
+| `equivocate` | 2,780 | 1,195 | 1,030 | 208 |
+| `withhold` | 4,160 | 2,540 | **23,700** | 1,041 |
+| `inject` | 4,220 | 3,780 | 2,660 | 325 |
+| `lie` | 2,210 | 1,460 | 4,880 | 280 |
+
+The three columns are from three sets of machines, so no difference between them is a measured gain or loss.
+
+- In `power` the median was 4 s, and the tail was bundles: 1,056 settled a second, of 1,800.
+- In `withhold` only 24 heights committed in 25 s, and 22,900 transactions a second.
+- The last of a third rejoined 24.5 s after its pause, 59.5 s after its power cut and 107 s after its kill.
+- The backlog after `no_quorum` drained at 42,000 a second. A validator held up to 5.2 GiB.
+
+## be37683 at other rates
+
+One run each, on 100 four-core machines. At 6,000 a second the p99 was 635 in `warmup`, 1,390 in `paused`, 1,370 in `waking`, 1,870 in `power`, 1,770 in `rebooting`, 1,940 in `withhold`, 755 in `inject` and 640 in `lie`.
+A calm validator used 1.1 cores at that rate and 1.7 at 30,000, and its whole machine 1.8 and 2.6.
+
+| Calm, `--client even`, offered tx/s | 30,000 | 45,000 | 60,000 | 75,000 | 100,000 |
+|---|---|---|---|---|---|
+| p99 after each step's first 3 s | 1,075 | 2,600 | 3,440 | over 1% unanswered | the same |
+| Settled a second | 30,000 | 42,900 | 57,100 | 53,900 | 50,500 |
+
+The generator was late in the last two steps.
