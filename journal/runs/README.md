@@ -13,5 +13,6 @@
 - [growth](growth.md): Growth in a long run
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
+- [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
