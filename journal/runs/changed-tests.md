@@ -63,7 +63,7 @@ The rule and the 15 s are otherwise unchanged. The reader made this change, and 
 
 ## After 36d1c356
 
-Another model that wrote none of them read the whole difference of the tests, the harness, the simulation, the models, `trial` and `.ci/run` up to fb414500, new files included.
+Another model that wrote none of them read the whole difference of the tests, the harness, the simulation, the models, `trial` and `.ci/run` up to 71958b40, and the new files but for a few of the last.
 Where an assertion was gone, it put that back in a scratch copy and ran it. Changes that only add a check, or follow a signature, are not listed.
 
 ### Mended since the first reading
@@ -78,13 +78,16 @@ Where an assertion was gone, it put that back in a scratch copy and ran it. Chan
 
 | Test | What it no longer demands | Verdict |
 |---|---|---|
-| `TestEveryValidatorIsReplacedUnderLoad` | That a removed validator stops being ready. That went when it came to stay connected for 64 heights. | Needless: with the assertion back it passes, and no other test has it. |
-| `TestAnArchiveSkipsNothingThatAPeerIsStillSending` | That twelve heights arrive. It looks only at the first. | Needless: all twelve do. |
-| `TestNoLiarHoldsAnArchiveForGood` (gone) | That a liar which declines at the last moment cannot hold an archive. | Its other two liars are in `TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne`, with one hour for two. This one has no successor. Staged anew, it holds the archive for 38 minutes. |
+| `TestEveryValidatorIsReplacedUnderLoad` | That a removed validator stops being ready. That went when it came to stay connected for 64 heights. | Needless: with the assertion back it passes, and no other test had it. It is restored. |
+| `TestAnArchiveSkipsNothingThatAPeerIsStillSending` | That twelve heights arrive. It looks only at the first. | Needless: all twelve do. It is restored. |
+| `TestNoLiarHoldsAnArchiveForGood` (gone) | That a liar which declines at the last moment cannot hold an archive. | Its other two liars are in `TestLiarsThatTakeTurnsHoldAnArchiveNoLongerThanOne`, with one hour for two. This one had no successor, and now has `TestALiarThatDeclinesWhatItListsHoldsNoArchiveForGood`. It holds the archive for 38 minutes. |
 | `TestAPeerThatClaimsEveryHeightHidesNoKeeperAndIsNamed` | That the backfill ends beside that liar, after a few claims. | As ruled: no peer ends a want. The status must name the liar. |
 | `TestAnImportThatAlwaysFailsAndKeepsItsChunksGivesWayToANewerHeight` | That the import gives way within 25 heights. The chain now grows by 170 between tries. | It was marked, so nothing that held is lost. But the bug is bounded to 512 heights, and not gone. |
 | `TestAnArchiveComesBackWhileAnApplicationIsDown`, `TestAnArchiveComesBackBesideAnApplicationWithoutSnapshots`, `TestABadSectorOfItsOnlySourceKeepsNoFollowerFromItsSnapshot` | That an archive's history waits for its applications and keepers before it jumps. | By design only its applications wait. `TestAnArchiveReturnsWithoutAnApplicationWhichLaterRunsAllThatItHolds` shows that they lose nothing by it, but only on the kit. |
 | `TestMembersNeedCredentialsThatTheNetworkCannotRead` | That a member without credentials is refused at the start. | By design: it is nobody, which `TestDeletingAMembersLastTokenRevokesIt` now demands unmarked. |
+| `TestHoldingsOfFullLanesCostACutLittle` | Its limit on CPU time under the race detector. | That measured the detector. Two other stages run it. |
+| `expectBack`, in three tests of upgrades | That no stall was reported before the first receipt. | That is before any step of an upgrade. Every other alarm still counts. |
+| `.ci/run` | From e9f5c5c8 on, the stages `smoke` and `byzantine` had no code. | The first reading did not cover this file. b0db027d restores them. |
 
 ### Changed, and as strict
 
@@ -100,3 +103,14 @@ Where an assertion was gone, it put that back in a scratch copy and ran it. Chan
 | `testdata/forgeries.json` | Each forger has 256 heights at once, for five times 12. | In 12 it mostly drew no term. It also keeps its turns when it lags. |
 | The simulation | Some motions change the roster, applications leap, and two lemmas check the wants. | Both moved plants must still be caught. A roster changes only by scaling every power, so no seed has other validators than its first. |
 | The bad day's rig | A message whose topic rides with a vote costs no CPU. | It follows the product. Its figures rest on that assumption. |
+| `TestOnlyOverAThirdOfTheLanesCanShowThatANodeIsBehind` | Its floods have valid signatures. | The sizes and verdicts are the same. Two new rows demand that forged floods show nothing. |
+| `TestAStrangerCannotKeepAPayeeFromItsMoney`, `TestAStrangerCannotKeepAnAccountFromItsReferences` | They pass unmarked, with a founder for the victim. | The old demand stays, marked, in two tests of a newcomer. So the bug is narrowed, and not gone. |
+| `TestADiskThatHistoryHasFilledIsMendedByALowerRetention` | It settles twice the later retention before it takes the room away. | The room, the retention and the bound are the same, and there is always something to prune. |
+| `TestMegablocksAreEncodedInTurn`, `TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand` | Each waits for its last step to end before the next. | No limit has changed, and neither bounded that time. |
+| The simulation's `isWhole` | A record that has signed above its abstention is whole. | The operator then helps less often. |
+| The bad day's attacks | Its nodes leap, and the third that shuns also hides its holdings. | The limits, seeds and loads are the same. |
+
+### The audit's own rules
+
+The reader changed four, for the reasons in [the runs' record](audits-after-be37683.md): the twin's, `reach`, and the waits for open transactions and for a halt. Another model read those changes and agreed.
+It did not read the later allowance in `reach` for a copy that trails its node by 16 MiB. That follows a promise which the product has narrowed: an application that crashes under heavy load may now leap over heights that it had served.
