@@ -63,7 +63,7 @@ The rule and the 15 s are otherwise unchanged. The reader made this change, and 
 
 ## After 36d1c356
 
-Another model that wrote none of them read the whole difference of the tests, the harness, the simulation, the models, `trial` and `.ci/run` up to 71958b40, and the new files but for a few of the last.
+Another model that wrote none of them read the whole difference of the tests, the harness, the simulation, the models, `trial` and `.ci/run` up to abfa9df6, and the new files but for a few of the last.
 Where an assertion was gone, it put that back in a scratch copy and ran it. Changes that only add a check, or follow a signature, are not listed.
 
 ### Mended since the first reading
@@ -87,6 +87,8 @@ Where an assertion was gone, it put that back in a scratch copy and ran it. Chan
 | `TestMembersNeedCredentialsThatTheNetworkCannotRead` | That a member without credentials is refused at the start. | By design: it is nobody, which `TestDeletingAMembersLastTokenRevokesIt` now demands unmarked. |
 | `TestHoldingsOfFullLanesCostACutLittle` | Its limit on CPU time under the race detector. | That measured the detector. Two other stages run it. |
 | `expectBack`, in three tests of upgrades | That no stall was reported before the first receipt. | That is before any step of an upgrade. Every other alarm still counts. |
+| `TestADamagedFileEndsInARecoveryOrAClearStop` | Every receipt as soon as the node votes. It now asks once the backfill is done, and does not run under the race detector. | A node that has leapt may say *pruned* meanwhile. But a false *unknown* in that time would pass here too. The black-box audit asks throughout, for seven kinds of file. |
+| `TestAuditOfTheBareAPI` | That somebody sent every transaction. It leaves out as many applied node legs as there are validators. | They adopt the charter. It does not check that they do, which the black-box audit's rule `charter` does. |
 | `.ci/run` | From e9f5c5c8 on, the stages `smoke` and `byzantine` had no code. | The first reading did not cover this file. b0db027d restores them. |
 
 ### Changed, and as strict
