@@ -1,6 +1,6 @@
 # The black-box audit after be37683
 
-Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine that ran other tests meanwhile, with a load of two to twelve times its cores. The first two did not try P54, since the surge had nothing refused.
+Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine that ran other tests meanwhile, with a load of two to twelve times its cores. The first two and the last did not try P54, since the surge had nothing refused.
 
 | Commit | Last line |
 |---|---|
@@ -8,6 +8,7 @@ Each run was `ACCEPT=P9,P25 audit/run bin/megablock`, on a machine that ran othe
 | 420e1caf | `FAIL broken=P9,P14,P16,P25,P43,P45,P66 kept=66/74 accepted=P9,P25 faults=117 skipped=0 unstaged=0 violations=5 lies_caught=97/97 seconds=824` |
 | c404755e | `FAIL broken=P9,P11,P25,P26,P49,P60 kept=68/74 accepted=P9,P25 incomplete=returns faults=117 skipped=0 unstaged=1 violations=864 lies_caught=97/97 seconds=943` |
 | fb414500, with the new rules below | `FAIL broken=P9,P25,P70,P71 kept=70/74 accepted=P9,P25 faults=119 skipped=0 unstaged=0 violations=4 lies_caught=100/100 seconds=1060` |
+| abfa9df6 | `FAIL broken=P9,P25,P49 kept=70/74 accepted=P9,P25 faults=119 skipped=0 unstaged=0 violations=3 lies_caught=100/100 seconds=926` |
 
 Two runs between the first two were stopped early: one shared its ports with another audit, which can no longer happen, and one was overtaken by a change of the seeds.
 
@@ -42,3 +43,12 @@ All four promises that broke were the audit's fault.
   The audit gave a start of all nodes, 20 heights and the halt 20 s together, and the first two took 16. When it killed the nodes, two had saved the height and were about to exit. None had run beyond it.
   No document promises a time, so the audit was at fault. The halt now has 15 s from when the height is reached, where an idle machine used to leave it about 16.
   The start and the 20 heights have the 60 s of any recovery, which is more than before.
+
+## On abfa9df6
+
+- **P49: one read was pruned at the very height of a leap.** In "equal: old data on over a third", validator2 jumped to 1021, and its copy of `voting` leapt there. 0.4 s later, at 1023 and ready,
+  it called a read of 1021 pruned and named 1022. Six seconds later, during its backfill, it answered a read of 1021 in another application.
+  By reading, `Server.query` refuses a named height that history does not hold whole, and after a jump that includes the jump's own height until the backfill brings its results.
+
+  It is a refusal and no wrong answer. But the promise excepts only what lies *below* a leap, and a client that is answered at the newest height may ask for that height again. So **the product misses its promise by one height.**
+  The rule is unchanged, and the audit was not run again. Until the product or the promise changes, a run fails whenever a read falls on that height in that moment, as this one alone did in three runs with leaps.
