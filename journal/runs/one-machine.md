@@ -34,7 +34,7 @@ In the node's profile, signatures take 47%, the lanes 7%, and Go's scheduler and
 - **Calm already takes 1.6 to 1.7 of a validator's two cores.** So a tenth more CPU decides between 1.5 s and 10.
 - **The first run at this size was the worst or next to it on every machine.** We think that it pays for fresh pages. A validator grows by 50 MB a second in its first half minute, and on a like machine the first touch of a page cost 9 µs, against 2.3 later.
 - **`waking` failed in every run**, also after a `starved` of 905. The chain settles 13,000 to 17,000 a second from the moment that the four return, and they need 7 to 14 s to be back.
-  The median validator uses no more cores than before. In a smaller rig a height took two rounds, and the steps of the applications that served the leap took three times as long.
+  The median validator uses at most a fifth more cores than before. In a smaller rig a height took two rounds, and the steps of the applications that served the leap took three times as long.
   The cause is not known. Suspects are the merges for `Writes`, which run at full priority, and the turns of returning proposers. Start here.
 
 ## The others, at `b0db027d`
@@ -49,7 +49,16 @@ One run each, with `--validators 4 --client shipped`, in this order on one machi
 | `rush.json --cores 4 --only warmup,crowd` | failed | bystanders' p99 6,650 |
 | `pool.json --cores 6` | passed | 30,000 bundles a second with a p99 of 605 |
 
-On another machine `c404755e` passed `peak.json --only warmup,peak`, with a p99 of 575 and a CPU of 46. As in `starved.json`, a validator's return is worse than its absence.
+As in `starved.json`, a validator's return is worse than its absence. `peak.json --only warmup,peak` passes in some runs:
+
+| Node | p99 in `peak`, against 600 | CPU |
+|---|---|---|
+| `c404755e`, after a run of `starved.json` | 575 | 46 |
+| `b0db027d`, another machine's first run | 8,350 | 53 |
+| `be37683` with `--capacity 200000`, its second | 1,095 | 46 |
+| `b0db027d`, its third | 550 | 44 |
+
+Both misses of `peak` at `b0db027d` needed more memory than any earlier run on their machine.
 
 ## What was tried, and not kept
 
