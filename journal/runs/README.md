@@ -15,4 +15,5 @@
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
+- [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release

@@ -1,0 +1,26 @@
+# Sweeps of the simulation before the second release
+
+Each row is `go test ./internal/simulation -run '^TestSeeds$' -seeds RANGE`, with nothing that the seeds draw narrowed. A quarter of the seeds have whole nodes.
+Main moved during the first sweep, so each 3,000 ran on the newest commit of the moment. They took two to three minutes on eight busy cores.
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 20320001 to 20324000 | cedbe8b7 | 20322074 |
+| 20290001 to 20320000 | From 64d1a8d1 to b0db027d | 20298789, at ce7ae91c |
+| 20330001 to 20339000 | 71958b40 | 20330555 |
+| 1 to 6000, and the planted bugs | abfa9df6 | None |
+| 20290001 to 20311000, again | abfa9df6 | None. The rest were not run again, for want of time. |
+
+## Every failure
+
+The first four rows are from earlier sweeps. A change alters what a seed does, so the first three were replayed at 5d8c70d8 with their cures.
+
+| Seed | At fault | Cause | State |
+|---|---|---|---|
+| 20272424, 20272936 | The product | [An import awaited a pruned certificate](../bugs/history/import-awaited-a-pruned-certificate.md) | Mended |
+| 20274632 | The product | [An opening was taken for a lie](../decisions/rolled-back-disk.md#what-the-simulation-found-later) | Mended |
+| 20280220 | The product | The unit of power decided whether a reboot needs an operator (same entry) | Mended |
+| 9415720, 12221732 | The product | [A distant honest peer stood idle](../decisions/pull-scheduler.md#two-seeds) | Mended; both passed at cedbe8b7 |
+| 20322074 | The product | A key that rebooted during its recovery did not call its operator (as for 20274632) | Mended |
+| 20298789 | The simulation | While all nodes were starting, its operator took an old abstention for an open one, and gave up a whole record | Mended |
+| 20330555 | The simulation | Its own copy of the rule of five sixths, `couldHideAQuorum`, does not count in the powers' unit. With powers of 6, 2 and 2 it objects to a recovery that it allows with 3, 1 and 1. | Open at abfa9df6 |
