@@ -8,6 +8,7 @@ import (
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -41,6 +42,24 @@ func TestTheNewestMegablockIsNotCalledPrunedAfterASnapshot(t *testing.T) {
 	}
 	if reply, err := getMegablock(t, node, &apiv1.GetMegablockRequest{}); reply.GetHeight() != restored+1 {
 		t.Errorf("the newest is height %d: %v", reply.GetHeight(), err)
+	}
+}
+
+func TestTheStateAtWhichANodeLandedStaysReadable(t *testing.T) {
+	chain := apitest.NewChain(t, 1)
+	for range 2 * apitest.Window {
+		chain.Commit(apitest.Plan{})
+	}
+	chain.Restore()
+	node, landed := chain.Serve(0, nil), chain.Height()
+	node.Set(apitest.Health{Answer: []byte("a"), Sought: heights.Of(heights.Range{Last: landed})})
+	chain.Commit(apitest.Plan{})
+
+	reply, err := node.Service.Query(t.Context(), connect.NewRequest(&apiv1.QueryRequest{
+		Application: apitest.Notes, Question: &apiv1.QueryRequest_CallText{CallText: "all"}, Height: uint64(landed),
+	}))
+	if err != nil || reply.Msg.GetHeight() != uint64(landed) {
+		t.Fatalf("the reply is %v, %v; want one at height %d", reply, err, landed)
 	}
 }
 

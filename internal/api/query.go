@@ -156,6 +156,11 @@ func (s *Server) queryNewest(ctx context.Context, part format.Part, question pro
 	}
 }
 
+// landedAt reports whether the node has jumped to a height, and has yet to fetch its megablock. It has that state and its certificate.
+func (s *Server) landedAt(height format.Height) bool {
+	return height+1 >= s.history.Oldest() && s.regains(height)
+}
+
 // query puts a question to an application, at the question's height and at no other.
 // The height is exact if the client chose it. Otherwise it was the application's newest
 // a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
@@ -174,7 +179,7 @@ func (s *Server) query(ctx context.Context, part format.Part, question protocol.
 	// An application may go on with a query whose caller has left, so that must not free its turn.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxApplicationWait)
 	defer cancel()
-	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) {
+	if oldest := s.oldest(); exact && question.Height < oldest && !s.history.Keeps(question.Height) && !s.landedAt(question.Height) {
 		return answer, prunedBelow(s.answering(ctx, part, question, max(oldest, s.executor.OldestQueryHeight(ctx, part))))
 	}
 	c, err := s.history.Certificate(question.Height)
