@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/cmd/trial/internal/workload"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/node/config"
 )
 
@@ -34,7 +35,7 @@ func Wrap(app appkit.App, as workload.App, home config.Home, panel *Panel) appki
 	entries := cues.entries[:cues.count]
 	app.Run = func(leg *appkit.Leg) error {
 		for i := range entries {
-			if e := &entries[i]; e.Carrier == leg.Sender || e.owed.Load() > 0 && e.claim() {
+			if e := &entries[i]; e.carries(leg) || e.owed.Load() > 0 && e.claim() {
 				noteStall(home, Stall{e.Phase, e.Index, as, time.Now()})
 				spend(e.Millis.Duration(), e.CPU)
 			}
@@ -47,6 +48,11 @@ func Wrap(app appkit.App, as workload.App, home config.Home, panel *Panel) appki
 		return err
 	}
 	return app
+}
+
+// carries reports whether a call is the carrier's. One that has no sender, as when the kit lists the methods at a start, is nobody's.
+func (e *entry) carries(leg *appkit.Leg) bool {
+	return e.Carrier == leg.Sender && e.Carrier != format.Address{}
 }
 
 // claim takes one owed spike, unless another call was quicker.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/appkit"
+	"tidewater.example/megablock/apps"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/node/config"
 )
@@ -35,6 +36,25 @@ func TestACueStallsOneCallAndACarrierEveryOne(t *testing.T) {
 		}
 		if stalls, err := Stalls(home); err != nil || len(stalls) != 3 || stalls[2].Index != 1 || stalls[2].App != 2 {
 			t.Errorf("stalls %+v, %v", stalls, err)
+		}
+	})
+}
+
+// At each start the kit lists an application's methods, by a call that has no sender.
+func TestAnApplicationStartsWithoutAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		home := config.Home(t.TempDir())
+		panel, err := OpenPanel(home)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = panel.AddCost(0, Cost{Millis: 3000})
+		began := time.Now()
+		if Wrap(apps.All()[0], 0, home, panel).Describe() == nil {
+			t.Fatal("it has no schema")
+		}
+		if stalls, err := Stalls(home); time.Since(began) > 0 || len(stalls) > 0 || err != nil {
+			t.Errorf("it took %v, with stalls %+v, %v", time.Since(began), stalls, err)
 		}
 	})
 }
