@@ -19,7 +19,7 @@ import (
 const (
 	// A node whose applications leap skips a replay that would last longer than leapTime.
 	leapTime = snapshotTime / 20
-	// An application that trails its own node leaps beyond trailBytes. That is 3 s of Tidewater's traffic.
+	// An application that trails its own node leaps if that skips over trailBytes. That is 3 s of Tidewater's traffic.
 	trailBytes = 16 << 20
 	// leapPeers are tried before a snapshot. All pages come from one, since only together they can be checked.
 	leapPeers = 3
@@ -96,7 +96,10 @@ func (s *Source) trailTarget(part format.Part, info protocol.Info) format.Height
 	if !info.Leaps || info.Height == 0 || info.Height >= target || s.beyondHalt(target) || s.importsPaused(part) {
 		return 0
 	}
-	if volume, err := s.history.Volume(info.Height); err != nil || volume <= trailBytes/int64(max(s.config.Scale, 1)) {
+	// What lies beyond the target must be run either way. Where heights are large, it would make each leap the reason for the next.
+	trail, trailErr := s.history.Volume(info.Height)
+	beyond, beyondErr := s.history.Volume(target)
+	if trailErr != nil || beyondErr != nil || trail-beyond <= trailBytes/int64(max(s.config.Scale, 1)) {
 		return 0
 	}
 	// Unless its root has lately moved it may have been down everywhere, and then nobody is ahead.

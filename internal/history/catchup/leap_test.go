@@ -172,6 +172,22 @@ func TestACopyThatTrailsItsNodeLeapsUnlessThatSavesLittleOrFails(t *testing.T) {
 	}
 }
 
+// A leap ends some heights below the node's. If those counted, then with large heights each leap would be the reason for the next.
+func TestACopyLeapsOnlyIfWhatItWouldSkipIsWorthIt(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeftBehind(t, true, 0)
+	o, info := n.nodes[0], must.Get(app.Info(n.ctx))
+	n.follow(o)
+	const target = 4*window - importLag
+	skipped := must.Get(o.history.Volume(leftAt)) - must.Get(o.history.Volume(target))
+	for scale, want := range map[int64]format.Height{trailBytes / skipped: 0, trailBytes/skipped + 1: target} {
+		if o.config.Scale = int(scale); o.trailTarget(0, info) != want {
+			t.Errorf("to skip %d bytes it would leap to height %d, want %d", scale*skipped, o.trailTarget(0, info), want)
+		}
+	}
+}
+
 func TestACopyWhoseApplicationWasDownEverywhereDoesNotSeekToLeap(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
