@@ -15,5 +15,6 @@
 - [losing-a-receipt](losing-a-receipt.md): Trying to lose a receipt, with real processes
 - [one-machine](one-machine.md): One machine, after terms and holdings
 - [other-systems](other-systems.md): Megablock beside Fabric-X and Cosmos at be37683
+- [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
