@@ -43,8 +43,14 @@ func (n *node) awaitsTheFaulty() bool {
 	}))
 }
 
+// couldHideAQuorum counts the half in the largest unit that divides every power, since no validators hold a part of that.
 func (w *world) couldHideAQuorum(silent int64) bool {
-	return silent+w.power(func(*node) bool { return true })/2 >= w.quorum()
+	total := w.power(func(*node) bool { return true })
+	unit := total
+	for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.power%unit != 0 }) {
+		unit--
+	}
+	return silent+total/2/unit*unit >= w.quorum()
 }
 
 // mayRecoverUnattended reports whether a key may have barred some rounds by itself, as it does after

@@ -23,4 +23,4 @@ The first four rows are from earlier sweeps. A change alters what a seed does, s
 | 9415720, 12221732 | The product | [A distant honest peer stood idle](../decisions/pull-scheduler.md#two-seeds) | Mended; both passed at cedbe8b7 |
 | 20322074 | The product | A key that rebooted during its recovery did not call its operator (as for 20274632) | Mended |
 | 20298789 | The simulation | While all nodes were starting, its operator took an old abstention for an open one, and gave up a whole record | Mended |
-| 20330555 | The simulation | Its own copy of the rule of five sixths, `couldHideAQuorum`, does not count in the powers' unit. With powers of 6, 2 and 2 it objects to a recovery that it allows with 3, 1 and 1. | Open at abfa9df6 |
+| 20330555 | The simulation | Its own copy of the rule of five sixths, `couldHideAQuorum`, does not count in the powers' unit. With powers of 6, 2 and 2 it objects to a recovery that it allows with 3, 1 and 1. | The copy now counts in that unit too. |
