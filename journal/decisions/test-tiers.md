@@ -31,3 +31,16 @@ The whole of the new `.ci/run` was not timed with these changes.
 - Most recoveries in `e2e/history` still get 20 to 100 s by the clock (`Within`). The 40 s in `e2e/signer/slow_start_linux_test.go` stand for the 45 after which Linux breaks a lease, and cannot count heights.
 - The tests that write gigabytes take turns at the disk, and are the last of `e2e` to end.
 - The engine's tests in fake time run one after another in a plain `go test`, so that package and catch-up's set the length of `-short`.
+
+## What runs under the race detector
+
+With every test of the engine and of catching up, the stage took over 21 minutes at a load of 240, and tests in real time failed for want of a core:
+`TestAStrangerCannotKeepValidatorsFromConnecting`, `TestRepliesCountWhileTheyGrow`, `TestALiarCannotSpendTheBackfillsPace` and `TestAPeerThatChoosesWhenAnImportFailsCannotSpoilEveryLandmark`.
+Catching up's tests passed in one process, but took 20 minutes there.
+
+So those two packages now run only their short tests under the detector, and the floods of `internal/api` and `internal/mesh` run after the rest. **That is less than be37683 ran under it.** Every test still runs without it, with its limits unchanged.
+
+Two failures of that run are not explained by a slow machine alone, and neither has recurred:
+
+- The landmark test also had a race, whose report was lost. Its failure message reads the chain's height without the lock, which would explain that.
+- `TestRestorePastABadPeer` read a batch from the log with an earlier `Until` than its height. The lanes and the fetcher both put that batch, and `Get` may return either copy. By reading, the copy that is kept longer stays findable.
