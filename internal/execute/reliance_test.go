@@ -86,6 +86,17 @@ func (n *node) alterStandings(alter func(to mesh.Peer, s *report.Standing)) {
 	n.lie.Store(&lie)
 }
 
+// watchLateness returns what a node has last said of a copy.
+func (n *node) watchLateness(app string) *atomic.Bool {
+	late := new(atomic.Bool)
+	n.alterStandings(func(_ mesh.Peer, s *report.Standing) {
+		if s.Part == partOf(app) {
+			late.Store(s.Late)
+		}
+	})
+	return late
+}
+
 var copyFaults = map[string]struct {
 	strike func(*process)
 	work   []format.Leg // what it cannot run then
@@ -143,6 +154,39 @@ func TestLateCopyIsTriedAgain(t *testing.T) {
 			c.expect(c.nodes[0], ids, "applied", "applied")
 		}
 	})
+}
+
+// The slow copy never gets to the legs of the round that fails, and the quorum needs it from then on. Were it called
+// late until it had run legs, its application would be left out by lot, and the bundles with it.
+func TestACopyThatWasTooSlowToBeginLegsIsOnTimeOnceItHasCaughtUp(t *testing.T) {
+	for name, behind := range map[string]int{"on the segment": 0, "on the heights below": 3} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const stall = 5 * time.Second
+				c := newCluster(t, vaultGenesis(4))
+				c.decide(0)
+				late := c.nodes[2].watchLateness("a")
+				c.nodes[2].process("a").stall(stall)
+				for range behind {
+					c.submit(touching("a"))
+					c.decide(0)
+				}
+				c.nodes[3].crash()
+				c.submit(touching("a"), touching("a", "b"))
+				if c.playHeight() == 0 {
+					t.Fatal("no round has failed")
+				}
+				if time.Sleep(stall + time.Second); late.Load() {
+					t.Error("it is still called late")
+				}
+				for range 8 {
+					ids := c.submit(touching("a"), touching("a", "b"))
+					c.playHeight()
+					c.expect(c.nodes[0], ids, "applied", "applied")
+				}
+			})
+		})
+	}
 }
 
 func TestLiarCannotCensorByClaimingToBeLate(t *testing.T) {
