@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,6 +165,7 @@ func (h dayHistory) AddResults(height format.Height, part format.Part, results f
 //	restart   it is killed, and starts from its disk after a while
 //	withhold  as in cmd/trial: all that it sends goes to some only, and it answers no call
 //	handover  the same, from the moment at which another third wakes
+//	outnumber the same, while the worst machine stays too slow to keep up, so that a quorum needs one of the faulty
 //	stingy    the same, but it answers calls
 //	inject    as in cmd/trial: stray and invalid batches, slander, forged proposals and framed lanes
 //	lie       as in cmd/trial: false answers to peers, and no receipts for clients
@@ -179,7 +179,11 @@ func (h dayHistory) AddResults(height format.Height, part format.Part, results f
 //	lame      it is cut off, and one other validator can check under half of the signatures
 //	starve    it is honest and the only one, and its host takes 80% of its time
 func (n *dayNode) attacks(faults ...string) bool {
-	return n.day.faulty[n.self].Load() && slices.Contains(faults, strings.Replace(n.day.plan.fault, "handover", "withhold", 1))
+	fault := n.day.plan.fault
+	if fault == "handover" || fault == "outnumber" {
+		fault = "withhold"
+	}
+	return n.day.faulty[n.self].Load() && slices.Contains(faults, fault)
 }
 
 func (n *dayNode) txsOf(manifest []byte) int { return countTxs(n.batchesOf(manifest)) }
