@@ -50,10 +50,20 @@ func (m *Meter) Measures(expected time.Duration) Measures {
 	return Measures{Trip: m.median(m.trips), Work: max(expected, measured)}
 }
 
+// VotesDue returns how long after its own first vote a validator should have seen the height decided: half more
+// than the quickest recent height took. It then asks for the votes that it lacks.
+//
+// The median would not do. A height whose votes are withheld lasts until they are asked for, and so would put off the next asks.
+func (m *Meter) VotesDue() time.Duration { return max(3*m.sorted(m.trips)[0], 2*untried) }
+
 func (m *Meter) median(samples [window]time.Duration) time.Duration {
+	return m.sorted(samples)[window/2]
+}
+
+func (m *Meter) sorted(samples [window]time.Duration) [window]time.Duration {
 	for i := m.samples; i < window; i++ {
 		samples[i] = untried
 	}
 	slices.Sort(samples[:])
-	return samples[window/2]
+	return samples
 }

@@ -217,6 +217,24 @@ func TestAnOverdueHeightAsksEveryoneWhateverArrives(t *testing.T) {
 	})
 }
 
+// The votes that would make a quorum have gone to others only.
+func TestAVoterAsksForMissingVotesSoonAfterItsOwn(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.vote(0, signer.Prevote, x.Block, 1, 2, 3)
+		s.expect(t, 0, signer.Prevote, x.Block)
+		due := new(budget.Meter).VotesDue()
+		s.pass(due - repairTick)
+		if asked := s.takeAsked(); len(asked) > 0 {
+			t.Errorf("before the votes were due it has asked %v", asked)
+		}
+		s.pass(2 * repairTick)
+		if len(s.takeAsked()) == 0 {
+			t.Errorf("it has asked nobody %v after its vote", due+repairTick)
+		}
+	})
+}
+
 // Validator 3 refuses the block, so a polka needs the prevote of validator 2. That comes after its
 // precommit, as when it has been lost and asked for. A nil precommit would now fail the round.
 func TestAPrevoteIsWaitedForThoughItsPrecommitHasCome(t *testing.T) {
