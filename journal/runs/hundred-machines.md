@@ -91,6 +91,9 @@ The three columns are from three sets of machines, so no difference between them
 - The last of a third rejoined 24.5 s after its pause, 59.5 s after its power cut and 107 s after its kill.
 - The backlog after `no_quorum` drained at 42,000 a second. A validator held up to 5.2 GiB.
 
+[The two collapses](withhold-and-power.md) and [the slow returns](returns-on-hundred-machines.md) have their own accounts, with mends that have not run on these machines.
+A bug in `trial` also stalled every application for 9 s at each start, which taints `rebooting` and the times to rejoin.
+
 ## be37683 at other rates
 
 One run each, on 100 four-core machines. At 6,000 a second the p99 was 635 in `warmup`, 1,390 in `paused`, 1,370 in `waking`, 1,870 in `power`, 1,770 in `rebooting`, 1,940 in `withhold`, 755 in `inject` and 640 in `lie`.
