@@ -1,7 +1,7 @@
 # Why `withhold` and `power` collapsed on 100 machines
 
 The run is a whole `bad-day.json` on abfa9df6, with 100 validators of four cores at 30,000 a second. Times are seconds of that run.
-Both collapses began with one slow machine, validator 16, which lost 27 to 63% of its time to other tenants. **Neither mend has run on real machines.**
+Both collapses seem to have begun with one slow machine, validator 16, which lost 27 to 63% of its time to other tenants. **Neither mend has run on real machines.**
 
 ## `power`: bundles starved
 
@@ -56,7 +56,7 @@ The p50 fell in every seed. The p99 fell in only two runs of four. The two simpl
 | `paused` | 1,313; 1,310; 1,453; 2,006 | 1,654; 1,395; 1,849; 1,386 |
 | `withhold` | 1,751; 1,457 | 1,865; 1,391 |
 
-**The cause of the tail, inferred and not mended.** From 364 to 368 s the faulty sent their batches to validators 2 to 68. The proposers were then 88 and 89, who lacked them.
+**The cause of the tail, inferred and not mended.** From 364 to 368 s the faulty sent their batches to validators 2 to 68. Validator 89, which proposed at 369 s and built 12 of the phase's megablocks, was not among those.
 
 - An owner reminds its peers after 16 heights, and a tardy lane is trusted again after 32. Those are meant as 2 and 4 s, and were about 16 and 25. A hand-off is also taken back after 16 heights.
 - A client calls a transaction lost only if over half lack it. It does not time out while others settle, and its hedges were probably spent: it made 1.44 attempts a request.
