@@ -47,21 +47,15 @@ func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []err
 	l.submissions = append(l.submissions, s)
 	l.mu.Unlock()
 	runtime.Gosched() // Callers that woke together then share a group, even on one core.
-	for waits := true; waits; {
-		select {
-		case <-s.done:
-			waits = false
-		case c := <-l.admitters:
-			var group []*submission
-			group, waits = l.takeSubmissions(s)
-			c.admit(group)
-			l.admitters <- c
-		case <-ctx.Done():
-			if l.withdraw(s) {
-				fill(verdicts, ctx.Err())
-				return nil
-			}
-			waits = false
+	select {
+	case <-s.done:
+	case c := <-l.admitters:
+		c.admit(l.takeSubmissions(s))
+		l.admitters <- c
+	case <-ctx.Done():
+		if l.withdraw(s) {
+			fill(verdicts, ctx.Err())
+			return nil
 		}
 	}
 	<-s.done
@@ -75,15 +69,19 @@ func (l *Lanes) checkGroup(ctx context.Context, txs []*format.Tx, verdicts []err
 	return s.hints
 }
 
-// takeSubmissions returns a group of the oldest, unless the caller's own is taken already, and whether that still waits.
-func (l *Lanes) takeSubmissions(own *submission) (group []*submission, waits bool) {
+// takeSubmissions returns the caller's own with the oldest of the others, or nothing if its own is taken already.
+// If it left its own behind, that would have no caller free to take an idle checker.
+func (l *Lanes) takeSubmissions(own *submission) []*submission {
+	if !l.withdraw(own) {
+		return nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	place := slices.Index(l.submissions, own)
-	for txs := 0; place >= 0 && txs < groupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
+	group := []*submission{own}
+	for txs := len(own.txs); txs < groupTxs && len(l.submissions) > 0; txs += len(group[len(group)-1].txs) {
 		group = append(group, shift(&l.submissions))
 	}
-	return group, place >= len(group)
+	return group
 }
 
 // withdraw reports false if a submission's check has begun.
