@@ -22,3 +22,18 @@ None of the options that lost was built, so they have no figures.
 ## Tests
 
 `e2e/doors/index_test.go` kills the indexer at random, on SQLite and on PostgreSQL, and compares the tables with the chain.
+
+## Measured
+
+At 65bceb7f on a quiet machine of 32 cores, three runs each.
+
+**The indexer** followed `trial run workloads/steady.json --shorten 40 --validators 4 --cores 4 --client shipped`, with `--home` naming the first validator's and a PostgreSQL with Debian's defaults on the same machine.
+At 30,000 a second it was 0 to 2 heights behind in every sample, one each 5 s, and used 0.5 to 0.6 of a core. Each run ended with 1,649,858 transactions, which are the trial's 1,649,854 and the four validators' adoptions.
+A minute says nothing about tables whose indexes have outgrown memory.
+
+**The TypeScript client** ran `clients/typescript/test/benchmark.sh bin/megablock 10`.
+
+| Keys | Offered 3,000: p99 in ms | Offered 8,000: settled a second |
+|---|---|---|
+| 1 | 197, 175, 173 | 4,052, 5,192, 4,664 |
+| 2,000 | 191, 185, 195 | 3,724, 4,274, 3,933 |

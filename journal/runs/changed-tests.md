@@ -116,3 +116,15 @@ Where an assertion was gone, it put that back in a scratch copy and ran it. Chan
 
 The reader changed four, for the reasons in [the runs' record](audits-after-be37683.md): the twin's, `reach`, and the waits for open transactions and for a halt. Another model read those changes and agreed.
 It did not read the later allowance in `reach` for a copy that trails its node by 16 MiB. That follows a promise which the product has narrowed: an application that crashes under heavy load may now leap over heights that it had served.
+
+## After abfa9df6
+
+A model that wrote none of these read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `trial`'s spike hook | A call without a sender is no longer the carrier of a spike that has none. | No workload asked for those stalls, and they hid a spike that never fired. As strict. |
+| The simulation's `couldHideAQuorum` | It counts half of the power in the powers' common unit, as the product does. | It allows only what it already allowed for the same powers divided by that unit. |
+| The audit's rule `reach` | A copy that trails its node by 16 MiB may leap. | It follows the narrower promise, by the audit's own count of bytes. |
+
+[What runs under the race detector](../decisions/test-tiers.md#what-runs-under-the-race-detector) was also cut, and has had no second reading.
