@@ -20,6 +20,7 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/engine/enginetest"
 	realnode "tidewater.example/megablock/internal/node"
+	"tidewater.example/megablock/internal/node/config"
 	"tidewater.example/megablock/internal/node/testnet"
 	"tidewater.example/megablock/internal/rules/order"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -165,7 +166,8 @@ func TestReadingASmallMegablockTakesLittleMemory(t *testing.T) {
 	}
 	Kill(asked)
 
-	// Another has crashed just after that height, so its applications run it again from history.
+	// Another has crashed just after that height, so its applications run it again from history. They must not leap over it.
+	crashed.Configure(func(c *config.Config) { c.History.Snapshots = false })
 	Start(crashed)
 	Await(t, "the replay", func() bool {
 		_, err := Ask(crashed.Raw.Query, &apiv1.QueryRequest{Application: "notary", Height: uint64(height), Question: &apiv1.QueryRequest_Key{Key: []byte("x")}})

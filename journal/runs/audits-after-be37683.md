@@ -52,3 +52,10 @@ All four promises that broke were the audit's fault.
 
   It is a refusal and no wrong answer. But the promise excepts only what lies *below* a leap, and a client that is answered at the newest height may ask for that height again. So **the product misses its promise by one height.**
   The rule is unchanged, and the audit was not run again. Until the product or the promise changes, a run fails whenever a read falls on that height in that moment, as this one alone did in three runs with leaps.
+
+## d4fbce41
+
+P49 is mended. Two whole runs each ended with `FAIL broken=P9,P25,P78 kept=70/74 accepted=P9,P25`, and each time P78 came from how the run was started.
+
+- The first ran beside `.ci/run`, and the two took the same port, 13404. A node could not start 17 times, and an upgrade test of CI failed too. **Do not run the two in one network namespace.**
+- In the second, three paused validators got SIGHUP in the second in which the shell that had started the audit ended.

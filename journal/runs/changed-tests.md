@@ -128,3 +128,4 @@ A model that wrote none of these read them.
 | The audit's rule `reach` | A copy that trails its node by 16 MiB may leap. | It follows the narrower promise, by the audit's own count of bytes. |
 
 [What runs under the race detector](../decisions/test-tiers.md#what-runs-under-the-race-detector) was also cut, and has had no second reading.
+Nor has this: `TestReadingASmallMegablockTakesLittleMemory` now turns snapshots off before its replay. An application that trailed by 16 MiB could leap over the height whose replay the test measures, and the test then waited in vain.
