@@ -9,6 +9,7 @@
 - [audits-until-be37683](audits-until-be37683.md): Every promise, its verdict at be37683, and the audits until then
 - [bad-day](bad-day.md): What real machines said about the bad day
 - [changed-tests](changed-tests.md): A second reading of every test that changed after be37683
+- [eight-cores](eight-cores.md): 100 validators of eight cores
 - [first-version](first-version.md): The first version
 - [growth](growth.md): Growth in a long run
 - [hundred-machines](hundred-machines.md): The bad day on 100 machines, after terms and holdings
