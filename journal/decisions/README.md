@@ -42,6 +42,7 @@
 - [lanes](lanes.md): Lanes: gaps, reports, credit and hand-offs
 - [late-work](late-work.md): Reading work that waited
 - [leap](leap.md): A return is a leap
+- [light-client](light-client.md): A client without CometBFT, and one set of forgeries for two clients
 - [log-of-leaves](log-of-leaves.md): Old proofs from a log of changed leaves
 - [lost-rounds](lost-rounds.md): How a third cost honest proposers their rounds
 - [manual](manual.md): The manual: mechanisms and limits, and not every rule of the code

@@ -10,16 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cometbft/cometbft/types"
+	"sync"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/consensus/certificate/comet"
 )
 
 // MaxBytes bounds a certificate.
-const MaxBytes = comet.MaxSignedHeaderBytes + format.MaxManifestBytes + 16
+const MaxBytes = MaxSignedHeaderBytes + format.MaxManifestBytes + 16
 
 // ErrInvalid is wrapped by every error of this package.
 var ErrInvalid = errors.New("invalid certificate")
@@ -50,52 +48,64 @@ func Parse(b []byte) (*Certificate, error) {
 	return c, err
 }
 
-func parse(b []byte) (*Certificate, comet.Decision, error) {
-	d, err := comet.Decode(b)
+func parse(b []byte) (*Certificate, *decision, error) {
+	signedHeader, encoded, err := Split(b)
 	if err != nil {
-		return nil, d, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	manifest, err := format.ParseManifest(d.Manifest)
+	d, err := readDecision(signedHeader)
 	if err != nil {
-		return nil, d, fmt.Errorf("%w: manifest: %w", ErrInvalid, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if manifest.Height != format.Height(d.Height) {
-		return nil, d, fmt.Errorf("%w: header of height %d, manifest of %d", ErrInvalid, d.Height, manifest.Height)
+	if !d.names(encoded) {
+		return nil, nil, fmt.Errorf("%w: the header names another manifest", ErrInvalid)
 	}
-	return &Certificate{
-		Bytes:    b,
-		Height:   manifest.Height,
-		Time:     d.Time.UnixMilli(),
-		Round:    int(d.Commit.Round),
-		Manifest: manifest,
-	}, d, nil
+	manifest, err := format.ParseManifest(encoded)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: manifest: %w", ErrInvalid, err)
+	}
+	if manifest.Height != format.Height(d.height) {
+		return nil, nil, fmt.Errorf("%w: header of height %d, manifest of %d", ErrInvalid, d.height, manifest.Height)
+	}
+	return &Certificate{Bytes: b, Height: manifest.Height, Time: d.time.UnixMilli(), Round: int(d.round), Manifest: manifest}, d, nil
 }
+
+// ChainID returns what every signed message of a network holds. It is taken from the hash of the
+// genesis, so no signature counts on another network, even one of the same name.
+func ChainID(g *genesis.Genesis) string { return g.Hash().String()[:chainIDDigits] }
 
 // A Verifier checks the certificates of one network. It is safe for concurrent use.
 type Verifier struct {
-	book     *genesis.Book
-	networks comet.Eras[*comet.Network]
+	book    *genesis.Book
+	chainID func() string
+	eras    Eras[*voters]
 }
 
 // NewVerifier returns the verifier of a valid genesis whose validators never change.
 func NewVerifier(g *genesis.Genesis) *Verifier { return Following(genesis.NewBook(g)) }
 
 // Following returns a verifier that goes by each height's roster in a book.
-func Following(book *genesis.Book) *Verifier { return &Verifier{book: book} }
+func Following(book *genesis.Book) *Verifier {
+	return &Verifier{book: book, chainID: sync.OnceValue(func() string { return ChainID(book.Genesis()) })}
+}
 
-func (v *Verifier) network(height format.Height) *comet.Network {
-	return v.networks.Get(v.book.Era(height), func(era *genesis.Era) *comet.Network { return comet.NetworkOf(v.book.Genesis(), era.Roster) })
+func (v *Verifier) voters(height format.Height) *voters {
+	return v.eras.Get(v.book.Era(height), votersOf)
 }
 
 // Fits returns an error unless a certificate is small enough to be worth decoding.
 func (v *Verifier) Fits(b []byte) error {
-	switch {
-	case comet.Fits(b, v.book.Slots()):
+	signedHeader, manifest, err := Split(b)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if len(signedHeader) <= headerBytes+precommitBytes*v.book.Slots() {
 		return nil
-	case comet.Fits(b, format.MaxValidators) && comet.HeightOf(b) > genesis.Notice:
+	}
+	if m, err := format.ParseManifest(manifest); err == nil && m.Height > genesis.Notice {
 		return fmt.Errorf("%w: it is too large for this network, so %w", ErrInvalid, ErrUnknownRoster)
 	}
-	return fmt.Errorf("%w: it is malformed, or too large for this network", ErrInvalid)
+	return fmt.Errorf("%w: it is too large for this network", ErrInvalid)
 }
 
 // Verify decodes a certificate, and checks that validators with more than two
@@ -110,17 +120,17 @@ func (v *Verifier) Verify(b []byte) (*Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := v.network(c.Height)
-	if d.ChainID != network.ChainID {
+	voters := v.voters(c.Height)
+	if string(d.chainID) != v.chainID() {
 		return nil, fmt.Errorf("%w: it belongs to a network with another genesis", ErrInvalid)
 	}
-	if c.Height > genesis.Notice && !bytes.Equal(d.ValidatorsHash, network.Hash) {
+	if c.Height > genesis.Notice && !bytes.Equal(d.validatorsHash, voters.hash[:]) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, ErrUnknownRoster)
 	}
-	if err := network.Validators.VerifyCommit(d.ChainID, d.Commit.BlockID, d.Height, d.Commit); err != nil {
+	if err := voters.verify(d); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	c.Signers = signersOf(d, network)
+	c.Signers = voters.signers(d)
 	return c, nil
 }
 
@@ -128,24 +138,14 @@ func (v *Verifier) Verify(b []byte) (*Certificate, error) {
 // slot, WITHOUT checking a signature. It is for certificates
 // that this node has verified before.
 func (v *Verifier) Roll(c *Certificate) (proposer int, signers []int, err error) {
-	d, err := comet.Decode(c.Bytes)
+	_, d, err := parse(c.Bytes)
 	if err != nil {
-		return 0, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return 0, nil, err
 	}
-	network := v.network(c.Height)
-	seat, _ := network.Validators.GetByAddress(d.ProposerAddress)
-	if seat < 0 || len(d.Commit.Signatures) != len(network.Index) {
+	voters := v.voters(c.Height)
+	seat := slices.IndexFunc(voters.list, func(v voter) bool { return bytes.Equal(v.address, d.proposer) })
+	if seat < 0 || len(d.precommits) != len(voters.list) {
 		return 0, nil, fmt.Errorf("%w: it names other validators", ErrInvalid)
 	}
-	return network.Index[seat], signersOf(d, network), nil
-}
-
-func signersOf(d comet.Decision, network *comet.Network) (signers []int) {
-	for seat, precommit := range d.Commit.Signatures {
-		if precommit.BlockIDFlag == types.BlockIDFlagCommit {
-			signers = append(signers, network.Index[seat])
-		}
-	}
-	slices.Sort(signers)
-	return signers
+	return voters.list[seat].slot, voters.signers(d), nil
 }

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/megablock/internal/base/slowtest"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
@@ -447,7 +448,7 @@ func TestUnwantedCertificatesCostLittleMoreThanTheirSize(t *testing.T) {
 		a.start(0, 1, 2)
 		d := must.Get(comet.Decode(must.Get(a.seats[0].Await(t.Context(), 1)).Bytes))
 		a.stop(1, 2)
-		for len(d.Commit.Signatures) < (comet.MaxSignedHeaderBytes-2048)/17 {
+		for len(d.Commit.Signatures) < (certificate.MaxSignedHeaderBytes-2048)/17 {
 			d.Commit.Signatures = append(d.Commit.Signatures, types.NewCommitSigAbsent())
 		}
 		answer := wire.Answer{Certificates: slices.Repeat([][]byte{d.Encode()}, 15)}

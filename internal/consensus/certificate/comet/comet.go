@@ -1,30 +1,19 @@
-// Package comet states a genesis and a certificate in CometBFT's types. It is
-// shared by the engine, which makes certificates, and by the package that checks
-// them. Nothing else in the node should import it.
+// Package comet states a genesis and a certificate in CometBFT's types, for the engine, which
+// makes certificates. Nothing else in the node should import it.
 package comet
 
 import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/codec"
-)
-
-const (
-	tagCertificate = 'C'
-	// These are room for a header, and for each precommit.
-	headerBytes, precommitBytes = 1 << 10, 128
-	// MaxSignedHeaderBytes is room for both in the largest network.
-	MaxSignedHeaderBytes = headerBytes + precommitBytes*format.MaxValidators
+	"tidewater.example/megablock/internal/consensus/certificate"
 )
 
 // A Network is a genesis as CometBFT sees it. CometBFT sorts validators by power
@@ -41,7 +30,7 @@ type Network struct {
 }
 
 // ChainID returns [Network.ChainID].
-func ChainID(g *genesis.Genesis) string { return g.Hash().String()[:types.MaxChainIDLen] }
+func ChainID(g *genesis.Genesis) string { return certificate.ChainID(g) }
 
 // NewNetwork translates a valid genesis.
 func NewNetwork(g *genesis.Genesis) *Network { return NetworkOf(g, g.Roster()) }
@@ -69,70 +58,6 @@ func NetworkOf(g *genesis.Genesis, roster genesis.Roster) *Network {
 	return n
 }
 
-// Eras keeps something that is costly to make for each of the last few eras that were asked about. The zero value is ready.
-type Eras[T any] struct {
-	mu   sync.Mutex
-	kept atomic.Pointer[[]ofEra[T]]
-}
-
-type ofEra[T any] struct {
-	era   *genesis.Era
-	value T
-}
-
-const keptEras = 8
-
-// Get returns an era's value.
-func (e *Eras[T]) Get(era *genesis.Era, build func(*genesis.Era) T) T {
-	if value, ok := e.find(era); ok {
-		return value
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	value, ok := e.find(era)
-	if !ok {
-		value = build(era)
-		kept := []ofEra[T]{{era, value}}
-		if before := e.kept.Load(); before != nil {
-			kept = append(kept, (*before)[:min(len(*before), keptEras-1)]...)
-		}
-		e.kept.Store(&kept)
-	}
-	return value
-}
-
-func (e *Eras[T]) find(era *genesis.Era) (value T, ok bool) {
-	if kept := e.kept.Load(); kept != nil {
-		for _, k := range *kept {
-			if k.era == era {
-				return k.value, true
-			}
-		}
-	}
-	return value, false
-}
-
-// Fits reports whether a certificate's signed header is small enough for so many validators. One
-// that is padded with absent precommits takes fifty times its size to decode.
-func Fits(certificate []byte, validators int) bool {
-	r := codec.NewReader(certificate)
-	r.Tag(tagCertificate, "a certificate")
-	r.Bytes(headerBytes+precommitBytes*validators, "signed header")
-	return r.Err() == nil
-}
-
-// HeightOf returns the height that a certificate's manifest claims, or zero. It does not decode the signed header.
-func HeightOf(certificate []byte) format.Height {
-	r := codec.NewReader(certificate)
-	r.Tag(tagCertificate, "a certificate")
-	r.Bytes(MaxSignedHeaderBytes, "signed header")
-	m, err := format.ParseManifest(r.Bytes(format.MaxManifestBytes, "manifest"))
-	if err != nil {
-		return 0
-	}
-	return m.Height
-}
-
 // A Decision is the content of a certificate.
 type Decision struct {
 	types.SignedHeader
@@ -145,19 +70,15 @@ func (d Decision) Encode() []byte {
 	if err != nil {
 		panic(fmt.Sprintf("comet: encode a signed header: %v", err))
 	}
-	b := append(make([]byte, 0, len(header)+len(d.Manifest)+8), tagCertificate)
-	return codec.AppendBytes(codec.AppendBytes(b, header), d.Manifest)
+	return certificate.Join(header, d.Manifest)
 }
 
 // Decode accepts only what [Decision.Encode] can have written, for a commit
 // that names the header and a header that names the manifest. It checks no
 // signature.
 func Decode(b []byte) (Decision, error) {
-	r := codec.NewReader(b)
-	r.Tag(tagCertificate, "a certificate")
-	header := r.Bytes(MaxSignedHeaderBytes, "signed header")
-	manifest := r.Bytes(format.MaxManifestBytes, "manifest")
-	if err := r.Close(); err != nil {
+	header, manifest, err := certificate.Split(b)
+	if err != nil {
 		return Decision{}, err
 	}
 	signed, err := decodeSignedHeader(header)
