@@ -100,6 +100,14 @@ func TestNoNodeCanHideOrForgeACharter(t *testing.T) {
 			if c := terms.Pending; !terms.InForce.Adopted() || c.Council != (format.Address{}) || c.Operators[3].Key != format.AddressOf(apitest.Key) {
 				t.Errorf("the pending charter is %+v", c)
 			}
+			n.corrupt(t, lie(func(r *apiv1.GetLinksResponse) {
+				if len(r.Links) == 2 {
+					forge(r)
+				} else {
+					r.Links = nil // That client asks on until it gets no more.
+				}
+			}))
+			n.tellTypeScript(t, "sync")
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/history/heights"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -33,6 +34,7 @@ func TestANodeCannotForgeRepeatOrReorderAHistory(t *testing.T) {
 	if page := must.Get(honest.History(t.Context(), q, client.ReadOptions{})); len(page.Entries) != 2 || !slices.Equal(page.Entries[0].Outputs, echoed("one")) {
 		t.Fatalf("an honest node gives %+v", page)
 	}
+	asked := ts.Question{"history", q.Account[:], from.String()}
 	type reply = *apiv1.GetHistoryResponse
 	for name, forge := range map[string]func(reply){
 		"reordered":         func(r reply) { slices.Reverse(r.Entries) },
@@ -46,12 +48,14 @@ func TestANodeCannotForgeRepeatOrReorderAHistory(t *testing.T) {
 		if _, err := openOnce(t, chain, url).History(t.Context(), q, client.ReadOptions{}); !errors.Is(err, client.ErrUnverifiable) {
 			t.Errorf("%s: %v", name, err)
 		}
+		ts.NotFooled(t, chain.Genesis, node.URL, url, asked)
 	}
 	_, url := serveLiar(t, node.Service, lie(func(r *apiv1.GetHistoryRequest) { r.Account = first.Sender().String() }))
 	q.Account = format.Address{7}
 	if _, err := openOnce(t, chain, url).History(t.Context(), q, client.ReadOptions{}); !errors.Is(err, client.ErrUnverifiable) {
 		t.Errorf("another account's history gives %v", err)
 	}
+	ts.NotFooled(t, chain.Genesis, node.URL, url, ts.Question{"history", q.Account[:], from.String()})
 }
 
 func TestAHistoryHasNoBeginningOnANodeThatStillFetchesItsPast(t *testing.T) {

@@ -75,5 +75,6 @@ func TestForgedReadsOfManyKeysAreCaught(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+		n.tellTypeScript(t, "read", apitest.Notes, manyKeys(7), 0)
 	}
 }

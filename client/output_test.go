@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/rules/order"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -68,6 +69,9 @@ func TestANodeCanNeitherHideNorForgeAnOutput(t *testing.T) {
 					t.Errorf("%s returns %v", call, err)
 				}
 			}
+			for _, q := range []ts.Question{{"send", tx.Bytes}, {"receipt", tx.ID}, {"megablock", receipt.Height}} {
+				ts.NotFooled(t, chain.Genesis, node.URL, url, q)
+			}
 		})
 	}
 }
@@ -112,6 +116,7 @@ func TestANodeCannotForgeWhatMovedBetweenLegs(t *testing.T) {
 	if _, err := openOnce(t, chain, url).Inspect(t.Context(), receipt, false, client.ReadOptions{}); !errors.Is(err, client.ErrUnverifiable) {
 		t.Errorf("a forged purse gives %v", err)
 	}
+	ts.NotFooled(t, chain.Genesis, node.URL, url, ts.Question{"megablock", receipt.Height})
 }
 
 func (l *liar) GetSchema(ctx context.Context, r *connect.Request[apiv1.GetSchemaRequest]) (*connect.Response[apiv1.GetSchemaResponse], error) {
@@ -138,5 +143,6 @@ func TestASchemaIsVerifiedOnceTheCharterHasIt(t *testing.T) {
 		if s, err := ask(url, apitest.Notes); err == nil || !strings.Contains(err.Error(), "and the charter") {
 			t.Errorf("the schema %q gives %+v and %v", forged, s, err)
 		}
+		ts.NotFooled(t, chain.Genesis, node.URL, url, ts.Question{"schema", apitest.Notes})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/app/protocol"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -83,24 +84,29 @@ func TestRejectedQueryIsBelievedFromAThird(t *testing.T) {
 func TestForgedReadsAreCaught(t *testing.T) {
 	type reader func(*client.Client, client.ReadOptions, *format.Tx) (right bool, err error)
 	ctx := t.Context()
+	var asked ts.Question // by the last reader
 	query := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
+		asked = ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 0}
 		a, err := c.Query(ctx, note("a"), o)
 		return err == nil && bytes.HasSuffix(a.Value, []byte("new")), err
 	}
 	past := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
-		o.Height = 2
+		o.Height, asked = 2, ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 2}
 		a, err := c.Query(ctx, note("a"), o)
 		return err == nil && bytes.HasSuffix(a.Value, []byte("old")), err
 	}
 	roots := func(c *client.Client, o client.ReadOptions, _ *format.Tx) (bool, error) {
+		asked = ts.Question{"roots"}
 		r, err := c.Roots(ctx, o)
 		return err == nil && r.Manifest.Height == 4, err
 	}
 	fate := func(c *client.Client, o client.ReadOptions, tx *format.Tx) (bool, error) {
+		asked = ts.Question{"receipt", tx.ID}
 		f, err := c.Lookup(ctx, tx.ID, o)
 		return err == nil && f.State == client.Final && f.Receipt.ID == tx.ID, err
 	}
 	block := func(c *client.Client, o client.ReadOptions, tx *format.Tx) (bool, error) {
+		asked = ts.Question{"megablock", 0}
 		m, err := c.Megablock(ctx, true, o)
 		return err == nil && m.Singles[0][0].Tx.ID == tx.ID && len(m.Bundles) == 1, err
 	}
@@ -156,6 +162,7 @@ func TestForgedReadsAreCaught(t *testing.T) {
 			if !right || len(setbacks) != 1 || !errors.Is(setbacks[0].Err, client.ErrUnverifiable) || reader.Height() != 4 {
 				t.Errorf("right: %v, %v, after %v, at height %d", right, err, setbacks, reader.Height())
 			}
+			n.tellTypeScript(t, asked...)
 		})
 	}
 }

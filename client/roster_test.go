@@ -11,6 +11,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 )
 
@@ -66,9 +67,12 @@ func TestEachHeightIsVerifiedByItsOwnRoster(t *testing.T) {
 		if _, err := v.Certificate(height, forged); !errors.Is(err, ErrUnverifiable) {
 			t.Errorf("the other roster at height %d: %v", height, err)
 		}
+		ts.Believes(t, false, s.genesis, ts.Question{"certificate", [][]byte{s.link}, height, forged})
 	}
 	must.Get(v.Certificate(handover-1, s.retired(handover-1)))
 	must.Get(v.Certificate(handover, s.current(handover)))
+	ts.Believes(t, true, s.genesis, ts.Question{"certificate", [][]byte{s.link}, handover, s.current(handover)})
+	ts.Believes(t, false, s.genesis, ts.Question{"certificate", [][]byte{}, handover, s.current(handover)})
 }
 
 func TestRetiredKeysCannotLeadTheNextRunBack(t *testing.T) {
@@ -108,7 +112,9 @@ func TestRetiredKeysCannotForgeTheReceiptOfALaterTransaction(t *testing.T) {
 		forged := sealed(s.genesis, s.genesis.Roster(), certificatetest.Key, &format.Manifest{Height: height, Node: format.SubBlock{Results: results.Root()}})
 		v := NewVerifier(s.genesis)
 		must.Do(v.Links(0, s.link))
-		if _, err := v.Receipt(results.Receipt(height, format.NodePart, 0, 0).Append(nil), forged); (err == nil) != believed {
+		receipt := results.Receipt(height, format.NodePart, 0, 0).Append(nil)
+		ts.Believes(t, believed, s.genesis, ts.Question{"evidence", [][]byte{s.link}, receipt, forged})
+		if _, err := v.Receipt(receipt, forged); (err == nil) != believed {
 			t.Errorf("a receipt of height %d for a transaction that expires at %d: %v", height, expiry, err)
 		}
 	}

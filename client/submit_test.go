@@ -17,6 +17,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/slowtest"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/lane"
@@ -53,6 +54,11 @@ func (n *network) corrupt(t *testing.T, forge func(proto.Message)) *liar {
 	l, url := serveLiar(t, n.nodes[0].Service, forge)
 	n.Genesis.Validators[0].API = url
 	return l
+}
+
+// tellTypeScript has the TypeScript client put a question to that liar.
+func (n *network) tellTypeScript(t *testing.T, q ...any) {
+	ts.NotFooled(t, n.Genesis, n.nodes[0].URL, n.Genesis.Validators[0].API, q)
 }
 
 // signLapse lets the liar sign as the first validator.
@@ -437,6 +443,7 @@ func TestForgedReceiptsAreCaught(t *testing.T) {
 			if l.lies.Load() == 0 || !errors.Is(r.setbacks[0].Err, client.ErrUnverifiable) || c.Height() != 2 {
 				t.Errorf("got %v at height %d", r.setbacks, c.Height())
 			}
+			n.tellTypeScript(t, "send", settle(n.Chain, sink).Bytes)
 		})
 	}
 }

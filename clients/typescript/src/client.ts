@@ -23,6 +23,8 @@ const readHedgeMs = 500;
 /** A megablock may be slow because it is large. */
 const megablockMs = 120_000;
 const megablockHedgeMs = 5000;
+/** Every page of a megablock but the last has this much, or a liar could drip it a part at a time. */
+const leastPageBytes = 64 << 20;
 const submitMs = 180_000;
 const mostKeys = 256;
 const mostKeyBytes = 16 << 10;
@@ -213,6 +215,8 @@ export class Client {
         parts.push(...page.parts);
         if (page.nextPart === 0) return { ...verifyMegablock(certificate, first?.transcript ?? empty, parts), height: certificate.height };
         proven(page.nextPart === parts.length && parts.length <= certificate.applications.length, "the next page does not follow");
+        const sent = page.parts.flatMap((part) => [part.results, ...part.segments.flatMap((segment) => segment.transactions)]);
+        proven(sent.reduce((size, { length }) => size + length, 0) >= leastPageBytes, "parts are left out without need");
       }
     }, megablockHedgeMs);
   }

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
@@ -37,7 +38,9 @@ func TestQuorumCountsPower(t *testing.T) {
 		{[]int{1, 3}, false},       // exactly two thirds
 		{[]int{0, 2, 3, 4}, false}, // four heads of five
 	} {
-		got, err := certificate.NewVerifier(g).Verify(certificatetest.Sign(g, manifest(1), 2000, c.signers...))
+		signed := certificatetest.Sign(g, manifest(1), 2000, c.signers...)
+		ts.Believes(t, c.valid, g, ts.Question{"certificate", [][]byte{}, 7, signed})
+		got, err := certificate.NewVerifier(g).Verify(signed)
 		if (err == nil) != c.valid {
 			t.Errorf("signers %v: error %v", c.signers, err)
 		}
@@ -76,6 +79,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 		if _, err := certificate.NewVerifier(g).Verify(forged); !errors.Is(err, certificate.ErrInvalid) {
 			t.Errorf("%s: error %v", name, err)
 		}
+		t.Run(name, func(t *testing.T) { ts.Believes(t, false, g, ts.Question{"certificate", [][]byte{}, 7, forged}) })
 	}
 }
 

@@ -18,7 +18,7 @@ export interface Certificate extends Manifest {
 }
 
 const precommit = 2;
-const flagCommit = 2n;
+const [flagAbsent, flagCommit] = [1n, 2n];
 
 function headerHash(header: Fields): Uint8Array {
   const leaves = Array.from({ length: 14 }, (_, i) => {
@@ -31,10 +31,11 @@ function headerHash(header: Fields): Uint8Array {
   return fold(leaves.map((leaf) => hash(tag(0), leaf))); // which has the shape of RFC 6962
 }
 
-function canonicalVote(commit: Fields, timestamp: Uint8Array, chain: string): Uint8Array {
+function canonicalVote(commit: Fields, vote: Fields, chain: string): Uint8Array {
   const w = new BinaryWriter().fork().tag(1, WireType.Varint).uint32(precommit).tag(2, WireType.Bit64).fixed64(commit.uint(1));
   if (commit.uint(2)) w.tag(3, WireType.Bit64).fixed64(commit.uint(2));
-  w.tag(4, WireType.LengthDelimited).bytes(commit.bytes(3)).tag(5, WireType.LengthDelimited).bytes(timestamp);
+  if (vote.uint(1) === flagCommit) w.tag(4, WireType.LengthDelimited).bytes(commit.bytes(3));
+  w.tag(5, WireType.LengthDelimited).bytes(vote.bytes(3));
   return w.tag(6, WireType.LengthDelimited).string(chain).join().finish();
 }
 
@@ -58,10 +59,10 @@ export function verifyCertificate(bytes: Uint8Array, genesis: Uint8Array, charte
   const [voters, votes] = [inCommitOrder(charterAt(manifest.height)), commit.repeated(4).map((vote) => new Fields(vote))];
   proven(votes.length === voters.length, "the commit is of other validators");
   const signers = voters.filter((voter, i) => {
-    if (votes[i].uint(1) !== flagCommit) return false;
-    const signed = canonicalVote(commit, votes[i].bytes(3), chain);
+    if (votes[i].uint(1) === flagAbsent) return false;
+    const signed = canonicalVote(commit, votes[i], chain);
     proven(equal(votes[i].bytes(2), voter.address) && verify(votes[i].bytes(4), signed, voter.consensusKey), `the precommit of ${voter.name} is not its own`);
-    return true;
+    return votes[i].uint(1) === flagCommit;
   });
   const [power, totalPower] = [powerOf(signers), powerOf(voters)];
   proven(3n * power > 2n * totalPower, `the certificate has only ${power} of ${totalPower} voting power`);
