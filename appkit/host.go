@@ -90,6 +90,8 @@ type Host struct {
 	schema    []byte                  // or nil
 	trials    trials
 	table     atomic.Pointer[[]byte] // that the last execution has taught its [forecast]
+	// inSpareTime runs what is done for other copies. [Serve] gives that a low priority.
+	inSpareTime func(work func())
 	// Anyone may send a query that hangs, so those must not crowd out executions.
 	executions, queries running
 }
@@ -110,14 +112,15 @@ func Open(app App, options Options) (*Host, error) {
 		return nil, errors.New("the time for which heights can be read is negative")
 	}
 	h := &Host{
-		app:        app,
-		rulesFrom:  max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),
-		log:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		limit:      limitOf(&app, options),
-		room:       roomOf(&app, options),
-		founders:   foundersOf(options.Genesis),
-		executions: make(running, maxRunning),
-		queries:    make(running, maxRunning),
+		app:         app,
+		rulesFrom:   max(app.RulesFrom[options.Genesis.Network], options.RulesFrom),
+		log:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		limit:       limitOf(&app, options),
+		room:        roomOf(&app, options),
+		founders:    foundersOf(options.Genesis),
+		inSpareTime: func(work func()) { work() },
+		executions:  make(running, maxRunning),
+		queries:     make(running, maxRunning),
 	}
 	var err error
 	if described := app.Describe(); described != nil {

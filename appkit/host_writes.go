@@ -14,26 +14,19 @@ import (
 // Writes returns one page of the net writes between two committed heights: each key and its value, after their lengths.
 // If they are too many it refuses, and the other copy takes a snapshot.
 func (h *Host) Writes(ctx context.Context, from, to format.Height, page int) (encoded []byte, err error) {
-	if page < 0 || page >= protocol.WritesPages {
-		return nil, fmt.Errorf("no page %d among %d", page, protocol.WritesPages)
-	}
-	if err := h.store.AwaitWrites(ctx, from, to); err != nil {
-		return nil, err
-	}
-	const parts = trie.Fanout / protocol.WritesPages
-	for part := 0; part < parts && ctx.Err() == nil; part++ {
-		writes, err := h.store.Writes(from, to, page*parts+part)
-		if err != nil {
-			return nil, err
-		}
+	add := func(writes []trie.Change) error {
 		for _, w := range writes {
 			encoded = codec.AppendBytes(codec.AppendBytes(encoded, w.Key), w.Value)
 		}
 		if len(encoded) > protocol.MaxChunkBytes {
-			return nil, fmt.Errorf("%w: the writes from %d to %d are too many", protocol.ErrBadQuery, from, to)
+			return fmt.Errorf("%w: the writes from %d to %d are too many", protocol.ErrBadQuery, from, to)
 		}
+		return ctx.Err()
 	}
-	return encoded, ctx.Err()
+	if err := h.store.Writes(from, to, page, h.inSpareTime, add); err != nil {
+		return nil, err
+	}
+	return encoded, nil
 }
 
 // Apply makes a version from a page of another copy's [Host.Writes], and runs none of the author's code.

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/logqueue"
+	"tidewater.example/megablock/internal/base/spare"
 )
 
 // Main is the whole of an application's main function. It serves app as the
@@ -142,6 +143,7 @@ func Serve(ctx context.Context, app App, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	host.inSpareTime = spare.Do
 	debug.FreeOSMemory() // Loading leaves garbage that would otherwise linger for minutes.
 
 	listener, err := protocol.Listen(ctx, protocol.Endpoint{Address: options.Listen, Key: options.Key, Peer: options.NodeKey})

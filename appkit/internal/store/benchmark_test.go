@@ -235,3 +235,26 @@ func BenchmarkPastProof(b *testing.B) {
 	b.ReportMetric(commit.wall.Seconds()*1000/heights, "commit-ms")
 	b.ReportMetric(save.cpu.Seconds()*1000/heights, "save-cpu-ms")
 }
+
+// BenchmarkWrites merges what a copy has missed in 30 s at 30,000 uniform writes a second.
+func BenchmarkWrites(b *testing.B) {
+	const heights, heightsEachSave = 200, 36
+	options := benchOptions(b)
+	options.Reach = Reach{Heights: heights, Bytes: 1 << 30}
+	s := open(b, options)
+	for height := format.Height(1); height <= heights; height++ {
+		must.Get(s.Commit(b.Context(), transfers(s, must.Get(s.Info()).Version, 4500), height))
+		if height%heightsEachSave == 0 {
+			must.Do(s.saver.save())
+		}
+	}
+	var merge stopwatch
+	for b.Loop() {
+		merge.time(func() {
+			for page := range protocol.WritesPages {
+				must.Do(s.Writes(3, heights-2, page, atOnce, func([]trie.Change) error { return nil }))
+			}
+		})
+	}
+	merge.report(b, "merge")
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -70,15 +71,22 @@ type trail struct {
 func (l *leafLog) since(height format.Height) (*trail, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	first, _ := slices.BinarySearchFunc(l.segments, height, func(s *segment, height format.Height) int {
-		return cmp.Compare(s.steps[len(s.steps)-1].height, height)
-	})
-	if first == len(l.segments) {
+	segments, index := stepsSince(l.segments, height)
+	if len(segments) == 0 {
 		return nil, false
 	}
-	steps := l.segments[first].steps
-	index, _ := slices.BinarySearchFunc(steps, height, func(s step, height format.Height) int { return cmp.Compare(s.height, height) })
-	return &trail{steps[index], l, l.segments[first:], index, state{l.end.height, l.end.tree.Hold()}}, true
+	return &trail{segments[0].steps[index], l, segments, index, state{l.end.height, l.end.tree.Hold()}}, true
+}
+
+// stepsSince returns the segments from the first step at a height or above it, and the index of that step.
+func stepsSince(segments []*segment, height format.Height) (_ []*segment, index int) {
+	first, _ := slices.BinarySearchFunc(segments, height, func(s *segment, height format.Height) int {
+		return cmp.Compare(s.steps[len(s.steps)-1].height, height)
+	})
+	if first < len(segments) {
+		index, _ = slices.BinarySearchFunc(segments[first].steps, height, func(s step, height format.Height) int { return cmp.Compare(s.height, height) })
+	}
+	return segments[first:], index
 }
 
 func (t *trail) release() { t.end.tree.Release() }
@@ -86,13 +94,44 @@ func (t *trail) release() { t.end.tree.Release() }
 // past is the [trie.Past] of the trail's step, as seen from its end.
 func (t *trail) past(region trie.Region) (map[string][]byte, error) {
 	values, err := t.log.firstRecords(t.segments, t.index, region)
-	t.log.mu.Lock()
-	defer t.log.mu.Unlock()
-	// A save prunes the list before the cells, so if the list still has them, none was missed.
-	if len(t.log.segments) == 0 || t.log.segments[0].from() > t.height {
-		return nil, fmt.Errorf("%w: %d has just been pruned", protocol.ErrHeightNotKept, t.height)
+	if pruned := t.log.checkUnpruned(t.height); pruned != nil {
+		return nil, pruned
 	}
 	return values, err
+}
+
+// checkUnpruned follows a reading of the cells from a height on. A save prunes
+// the list before the cells, so if the list still has them, none was missed.
+func (l *leafLog) checkUnpruned(height format.Height) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 || l.segments[0].from() > height {
+		return fmt.Errorf("%w: %d has just been pruned", protocol.ErrHeightNotKept, height)
+	}
+	return nil
+}
+
+// A cellRow is a segment's cells of one kind, whose records count from a step on.
+type cellRow struct {
+	*segment
+	kind byte
+	step int
+}
+
+// cellsSince yields, oldest first, the cells that have each key's first record from a step of the first segment on.
+func cellsSince(segments []*segment, step int) iter.Seq[cellRow] {
+	return func(yield func(cellRow) bool) {
+		for rest, step := segments, step; len(rest) > 0; step = 0 {
+			s, kind, spanned := rest[0], byte(firstCell), 1
+			if step == 0 && s.shortcut > 0 {
+				kind, spanned = shortcutCell, shortcutSegments
+			}
+			if !yield(cellRow{s, kind, step}) || step > 0 && !yield(cellRow{s, laterCell, step}) {
+				return
+			}
+			rest = rest[spanned:]
+		}
+	}
 }
 
 var errCrowded = fmt.Errorf("%w: too much has changed beside that key", protocol.ErrHeightNotKept)
@@ -111,25 +150,19 @@ func (l *leafLog) firstRecords(segments []*segment, step int, region trie.Region
 			size += int64(trie.RecordOverhead + len(r.key) + len(r.value))
 		}
 	}
-	for ; len(segments) > 0 && (region >= trie.FirstBucket || len(values) < trie.Fanout); step = 0 {
-		s, kinds, spanned := segments[0], []byte{firstCell}, 1
-		switch {
-		case step == 0 && s.shortcut > 0:
-			kinds, spanned = []byte{shortcutCell}, shortcutSegments
-		case !s.changes(region):
-			kinds = nil
-		case step > 0:
-			kinds = []byte{firstCell, laterCell}
+	for c := range cellsSince(segments, step) {
+		if region < trie.FirstBucket && len(values) == trie.Fanout {
+			break
 		}
-		for _, kind := range kinds {
-			if err := l.readCell(cellKey(s.from(), kind, region), take); err != nil {
-				return nil, fmt.Errorf("read the changes after height %d: %w", s.from(), err)
-			}
+		if step = c.step; c.kind != shortcutCell && !c.changes(region) {
+			continue
+		}
+		if err := l.readCell(cellKey(c.from(), c.kind, region), take); err != nil {
+			return nil, fmt.Errorf("read the changes after height %d: %w", c.from(), err)
 		}
 		if size > maxRecalledBytes {
 			return nil, errCrowded
 		}
-		segments = segments[spanned:]
 	}
 	return values, nil
 }

@@ -160,10 +160,45 @@ func TestAfterARestartOnlyRecentHeightsAreExported(t *testing.T) {
 	}
 }
 
+func TestWritesAreMergedWhileHeightsAreCommittedAndSaved(t *testing.T) {
+	dice, s := rand.New(rand.NewPCG(5, 6)), open(t, reaching(vfs.NewMem(), 1000))
+	commit(t, s, randomWrites(dice, 50, 200, 1))
+	done := make(chan struct{})
+	var others sync.WaitGroup
+	repeat := func(f func()) {
+		others.Go(func() {
+			for f(); ; f() {
+				select {
+				case <-done:
+					return
+				default:
+				}
+			}
+		})
+	}
+	repeat(func() { must.Do(s.saver.save()) })
+	repeat(func() {
+		want, follower := must.Get(s.Info()), trie.NewForest()
+		defer follower.Close()
+		for page := range protocol.WritesPages {
+			must.Do(s.Writes(0, want.Height, page, atOnce, func(writes []trie.Change) error { follower.Extend(writes); return nil }))
+		}
+		head := follower.Head()
+		if head.Release(); head.Hash() != want.Root {
+			t.Errorf("the writes up to %d lead to another root", want.Height)
+		}
+	})
+	for range 500 {
+		commit(t, s, randomWrites(dice, 50, 200, 1))
+	}
+	close(done)
+	others.Wait()
+}
+
 func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 	dice, s := rand.New(rand.NewPCG(3, 4)), open(t, reaching(vfs.NewMem(), 100))
 	roots := []trie.Hash{model{}.root()}
-	for height := 1; height <= 28; height++ {
+	for height := 1; height <= 34; height++ {
 		commit(t, s, randomWrites(dice, 50, 200, 1))
 		if roots = append(roots, must.Get(s.Info()).Root); height%7 == 0 {
 			must.Do(s.saver.save())
@@ -171,9 +206,10 @@ func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 	}
 	follower, from := trie.NewForest(), format.Height(0)
 	defer follower.Close()
-	for _, to := range []format.Height{1, 2, 7, 17, 28} {
-		for page := range trie.Fanout {
-			follower.Extend(must.Get(s.Writes(from, to, page)))
+	extend := func(writes []trie.Change) error { follower.Extend(writes); return nil }
+	for _, to := range []format.Height{1, 2, 7, 17, 28, 30, 33, 34} { // The last six are not saved.
+		for page := range protocol.WritesPages {
+			must.Do(s.Writes(from, to, page, atOnce, extend))
 		}
 		head := follower.Head()
 		if head.Release(); head.Hash() != roots[to] {
@@ -181,7 +217,7 @@ func TestMergedWritesLeadToTheLaterRoot(t *testing.T) {
 		}
 		from = to
 	}
-	if _, err := s.Writes(17, 29, 0); !errors.Is(err, protocol.ErrHeightNotKept) {
+	if err := s.Writes(17, 35, 0, atOnce, extend); !errors.Is(err, protocol.ErrHeightNotKept) {
 		t.Errorf("writes into the future: %v", err)
 	}
 }
@@ -250,3 +286,5 @@ func TestAStoreOfTheFirstReleaseKeepsItsPastHeights(t *testing.T) {
 		must.Do(s.Close())
 	}
 }
+
+func atOnce(work func()) { work() }

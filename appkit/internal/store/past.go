@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 
 	"tidewater.example/megablock/appkit/internal/trie"
@@ -71,63 +69,4 @@ func (s *Store) notKept(height format.Height) error {
 		return errClosed
 	}
 	return fmt.Errorf("%w: %d; the oldest is %d and the newest %d", protocol.ErrHeightNotKept, height, s.oldest(), s.height())
-}
-
-// AwaitWrites waits until [Store.Writes] can be asked, which takes a save if the later height is new.
-func (s *Store) AwaitWrites(ctx context.Context, from, to format.Height) error {
-	s.mu.Lock()
-	kept := s.committed != nil && s.logFloor() <= from && from < to && to <= s.height()
-	s.mu.Unlock()
-	if !kept {
-		return fmt.Errorf("%w: the writes from %d to %d", protocol.ErrHeightNotKept, from, to)
-	}
-	return s.saver.awaitDurable(ctx, to)
-}
-
-// Writes returns the net writes that lead from one committed height to a later one, which must be durable.
-// They come in [trie.Fanout] pages, in the order of their paths. Whoever applies them must check the root.
-func (s *Store) Writes(from, to format.Height, page int) ([]trie.Change, error) {
-	s.mu.Lock()
-	before, after := s.trailAt(from), s.trailAt(to)
-	s.mu.Unlock()
-	for _, t := range []*trail{before, after} {
-		if t != nil {
-			defer t.release()
-		}
-	}
-	if before == nil || from >= to || to > before.end.height || after == nil && to != before.end.height {
-		return nil, fmt.Errorf("%w: the writes from %d to %d", protocol.ErrHeightNotKept, from, to)
-	}
-	if page < 0 || page >= trie.Fanout {
-		return nil, fmt.Errorf("no page %d among %d", page, trie.Fanout)
-	}
-	newest, later := before.end.tree.Reader(), func(trie.Region) (map[string][]byte, error) { return map[string][]byte{}, nil }
-	if after != nil {
-		newest, later = after.end.tree.Reader(), after.past
-	}
-	var writes []trie.Change
-	for index := range trie.Fanout {
-		bucket := trie.FirstBucket + trie.Region(page*trie.Fanout+index)
-		olds, err := before.past(bucket)
-		if err != nil {
-			return nil, err
-		}
-		news, err := later(bucket)
-		if err != nil {
-			return nil, err
-		}
-		for key, old := range olds {
-			value, changedLater := news[key]
-			if !changedLater {
-				if value, err = newest.Get([]byte(key)); err != nil {
-					return nil, err
-				}
-			}
-			if !bytes.Equal(old, value) {
-				writes = append(writes, trie.Change{Key: []byte(key), Value: value})
-			}
-		}
-	}
-	trie.SetPaths(writes)
-	return trie.Sorted(writes), nil
 }
