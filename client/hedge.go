@@ -55,9 +55,9 @@ func (p prospect) judge() verdict {
 		return dropped
 	case p.lost,
 		!p.admitted && p.age >= spread+2*p.trip,
-		// One height later is no fault, since a liar can have any lane wait for a quorum to hold it. Receipts
-		// are further apart after a stall.
-		p.overtakenFor >= p.trip+max(slack/2+p.blockInterval, (p.age-p.overtakenFor)/4):
+		// One height later is no fault, since a liar can have any lane wait for a quorum to hold it. A receipt
+		// takes over two heights, which tells their length on a busy network.
+		p.overtakenFor >= p.trip+max(slack/2+p.blockInterval, (p.age-p.overtakenFor)/2):
 		return late
 	case p.age >= time.Duration(p.tries)*max(guessAfter, 4*p.blockInterval)+p.trip:
 		return slow

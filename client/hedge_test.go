@@ -20,6 +20,7 @@ func TestVerdicts(t *testing.T) {
 		"its receipt has far to come":    {prospect{age: 450 * ms, trip: 80 * ms, admitted: true, overtakenFor: 120 * ms}, onTime},
 		"overtaken":                      {prospect{age: 510 * ms, admitted: true, overtakenFor: 180 * ms}, late},
 		"one height later":               {prospect{age: 470 * ms, admitted: true, overtakenFor: 140 * ms}, onTime},
+		"one slow height later":          {prospect{age: 1000 * ms, admitted: true, overtakenFor: 280 * ms, tries: 2}, onTime},
 		"overtaken in a backlog":         {prospect{age: 8000 * ms, admitted: true, overtakenFor: 1000 * ms}, slow},
 		"slow":                           {prospect{age: 1100 * ms, admitted: true}, slow},
 		"slow, but so are the blocks":    {prospect{age: 2000 * ms, admitted: true, blockInterval: time.Second}, onTime},

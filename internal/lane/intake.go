@@ -16,6 +16,8 @@ const (
 	batchWeight = groupTxs * txWeight
 	// handOffWeight is how much goes to one other lane at a time.
 	handOffWeight = 64 * txWeight
+	// takerWait is how long a hand-off may wait for its taker's next batch.
+	takerWait = spread / 2
 	// burst is for how long a lane can save up its share.
 	burst = 250 * time.Millisecond
 )
@@ -61,6 +63,7 @@ type handOff struct {
 	to     int
 	txs    []*format.Tx
 	height format.Height
+	left   time.Time
 }
 
 func newIntake(limits limits) *intake {
@@ -185,7 +188,7 @@ func (in *intake) divide(now time.Time, height format.Height, next func() int) (
 	in.allowance -= weighAll(ours)
 
 	for len(excess) > 0 && in.handedWeight < 2*in.limits.total {
-		h := &handOff{to: next(), height: height}
+		h := &handOff{to: next(), height: height, left: now}
 		if h.to < 0 {
 			break
 		}
@@ -220,37 +223,55 @@ func (in *intake) batched(txs []*format.Tx) { in.waiting -= weighAll(txs) }
 func (in *intake) sent() int { return in.admitted - in.waiting }
 
 // order moves on to a height that ordered these batches, and took from our lane
-// the transactions in ordered and stale. It returns the validators that have let
-// a hand-off down.
-func (in *intake) order(height format.Height, batches []*format.Batch, ordered, stale []*format.Tx) (failed []int) {
+// the transactions in ordered and stale.
+func (in *intake) order(height format.Height, batches []*format.Batch, ordered, stale []*format.Tx) {
 	for _, tx := range ordered {
 		delete(in.inFlight, tx.ID)
 	}
 	in.retry(height, stale)
-	if len(in.handOffs) == 0 {
-		return nil
+	if len(in.handed) == 0 {
+		return
 	}
 	for _, b := range batches {
 		for _, tx := range b.Txs {
 			if _, handed := in.handed[tx.ID]; handed {
-				delete(in.handed, tx.ID)
+				in.endHandOff(tx)
 				delete(in.inFlight, tx.ID)
 			}
 		}
 	}
-	for len(in.handOffs) > 0 && height >= in.handOffs[0].height+in.limits.patience {
-		h := shift(&in.handOffs)
-		in.handedWeight -= weighAll(h.txs)
-		lost := slices.DeleteFunc(slices.Clone(h.txs), func(tx *format.Tx) bool {
+}
+
+func (in *intake) endHandOff(tx *format.Tx) {
+	delete(in.handed, tx.ID)
+	in.handedWeight -= weigh(tx)
+}
+
+// takeBack makes lost hand-offs wait for our own lane, and returns the validators that have let them down.
+//
+// One is lost if no lane shows it although a later batch of ours has been ordered, which takes twice as many trips.
+// That batch left at the time newest. A taker can also show it to us alone, so none waits for more than the patience.
+func (in *intake) takeBack(height format.Height, newest time.Time, shown index) (failed []int) {
+	in.handOffs = slices.DeleteFunc(in.handOffs, func(h *handOff) bool {
+		stale := height >= h.height+in.limits.patience
+		if !stale && newest.Sub(h.left) < takerWait {
+			return false
+		}
+		var lost []*format.Tx
+		h.txs = slices.DeleteFunc(slices.Clone(h.txs), func(tx *format.Tx) bool {
 			_, handed := in.handed[tx.ID]
-			delete(in.handed, tx.ID)
+			if handed && (stale || shown[indexKey(tx.ID)] == 0) {
+				in.endHandOff(tx)
+				lost, handed = append(lost, tx), false
+			}
 			return !handed
 		})
 		if len(lost) > 0 {
 			in.retry(height, lost)
 			failed = append(failed, h.to)
 		}
-	}
+		return len(h.txs) == 0
+	})
 	return failed
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -86,4 +87,23 @@ func TestSubmissionsThatWaitShareOneCheckAndKeepTheirOwnVerdicts(t *testing.T) {
 			t.Errorf("the last group had %d signatures", m.last/signatureTime)
 		}
 	})
+}
+
+func TestADroppedHandOffReturnsOnceALaterBatchIsOrdered(t *testing.T) {
+	in, txs, left := newIntake(newLimits(100, 125*time.Millisecond, DefaultCapacity)), newTxs(2), time.Unix(1, 0)
+	in.allowanceAt = left
+	in.admit(txs, make([]error, len(txs)), true)
+	in.divide(left, 0, func() int { return 7 })
+	shown := index{indexKey(txs[0].ID): 1}
+
+	if failed := in.takeBack(1, left, shown); len(failed)+len(in.bound) > 0 {
+		t.Fatalf("took back %d before the taker could show them, and blamed %v", len(in.bound), failed)
+	}
+	if failed := in.takeBack(2, left.Add(takerWait), shown); !slices.Equal(failed, []int{7}) || !slices.Equal(in.bound, txs[1:]) {
+		t.Fatalf("took back %d of the one that was dropped, and blamed %v", len(in.bound), failed)
+	}
+	in.takeBack(in.limits.patience, time.Time{}, shown)
+	if len(in.bound) != len(txs) || in.handedWeight != 0 || len(in.handOffs) > 0 {
+		t.Errorf("after the patience %d wait, and %d hand-offs of weight %d are open", len(in.bound), len(in.handOffs), in.handedWeight)
+	}
 }

@@ -33,6 +33,7 @@
 - [flaky-tests](flaky-tests.md): Tests that fail by chance, and rules that no test holds
 - [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
+- [hand-offs](hand-offs.md): Hand-offs at the peak
 - [histories](histories.md): An account's history
 - [holdings](holdings.md): Holdings, in place of polls
 - [isolation](isolation.md): Keeping a slow application from the others

@@ -6,3 +6,37 @@ On four cores, every collapse began with a machine that was short of CPU. What i
 One machine cannot tell: it carries four validators at that rate, and their costs are mostly their clients'. A hundred have 100 lanes and 99 connections each.
 
 The smallest cluster that answers it is 100 validators of eight cores and a generator in each of the four regions. They run f65af9c1: `bad-day.json`, and then `peak.json`, with profiles.
+
+## The answer
+
+One run of each, with a yardstick of 63 µs. The median machine lost 1 to 5% of its time, and the worst three of a phase 24 to 60%. No rule was broken, and every request was answered. The two took 262 core-hours.
+
+**The bad day does not collapse, and misses six limits.** Calm phases had a p99 of 470 to 490 ms.
+
+| Phase | Limit | p50 | p99 | ms a height |
+|---|---|---|---|---|
+| `paused` | 800 | 545 | **1,125** | 246 |
+| `waking` | 800 | 398 | **925** | 177 |
+| `power` | 800 | 630 | **1,250** | 293 |
+| `rebooting` | 800 | 416 | **1,245** | 188 |
+| `slow_links` | 1,000 | 388 | 645 | 172 |
+| `together` | 1,000 | 520 | **1,075** | 216 |
+| `equivocate` | 1,500 | 394 | 615 | 168 |
+| `withhold` | 1,500 | 790 | **2,020** | 352 |
+| `inject` | 1,500 | 390 | 595 | 164 |
+| `lie` | 1,500 | 382 | 630 | 164 |
+
+The last of a third was ready 12 s after its pause, 34.5 s after its power cut and 10 s after its kill.
+
+**The peak's rate is carried, with a long tail.** A generator that lost time was late in three phases, so the run has no verdict.
+
+| Phase | Limit | p50 | p99 | Settled a second | Attempts |
+|---|---|---|---|---|---|
+| `peak` | 600 | 645 | 2,580 | 98,700 | 1.14 |
+| `region` | 2,000 | 755 | 3,700 | 102,100 | 1.16 |
+| `return` | 1,000 | 1,010 | 9,700 | 100,600 | 1.27 |
+| `step` | 1,000 | 1,500 | 11,650 | 116,200 | 1.44 |
+
+In `peak` a transaction cost 42 µs, of which the node took 26. A build took 129 ms, half of it waiting for segments, and the votes 141.
+The tail was the same for every application, so it arose before ordering. [Hand-offs](../decisions/hand-offs.md) are the likely cause.
+In `step` the lanes held 114,000 transactions, which is all the credit that they have in a flood.
