@@ -15,6 +15,7 @@ import (
 // may panic, and no height but the real one may come to count as verified.
 func FuzzReplies(f *testing.F) {
 	chain := apitest.NewChain(f, 1)
+	chain.Indexed = true
 	node, tx := chain.Serve(0, nil), chain.Sign(0, 5, apitest.Write("a", "b"))
 	chain.Offer(tx, chain.Sign(0, 5, apitest.Write("a", "b"), apitest.Write("c", "d")))
 	height := chain.Commit(apitest.Plan{})
@@ -27,6 +28,9 @@ func FuzzReplies(f *testing.F) {
 	seed(f)(node.Service.Query(ctx, connect.NewRequest(&apiv1.QueryRequest{
 		Application: apitest.Notes, Question: &apiv1.QueryRequest_Key{Key: query.Key}, Proof: proof,
 	})))
+	history := HistoryQuery{Subject: format.Subject{Account: tx.Sender()}}
+	seed(f)(node.Service.GetHistory(ctx, connect.NewRequest(&apiv1.GetHistoryRequest{Account: tx.Sender().String(), MinHeight: uint64(height), Proof: proof})))
+	seed(f)(node.Service.GetLinks(ctx, connect.NewRequest(&apiv1.GetLinksRequest{})))
 	results, _ := chain.History.Results(height, 0)
 	certificate, _ := chain.History.Certificate(height)
 	seed(f)(connect.NewResponse(&apiv1.SubmitStreamResponse{Answered: 1, Lapsed: [][]byte{tx.ID[:]}, Settlements: []*apiv1.Settlement{{
@@ -43,6 +47,8 @@ func FuzzReplies(f *testing.F) {
 		block := decode[apiv1.GetMegablockResponse](b)
 		_, _ = r.megablock(block.GetHeight(), block.GetMegablock(), true, nil)
 		_, _ = r.fate(tx.ID, decode[apiv1.GetReceiptsResponse](b))
+		_, _ = r.historyPage(history, decode[apiv1.GetHistoryResponse](b))
+		_, _ = r.terms(decode[apiv1.GetLinksResponse](b))
 		_, _ = r.trace(decode[apiv1.DryRunResponse](b))
 		_, _ = r.answer(query, format.Part(0), decode[apiv1.QueryResponse](b))
 		_ = c.handle(&session{link: c.links[0], unanswered: make([]sending, 1)}, decode[apiv1.SubmitStreamResponse](b))
