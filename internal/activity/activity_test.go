@@ -228,6 +228,8 @@ func TestABundleThatASuspensionEndedLeavesNoGap(t *testing.T) {
 
 var benchmarkRuns = flag.Int("runs", 2, "the runs in BenchmarkPage, of which 160 hold 100 million transactions")
 
+var benchmarkCold = flag.Bool("cold", false, "drop the files of BenchmarkPage from the page cache before each page")
+
 // BenchmarkPage has two heights of 3,750 transactions in each run, and fills that up with others' postings.
 func BenchmarkPage(b *testing.B) {
 	f := newFixture(b, 3, 15_000**benchmarkRuns/20)
@@ -252,6 +254,9 @@ func BenchmarkPage(b *testing.B) {
 			var times []time.Duration
 			entries := 0
 			for b.Loop() {
+				if *benchmarkCold {
+					evict(b, filepath.Dir(f.dir))
+				}
 				began := time.Now()
 				entries += len(must.Get(x.Page(b.Context(), Query{Subject: account(first + f.random.IntN(f.accounts)), Backward: true, Limit: 20})).Entries)
 				times = append(times, time.Since(began))
@@ -259,6 +264,7 @@ func BenchmarkPage(b *testing.B) {
 			slices.Sort(times)
 			b.ReportMetric(float64(entries)/float64(b.N), "entries")
 			b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
+			b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
 		})
 	}
 }

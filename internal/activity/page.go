@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/cputime"
 	"tidewater.example/megablock/internal/history"
 )
 
@@ -17,6 +20,9 @@ const (
 	maxPageRuns  = 512
 	maxPageBytes = 1 << 20
 )
+
+// A page searches up to mostProbes runs at once, and loads up to mostLoads entries. It begins with one run, which is enough for a busy subject.
+const mostProbes, mostLoads = 32, 8
 
 // ErrLacking means that history has a height, and the index does not have it yet.
 var ErrLacking = errors.New("the node is still indexing it")
@@ -44,6 +50,8 @@ type Page struct {
 	Done bool
 	// Newest is the last height in the index, and Oldest the first that history keeps.
 	Newest, Oldest format.Height
+	// Delegated is the CPU time that it took on other goroutines than the caller's.
+	Delegated time.Duration
 
 	bytes int
 }
@@ -95,87 +103,169 @@ func (x *Index) Page(ctx context.Context, q Query) (*Page, error) {
 	case p.Next.Height < p.Oldest:
 		return nil, &history.PrunedError{Height: p.Next.Height, Oldest: p.Oldest}
 	}
-	for runs := 0; p.Next != end && runs < maxPageRuns && len(p.Entries) < q.Limit && p.bytes < maxPageBytes; runs++ {
-		err := x.extend(ctx, q, p)
-		if err != nil && runs+len(p.Entries) == 0 {
+	for runs := 0; p.Next != end && runs < maxPageRuns && !p.full(q); {
+		before := p.Next
+		probes, err := x.plan(q, p, min(1+3*runs, mostProbes, maxPageRuns-runs))
+		if err == nil {
+			err = x.extend(ctx, q, p, probes)
+		}
+		if err != nil && runs == 0 && p.Next == before {
 			return nil, err
 		} else if err != nil {
 			break // The next page meets it again.
 		}
+		runs += max(len(probes), 1)
 	}
 	p.Done = p.Next == end
 	return p, nil
 }
 
-// extend adds to a page from the run in which that goes on, and moves its cursor.
-func (x *Index) extend(ctx context.Context, q Query, p *Page) error {
-	at, err := x.placeAt(p.Next)
-	if err != nil {
-		return err
+func (p *Page) full(q Query) bool { return len(p.Entries) >= q.Limit || p.bytes >= maxPageBytes }
+
+// together runs so many reads side by side, since each may wait for the disk.
+func (p *Page) together(reads int, read func(int)) {
+	var others sync.WaitGroup
+	took := make([]time.Duration, reads)
+	for i := range reads {
+		if i == reads-1 {
+			read(i)
+			break
+		}
+		others.Go(func() {
+			stop := cputime.Start()
+			read(i)
+			took[i] = stop()
+		})
 	}
-	height := p.Next.Height
-	if q.Backward && at == 0 {
-		height--
+	others.Wait()
+	for _, d := range took {
+		p.Delegated += d
 	}
-	if height < p.Oldest || height > p.Newest { // Only the cursor's spelling was short of the end.
-		p.Next = format.Cursor{Height: p.Next.Height}
-		return nil
-	}
-	s, hash := span{backward: q.Backward, most: q.Limit - len(p.Entries)}, hashOf(q.Subject)
-	x.mu.RLock()
-	r := x.runs[max(sort.Search(len(x.runs), func(i int) bool { return x.runs[i].first > height })-1, 0)]
-	if height < r.first || height > r.last {
-		x.mu.RUnlock()
-		return fmt.Errorf("height %d: %w", height, ErrLacking)
-	}
-	here, far := posting{key: keyOf(hash, p.Next.Height-r.first), place: at}, min(r.last, p.Newest)+1
-	if q.Backward {
-		far = max(r.first, p.Oldest)
-	}
-	if s.low, s.high = here, (posting{key: keyOf(hash, far-r.first)}); q.Backward {
-		s.low, s.high = s.high, s.low
-	}
-	var found []posting
-	inMemory := r.buckets != nil
-	if inMemory {
-		found = s.inBucket(r.bucket(hash))
-	}
-	x.mu.RUnlock()
-	if !inMemory {
-		found, err = s.inFile(x.dir, r)
-	}
-	whole := len(found) < s.most
-	if err == nil {
-		err = x.addEntries(ctx, q, p, r.first, slices.Compact(found))
-	}
-	if errors.Is(err, errDamaged) {
-		x.log.Warn("a file of the index of accounts' histories is damaged, and will be made again", "file", r.path(x.dir))
-		x.drop(r)
-		return fmt.Errorf("height %d: %w", height, ErrLacking)
-	}
-	if err == nil && whole && p.bytes < maxPageBytes {
-		p.Next = format.Cursor{Height: far}
-	}
-	return err
 }
 
-func (x *Index) addEntries(ctx context.Context, q Query, p *Page, first format.Height, found []posting) error {
-	for _, posting := range found {
-		if p.bytes >= maxPageBytes || ctx.Err() != nil {
-			return ctx.Err()
+// A probe looks for a subject's postings in one run.
+type probe struct {
+	run   *run
+	span  span
+	far   format.Height // where the page goes on after the run
+	filed bool          // it has yet to read the run's file
+	found []posting
+	err   error
+}
+
+// plan returns the probes of up to so many runs, from the one in which a page goes on.
+func (x *Index) plan(q Query, p *Page, most int) (probes []probe, _ error) {
+	at, err := x.placeAt(p.Next)
+	if err != nil {
+		return nil, err
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for from, hash := p.Next.Height, hashOf(q.Subject); len(probes) < most; at = 0 {
+		height := from
+		if q.Backward && at == 0 {
+			height--
 		}
-		e, err := x.load(first+posting.offset(), posting)
-		if err != nil {
-			return err
+		if height < p.Oldest || height > p.Newest {
+			break
 		}
-		if p.Next = e.Receipt.After(); q.Backward {
-			p.Next = e.Receipt.Before()
+		r := x.runs[max(sort.Search(len(x.runs), func(i int) bool { return x.runs[i].first > height })-1, 0)]
+		if height < r.first || height > r.last {
+			return append(probes, probe{err: fmt.Errorf("height %d: %w", height, ErrLacking)}), nil
 		}
-		if e.Tx.Concerns(q.Subject, e.Receipt) {
-			p.Entries, p.bytes = append(p.Entries, e), p.bytes+len(e.Tx.Bytes)+e.Receipt.Outputs.Size()
+		s := span{backward: q.Backward, most: q.Limit - len(p.Entries)}
+		here := posting{key: keyOf(hash, from-r.first), place: at}
+		if from = min(r.last, p.Newest) + 1; q.Backward {
+			from = max(r.first, p.Oldest)
+		}
+		if s.low, s.high = here, (posting{key: keyOf(hash, from-r.first)}); q.Backward {
+			s.low, s.high = s.high, s.low
+		}
+		next := probe{run: r, span: s, far: from, filed: r.buckets == nil}
+		if !next.filed {
+			next.found = s.inBucket(r.bucket(hash))
+		}
+		probes = append(probes, next)
+	}
+	return probes, nil
+}
+
+// A hit is a posting that a probe has found, and what loading it gave.
+type hit struct {
+	run     *run
+	posting posting
+	entry   Entry
+	err     error
+}
+
+// extend adds to a page what some probes find, and moves its cursor.
+func (x *Index) extend(ctx context.Context, q Query, p *Page, probes []probe) error {
+	p.together(len(probes), func(i int) {
+		if b := &probes[i]; b.filed {
+			b.found, b.err = b.span.inFile(x.dir, b.run)
+		}
+	})
+	var hits []hit
+	last := probe{far: p.Next.Height, span: span{most: 1}} // Without probes, only the cursor's spelling was short of the end.
+	for _, last = range probes {
+		if last.err != nil {
+			break
+		}
+		for _, posting := range slices.Compact(last.found) {
+			hits = append(hits, hit{run: last.run, posting: posting})
+		}
+		if len(last.found) == last.span.most {
+			break // The run may have more.
 		}
 	}
+	all, err := x.addEntries(ctx, q, p, hits)
+	switch {
+	case !all:
+		return err
+	case last.err != nil:
+		return x.failure(last.run, last.err)
+	case len(last.found) < last.span.most && !p.full(q):
+		p.Next = format.Cursor{Height: last.far}
+	}
 	return nil
+}
+
+// addEntries adds hits until the page is full, and reports whether it has taken all.
+func (x *Index) addEntries(ctx context.Context, q Query, p *Page, hits []hit) (all bool, _ error) {
+	for len(hits) > 0 {
+		if p.full(q) || ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		some := hits[:min(len(hits), mostLoads, q.Limit-len(p.Entries))]
+		p.together(len(some), func(i int) {
+			h := &some[i]
+			h.entry, h.err = x.load(h.run.first+h.posting.offset(), h.posting)
+		})
+		for _, h := range some {
+			if h.err != nil || p.full(q) {
+				return false, x.failure(h.run, h.err)
+			}
+			e := h.entry
+			if p.Next = e.Receipt.After(); q.Backward {
+				p.Next = e.Receipt.Before()
+			}
+			if e.Tx.Concerns(q.Subject, e.Receipt) {
+				p.Entries, p.bytes = append(p.Entries, e), p.bytes+len(e.Tx.Bytes)+e.Receipt.Outputs.Size()
+			}
+		}
+		hits = hits[len(some):]
+	}
+	return true, nil
+}
+
+// failure returns what a caller is told of an error in a run, which it drops if that is damage.
+func (x *Index) failure(r *run, err error) error {
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	x.log.Warn("a file of the index of accounts' histories is damaged, and will be made again", "file", r.path(x.dir))
+	x.drop(r)
+	return fmt.Errorf("the heights from %d: %w", r.first, ErrLacking)
 }
 
 // placeAt returns the first place of a cursor's height that does not lie before it.

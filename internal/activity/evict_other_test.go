@@ -1,0 +1,7 @@
+//go:build !linux
+
+package activity
+
+import "testing"
+
+func evict(b *testing.B, _ string) { b.Skip("-cold needs Linux") }
