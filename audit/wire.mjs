@@ -63,7 +63,8 @@ export function genesisHash(g) { // of a genesis as `testnet` writes it: whole m
     list(g.applications, (a) => cat(bytes(a.name), +!!a.singles_only, list(a.issues, bytes),
       list(Object.keys(a.holdings ?? {}).sort(), (x) => cat(bytes(x), uint(a.holdings[x]))), bytes(a.config ?? ""))),
     uint(g.accounts.count), unhex(g.accounts.hash),
-    ...(g.founders?.length ? [list(g.applications, (a) => uint(a.max_growth ?? 0)), uint(g.founders.length), unhex(g.founders.join(""))] : [])));
+    ...(g.founders?.length ? [list(g.applications, (a) => uint(a.max_growth ?? 0)), uint(g.founders.length), unhex(g.founders.join(""))] : []),
+    ...(g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"].map((name) => uint(g.prices[name])) : [])));
 }
 export function sign(from, genesisHash, expiry, legs, memo = "") {
   const signed = cat("T", from.pub, crypto.randomBytes(8), u64be(expiry), unhex(genesisHash), uint(legs.length),

@@ -32,6 +32,11 @@ func (c *Client) Charge(ctx context.Context, receipt *Receipt, t Transaction, o 
 	if err != nil {
 		return 0, err
 	}
+	return c.ChargeOf(ctx, receipt, tx, o)
+}
+
+// ChargeOf is [Client.Charge] for a signed transaction, such as a history or [Client.Inspect] gives.
+func (c *Client) ChargeOf(ctx context.Context, receipt *Receipt, tx *format.Tx, o ReadOptions) (uint64, error) {
 	o.MinHeight = max(o.MinHeight, receipt.Height)
 	if _, err := c.Terms(ctx, o); err != nil {
 		return 0, err
@@ -60,6 +65,9 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 	if steady && (price == 0 || status == format.Applied || status == format.Expired) {
 		return price, nil
 	}
+	if tx.IsNode() {
+		return nodeCharge(price, r.Outcome.Code)
+	}
 	if status <= format.Rejected { // An application may reject with any code, even one of ordering's.
 		if height, err := ordered(); err != nil {
 			return 0, err
@@ -76,4 +84,15 @@ func charge(book *genesis.Book, tx *format.Tx, r format.Receipt, ordered func() 
 		}
 	}
 	return 0, nil
+}
+
+// nodeCharge is [charge] for node legs, which run as soon as they have paid.
+func nodeCharge(price uint64, code string) (uint64, error) {
+	switch {
+	case price == 0 || code == format.CodeUnfunded:
+		return 0, nil
+	case code == format.CodeUnauthorized || code == format.CodeUnsupported: // by ordering, or by a leg
+		return 0, ErrChargeUnknown
+	}
+	return price, nil
 }

@@ -12,7 +12,7 @@ import (
 
 // Details are what a megablock shows of a transaction beyond its receipt. They are verified.
 type Details struct {
-	// Tx is set if it was asked for, and ran. Its signature is not checked again.
+	// Tx is set if it was asked for, unless it waited and never ran. Its signature is not checked again.
 	Tx *format.Tx
 	// Purses is what moved between a bundle's legs: the purse after each that its application
 	// accepted. In a bundle that was rejected, all of that was undone.
@@ -35,8 +35,32 @@ func (c *Client) Inspect(ctx context.Context, receipt *Receipt, transaction bool
 		if err != nil {
 			return nil, err
 		}
-		return receipt.details(response.Msg.GetMegablock(), transaction)
+		details, err := receipt.details(response.Msg.GetMegablock(), transaction)
+		if err == nil && transaction && details.Tx == nil {
+			details.Tx, err = l.findInCut(ctx, receipt)
+		}
+		return details, err
 	})
+}
+
+// findInCut returns a transaction that ordering ended, or nil if an earlier height ordered it.
+func (l *link) findInCut(ctx context.Context, r *Receipt) (*format.Tx, error) {
+	manifest := r.Certificate.Manifest
+	request := &apiv1.GetMegablockRequest{Height: uint64(r.Height), WithCut: true, Paged: true, FirstPart: uint32(len(manifest.Apps))}
+	response, err := l.bulk.GetMegablock(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	batches, err := manifest.Cut.ParseBatches(response.Msg.GetMegablock().GetBatches())
+	if err != nil {
+		return nil, unverifiable("the cut of height %d: %w", r.Height, err)
+	}
+	for _, batch := range batches {
+		if i := slices.IndexFunc(batch.Txs, func(tx *format.Tx) bool { return tx.ID == r.ID }); i >= 0 {
+			return batch.Txs[i], nil
+		}
+	}
+	return nil, nil
 }
 
 func (r *Receipt) details(reply *apiv1.Megablock, transaction bool) (_ *Details, err error) {

@@ -62,11 +62,14 @@ export function genesisHash(json) {
   const { count = 0, hash = "00".repeat(32) } = g.accounts ?? {};
   const growths = g.applications.map((a) => a.max_growth ?? 0);
   const founders = g.founders ?? [];
+  const prices = g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"] : [];
+  const founded = founders.length || prices.length;
   const encoded = join(
     "G", bytes(g.network), time(g.time), duration(g.block_interval), integer(g.window), bool(g.quarantine),
     list(g.validators.map(validator)), list(g.applications.map(application)), integer(count), hex(hash),
-    ...(founders.length || growths.some((growth) => BigInt(growth) > 0n) ? [list(growths.map(integer))] : []),
-    ...(founders.length ? [integer(founders.length), hex(founders.join(""))] : []),
+    ...(founded || growths.some((growth) => BigInt(growth) > 0n) ? [list(growths.map(integer))] : []),
+    ...(founded ? [integer(founders.length), hex(founders.join(""))] : []),
+    ...prices.map((name) => integer(g.prices[name] ?? 0)),
   );
   return createHash("sha256").update(encoded).digest();
 }

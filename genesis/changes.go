@@ -79,6 +79,7 @@ func Changes(old, next *Charter) (lines []string) {
 	}
 	number("growth_price", old.GrowthPrice, next.GrowthPrice)
 	number("byte_price", old.BytePrice, next.BytePrice)
+	number("node_price", old.NodePrice, next.NodePrice)
 	number("row_price", old.RowPrice, next.RowPrice)
 	number("max_rows", old.MaxRows, next.MaxRows)
 	return lines

@@ -59,6 +59,8 @@ type Charter struct {
 	MaxRows     uint64 `json:"max_rows"`
 	// Cashier names the application that sells credit, if any does.
 	Cashier string `json:"cashier"`
+	// NodePrice is the credit that a node leg costs. While it is zero those are free, bytes and all, and so is what ordering rejects.
+	NodePrice uint64 `json:"node_price"`
 }
 
 // An Operator is whoever answers for a validator. Its key need not be on the validator's machine.
@@ -90,7 +92,7 @@ func (g *Genesis) Charter() *Charter {
 	g = g.Founding()
 	c := &Charter{
 		Format: FormatGenesis, BlockInterval: g.BlockInterval, Quarantine: g.Quarantine,
-		Operators: make([]Operator, len(g.Validators)), MaxRows: RowsPerHeight * uint64(g.Window),
+		Operators: make([]Operator, len(g.Validators)), MaxRows: g.MaxRows(),
 	}
 	for _, v := range g.Validators {
 		v.Mesh, v.API = "", "" // They differ between copies of one genesis.
@@ -134,7 +136,11 @@ func (c *Charter) Encode() []byte {
 		b = codec.AppendBytes(codec.AppendBytes(b, v.Mesh), v.API)
 	}
 	b = codec.AppendList(b, c.Applications, Tenant.append)
-	return codec.AppendBytes(appendUints(b, c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows), c.Cashier)
+	b = codec.AppendBytes(appendUints(b, c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows), c.Cashier)
+	if c.NodePrice > 0 {
+		b = codec.AppendUint(b, c.NodePrice)
+	}
+	return b
 }
 
 func (t Tenant) append(b []byte) []byte {
@@ -172,7 +178,10 @@ func ParseCharter(b []byte) (*Charter, error) {
 		c.Applications = codec.List(r, format.MaxApps, len(format.Hash{}), "applications", readTenant)
 		c.BytePrice, c.GrowthPrice, c.RowPrice, c.MaxRows = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 		c.Cashier = r.Text(format.MaxNameBytes, "cashier")
-		if r.Err() == nil && !bytes.HasPrefix(b, c.Encode()) {
+		if r.Len() > 0 {
+			c.NodePrice = r.Uint()
+		}
+		if r.Err() == nil && !bytes.Equal(b[:len(b)-r.Len()], c.Encode()) {
 			r.Fail("a number is out of range, or holdings or a config are not in their canonical form")
 		}
 		return c

@@ -31,11 +31,15 @@ func (g *Genesis) Hash() format.Hash {
 	b = codec.AppendList(b, g.Applications, Application.append)
 	b = codec.AppendUint(b, g.Accounts.Count)
 	b = append(b, g.Accounts.Hash[:]...)
-	if len(g.Founders) > 0 || slices.ContainsFunc(g.Applications, func(a Application) bool { return a.MaxGrowth != 0 }) {
+	founded := len(g.Founders) > 0 || g.Prices != nil
+	if founded || slices.ContainsFunc(g.Applications, func(a Application) bool { return a.MaxGrowth != 0 }) {
 		b = codec.AppendList(b, g.Applications, func(a Application, b []byte) []byte { return codec.AppendUint(b, a.MaxGrowth) })
 	}
-	if len(g.Founders) > 0 {
+	if founded {
 		b = append(codec.AppendUint(b, len(g.Founders)), addressBytes(g.Founders)...)
+	}
+	if p := g.Prices; p != nil {
+		b = appendUints(b, p.Byte, p.Leg, p.Growth, p.Row, p.PublicRate, p.FounderRows, p.FounderRate, p.FounderCredit)
 	}
 	return format.Sum(b)
 }

@@ -44,9 +44,13 @@ func TestAGenesisWithoutMaxGrowthHashesNoGrowths(t *testing.T) {
 
 const foundedFile, foundedHash = "testdata/founded.json", "31c77b02ecee750d83ed256cdba8890d196781a47f691b79cac48464fb587fe4"
 
-func TestHashVectorWithFounders(t *testing.T) {
-	if got := must.Get(genesis.Load(foundedFile)).Hash().String(); got != foundedHash {
-		t.Errorf("the hash has changed to %s", got)
+const pricedFile, pricedHash = "testdata/priced.json", "29211a536e4bf14cfbc7cdc5270984f730920478648417d6665e07fcdd5b3ee7"
+
+func TestHashVectorsWithFoundersAndPrices(t *testing.T) {
+	for file, want := range map[string]string{foundedFile: foundedHash, pricedFile: pricedHash} {
+		if got := must.Get(genesis.Load(file)).Hash().String(); got != want {
+			t.Errorf("the hash of %s has changed to %s", file, got)
+		}
 	}
 }
 
@@ -58,7 +62,7 @@ func TestJavaScriptComputesTheSameHash(t *testing.T) {
 		import { readFileSync } from "node:fs";
 		import { genesisHash } from "../examples/encoding.mjs";
 		process.stdout.write(genesisHash(readFileSync(process.argv[1], "utf8")).toString("hex"));`
-	for file, want := range map[string]string{vectorFile: frozenHash(), foundedFile: foundedHash} {
+	for file, want := range map[string]string{vectorFile: frozenHash(), foundedFile: foundedHash, pricedFile: pricedHash} {
 		got, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", script, file).CombinedOutput()
 		if err != nil || string(got) != want {
 			t.Errorf("%s: got %s, %v", file, got, err)
@@ -71,6 +75,7 @@ func TestHashCoversEveryFieldButDirections(t *testing.T) {
 	directions := []string{".Validators.Mesh", ".Validators.API", ".Accounts.File"}
 	g := must.Get(genesis.Load(vectorFile))
 	g.Founders = must.Get(genesis.Load(foundedFile)).Founders
+	g.Prices = must.Get(genesis.Load(pricedFile)).Prices
 	before := g.Hash()
 	covered := map[string]bool{}
 	changeEachField("", reflect.ValueOf(g).Elem(), func(path string) {
@@ -89,6 +94,8 @@ func changeEachField(path string, v reflect.Value, changed func(path string)) {
 	switch {
 	case v.Type() == reflect.TypeFor[time.Time]():
 		other.Set(reflect.ValueOf(v.Interface().(time.Time).Add(time.Nanosecond)))
+	case v.Kind() == reflect.Pointer:
+		changeEachField(path, v.Elem(), changed)
 	case v.Kind() == reflect.Struct:
 		for field, value := range v.Fields() {
 			if field.IsExported() {

@@ -150,5 +150,8 @@ func charterLines(c *genesis.Charter) []string {
 	if c.HasPrices() {
 		lines = append(lines, fmt.Sprintf("bytes\t%d credit for each that is signed, and %d for each of growth\n", c.BytePrice, c.GrowthPrice))
 	}
+	if c.NodePrice > 0 {
+		lines = append(lines, fmt.Sprintf("node legs\t%d credit each\n", c.NodePrice))
+	}
 	return append(lines, fmt.Sprintf("rows\tat most %d, for %d credit each\n", c.MaxRows, c.RowPrice))
 }

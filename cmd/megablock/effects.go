@@ -39,12 +39,13 @@ func (v effectView) writeText(w io.Writer) {
 	}
 }
 
-// explain returns a receipt with what its legs did. It fetches the legs if they are nil. What cannot
+// explain returns a receipt with what its legs did. If the legs are nil, it fetches them and the charge. What cannot
 // be fetched in time is left out, since nothing may keep a receipt from being shown.
 func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.Leg, sections format.Sections) receiptView {
 	var (
 		purses  []format.Purse
 		lacking string
+		charge  chargeView
 	)
 	if len(legs) != 1 && r.Outcome.Status <= format.Rejected {
 		inspecting, cancel := context.WithTimeout(ctx, explainFor)
@@ -53,12 +54,13 @@ func (s *session) explain(ctx context.Context, r *client.Receipt, legs []format.
 			lacking = fmt.Sprintf("its megablock, which has the calls and purses, could not be read: %v", err)
 		} else if purses = details.Purses; details.Tx != nil {
 			legs, sections = details.Tx.Legs, details.Tx.Sections()
+			charge = viewCharge(ctx, func(ctx context.Context) (uint64, error) { return s.ChargeOf(ctx, r, details.Tx, client.ReadOptions{}) })
 		}
 	}
 	v := s.receipt(r, legs)
 	v.Legs = s.actingTexts(legs, sections, r.Outputs)
 	v.Effects, v.labelsView = s.effects(ctx, fedLegs(legs, sections, r.Outputs), r.Outputs, purses)
-	v.Lacking = lacking
+	v.Lacking, v.chargeView = lacking, charge
 	return v
 }
 

@@ -31,17 +31,18 @@ func (v genesisView) writeText(w io.Writer) {
 
 func (c *cli) genesisCommand() *cobra.Command {
 	var (
-		spec  testnet.Spec
+		spec  = testnet.Spec{Prices: (*genesis.Genesis).DefaultPrices}
 		money moneyFlags
 		out   string
 		added []string
+		rate  uint64
 	)
 	cmd := &cobra.Command{
 		Use:   "genesis VALIDATOR.json...",
 		Short: "Assemble a genesis from the entries that init wrote, without seeing any private key",
-		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.\nThe operator, the issuers and those who get money are its founders: they start with credit, and no stranger can use up their room.",
+		Long:  "The only money is what --balances and --fund give out. Tills, pools and markets start empty.\nThe operator, the issuers and those who get money are its founders: they start with credit, and no stranger can use up their room.\nAll other senders share about 20 transactions a second in each application, until someone gives them credit.",
 		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, entries []string) (err error) {
+		RunE: func(cmd *cobra.Command, entries []string) (err error) {
 			if spec.BlockInterval < genesis.MinBlockInterval {
 				return fmt.Errorf("--block-interval must be at least %v", genesis.MinBlockInterval)
 			}
@@ -51,6 +52,9 @@ func (c *cli) genesisCommand() *cobra.Command {
 			g, err := assemble(spec, entries, added)
 			if err != nil {
 				return err
+			}
+			if cmd.Flags().Changed("public-rate") {
+				g.Prices.PublicRate = min(rate, format.MaxRate)
 			}
 			if err := makeNewDir(out); err != nil {
 				return err
@@ -73,6 +77,7 @@ func (c *cli) genesisCommand() *cobra.Command {
 		return spec.Time.UnmarshalText([]byte(text))
 	})
 	flags.StringArrayVar(&added, "application", nil, "add an application of your own: its `NAME`, or a FILE.json with its section of the genesis")
+	flags.Uint64Var(&rate, "public-rate", 0, "the `credit` a height that those other senders share in each application (default 5,000 a second)")
 	money.register(cmd)
 	_ = cmd.MarkFlagRequired("network")
 	return cmd

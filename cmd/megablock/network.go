@@ -30,7 +30,7 @@ func (k keyring) save(home config.Home) error {
 	return nil
 }
 
-// layOut adds funded accounts to a spec, and Tidewater's twelve applications
+// layOut adds funded accounts and prices to a spec, and Tidewater's twelve applications
 // before its own.
 func layOut(spec testnet.Spec, names ...string) (*testnet.Network, keyring, error) {
 	keys := keyring{}
@@ -38,6 +38,7 @@ func layOut(spec testnet.Spec, names ...string) (*testnet.Network, keyring, erro
 		keys[name] = testnet.Key(spec.Seed, "account "+name)
 		spec.Accounts = append(spec.Accounts, format.AddressOf(keys[name]))
 	}
+	spec.Founders, spec.Prices = spec.Accounts, (*genesis.Genesis).TestPrices
 	builtIn := apps.Genesis(len(names))
 	spec.Applications = slices.DeleteFunc(spec.Applications, func(extra genesis.Application) bool {
 		return slices.ContainsFunc(builtIn, func(app genesis.Application) bool { return app.Name == extra.Name })

@@ -38,6 +38,7 @@ import (
 type bug struct {
 	name, workload string
 	alone          bool // only validator 1 has it
+	scarce         bool // most senders have no row, and the public quotas run out
 
 	app     func(app string, leg *appkit.Leg, run func(*appkit.Leg) error) error
 	api     func(http.Handler) http.Handler
@@ -70,12 +71,15 @@ var bugs = []bug{
 	{name: "surplus-value", workload: chartered, app: returnMore,
 		want: []finding{{record.RuleModel, "the transcript gives"}, {record.RuleModel, "had the outputs"}}},
 	{name: "none-under-a-charter", workload: chartered},
+	{name: "none-with-scarce-credit", workload: chartered, scarce: true},
 	{name: "wrong-party", workload: banked, app: actForFirstParty(),
 		want: []finding{{record.RuleModel, "ledger account"}},
 		also: []record.Rule{record.RuleAtomicity}},
 	{name: "hidden-entry", workload: banked, api: hideEntries,
 		want: []finding{{record.RuleModel, "the subscriber of"}}},
 	{name: "none-among-banks", workload: banked},
+	{name: "lost-credit", workload: chartered, api: loseCredit,
+		want: []finding{{record.RuleModel, "the row of"}}},
 	{name: "unsent-transaction", workload: calm, client: sendBehindTheBack,
 		want: []finding{{record.RuleOnce, "which nobody sent"}}},
 	{name: "early-receipt", workload: calm, client: acceptHalf,
@@ -171,6 +175,10 @@ func actForFirstParty() func(string, *appkit.Leg, func(*appkit.Leg) error) error
 
 var hideEntries = editReplies(apiv1connect.NodeServiceGetHistoryProcedure, func(reply *apiv1.GetHistoryResponse) {
 	reply.Entries = slices.DeleteFunc(reply.Entries, func(e *apiv1.HistoryEntry) bool { return e.GetReceipt().GetHeight()%2 == 1 })
+})
+
+var loseCredit = editReplies(apiv1connect.NodeServiceGetAccountProcedure, func(reply *apiv1.GetAccountResponse) {
+	reply.Credit &^= 1 // No row starts with an odd amount.
 })
 
 var took = appkit.NewEvent[format.Coin]("took")

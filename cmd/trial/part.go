@@ -114,6 +114,7 @@ func (p *part) perform(ctx context.Context, progress io.Writer) (err error) {
 		return err
 	}
 	p.log.Info("preparing", "workload", p.workload.Name, "validators", p.workload.Validators, "accounts", p.workload.Accounts, "in", p.dir)
+	p.free = p.overrides.Free || predatesPrices(ctx, p.binary)
 	if err := p.layOut(); err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ func (b bug) run(t *testing.T) *report.Report {
 		p.tamper = func(w record.Witness, config check.Config) record.Witness { return b.client(w, config, p.plan.Network) }
 	}
 	p.binary, p.overrides.BlockInterval = filepath.Join(t.TempDir(), plantedPrefix+b.name), "200ms"
+	if b.scarce {
+		p.overrides.Accounts, p.overrides.Window, p.overrides.PublicRate, p.lean = new(10_000), 20, 2000, true
+	}
 	if err := os.Symlink(self, p.binary); err != nil {
 		t.Fatal(err)
 	}

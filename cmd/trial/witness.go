@@ -9,11 +9,15 @@ import (
 	"tidewater.example/megablock/genesis"
 )
 
+// leanRate is where one stream from a far validator could no longer bring each transaction twice.
+const leanRate = 50_000
+
 func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
 	config := check.Config{
 		Genesis: g, Accounts: p.accounts.Addresses, Share: p.share, Shares: p.shares, Honest: rig.Honest(p.workload),
-		Now: func() time.Duration { return p.timeline.Now() }, // there is no timeline yet
-		Log: p.log, Cuts: p.workload.HasBanks(), Watched: p.workload.Watched(p.accounts.Addresses),
+		Now:  func() time.Duration { return p.timeline.Now() }, // there is no timeline yet
+		Lean: p.workload.Rate > leanRate || p.lean,
+		Log:  p.log, Cuts: p.workload.HasBanks(), Watched: p.workload.Watched(p.accounts.Addresses),
 	}
 	checker, err := check.New(config)
 	if err == nil && p.tamper != nil {

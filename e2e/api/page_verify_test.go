@@ -59,7 +59,7 @@ func TestTheTypeScriptClientSettlesABundleFromAnotherOrigin(t *testing.T) {
 func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 	browser := findBrowser(t)
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1)
-	n.EditGenesis(func(g *genesis.Genesis) { g.Network = "dev" })
+	n.EditGenesis(func(g *genesis.Genesis) { g.Network, g.Prices = "dev", &genesis.Prices{Leg: 1000, PublicRate: 1000} })
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(HasEveryOperator)
@@ -80,6 +80,7 @@ func TestThePageSendsOnDevAndVerifiesWhatItShows(t *testing.T) {
 	choose(fmt.Sprintf("%x\r\n", Alice.Seed()))
 	p.see("#detail", "Bundle", "applied", hostile)
 	p.see(".proof", "Verified", "the outcome, the parties and the calls")
+	p.see("#detail", "9,000 credit")
 	bundle := p.evaluate("location.hash")
 
 	p.click("#detail dd a[href*=height]")

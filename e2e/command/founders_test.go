@@ -55,9 +55,22 @@ func TestFoundersAndWhomTheySponsorGoOnOnceAStrangerHasFilledAnApplication(t *te
 	Run(t, in(tx, "founder auction list 99999 100000 0")...)
 	RunFailing(t, "free room is used up", in(tx, "stranger --sponsor founder auction list 99 100000 0")...)
 	const bought = "stranger --sponsor founder --growth 1000 auction list 99 100000 0"
-	WantText(t, Run(t, in(tx, bought, "--dry-run")...), "1000 credit")
-	if paid := RunJSON[struct{ Charge uint64 }](t, in(tx, bought)...); paid.Charge != 1000 {
-		t.Errorf("the receipt shows a charge of %d", paid.Charge)
+	type charged struct {
+		ID     string
+		Charge uint64
 	}
-	WantText(t, Run(t, in("account @founder")...), fmt.Sprint(genesis.FounderCredit-1000))
+	price := RunJSON[charged](t, in(tx, bought, "--dry-run")...).Charge
+	paid := RunJSON[charged](t, in(tx, bought)...)
+	if growth := 1000 * g.Prices.Growth; paid.Charge != price || price <= growth || price > growth+1000 {
+		t.Errorf("the receipt shows a charge of %d, and the dry run %d", paid.Charge, price)
+	}
+	spent := g.Prices.FounderCredit - RunJSON[struct{ Row struct{ Credit uint64 } }](t, in("account @founder")...).Row.Credit
+	if quota := g.Prices.FounderRate * uint64(g.Window); spent > price || spent < price-quota {
+		t.Errorf("the founder has paid %d of %d from its credit", spent, price)
+	}
+	for _, sent := range []charged{paid, RunJSON[charged](t, in("account open --from founder @stranger")...)} {
+		if found := RunJSON[charged](t, in("receipt", sent.ID)...); found != sent || sent.Charge == 0 {
+			t.Errorf("the sender was shown %+v, and receipt shows %+v", sent, found)
+		}
+	}
 }

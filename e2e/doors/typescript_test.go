@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "tidewater.example/megablock/e2e/harness"
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/node/config"
@@ -42,6 +43,10 @@ func startForTypeScript(t *testing.T) string {
 	needTypeScript(t)
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	n.SetPace(256)
+	n.EditGenesis(func(g *genesis.Genesis) {
+		g.Founders, g.Prices = []format.Address{format.AddressOf(Alice)}, g.TestPrices()
+		g.Prices.FounderRate = 0 // so that each charge shows in the credit
+	})
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
 	n.AwaitCharter(func(c *genesis.Charter) bool { return c.Adopted() && HasEveryOperator(c) })

@@ -53,7 +53,7 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 // StreamMegablocks implements the service.
 func (s *Server) StreamMegablocks(ctx context.Context, request *connect.Request[apiv1.StreamMegablocksRequest], stream *connect.ServerStream[apiv1.StreamMegablocksResponse]) error {
 	from := format.Height(request.Msg.GetFromHeight())
-	w := &wish{height: from, exact: from != 0, transactions: request.Msg.GetWithTransactions(), paged: request.Msg.GetPaged()}
+	w := &wish{height: from, exact: from != 0, transactions: request.Msg.GetWithTransactions(), paged: request.Msg.GetPaged(), cut: request.Msg.GetWithCut()}
 	if !w.exact {
 		var err error
 		if w.height, err = s.floor(1); err != nil {

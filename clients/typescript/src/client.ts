@@ -1,7 +1,8 @@
 import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
-import { decodeTransaction, type SignedTransaction } from "./format/transaction.js";
+import { chargeOf, priceOf } from "./format/price.js";
+import { type Body, decodeTransaction, expiryOf, type SignedTransaction } from "./format/transaction.js";
 import type { Address } from "./format/values.js";
 import type { SubBlock } from "./gen/megablock/api/v1/api_pb.js";
 import { Chain } from "./net/chain.js";
@@ -11,10 +12,10 @@ import { type Limits, NotYet, Router } from "./net/router.js";
 import { Sender } from "./net/sender.js";
 import { ReferenceTurns, SharedSigning } from "./queues.js";
 import type { Query, Row, Schema } from "./schema.js";
-import { draft, signTogether, type Transaction } from "./signing.js";
+import { bodyFor, draft, signTogether, type Transaction } from "./signing.js";
 import type { Certificate } from "./verify/certificate.js";
 import { type Entry, placeOf, type Subject, verifyPage } from "./verify/history.js";
-import { type Megablock, verifyMegablock } from "./verify/megablock.js";
+import { type Megablock, verifyMegablock, verifyOrdered } from "./verify/megablock.js";
 import { verifyRead } from "./verify/state.js";
 import { type Receipt, Verifier } from "./verify/verifier.js";
 
@@ -107,6 +108,24 @@ export class Client {
     const unsigned = await draft(transaction, this.genesis.hash, BigInt(this.height + Math.ceil(this.genesis.window / 2)));
     const adopted = this.charter !== this.genesis; // a shared signature needs a charter
     return adopted ? this.#signing.sign(transaction.key, unsigned) : (await signTogether(transaction.key, [unsigned]))[0];
+  }
+
+  /** The credit that a transaction costs by the proven charter. It signs nothing. A first reference may also cost a row. */
+  async price(transaction: Transaction, limits: Limits = {}): Promise<bigint> {
+    await this.#refresh(limits);
+    const { height } = this;
+    await this.#learnCharters(limits, height);
+    return priceOf(this.#verifier.charterAt(height + 1), bodyFor(transaction, this.genesis.hash, 1n));
+  }
+
+  /** The credit that its sender or the public paid for the transaction of a receipt, or undefined if the receipt does not show that. */
+  async charge(receipt: Receipt, transaction: Transaction | Body, limits: Limits = {}): Promise<bigint | undefined> {
+    await this.#learnCharters(limits, receipt.height);
+    const body = "sender" in transaction ? transaction : bodyFor(transaction, this.genesis.hash, BigInt(expiryOf(receipt.id)));
+    return chargeOf((height) => this.#verifier.charterAt(height), this.genesis.window, body, receipt, () => this.#ask(limits, megablockHedgeMs, async (node, signal) => {
+      const { megablock } = await node.bulk.getMegablock({ height: BigInt(receipt.height), paged: true, firstPart: receipt.certificate.applications.length }, { signal });
+      return verifyOrdered(receipt, megablock?.transcript ?? empty, megablock?.parts.at(0)?.results ?? empty);
+    }));
   }
 
   /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed`, `Refused` or `Unsettled`. */
@@ -285,6 +304,14 @@ export class Client {
     const part = find();
     wellFormed(part >= 0, `the network has no application "${application}"`);
     return part;
+  }
+
+  async #learnCharters(limits: Limits, height: number): Promise<void> {
+    if (this.#verifier.chartersKnown >= height) return;
+    await this.#ask(limits, readHedgeMs, async (node) => {
+      await this.#chain.follow(node, undefined, height);
+      if (this.#verifier.chartersKnown < height) throw new NotYet(`no node proves the charters up to height ${height}`);
+    });
   }
 
   #refresh(limits: Limits): Promise<void> {

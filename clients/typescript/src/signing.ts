@@ -87,11 +87,15 @@ export interface Draft {
   seals: Seal[];
 }
 
-export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64()): Promise<Draft> {
-  const [terms, made] = "proposal" in t ? [t.proposal.body, t.proposal.signatures] : [bodyOf(t, genesis, t.key.address), []];
+export function bodyFor(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = 0n): Body {
+  const terms = "proposal" in t ? t.proposal.body : bodyOf(t, genesis, t.key.address);
   wellFormed(equal(terms.genesis, genesis), "the proposal is for another network");
-  const body = { ...terms, sender: t.key.address, salt, expiry };
-  return { body, signed: encodeBody(body), seals: await seal(body, made, [t.key, ...(t.cosigners ?? [])]) };
+  return { ...terms, sender: t.key.address, salt, expiry };
+}
+
+export async function draft(t: Transaction, genesis: Uint8Array, expiry: bigint, salt = new Reader(randomBytes(8)).u64()): Promise<Draft> {
+  const body = bodyFor(t, genesis, expiry, salt);
+  return { body, signed: encodeBody(body), seals: await seal(body, "proposal" in t ? t.proposal.signatures : [], [t.key, ...(t.cosigners ?? [])]) };
 }
 
 /** Signs up to 1,024 drafts of one sender with one signature. */

@@ -30,6 +30,22 @@ test("a bundle with a feed settles, on a stream and in a call", async () => {
   }
 });
 
+test("the price before signing is the charge of the receipt, and what the account loses", async () => {
+  const credit = async () => {
+    const body = JSON.stringify({ account: alice.address.hex, minHeight: client.height });
+    const reply = await fetch(new URL("megablock.api.v1.NodeService/GetAccount", urls[0]), { method: "POST", headers: { "content-type": "application/json" }, body });
+    return BigInt(((await reply.json()) as { credit: string }).credit);
+  };
+  const to = newKey().address;
+  for (const terms of [{ legs: [pay(to)], growth: 200n }, { legs: [pay(to), pay(to, 2n ** 62n)] }, { legs: [leg("", "give", alice.address, 1n)] }]) {
+    await client.submit({ key: alice, legs: [pay(to)] }); // Earlier tests' payments are then below the client's height.
+    const [transaction, before] = [{ key: alice, ...terms }, await credit()];
+    const price = await client.price(transaction, patient);
+    const charge = await connect().charge(await client.submit(transaction), transaction, patient);
+    assert.deepEqual([charge, before - (await credit()), price > 0n], [price, price, true]);
+  }
+});
+
 test("many payments share signatures, and their keys and absent ones are proven", async () => {
   const payees = Array.from({ length: 300 }, () => newKey().address);
   let signatures = 0;

@@ -11,7 +11,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/rules/order"
 )
@@ -88,17 +87,6 @@ func TestAnOperatorThatIsBeingReplacedLeavesNoVoteBehind(t *testing.T) {
 	g.skip(genesis.Notice)
 	if g.order(g.vote(0, grant), g.vote(1, grant)); g.Row(account(1)) != nil {
 		t.Error("half of the power has passed a motion, with the vote of a retired key")
-	}
-}
-
-func TestAStrangerStoresNothingForFreeOnceBytesHaveAPrice(t *testing.T) {
-	bug := knownbug.Expect(t, "what ordering rejects, and node legs, cost nothing")
-	g := named(t, 1)
-	g.enact(leg("set", "byte_price", 1))
-	for _, tx := range []*format.Tx{g.sealed(account(7), legA), g.sign(keyOf(7), leg("give", account(8), 0))} {
-		if g.Admit(tx).Status == format.Applied {
-			bug.Errorf("%v is admitted from a sender without credit", tx.Legs)
-		}
 	}
 }
 

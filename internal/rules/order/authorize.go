@@ -84,6 +84,9 @@ func (t *sitting) enrol(account, sender format.Address) (format.Row, fault) {
 		limit /= 2
 	}
 	quota := min(c.RowPrice, payer.Quota)
+	if payer.Account == (format.Address{}) && c.NodePrice > 0 {
+		quota = 0 // That is then for node legs.
+	}
 	switch {
 	case uint64(t.table.count+t.opened) >= limit:
 		return format.Row{}, reject(format.CodeTableFull, "the account needs a row, and this sender can open one only while there are under %d", limit)

@@ -68,7 +68,7 @@ func (t *sitting) adopt(actor format.Address, args format.Values) fault {
 		t.draft.Applications[part].Rules, t.draft.Applications[part].Schema = p.Rules, p.Schema
 	}
 	_, f := t.provide(format.Address{})
-	if f == nil && len(t.genesis.Founders) > 0 {
+	if f == nil && t.genesis.FirstPrices() != (genesis.Prices{}) {
 		t.endow()
 	}
 	return f
@@ -153,7 +153,7 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	if f != nil {
 		return f
 	}
-	name, value, mostRows := args[0].Data, args[1], genesis.RowsPerHeight*uint64(t.genesis.Window)
+	name, value, mostRows := args[0].Data, args[1], t.genesis.MaxRows()
 	switch {
 	case name == "council" && value.Kind == address:
 		c.Council = value.Address()
@@ -164,6 +164,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 		c.BytePrice = value.Uint
 	case name == "growth_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
 		c.GrowthPrice = value.Uint
+	case name == "node_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
+		c.NodePrice = value.Uint
 	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
 		c.MaxRows = value.Uint
 	default:
@@ -191,7 +193,8 @@ func (t *sitting) install(_ format.Address, args format.Values) fault {
 	case len(args[3].Data) > maxConfigBytes || args[3].Data != "" && json.Compact(&config, []byte(args[3].Data)) != nil:
 		return reject(format.CodeBadCall, "a config is empty, or JSON of at most %d bytes", maxConfigBytes)
 	}
-	tenant.Config = config.Bytes()
+	first := t.genesis.FirstPrices()
+	tenant.Config, tenant.LegPrice, tenant.PublicRate = config.Bytes(), first.Leg, first.PublicRate
 	c.Applications = append(c.Applications, tenant)
 	return nil
 }

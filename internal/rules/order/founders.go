@@ -1,22 +1,29 @@
 package order
 
-import (
-	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/genesis"
-)
+import "tidewater.example/megablock/format"
 
-// endow gives the first charter its prices, and the founders rows with credit while they fit in a quarter of the table.
-// The zero address gets enough for all the rows that the public may open. Nothing in the transaction may fail after it.
+// endow gives the first charter the genesis's prices, and opens the first rows. The zero address
+// gets enough credit for all the rows that the public may open. Nothing in the transaction may fail after it.
 func (t *sitting) endow() {
-	t.draft.GrowthPrice, t.draft.RowPrice = genesis.DefaultGrowthPrice, genesis.DefaultRowPrice
-	endow := func(account format.Address, credit uint64) {
-		row, _ := t.provide(account)
-		row.Credit = credit
-		t.put(row)
-		t.keep()
+	c, p := t.draft, t.genesis.FirstPrices()
+	c.BytePrice, c.NodePrice, c.GrowthPrice, c.RowPrice = p.Byte, p.Leg, p.Growth, p.Row
+	for part := range c.Applications {
+		c.Applications[part].LegPrice, c.Applications[part].PublicRate = p.Leg, p.PublicRate
 	}
-	for _, founder := range t.genesis.Founders[:min(uint64(len(t.genesis.Founders)), t.draft.MaxRows/4)] {
-		endow(founder, genesis.FounderCredit)
+	endow := func(account format.Address, rate, credit uint64) {
+		if row, f := t.provide(account); f == nil {
+			row.Rate, row.Quota, row.Credit = rate, rate*uint64(t.genesis.Window), credit
+			t.put(row)
+			t.keep()
+		}
 	}
-	endow(format.Address{}, t.draft.MaxRows/2*genesis.DefaultRowPrice)
+	for _, v := range c.Roster {
+		if p.FounderRate > 0 { // Node keys send the work that falls due, which no stranger may hold up.
+			endow(v.NodeKey, p.FounderRate, 0)
+		}
+	}
+	for _, founder := range t.genesis.Founders[:min(uint64(len(t.genesis.Founders)), p.FounderRows)] {
+		endow(founder, p.FounderRate, p.FounderCredit)
+	}
+	endow(format.Address{}, p.PublicRate, c.MaxRows/2*p.Row)
 }

@@ -13,10 +13,15 @@ import (
 	"tidewater.example/megablock/internal/rules/order"
 )
 
+// impliedCredit is a founder's, where the genesis states no prices.
+const impliedCredit = 1_000_000
+
 // founded returns a chain of one validator whose first charter is in force.
-func founded(t *testing.T, founders ...format.Address) *governed {
+func founded(t *testing.T, founders ...format.Address) *governed { return priced(t, nil, founders...) }
+
+func priced(t *testing.T, prices *genesis.Prices, founders ...format.Address) *governed {
 	g := newGoverned(t, 1)
-	g.genesis.Founders = founders
+	g.genesis.Founders, g.genesis.Prices = founders, prices
 	g.chain = chain{State: order.New(g.genesis), book: genesis.NewBook(g.genesis)}
 	g.want("", g.adoption(0))
 	g.skip(genesis.FirstNotice - 1)
@@ -27,7 +32,7 @@ func TestOnlyCreditBuysGrowthAndTheRowsOfTheSecondHalf(t *testing.T) {
 	g := founded(t, account(1))
 	g.queued(g.sign(keyOf(2), legA))
 	g.queued(g.sign(keyOf(1), legA))
-	g.wantCredit(account(1), genesis.FounderCredit)
+	g.wantCredit(account(1), impliedCredit)
 
 	half := int(g.Charter().MaxRows / 2)
 	for i := 2; i < half; i++ {
@@ -44,7 +49,7 @@ func TestOnlyCreditBuysGrowthAndTheRowsOfTheSecondHalf(t *testing.T) {
 	d.Growth = 400
 	g.want(format.CodeUnfunded, must.Get(d.Sign(keyOf(2))))
 	g.queued(must.Get(d.Sign(keyOf(1))))
-	g.wantCredit(account(1), genesis.FounderCredit-genesis.DefaultRowPrice-400*genesis.DefaultGrowthPrice)
+	g.wantCredit(account(1), impliedCredit-1000-400)
 }
 
 func TestFoundersLeaveMostOfTheTableToOthers(t *testing.T) {
@@ -54,8 +59,8 @@ func TestFoundersLeaveMostOfTheTableToOthers(t *testing.T) {
 	}
 	g := founded(t, founders...)
 	quarter := g.Charter().MaxRows / 4
-	g.wantCredit(account(1), genesis.FounderCredit)
-	g.wantCredit(founders[quarter-1], genesis.FounderCredit)
+	g.wantCredit(account(1), impliedCredit)
+	g.wantCredit(founders[quarter-1], impliedCredit)
 	if row := g.Row(founders[quarter]); row != nil {
 		t.Errorf("a founder beyond a quarter has the row %+v", row)
 	}

@@ -27,6 +27,7 @@ func (j *jobs) do(txs int, job func()) {
 // A screening is what can be told of a transaction without the rest of its cut.
 type screening struct {
 	bundle *bundle.Bundle
+	bill   bill
 	part   format.Part
 	old    bool // out of the window, or ordered before
 	routed bool // [State.find] has no objection, and gave the bundle or the part
@@ -67,5 +68,5 @@ func (s *State) screenOne(index int, tx *format.Tx) screening {
 	}
 	part, b, outcome := s.find(format.Position{Ordered: s.height + 1, Index: index}, tx, 1)
 	_, reference := tx.Reference()
-	return screening{bundle: b, part: part, routed: outcome.Status == format.Applied, claims: reference != 0}
+	return screening{bundle: b, bill: s.billFor(tx), part: part, routed: outcome.Status == format.Applied, claims: reference != 0}
 }

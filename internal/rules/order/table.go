@@ -10,7 +10,7 @@ import (
 
 // A change to a table copies the pages of the rows that it changes, and the shards of those that it opens.
 const (
-	pageRows    = 256
+	pageRows    = 32
 	tableShards = 256
 )
 
@@ -40,6 +40,13 @@ func (t table) find(account format.Address) (format.Row, bool) {
 		}
 	}
 	return format.Row{}, false
+}
+
+func (t table) has(account format.Address) (ok bool) {
+	if t.count > 0 {
+		_, ok = t.shards[shardOf(account)][account]
+	}
+	return ok
 }
 
 // with returns the table with some rows put in their slots, in turn. No slot may be left empty.

@@ -18,7 +18,11 @@ export interface Charter {
   /** By slot. One without power has no say. */
   validators: Validator[];
   /** `schema` is the hash of the application's schema, if the charter has one. */
-  applications: { name: string; singlesOnly: boolean; schema?: Uint8Array }[];
+  applications: { name: string; singlesOnly: boolean; schema?: Uint8Array; legPrice: bigint }[];
+  /** In credit: of a signed byte, a byte of growth, and a node leg. */
+  prices: { byte: bigint; growth: bigint; node: bigint };
+  /** The council, the operators and the node keys, whose node legs are free. */
+  governors: Uint8Array[];
 }
 
 export interface Genesis extends Charter {
@@ -60,11 +64,13 @@ function nanoseconds(duration: string): bigint {
   return terms.reduce((sum, [, integer, fraction = "", unit]) => sum + (BigInt(integer + fraction) * units[unit]) / 10n ** BigInt(fraction.length), 0n);
 }
 
+const priceNames = ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"] as const;
+
 /** Reads the text of `genesis.json`. All trust rests on it, so compare its hash with one from a source that you trust. */
 export function parseGenesis(file: string): Genesis {
   const json = file.replace(/^\uFEFF/, "");
   JSON.parse(json); // What follows takes the syntax for granted.
-  const g = object(json, "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts", "founders");
+  const g = object(json, "network", "time", "block_interval", "window", "quarantine", "validators", "applications", "accounts", "founders", "prices");
   const [, seconds, fraction = "", zone] = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d+))?(Z|[+-]\d\d:\d\d)$/.exec(text(g.time)) ?? [];
   wellFormed(seconds, "the genesis has no time such as 2027-01-15T09:00:00Z");
   const interval = nanoseconds(text(g.block_interval));
@@ -85,12 +91,15 @@ export function parseGenesis(file: string): Genesis {
   });
   w.uint(whole(accounts.count)).raw(unhex(text(accounts.hash) || "0".repeat(64), 32));
   const founders = members(g.founders);
-  if (founders.length || applications.some((a) => whole(a.max_growth))) w.list(applications, (a) => w.uint(whole(a.max_growth)));
-  if (founders.length) w.list(founders, (founder) => w.raw(unhex(text(founder), 32)));
+  const priced = (g.prices ?? "null") !== "null";
+  if (founders.length || priced || applications.some((a) => whole(a.max_growth))) w.list(applications, (a) => w.uint(whole(a.max_growth)));
+  if (founders.length || priced) w.list(founders, (founder) => w.raw(unhex(text(founder), 32)));
+  if (priced) for (const name of priceNames) w.uint(whole(object(g.prices, ...priceNames)[name]));
 
   return {
     hash: hash(w.done()), start: 0, network: text(g.network), window: Number(whole(g.window)), blockIntervalMs: Number(interval) / 1e6,
-    validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true" })),
+    validators, applications: applications.map((a) => ({ name: text(a.name), singlesOnly: a.singles_only === "true", legPrice: 0n })),
+    prices: { byte: 0n, growth: 0n, node: 0n }, governors: [],
   };
 }
 
@@ -98,19 +107,22 @@ export function decodeCharter(bytes: Uint8Array): Charter & { previous: Uint8Arr
   return decode(bytes, (r) => {
     const uints = (length: number) => Array.from({ length }, () => r.uint());
     r.expect("A");
-    const [previous, start, , , interval] = [r.raw(32), r.number(), r.uint(), r.raw(32), r.number(), r.bool()];
+    const [previous, start, , council, interval] = [r.raw(32), r.number(), r.uint(), r.raw(32), r.number(), r.bool()];
+    const governors = [council];
     const validators = r.list((): Validator => {
-      const [name, power, consensusKey, nodeKey, , , , api] = [r.text(), r.uint(), r.raw(32), r.raw(32), r.raw(32), r.uint(), r.text(), r.text()];
+      const [name, power, consensusKey, nodeKey, operator, , , api] = [r.text(), r.uint(), r.raw(32), r.raw(32), r.raw(32), r.uint(), r.text(), r.text()];
+      governors.push(nodeKey, operator);
       return { name, power, consensusKey, nodeKey, api };
     });
     const applications = r.list(() => {
-      const [name, singlesOnly, , , , , schema] =
+      const [name, singlesOnly, , , , , schema, , [, , legPrice]] =
         [r.name(), r.bool(), r.list(() => r.name()), r.list(() => [r.name(), r.uint()]), r.bytes(), r.uint(), r.raw(32), r.bool(), uints(6)];
-      return { name, singlesOnly, schema: schema.some(Boolean) ? schema : undefined };
+      return { name, singlesOnly, schema: schema.some(Boolean) ? schema : undefined, legPrice };
     });
-    uints(4); // the prices and max_rows
+    const [byte, growth] = uints(4);
     r.bytes(); // the cashier
-    return { hash: hash(bytes), previous, start, blockIntervalMs: interval / 1e6, validators, applications };
+    const prices = { byte, growth, node: r.left ? r.uint() : 0n };
+    return { hash: hash(bytes), previous, start, blockIntervalMs: interval / 1e6, validators, applications, prices, governors: governors.filter((a) => a.some(Boolean)) };
   });
 }
 

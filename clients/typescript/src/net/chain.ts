@@ -28,15 +28,15 @@ export class Chain {
     return this.verifier.charterAt(this.verifier.height).blockIntervalMs;
   }
 
-  /** Learns a node's newest height, and all charters up to there. */
-  async follow(node: Node, timeoutMs = callMs): Promise<void> {
+  /** Learns a node's newest height, and all charters up to there, unless that is below the least. */
+  async follow(node: Node, timeoutMs = callMs, least?: number): Promise<void> {
     for (const { verifier } = this; ; ) {
       const [first, began] = [verifier.charters.length - 1, performance.now()];
       const reply = await node.api.getLinks({ first }, { timeoutMs });
       node.roundTripMs = performance.now() - began;
       reply.links.forEach((link, i) => verifier.addLink(first + i, link));
       if (reply.links.length > 0) continue; // there may be more
-      if (reply.height < verifier.height) return; // it has no news
+      if (reply.height < Math.max(least ?? verifier.height, Math.min(verifier.newest.start, verifier.height))) return; // it has no news
       return verifier.checkComplete(first, verifier.certificate(Number(reply.height), reply.certificate), reply.nodeHashes, reply.head);
     }
   }

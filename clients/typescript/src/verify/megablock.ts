@@ -31,9 +31,11 @@ export const readPurse = (r: Reader): Purse =>
   ({ coins: r.list(() => ({ asset: r.name(), amount: r.uint() })), obligations: r.list(() => ({ issuer: r.name(), terms: r.bytes() })) });
 
 /** The purses of each bundle of a transcript. */
-export const decodeTranscript = (bytes: Uint8Array): Purse[][] => decode(bytes, (r) => {
+export const decodeTranscript = (bytes: Uint8Array): Purse[][] => decodeBundles(bytes).map(({ purses }) => purses);
+
+const decodeBundles = (bytes: Uint8Array) => decode(bytes, (r) => {
   r.expect("S");
-  const bundles = r.list(() => ([r.uint(), r.uint(), r.list(() => readPurse(r), 16), readOutcome(r)] as const)[2]);
+  const bundles = r.list(() => ({ ordered: r.number(), index: r.uint(), purses: r.list(() => readPurse(r), 16), outcome: readOutcome(r) }));
   if (r.left > 0) r.list(() => [r.uint(), readOutputs(r)]);
   return bundles;
 });
@@ -61,11 +63,22 @@ export function decodeResults(bytes: Uint8Array) {
   return { segments, root: fold(leaves.map(fold)) };
 }
 
+function verifyTranscript(certificate: Certificate, transcript: Uint8Array) {
+  proven(equal(transcript.length > 0 ? hash(transcript) : zeros, certificate.transcript), "the transcript is not the manifest's");
+  return transcript.length > 0 ? decodeBundles(transcript) : [];
+}
+
+/** The height that ordered the bundle of a receipt, if it ran. The results are those of the node's part. */
+export function verifyOrdered({ certificate, index }: Receipt, transcript: Uint8Array, results: Uint8Array): number | undefined {
+  const [bundles, { segments, root }] = [verifyTranscript(certificate, transcript), decodeResults(results)];
+  proven(equal(root, certificate.node.results), "the node's results are not the manifest's");
+  return bundles.at(index - segments[0].length)?.ordered; // The bundles that ran come last.
+}
+
 export function verifyMegablock(certificate: Certificate, transcript: Uint8Array, parts: SubBlock[]): Megablock {
   const roots = [...certificate.applications, certificate.node];
   proven(parts.length === roots.length, "the megablock has too few parts, or too many");
-  proven(equal(transcript.length > 0 ? hash(transcript) : zeros, certificate.transcript), "the transcript is not the manifest's");
-  const bundles = transcript.length > 0 ? decodeTranscript(transcript) : [];
+  const bundles = verifyTranscript(certificate, transcript).map(({ purses }) => purses);
   const settled = parts.flatMap((sent, i) => {
     const part = i === certificate.applications.length ? nodePart : i;
     const { segments, root } = decodeResults(sent.results);

@@ -35,6 +35,8 @@ export class Verifier {
   readonly charters: Charter[];
   /** The highest height that has been verified. No lie can raise it. */
   height = 0;
+  /** The height up to which it is proven to have every charter. */
+  chartersKnown = 0;
   readonly #certificates = new Map<number, Certificate>();
 
   constructor(readonly genesis: Genesis) {
@@ -82,12 +84,14 @@ export class Verifier {
     // Whatever the old validators signed from here on has lost its worth.
     for (const h of this.#certificates.keys()) if (h >= charter.start) this.#certificates.delete(h);
     this.height = Math.max(height, Math.min(this.height, charter.start - 1));
+    this.chartersKnown = height;
   }
 
   /** Verifies that as of a certificate there were just so many links. */
-  checkComplete(links: number, { node }: Certificate, nodeHashes: Uint8Array, head: Uint8Array): void {
+  checkComplete(links: number, { node, height }: Certificate, nodeHashes: Uint8Array, head: Uint8Array): void {
     const preimage = links === 0 ? head : concat(tag("N"), nodeHashes.subarray(0, 32), this.charters[links].hash);
     proven((links > 0 || head.length > 65) && equal(hash(preimage), node.state), "the node hides a charter");
+    this.chartersKnown = Math.max(this.chartersKnown, height);
   }
 
   /** The validator that signed that these transactions lapsed, if any did. Its likely name spares trying every key. */

@@ -52,7 +52,7 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	c.inspect(func(r *replay) {
 		roots = slices.Clone(r.roots)
 		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "outputs", r.counts.outputs, "receipts", c.receipts.count(), "reads", r.counts.reads,
-			"signers", r.signing.verdict, "heard", r.counts.heard)
+			"signers", r.signing.verdict, "heard", r.counts.heard, "paid", r.charging.String())
 	})
 	return record.Testimony{Findings: c.findings.all(), Roots: roots}
 }
@@ -169,7 +169,8 @@ func (c *Checker) auditValidator(ctx context.Context, v *validator, height forma
 	}
 	// A validator may be far away, so the audits overlap.
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(3 + lookupCalls)
+	group.SetLimit(4 + lookupCalls)
+	group.Go(func() error { return c.auditCredit(ctx, v, height) })
 	group.Go(func() error { return c.auditSigners(ctx, v) })
 	group.Go(func() error { return c.auditState(ctx, v, height) })
 	group.Go(func() error { return c.auditRoots(ctx, v, height) })

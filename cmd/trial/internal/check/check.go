@@ -48,6 +48,8 @@ type Config struct {
 	// Cuts has every cut replayed, which the model of keys and references needs. Watched are the accounts with subscribers.
 	Cuts    bool
 	Watched []format.Address
+	// Lean takes the transactions from the cuts, which the model of credit needs anyway, and not from megablocks.
+	Lean bool
 	// Now dates findings. It is not called before [Checker.Run].
 	Now func() time.Duration
 	Log *slog.Logger
@@ -67,6 +69,9 @@ type Checker struct {
 	asked    openReads
 
 	receipts *receipts
+	// These belong to [Checker.follow]. Both are nil without prices, and the backlog unless [Config.Lean].
+	window  window
+	backlog backlog
 
 	mu     sync.Mutex
 	replay *replay
@@ -82,6 +87,11 @@ func New(config Config) (*Checker, error) {
 	}
 	c.commits = newCommits(config.Genesis, c.findings)
 	c.receipts = newReceipts(c.commits, c.findings)
+	if config.Genesis.Prices != nil {
+		if c.window = (window{}); config.Lean {
+			c.backlog = backlog{}
+		}
+	}
 	var err error
 	// A phase may be advisory, so what the replay finds counts from when its height
 	// was first seen, however far behind it runs.

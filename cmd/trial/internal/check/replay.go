@@ -22,6 +22,7 @@ type replay struct {
 	charters    *model.Charters
 	signing     signing
 	histories   histories
+	charging    charging
 
 	// times and roots have an entry for each height, from 1.
 	times    []int64
@@ -64,6 +65,7 @@ func (r *replay) apply(block *megablock) probe {
 	var beside sync.WaitGroup // since the model alone takes most of a core
 	beside.Go(func() { r.outbox.ranAll(block) })
 	beside.Go(func() { r.histories.add(block) })
+	beside.Go(func() { r.charge(block) })
 	r.runSingles(block, &p)
 	r.runBundles(block, &p)
 	beside.Wait()

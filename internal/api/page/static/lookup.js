@@ -112,6 +112,8 @@ async function transaction(id) {
     return card(heading, facts({ID: html('code', t.id)}), html('p', withoutReceipt[t.state](t)),
       t.state === 'unknown' && html('p', 'If that is an address, see the account ', accountLink(t.id), '.'));
   }
+  const charge = html('span', 'not known');
+  const showCharge = credit => credit === undefined || fill(charge, `${number(credit)} credit`);
   return [
     card(heading, facts({
       'ID': html('code', t.id),
@@ -119,8 +121,9 @@ async function transaction(id) {
       'Reference': t.reference,
       'Memo': t.memo && html('code', html('bdi', t.memo)),
       'Settled': ['at height ', heightLink(t.height), t.ordered < t.height && [', having waited since ', heightLink(t.ordered)]],
+      'Charge': t.sender && charge,
       'Why': t.code && [t.state === 'rejected' && t.legs?.length > 1 && `At leg ${t.leg}, `, why(t), whatWasKept(t)],
-    }), verifyTransaction(t, network)),
+    }), verifyTransaction(t, network, showCharge)),
     t.legs && card(html('ol.legs', t.legs.map((leg, i) => legOf(t, leg, i)))),
   ];
 }

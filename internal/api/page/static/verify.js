@@ -45,7 +45,7 @@ export const verifyHeight = m => verdict(async ({sdk, client}) => {
 const respell = (sdk, text) => text.match(/"(?:[^"\\]|\\.)*"|\S+/g)?.map(word => sdk.showValue(sdk.parseCall(`_ ${word}`).values[0])).join(' ');
 const sameCall = (sdk, shown, proven) => (shown === proven ? [] : [respell(sdk, shown), respell(sdk, proven)]);
 
-export const verifyTransaction = (t, network) => verdict(async ({sdk, client}) => {
+export const verifyTransaction = (t, network, showCharge) => verdict(async ({sdk, client}) => {
   const receipt = await client.receipt(t.id, limits);
   if (typeof receipt === 'string') throw new Error(`the node has no receipt, and calls the transaction ${receipt}.`);
   const {status, leg = 0, code, reason} = receipt.outcome;
@@ -64,6 +64,7 @@ export const verifyTransaction = (t, network) => verdict(async ({sdk, client}) =
     application: proven.application ? [t.legs[i].application, proven.application] : [],
     call: kit ? sameCall(sdk, t.legs[i].call, sdk.showLeg(proven).replace(/"(?:[^"\\]|\\.)*"|%(\d+)\.(\d+)/g, fed)) : [],
   }));
+  client.charge(receipt, entry.transaction, limits).then(showCharge, () => {});
   return kit ? 'the outcome, the parties and the calls' : 'the outcome and the parties';
 });
 

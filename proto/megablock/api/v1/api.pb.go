@@ -1946,7 +1946,9 @@ type StreamMegablocksRequest struct {
 	FromHeight       uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	WithTransactions bool   `protobuf:"varint,2,opt,name=with_transactions,json=withTransactions,proto3" json:"with_transactions,omitempty"`
 	// As in GetMegablockRequest. The stream has only the first page of each height.
-	Paged         bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
+	Paged bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
+	// As in GetMegablockRequest.
+	WithCut       bool `protobuf:"varint,4,opt,name=with_cut,json=withCut,proto3" json:"with_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2000,13 @@ func (x *StreamMegablocksRequest) GetWithTransactions() bool {
 func (x *StreamMegablocksRequest) GetPaged() bool {
 	if x != nil {
 		return x.Paged
+	}
+	return false
+}
+
+func (x *StreamMegablocksRequest) GetWithCut() bool {
+	if x != nil {
+		return x.WithCut
 	}
 	return false
 }
@@ -2788,12 +2797,13 @@ const file_megablock_api_v1_api_proto_rawDesc = "" +
 	"\bwith_cut\x18\x06 \x01(\bR\awithCut\"i\n" +
 	"\x14GetMegablockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
-	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"}\n" +
+	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\x98\x01\n" +
 	"\x17StreamMegablocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12+\n" +
 	"\x11with_transactions\x18\x02 \x01(\bR\x10withTransactions\x12\x14\n" +
-	"\x05paged\x18\x03 \x01(\bR\x05paged\"m\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\x12\x19\n" +
+	"\bwith_cut\x18\x04 \x01(\bR\awithCut\"m\n" +
 	"\x18StreamMegablocksResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x129\n" +
 	"\tmegablock\x18\x02 \x01(\v2\x1b.megablock.api.v1.MegablockR\tmegablock\"\xb6\x01\n" +

@@ -1,0 +1,48 @@
+// What transactions cost: see docs/reference/charter.md.
+import { equal } from "./bytes.js";
+import type { Charter } from "./genesis.js";
+import { nodePart, type Outcome, type Place } from "./results.js";
+import { type Body, encodeBody } from "./transaction.js";
+import type { Address } from "./values.js";
+
+/** The credit that ordering takes for a transaction under a charter. */
+export function priceOf({ prices, applications, governors }: Charter, body: Body): bigint {
+  const { sender, legs, growth = 0n, times } = body;
+  const governs = (account: Address) => governors.some((governor) => equal(governor, account.bytes));
+  if (!legs[0].application && (prices.node === 0n || governs(sender) || (!times && governs(legs[0].party?.account ?? sender)))) return 0n;
+  let sum = growth * prices.growth;
+  for (const { application } of legs) {
+    const price = application ? applications.find(({ name }) => name === application)?.legPrice : prices.node;
+    if (price === undefined) return 0n;
+    sum += price;
+  }
+  return BigInt(encodeBody(body).length) * prices.byte + BigInt(legs.length) * sum;
+}
+
+/** Ordering looks at the reference after it has charged. */
+const referenceCodes = ["duplicate", "stale_reference", "untimely", "table_full", "no_credit"];
+
+/**
+ * What was taken for the transaction of a receipt, or undefined if nothing shows whether or at what prices it paid.
+ * `findOrdered` gives the height that ordered a bundle which ran. It is called only if the receipt leaves a doubt.
+ */
+export async function chargeOf(
+  charterAt: (height: number) => Charter, window: number, body: Body,
+  { part, ordered, outcome }: Place & { outcome: Outcome }, findOrdered: () => Promise<number | undefined>,
+): Promise<bigint | undefined> {
+  const [price, code] = [priceOf(charterAt(ordered), body), "code" in outcome ? outcome.code : ""];
+  if (part !== nodePart) return price;
+  if (outcome.status === "refused" && code === "unfunded") return 0n;
+  if (!body.legs[0].application) return price > 0n && (code === "unauthorized" || code === "unsupported") ? undefined : price;
+  const bundle = body.legs.length > 1;
+  let steady = true;
+  for (let c = charterAt(ordered); steady && c.start > Math.max(Number(body.expiry) - window + 1, 0); ) {
+    c = charterAt(c.start - 1);
+    steady = priceOf(c, body) === price;
+  }
+  if (steady && (price === 0n || outcome.status === "applied" || outcome.status === "expired")) return price;
+  const height = bundle && (outcome.status === "applied" || outcome.status === "rejected") && (await findOrdered());
+  if (height) return priceOf(charterAt(height), body);
+  if (referenceCodes.includes(code)) return price;
+  return ["expired", "suspended", "backlog"].includes(code) && (bundle || (body.reference && code === "backlog")) ? undefined : 0n;
+}

@@ -1,0 +1,171 @@
+package model
+
+import (
+	"maps"
+	"slices"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+// Credit follows every row's credit and quota, and the public quotas, as docs/reference/charter.md has them.
+// It takes the prices of the genesis to stand, and knows no node leg that costs anything but lock.
+type Credit struct {
+	prices          genesis.Prices
+	window, maxRows uint64
+	start, height   format.Height // of the prices, and of the cut
+
+	rows            map[format.Address]*Funds
+	public          map[string]*Funds                 // by application
+	locks, relocked map[format.Address]format.Address // before the cut, and by it
+	// Paid is what has been taken from rows' credit, from their quotas, and from applications' public quotas.
+	Paid struct{ Credit, Quota, Public uint64 }
+}
+
+// Funds are those of a row or a public quota, as its last change left them.
+type Funds struct {
+	Credit, Rate, Quota uint64
+	Changed             format.Height
+}
+
+// NewCredit returns the credit after the height that announced the first charter.
+func NewCredit(g *genesis.Genesis, first Charter) *Credit {
+	p, window := *g.Prices, uint64(g.Window)
+	c := &Credit{
+		prices: p, window: window, maxRows: 128 * window, start: first.Start, height: first.Announced + 1, public: map[string]*Funds{},
+		rows: map[format.Address]*Funds{}, locks: map[format.Address]format.Address{}, relocked: map[format.Address]format.Address{},
+	}
+	endow := func(account format.Address, rate, credit uint64) {
+		if uint64(len(c.rows)) < c.maxRows {
+			c.rows[account] = &Funds{credit, rate, rate * window, first.Announced}
+		}
+	}
+	endow(format.Address{}, p.PublicRate, c.maxRows/2*p.Row)
+	for _, v := range g.Validators {
+		endow(v.NodeKey, p.FounderRate, 0)
+	}
+	for _, founder := range g.Founders[:min(len(g.Founders), int(p.FounderRows))] {
+		endow(founder, p.FounderRate, p.FounderCredit)
+	}
+	return c
+}
+
+func (c *Credit) refilled(f Funds, height format.Height) Funds {
+	f.Quota = min(f.Quota+f.Rate*min(uint64(height-f.Changed), c.window), f.Rate*c.window)
+	f.Changed = height
+	return f
+}
+
+// now brings funds to the cut's height, in order to change them.
+func (c *Credit) now(f *Funds) *Funds {
+	*f = c.refilled(*f, c.height)
+	return f
+}
+
+// Row returns an account's funds after a height, which are zero if it has no row. It reports false if they have changed since.
+func (c *Credit) Row(account format.Address, height format.Height) (Funds, bool) {
+	f := c.rows[account]
+	if f == nil || f.Changed > height {
+		return Funds{Changed: height}, f == nil
+	}
+	return c.refilled(*f, height), true
+}
+
+// Sample returns the zero address and so many more accounts with rows: half that changed last, and half by chance.
+func (c *Credit) Sample(count int) []format.Address {
+	all := slices.Collect(maps.Keys(c.rows))
+	if len(all) > count {
+		slices.SortFunc(all[count/2:], func(a, b format.Address) int { return int(c.rows[b].Changed) - int(c.rows[a].Changed) })
+	}
+	return append(all[:min(count, len(all))], format.Address{})
+}
+
+// Charge takes the price of a transaction that the cut orders for the first time, and reports whether anyone could pay it.
+// The outcome is what ordering gave it, if it ended there. Whether it was right to is for the other models to say.
+func (c *Credit) Charge(tx *format.Tx, outcome format.Outcome) (funded bool) {
+	bytes, legs := uint64(len(tx.Signed()))*c.prices.Byte, uint64(len(tx.Legs))
+	lock, locks := newLock(tx)
+	_, unauthorized := wrongKeys(tx, c.locks)
+	switch {
+	case c.height < c.start || outcome.Code == "backlog" && !locks:
+		return true
+	case unauthorized || slices.Contains([]string{"suspended", "unsupported", "unknown_application"}, outcome.Code) && !tx.IsNode():
+		public := c.now(c.rows[format.Address{}])
+		c.take(public, min(bytes+c.prices.Leg, public.Quota))
+		return true
+	case tx.IsNode() && !locks: // a validator's
+		return true
+	case !c.pay(tx, bytes+legs*legs*c.prices.Leg+legs*tx.Sections().Growth*c.prices.Growth):
+		return false
+	}
+	if tx.Sections().Reference != 0 && outcome.Code != "untimely" {
+		c.open(holder(tx), tx.Sender())
+	}
+	if locks && outcome.Status == format.Applied {
+		c.open(actor(tx, 0), tx.Sender())
+		c.relocked[actor(tx, 0)] = lock
+	}
+	return true
+}
+
+func (c *Credit) take(f *Funds, amount uint64) {
+	quota := min(amount, f.Quota)
+	f.Quota, f.Credit = f.Quota-quota, f.Credit-(amount-quota)
+	c.Paid.Quota, c.Paid.Credit = c.Paid.Quota+quota, c.Paid.Credit+amount-quota
+}
+
+func (c *Credit) pay(tx *format.Tx, price uint64) bool {
+	if f := c.rows[tx.Sender()]; f != nil && c.now(f).Quota+f.Credit >= price {
+		c.take(f, price)
+		return true
+	}
+	if tx.Sections().Growth > 0 {
+		return false
+	}
+	if tx.IsNode() {
+		public := c.now(c.rows[format.Address{}])
+		if public.Quota < price {
+			return false
+		}
+		c.take(public, price)
+		return true
+	}
+	each := (price-1)/uint64(len(tx.Legs)) + 1
+	for i, leg := range tx.Legs {
+		f := c.public[leg.App]
+		if f == nil {
+			f = &Funds{Rate: c.prices.PublicRate, Quota: c.prices.PublicRate * c.window}
+			c.public[string([]byte(leg.App))] = f
+		}
+		if c.now(f).Quota < each {
+			for _, paid := range tx.Legs[:i] {
+				c.public[paid.App].Quota += each
+			}
+			return false
+		}
+		f.Quota -= each
+	}
+	c.Paid.Public += each * uint64(len(tx.Legs))
+	return true
+}
+
+// open gives an account a row, unless it has one, at the cost of the sender or else of the public's credit.
+func (c *Credit) open(account, sender format.Address) {
+	if c.rows[account] != nil {
+		return
+	}
+	if payer := c.rows[sender]; payer != nil && payer.Credit+payer.Rate > 0 {
+		c.take(c.now(payer), c.prices.Row)
+	} else {
+		c.now(c.rows[format.Address{}]).Credit -= c.prices.Row
+		c.Paid.Credit += c.prices.Row
+	}
+	c.rows[account] = &Funds{Changed: c.height}
+}
+
+// Close ends a cut.
+func (c *Credit) Close() {
+	maps.Copy(c.locks, c.relocked)
+	clear(c.relocked)
+	c.height++
+}
