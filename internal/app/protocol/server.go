@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 
 	"tidewater.example/megablock/format"
 	pb "tidewater.example/megablock/proto/megablock/application/v1"
@@ -18,8 +19,12 @@ const maxCalls = 4096
 // Serve answers calls with app until ctx ends, and then returns nil. It closes
 // the listener, and cancels the calls in progress and waits for them.
 func Serve(ctx context.Context, listener *Listener, app Application) error {
+	ctx, stop := context.WithCancel(ctx)
+	direct := &directServer{TransportCredentials: listener.creds, ctx: ctx, handlers: map[string]grpc.MethodHandler{}}
+	defer direct.serving.Wait()
+	defer stop()
 	grpcServer := grpc.NewServer(
-		grpc.Creds(listener.creds),
+		grpc.Creds(direct),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxCalls),
@@ -33,7 +38,7 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 		grpc.WaitForHandlers(true),
 	)
 	s := server{app}
-	grpcServer.RegisterService(&grpc.ServiceDesc{
+	service := &grpc.ServiceDesc{
 		ServiceName: serviceName,
 		Methods: []grpc.MethodDesc{
 			method("Info", s.info),
@@ -48,7 +53,11 @@ func Serve(ctx context.Context, listener *Listener, app Application) error {
 			method("Writes", s.writes),
 			method("Apply", s.apply),
 		},
-	}, nil)
+	}
+	for _, m := range service.Methods {
+		direct.handlers[m.MethodName] = m.Handler
+	}
+	grpcServer.RegisterService(service, nil)
 	defer grpcServer.Stop()
 	defer context.AfterFunc(ctx, grpcServer.Stop)()
 	if err := grpcServer.Serve(listener); ctx.Err() == nil {
@@ -78,6 +87,7 @@ func method[Request, Response any](name string, handle func(context.Context, *Re
 type server struct{ app Application }
 
 func (s server) info(ctx context.Context, _ *pb.InfoRequest) (*pb.InfoResponse, error) {
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(directTrailer, "1"))
 	info, err := s.app.Info(ctx)
 	var described []byte
 	if info.Schema != (format.Hash{}) {

@@ -152,6 +152,10 @@ func TestStockGRPCClientIsServed(t *testing.T) {
 }
 
 func TestErrorsKeepTheirIdentity(t *testing.T) {
+	eachWay(t, errorsKeepTheirIdentity)
+}
+
+func errorsKeepTheirIdentity(t *testing.T, connect connector) {
 	known := []error{ErrUnknownVersion, ErrHeightNotKept, ErrBadChunk, ErrBadQuery, ErrEarlierRules}
 	for _, sent := range append(known, errors.New("disk full")) {
 		_, got := connect(t, echo{err: fmt.Errorf("%w: details", sent)}).Seal(t.Context(), 1)
@@ -170,7 +174,9 @@ func TestASealOfZeroIsRefused(t *testing.T) {
 	}
 }
 
-func TestMalformedRepliesAreRefused(t *testing.T) {
+func TestMalformedRepliesAreRefused(t *testing.T) { eachWay(t, malformedRepliesAreRefused) }
+
+func malformedRepliesAreRefused(t *testing.T, connect connector) {
 	request := ExecuteRequest{Parent: 1, Seal: true, Rules: 1, Items: []Item{{Legs: make([]Leg, 1), Single: true}, {Legs: make([]Leg, 2)}}}
 	var reply ExecuteResponse
 	replies := make(chan ExecuteResponse, 1)
@@ -275,7 +281,11 @@ func TestTLSAdmitsOnlyThePinnedKeys(t *testing.T) {
 }
 
 func BenchmarkExecuteOverASocket(b *testing.B) {
-	client := connect(b, echo{})
+	b.Run("gRPC", func(b *testing.B) { benchmarkExecute(b, connect(b, echo{})) })
+	b.Run("direct", func(b *testing.B) { benchmarkExecute(b, connectDirectly(b, echo{})) })
+}
+
+func benchmarkExecute(b *testing.B, client *Client) {
 	for _, count := range []int{1, 100, 10_000} {
 		request := singles(count)
 		b.Run(fmt.Sprint("items=", count), func(b *testing.B) {
