@@ -45,6 +45,9 @@ func (n *node) data() []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(n), nodeBytes)), n.child[0]+n.child[1])
 }
 
+// beyond returns where a leaf's key begins, for prefetching along with nodes.
+func (n *node) beyond() *node { return (*node)(unsafe.Add(unsafe.Pointer(n), nodeBytes)) }
+
 func (n *node) key() []byte   { return n.data()[:n.child[0]:n.child[0]] }
 func (n *node) value() []byte { return n.data()[n.child[0]:] }
 

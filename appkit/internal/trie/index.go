@@ -71,7 +71,7 @@ func (x *index) expect(a *arena, keys [][]byte) {
 		for i := x.home(tag); x.slots[i].leaf != 0; i = x.after(i) {
 			if x.slots[i].tag == tag {
 				n := a.node(x.slots[i].leaf)
-				leaves = append(leaves, n, (*node)(unsafe.Add(unsafe.Pointer(n), nodeBytes)))
+				leaves = append(leaves, n, n.beyond())
 				break
 			}
 		}

@@ -78,31 +78,6 @@ func (t *Tree) subtree(region Region) ref {
 	return r
 }
 
-// ChangedSince yields the summary that each group and bucket has in an older tree of the same forest, where t
-// differs: by its parent, and its index there. The bytes are lent for the call.
-func (t *Tree) ChangedSince(older *Tree, yield func(parent Region, index byte, summary []byte)) {
-	a := &t.forest.arena
-	var summary []byte
-	var visit func(was, is ref, parent Region, index, depth int)
-	visit = func(was, is ref, parent Region, index, depth int) {
-		if was == is {
-			return
-		}
-		if depth > 0 && depth%levelBits == 0 {
-			summary = a.appendSummary(summary[:0], was)
-			yield(parent, byte(index), summary)
-			if parent, index = parent.Child(index), 0; parent >= FirstBucket {
-				return
-			}
-		}
-		before, after := a.halves(was, depth), a.halves(is, depth)
-		for side := range 2 {
-			visit(before[side], after[side], parent, 2*index+side, depth+1)
-		}
-	}
-	visit(older.root, t.root, 0, 0, 0)
-}
-
 // ErrWrongPast means that what was given as an earlier tree's difference does not lead to its root.
 var ErrWrongPast = errors.New("the recorded changes do not lead to the earlier root")
 

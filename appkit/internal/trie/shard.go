@@ -145,7 +145,7 @@ func Paginate(entries []Change) (file []byte, stubs []Change) {
 		}
 		s.path, s.hash = first.prefix(s.bit), hashSmall(entries)
 		w.endPage(&s)
-		stubs = append(stubs, s.change())
+		stubs = append(stubs, s.change(make([]byte, 0, encodedStubBytes)))
 	}
 	visit(entries)
 	return w.finish(), stubs

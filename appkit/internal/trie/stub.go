@@ -56,9 +56,9 @@ func (n *node) path() Path {
 	return PathOf(n.key())
 }
 
-// change returns the stub in the form in which it is saved, and in which [Restore] takes it.
-func (s stub) change() Change {
-	value := append(make([]byte, 0, encodedStubBytes), s.hash[:]...)
+// change returns the stub in the form in which it is saved, and in which [Restore] takes it. Its value goes into an empty buffer.
+func (s stub) change(buffer []byte) Change {
+	value := append(buffer, s.hash[:]...) //nolint:gocritic // The buffer is only room.
 	value = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(value, uint32(s.extent)), uint16(s.bit))
 	return Change{Path: s.path, Value: value}
 }

@@ -1,9 +1,6 @@
 package trie
 
-import (
-	"bytes"
-	"iter"
-)
+import "iter"
 
 // Leaves yields every key and value in the order of their paths. The bytes are
 // lent until t is released. See [Forest.Err].
@@ -42,11 +39,17 @@ type walk []ref
 func (w walk) next() ref { return w[len(w)-1] }
 func (w *walk) skip()    { *w = (*w)[:len(*w)-1] }
 
+// from returns a walk of a subtree, which may be zero, in the memory of w.
+func (w walk) from(r ref) walk {
+	if r == 0 {
+		return w[:0]
+	}
+	return append(w[:0], r)
+}
+
 // enter replaces the next subtree with its children.
 func (w *walk) enter(a *arena) {
 	n := a.node(w.next())
-	a.expect(n.child[0])
-	a.expect(n.child[1])
 	*w = append((*w)[:len(*w)-1], n.child[1], n.child[0])
 }
 
@@ -54,74 +57,14 @@ func (a *arena) tips(root ref) iter.Seq[*node] {
 	return func(yield func(*node) bool) {
 		for w := append(make(walk, 0, 32), root); len(w) > 0; {
 			if n := a.node(w.next()); !n.isLeaf() {
+				a.expect(n.child[0])
+				a.expect(n.child[1])
 				w.enter(a)
 			} else if w.skip(); !yield(n) {
 				return
 			}
 		}
 	}
-}
-
-func (n *node) change() Change {
-	if n.isStub() {
-		return n.stub().change()
-	}
-	return Change{PathOf(n.key()), n.key(), n.value()}
-}
-
-// TipsSince yields, in the order of their paths, the tips of t that older lacks, and a change without a value
-// for each path at which only older has one. Older is a held tree of the same forest, or nil for all tips.
-// It reads no page. The bytes are lent until t is released.
-func (t *Tree) TipsSince(older *Tree) iter.Seq[Change] {
-	a := &t.forest.arena
-	return func(yield func(Change) bool) {
-		was, is := walk{}, walk{t.root}
-		if older != nil {
-			was = walk{older.root}
-		}
-		bit := func(w walk) int {
-			if len(w) == 0 {
-				return pathBits
-			}
-			return a.node(w.next()).bit()
-		}
-		for len(was)+len(is) > 0 {
-			if len(was) > 0 && len(is) > 0 && was.next() == is.next() {
-				was.skip()
-				is.skip()
-			} else if before, after := bit(was), bit(is); before < after {
-				was.enter(a)
-			} else if after < pathBits {
-				is.enter(a)
-			} else if !yield(a.firstDifference(&was, &is)) {
-				return
-			}
-		}
-	}
-}
-
-// firstDifference takes the tip that comes first from two walks, each of which is at a tip or has ended.
-func (a *arena) firstDifference(was, is *walk) Change {
-	var gone, come Change
-	order := 1
-	if len(*is) > 0 {
-		come = a.node(is.next()).change()
-	}
-	if len(*was) > 0 {
-		if n := a.node(was.next()); len(come.Key) > 0 && bytes.Equal(n.key(), come.Key) {
-			order = 0
-		} else if gone.Path, order = n.path(), -1; len(*is) > 0 {
-			order = bytes.Compare(gone.Path[:], come.Path[:])
-		}
-	}
-	if order <= 0 {
-		was.skip()
-	}
-	if order < 0 {
-		return gone
-	}
-	is.skip()
-	return come
 }
 
 // NodesSince yields the nodes of t that older lacks, children before their
