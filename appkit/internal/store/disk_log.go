@@ -17,13 +17,12 @@ import (
 // extendLog adds a segment with the steps that lead to a state, prunes the log, and ingests all
 // that together with what has been written to w. It also deletes some keys that lie above the segments.
 func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][]byte) error {
-	added := &segmentWriter{segment: segment{to: to.height}}
-	for _, back := range steps {
-		if err := added.add(back); err != nil {
-			return errors.Join(err, w.finish())
-		}
+	cells := tableWriter{disk: d, cells: "segment"}
+	added, err := writeSegment(&cells, steps, to.height)
+	if err := errors.Join(err, cells.finish()); err != nil {
+		return errors.Join(err, w.finish())
 	}
-	segments := append(slices.Clip(d.log.segments), new(added.segment))
+	segments := append(slices.Clip(d.log.segments), added)
 	pruned := min(outOfReach(segments, d.reach, d.keep), len(segments)-1)
 	for _, s := range segments[:pruned] {
 		w.write(heightKey(segmentPrefix, s.from()), nil)
@@ -36,10 +35,7 @@ func (d *disk) extendLog(w *tableWriter, to state, steps []wayBack, obsolete [][
 	for _, key := range obsolete {
 		w.write(key, nil)
 	}
-	cells := tableWriter{disk: d, cells: "segment"}
-	added.writeCells(&cells)
-	err := errors.Join(w.finish(), cells.finish())
-	if err != nil {
+	if err := w.finish(); err != nil {
 		return err
 	}
 	if paths := slices.Concat(w.paths, shortcuts, cells.paths); pruned == 0 {

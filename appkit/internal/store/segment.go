@@ -100,7 +100,10 @@ type wayBack struct {
 }
 
 func newWayBack(from state, to *trie.Tree, undo trie.Undo) wayBack {
+	const entryBytes = 40 // of a summary, and about the least of an undo
 	w := wayBack{step: step{from.height, from.tree.Hash()}, undo: undo}
+	keys := undo.Bytes() / entryBytes
+	w.summaries = make([]byte, 0, min(keys+min(keys, trie.Fanout), int(trie.Regions))*entryBytes)
 	to.ChangedSince(from.tree, func(parent trie.Region, index byte, summary []byte) {
 		w.summaries = trie.AppendEntry(w.summaries, []byte{byte(parent), index}, summary)
 	})
@@ -113,60 +116,4 @@ func (w wayBack) bytes() int {
 		size += cap(piece)
 	}
 	return size
-}
-
-// A segmentWriter gathers a segment.
-type segmentWriter struct {
-	segment
-	cells      [shortcutCell][trie.Regions][]byte
-	leaves     map[trie.Path]struct{}              // those that have a record
-	summarised [trie.FirstBucket][trie.Fanout]bool // likewise
-}
-
-// add takes the next step.
-func (w *segmentWriter) add(back wayBack) error {
-	changes, err := back.undo.Changes()
-	if err != nil {
-		return err
-	}
-	if w.leaves == nil {
-		w.leaves = map[trie.Path]struct{}{}
-	}
-	for i := range changes {
-		c, before := &changes[i], len(w.leaves)
-		w.leaves[c.Path] = struct{}{}
-		w.record(c.Path.Bucket(), len(w.leaves) == before, c.Key, c.Value)
-	}
-	for rest := back.summaries; len(rest) > 0; {
-		var key, summary []byte
-		if key, summary, rest, err = trie.CutPair(rest); err != nil {
-			return err
-		}
-		again := &w.summarised[key[0]][key[1]]
-		w.record(trie.Region(key[0]), *again, key[1:], summary)
-		*again = true
-	}
-	w.steps = append(w.steps, back.step)
-	return nil
-}
-
-func (w *segmentWriter) record(region trie.Region, again bool, key, value []byte) {
-	cell := &w.cells[firstCell][region]
-	if again {
-		cell = &w.cells[laterCell][region]
-	}
-	w.regions[region/8] |= 1 << (region % 8)
-	before := len(*cell)
-	*cell = record{len(w.steps), key, value}.append(*cell)
-	w.bytes += int64(len(*cell) - before)
-}
-
-func (w *segmentWriter) writeCells(to *tableWriter) {
-	for kind := range w.cells {
-		for region, cell := range &w.cells[kind] {
-			if len(cell) > 0 {
-				to.write(cellKey(w.from(), byte(kind), trie.Region(region)), cell)
-			}
-		}
-	}
 }

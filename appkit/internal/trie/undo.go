@@ -5,14 +5,18 @@ package trie
 // absence, and a later entry overrides an earlier one.
 type Undo [][]byte
 
-// Changes returns the undo as [Tree.Apply] takes it, without copying keys or values.
-func (u Undo) Changes() ([]Change, error) {
-	const typicalEntryBytes = 64
-	size := 0
+// Bytes returns the size of its entries.
+func (u Undo) Bytes() (size int) {
 	for _, piece := range u {
 		size += len(piece)
 	}
-	changes := make([]Change, 0, size/typicalEntryBytes)
+	return size
+}
+
+// Changes returns the undo as [Tree.Apply] takes it, without copying keys or values.
+func (u Undo) Changes() ([]Change, error) {
+	const typicalEntryBytes = 64
+	changes := make([]Change, 0, u.Bytes()/typicalEntryBytes)
 	for _, piece := range u {
 		for len(piece) > 0 {
 			key, value, rest, err := CutPair(piece)
