@@ -27,6 +27,14 @@ func CutEntry(b []byte) (Change, []byte, error) {
 
 // CutPair is like [CutEntry], but allows an empty value, and hashes nothing.
 func CutPair(b []byte) (key, value, rest []byte, err error) {
+	// Nearly always each length is one byte.
+	if len(b) > 0 && b[0]-1 < 0x7f {
+		if at := 1 + int(b[0]); at < len(b) && b[at] < 0x80 {
+			if end := at + 1 + int(b[at]); end <= len(b) {
+				return b[1:at:at], b[at+1 : end : end], b[end:], nil
+			}
+		}
+	}
 	if key, b, err = cutField(b, MaxKeyBytes); err != nil || len(key) == 0 {
 		return nil, nil, nil, errMalformed
 	}

@@ -7,6 +7,8 @@ import (
 	"io"
 	"runtime"
 	"sort"
+
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 // Pages lie in the order of their paths, in one file for each of Shards equal parts of all paths.
@@ -71,9 +73,20 @@ func (s *Shard) blocks() int {
 
 // block returns the index of the block that may hold a path, or -1.
 func (s *Shard) block(path *Path) int {
-	start := path.start()
-	return sort.Search(s.blocks(), func(i int) bool { return binary.BigEndian.Uint64(s.table[i*rowBytes:]) > start }) - 1
+	const near = 16 // Unless keys are ground, blocks are spread evenly.
+	start, low, high := path.start(), 0, s.blocks()
+	if guess := int(start << shardBits >> 32 * uint64(high) >> 32); guess >= near && guess+near < high {
+		prefetch.Bytes(s.table[(guess-near)*rowBytes:])
+		prefetch.Bytes(s.table[guess*rowBytes:])
+		if s.start(guess-near) <= start && start < s.start(guess+near) {
+			low, high = guess-near, guess+near
+		}
+	}
+	return low + sort.Search(high-low, func(i int) bool { return s.start(low+i) > start }) - 1
 }
+
+// start returns the first eight bytes of a block's paths.
+func (s *Shard) start(block int) uint64 { return binary.BigEndian.Uint64(s.table[block*rowBytes:]) }
 
 // end returns where a block ends, and so where the next begins.
 func (s *Shard) end(block int) int64 {

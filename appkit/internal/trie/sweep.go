@@ -17,14 +17,15 @@ type Fold struct {
 
 // A Sweeper writes shards anew. It reuses its buffers, and is for one goroutine.
 type Sweeper struct {
-	out shardWriter
-	old []byte // the blocks of the shard's earlier file
+	out    shardWriter
+	old    []byte // the blocks of the shard's earlier file
+	warmer comparison
 
 	tree    *Tree
 	fold    *Fold
 	recent  uint32
-	block   int // the last that was parsed
-	parsed  *page
+	blocks  int    // how many of the earlier file's it has come to
+	rest    []byte // of the last of those
 	failure error
 }
 
@@ -41,7 +42,7 @@ func (s *Sweeper) Sweep(t *Tree, index int, recent uint32) (file []byte, fold *F
 	if top == 0 || !a.anyToFold(top, recent) {
 		return nil, nil, nil
 	}
-	*s = Sweeper{out: shardWriter{s.out.data[:0], s.out.table[:0]}, old: s.old, tree: t, fold: &Fold{Index: index}, recent: recent}
+	*s = Sweeper{out: shardWriter{s.out.data[:0], s.out.table[:0]}, old: s.old, warmer: s.warmer, tree: t, fold: &Fold{Index: index}, recent: recent}
 	if old := t.Shard(index); old != nil {
 		size := int(old.end(old.blocks() - 1))
 		s.old = slices.Grow(s.old[:0], size)[:size]
@@ -49,6 +50,8 @@ func (s *Sweeper) Sweep(t *Tree, index int, recent uint32) (file []byte, fold *F
 			s.failure = ErrBadPage
 		}
 	}
+	s.warmer.arena = a
+	s.warmer.warm([]difference{{is: top}})
 	s.visit(top)
 	fold, s.tree, s.fold = s.fold, nil, nil
 	if s.failure != nil {
@@ -82,7 +85,6 @@ func (s *Sweeper) visit(r ref) {
 		return
 	}
 	if !isPage(n.span(), n.extent()) {
-		a.expect(n.child[1])
 		s.visit(n.child[0])
 		s.visit(n.child[1])
 		return
@@ -105,36 +107,27 @@ func (s *Sweeper) visit(r ref) {
 }
 
 // copy takes a stub's entries from the earlier file. It goes by that file's checksum, and leaves the hashes to whoever reads them.
+// Stubs come in order, so those are the next that it covers, up to its weight.
 func (s *Sweeper) copy(from stub) {
 	old := s.tree.Shard(s.fold.Index)
-	block := old.block(&from.path)
-	if s.failure != nil || block < 0 {
-		s.failure = ErrBadPage
-		return
+	for ; s.blocks < old.blocks() && old.start(s.blocks) <= from.path.start(); s.blocks++ {
+		s.rest = s.old[old.end(s.blocks-1):old.end(s.blocks)]
 	}
-	data := s.old[old.end(block-1):old.end(block)]
-	if weightOf(data) == from.extent { // It is all of the block.
-		s.out.data = append(s.out.data, data...)
-		return
-	}
-	if s.parsed == nil || s.block != block {
-		if s.parsed, s.failure = parsePage(data); s.failure != nil {
-			return
+	entries, weight := s.rest, extent(0)
+	for weight < from.extent {
+		key, value, rest, err := CutPair(s.rest)
+		if err != nil {
+			break
 		}
-		s.block = block
+		if s.rest = rest; weight > 0 || from.covers(new(PathOf(key))) {
+			weight += leafExtent(len(key) + len(value))
+		} else {
+			entries = rest
+		}
 	}
-	part := s.parsed.find(&from)
-	if s.out.data = append(s.out.data, part.encoded()...); part.stub().extent != from.extent {
+	if s.out.data = append(s.out.data, entries[:len(entries)-len(s.rest)]...); weight != from.extent {
 		s.failure = ErrBadPage
 	}
-}
-
-func weightOf(entries []byte) (weight extent) {
-	for len(entries) > 0 {
-		key, value, rest, _ := CutPair(entries) // An error leaves no rest.
-		weight, entries = weight+leafExtent(len(key)+len(value)), rest
-	}
-	return weight
 }
 
 // Folded returns a tree with the same keys, and with those of the folds that t lacks. The caller
