@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/megablock/internal/app/protocol"
 )
@@ -12,43 +13,61 @@ import (
 // This file reads the pages of a large state before its items need them, many at a time.
 
 const (
-	// readers is how many reads of one call wait for the disk at once. At 200 µs each, they make 80,000 a second.
-	readers = 16
+	// maxReaders is how many reads of one call may wait for the disk at once. At 200 µs each, they make 80,000 a second.
+	maxReaders = 16
 	// readerItems is how many items a reader takes in turn.
-	readerItems = 8
+	readerItems = 16
+	// A reader calls in two more after a turn that was slow, since waking a thread costs as much as a turn. Ahead
+	// of an execution that means waiting for the disk. During one it means reading any page.
+	slowAhead, slowDuring = 600 * time.Microsecond, 50 * time.Microsecond
 )
 
 var _ protocol.Expecter = (*Host)(nil)
 
 // Expect reads the pages that some items will probably need. It wants items only while a part of the state is on disk.
 func (h *Host) Expect(ctx context.Context, items []protocol.Item) (wanted bool, err error) {
-	h.readAhead(ctx, items).Wait()
+	if r := h.readersOf(items, slowAhead); r != nil {
+		r.read(ctx)
+		r.others.Wait()
+	}
 	return h.store.Paged() != nil, nil
 }
 
-// readAhead starts readers, which take the items in order, and end with them or with ctx.
-func (h *Host) readAhead(ctx context.Context, items []protocol.Item) *sync.WaitGroup {
-	reading := new(sync.WaitGroup)
+// readers take the items of one call in order.
+type readers struct {
+	items []protocol.Item
+	table []byte
+	fetch func(keys [][]byte)
+	slow  time.Duration
+
+	taken, called atomic.Int64
+	others        sync.WaitGroup
+}
+
+// readersOf returns nil if there is nothing to read ahead.
+func (h *Host) readersOf(items []protocol.Item, slow time.Duration) *readers {
 	fetch, table := h.store.Paged(), h.table.Load()
 	if fetch == nil || table == nil {
-		return reading
+		return nil
 	}
-	var taken atomic.Int64
-	for range min(readers, (len(items)+readerItems-1)/readerItems) {
-		reading.Go(func() {
-			f := forecast{table: *table}
-			for ctx.Err() == nil {
-				first := int(taken.Add(readerItems)) - readerItems
-				if first >= len(items) {
-					return
-				}
-				for _, key := range f.keys(items[first:min(first+readerItems, len(items))]) {
-					fetch(key)
-				}
+	return &readers{items: items, table: *table, fetch: fetch, slow: slow}
+}
+
+// read ends with the items, or with ctx.
+func (r *readers) read(ctx context.Context) {
+	for f := (forecast{table: r.table}); ctx.Err() == nil; {
+		end := int(r.taken.Add(readerItems))
+		if end-readerItems >= len(r.items) {
+			return
+		}
+		began := time.Now()
+		r.fetch(f.keys(r.items[end-readerItems : min(end, len(r.items))]))
+		for range 2 {
+			if end < len(r.items) && time.Since(began) > r.slow && r.called.Add(1) < maxReaders {
+				r.others.Go(func() { r.read(ctx) })
 			}
-		})
+		}
 	}
-	return reading
 }
 
 // remember keeps what an execution has learnt, for the items to come.

@@ -52,11 +52,11 @@ func BenchmarkPages(b *testing.B) {
 			var reading sync.WaitGroup
 			for some := range slices.Chunk(indexes, writes/readers) {
 				reading.Go(func() {
-					var a account
-					for _, index := range some {
-						key, _ := a.at(index, 0)
-						s.forest.Fetch(key)
+					accounts, keys := make([]account, len(some)), make([][]byte, len(some))
+					for i, index := range some {
+						keys[i], _ = accounts[i].at(index, 0)
 					}
+					s.forest.Fetch(keys)
 				})
 			}
 			reading.Wait()

@@ -17,14 +17,20 @@ const (
 //
 // A write puts a key in the [index], which is asked first. So a slot is cleared only when its key leaves that.
 type coldIndex struct {
-	slots atomic.Pointer[[coldSlots]atomic.Pointer[coldEntry]] // nil until there is one to fill
+	slots atomic.Pointer[[coldSlots]coldSlot] // nil until there is one to fill
+}
+
+// A coldSlot's tag only spares a look at most entries of other keys, so it need not change with its entry.
+type coldSlot struct {
+	tag   atomic.Uint32
+	entry atomic.Pointer[coldEntry]
 }
 
 type coldEntry struct{ key, value []byte }
 
 func (c *coldIndex) find(tag uint32, key []byte) (value []byte, found bool) {
-	if slots := c.slots.Load(); slots != nil {
-		if e := slots[tag%coldSlots].Load(); e != nil && bytes.Equal(e.key, key) {
+	if slots := c.slots.Load(); slots != nil && slots[tag%coldSlots].tag.Load() == tag {
+		if e := slots[tag%coldSlots].entry.Load(); e != nil && bytes.Equal(e.key, key) {
 			return e.value, true
 		}
 	}
@@ -36,21 +42,23 @@ func (c *coldIndex) add(tag uint32, key, value []byte) {
 		return
 	}
 	if c.slots.Load() == nil {
-		c.slots.CompareAndSwap(nil, new([coldSlots]atomic.Pointer[coldEntry]))
+		c.slots.CompareAndSwap(nil, new([coldSlots]coldSlot))
 	}
 	data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 	e := &coldEntry{key: data[:len(key)]}
 	if len(value) > 0 {
 		e.value = data[len(key):]
 	}
-	c.slots.Load()[tag%coldSlots].Store(e)
+	slot := &c.slots.Load()[tag%coldSlots]
+	slot.entry.Store(e)
+	slot.tag.Store(tag)
 }
 
 func (c *coldIndex) apply(edits []edit) {
 	slots := c.slots.Load()
 	for i := 0; slots != nil && i < len(edits); i++ {
 		if edits[i].to == 0 {
-			slots[edits[i].tag%coldSlots].Store(nil)
+			slots[edits[i].tag%coldSlots].entry.Store(nil)
 		}
 	}
 }

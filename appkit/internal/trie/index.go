@@ -45,8 +45,7 @@ func (x *index) home(tag uint32) int { return int(uint64(tag) * uint64(len(x.slo
 
 func (x *index) after(i int) int { return (i + 1) & (len(x.slots) - 1) }
 
-func (x *index) find(a *arena, key []byte) *node {
-	tag := x.tag(key)
+func (x *index) find(a *arena, tag uint32, key []byte) *node {
 	for i := x.home(tag); x.slots[i].leaf != 0; i = x.after(i) {
 		if x.slots[i].tag != tag {
 			continue

@@ -238,25 +238,3 @@ func (f *Forest) Err() error {
 
 // Err is [Forest.Err] of its forest.
 func (t *Tree) Err() error { return t.forest.Err() }
-
-// A place is where on disk a key would lie. It is nowhere if its shard is nil.
-type place struct {
-	path  Path
-	shard *Shard
-	stub  stub
-}
-
-// locate takes a key that is in none of t's leaves.
-func (t *Tree) locate(key []byte) (at place) {
-	at.path = PathOf(key)
-	n := t.forest.arena.node(t.root)
-	for !n.isLeaf() {
-		n = t.forest.arena.node(n.child[at.path.side(n.bit())])
-	}
-	if n.isStub() {
-		if at.stub = n.stub(); at.stub.covers(&at.path) {
-			at.shard = t.shards.of(&at.path)
-		}
-	}
-	return at
-}
