@@ -23,6 +23,9 @@ const (
 	saveEvery = 5 * time.Second
 	// leastKept is how many past heights stay readable by default, however old.
 	leastKept = 64
+	// keptBytes of changed records take about 10 MiB as past trees. Thirty seconds of a ledger under load would take
+	// 500, all in fresh pages as the load begins. See journal/decisions/application-cpu.md.
+	keptBytes = 1 << 20
 	// defaultReads is how far back heights can be read, unless [Options.Reads] says otherwise.
 	defaultReads = 10 * time.Minute
 	// defaultMemory holds two million accounts, or the hot ones among any number. See journal/decisions/pages.md.
@@ -49,7 +52,7 @@ type Options struct {
 	Dir string
 	// Keep is how many heights before the newest stay in memory, at a
 	// cost that grows with their writes. Zero means 64, or up to as
-	// many as are due in 30 seconds if that is more.
+	// many as are due in 30 seconds if that is more: in 10, under load.
 	Keep int
 	// Memory is how many MiB of the newest state stay in memory. The rest stays on the disk, and
 	// takes 6 bytes of memory a record. Zero means 384. It changes no result.
@@ -144,6 +147,9 @@ func Open(app App, options Options) (*Host, error) {
 	var reach store.Reach
 	if reads := cmp.Or(options.Reads, defaultReads); !options.Archive && options.Dir != "" {
 		reach = store.Reach{Heights: int(reads / max(options.Genesis.BlockInterval.Duration, genesis.MinBlockInterval)), Bytes: int64(reads.Seconds() * maxLogRate)}
+	}
+	if reach.Heights >= keep.Most { // The log answers for the rest.
+		keep.Bytes = keptBytes
 	}
 	network := options.Genesis.Hash()
 	h.store, err = store.Open(store.Options{

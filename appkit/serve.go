@@ -79,7 +79,7 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.StringVar(&options.Listen, "listen", "", "the `address` at which to await the node: unix:PATH or tls:HOST:PORT")
 	flags.StringVar(&keyFile, "key", "", "with tls, the `file` of its private key, which is made if it is missing")
 	flags.TextVar(&options.NodeKey, "node-key", Address{}, "with tls, the node's public `key`")
-	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` stay in memory (default: 64, or 30 seconds' worth if more)")
+	flags.IntVar(&options.Keep, "keep", 0, "how many past `heights` stay in memory (default: 64, or 10 to 30 seconds' worth if more)")
 	flags.Func("memory", "how many `MiB` of the state stay in memory; the rest stays on the disk (default 384)", func(text string) error {
 		size, err := strconv.ParseUint(text, 10, 32)
 		options.Memory = uint32(size)
