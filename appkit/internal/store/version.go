@@ -129,7 +129,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		return nil, fmt.Errorf("%w: %d has no %d items to rewind", protocol.ErrUnknownVersion, id, rewind)
 	}
 	top, below, start := v.writes, v.below, v.marks[len(v.marks)-1-rewind]
-	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v, marks: []mark{{size: start.size}}, size: start.size}
+	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v, size: start.size}
 	var unmerged stack
 	if below == nil && v != s.committed {
 		_, unmerged = v.parent.ancestry(s.isCommitted)
@@ -155,6 +155,7 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		below = below.push(top)
 	}
 	d.below, d.writes = below, newLayer(writes, writes*typicalWriteBytes)
+	d.marks = append(make([]mark, 0, 1+writes/2), mark{size: start.size})
 	return d, nil
 }
 

@@ -175,12 +175,13 @@ func (r *Reader) outermost(steps []step, subtree Node, side int) (*ics23.Existen
 }
 
 func existence(steps []step, leaf Node) *ics23.ExistenceProof {
-	p := &ics23.ExistenceProof{Key: leaf.Key, Value: leaf.Value, Leaf: proof.Spec().LeafSpec}
-	for _, s := range slices.Backward(steps) {
+	p := &ics23.ExistenceProof{Key: leaf.Key, Value: leaf.Value, Leaf: proof.Spec().LeafSpec, Path: make([]*ics23.InnerOp, 0, len(steps))}
+	ops, inners := make([]ics23.InnerOp, len(steps)), make([][innerBytes]byte, len(steps))
+	for i, s := range slices.Backward(steps) {
 		// The verifier puts the hash of the child on the way between prefix and suffix.
-		inner, child := s.Append(nil), proof.InnerPrefixBytes+s.side*len(Hash{})
-		op := &ics23.InnerOp{Hash: ics23.HashOp_SHA256, Prefix: inner[:child:child], Suffix: inner[child+len(Hash{}):]}
-		p.Path = append(p.Path, op)
+		inner, child := s.Append(inners[i][:0]), proof.InnerPrefixBytes+s.side*len(Hash{})
+		ops[i] = ics23.InnerOp{Hash: ics23.HashOp_SHA256, Prefix: inner[:child:child], Suffix: inner[child+len(Hash{}):]}
+		p.Path = append(p.Path, &ops[i])
 	}
 	return p
 }
