@@ -5,6 +5,7 @@
 - [abci](abci.md): ABCI applications: one line of blocks behind a tree of versions
 - [adversaries](adversaries.md): Adversaries, and what they broke
 - [api-bounds](api-bounds.md): What a stranger can hold of a node
+- [application-cpu](application-cpu.md): The applications' CPU
 - [application-protocol](application-protocol.md): The application protocol
 - [archive-claims](archive-claims.md): Archives claim what they lack, and no timer calls a backfill done
 - [backfill](backfill.md): History after a snapshot
