@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -228,8 +229,6 @@ func TestABundleThatASuspensionEndedLeavesNoGap(t *testing.T) {
 
 var benchmarkRuns = flag.Int("runs", 2, "the runs in BenchmarkPage, of which 160 hold 100 million transactions")
 
-var benchmarkCold = flag.Bool("cold", false, "drop the files of BenchmarkPage from the page cache before each page")
-
 // BenchmarkPage has two heights of 3,750 transactions in each run, and fills that up with others' postings.
 func BenchmarkPage(b *testing.B) {
 	f := newFixture(b, 3, 15_000**benchmarkRuns/20)
@@ -249,12 +248,12 @@ func BenchmarkPage(b *testing.B) {
 		x.save(r)
 		x.runs = append(x.runs, r)
 	}
-	for name, first := range map[string]int{"twenty in all runs": 0, "none": f.accounts} {
+	for name, first := range map[string]int{"twenty in all runs": 0, "none": f.accounts, "twenty, cold": 0, "none, cold": f.accounts} {
 		b.Run(name, func(b *testing.B) {
 			var times []time.Duration
 			entries := 0
 			for b.Loop() {
-				if *benchmarkCold {
+				if strings.HasSuffix(name, "cold") {
 					evict(b, filepath.Dir(f.dir))
 				}
 				began := time.Now()

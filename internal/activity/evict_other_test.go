@@ -4,4 +4,4 @@ package activity
 
 import "testing"
 
-func evict(b *testing.B, _ string) { b.Skip("-cold needs Linux") }
+func evict(b *testing.B, _ string) { b.Skip("it needs Linux") }
