@@ -31,8 +31,10 @@ func authorize(tx *format.Tx, lockOf func(format.Address) format.Address) format
 
 // lock returns what may act for an account.
 func (t table) lock(account format.Address) format.Address {
-	if row, ok := t.find(account); ok {
-		return row.Lock
+	if t.relocked.mayHave(account) {
+		if row, ok := t.find(account); ok {
+			return row.Lock
+		}
 	}
 	return account
 }

@@ -67,6 +67,23 @@ func TestNoStrangerHoldsUpAFounderOrTheCouncilByUsingUpThePublicQuotas(t *testin
 	}
 }
 
+func TestAFounderCanHaveThousandsOfTransactionsInFlight(t *testing.T) {
+	g := priced(t, defaultPrices(), account(1))
+	txs := make([]*format.Tx, 20_000)
+	for i := range txs {
+		if txs[i] = must.Get(g.draft(legA).Blank(account(1))); g.Admit(txs[i]).Status != format.Applied {
+			t.Fatalf("number %d is turned away", i)
+		}
+	}
+	var batches []*format.Batch
+	for some := range slices.Chunk(txs, 1000) {
+		batches = append(batches, batchesOf(some...)...)
+	}
+	if queued := len(g.Order(0, batches).Queues[0][0].Txs); queued != len(txs) {
+		t.Errorf("%d are queued", queued)
+	}
+}
+
 func TestAReplacedKeySpendsNoneOfItsAccountsCredit(t *testing.T) {
 	prices := defaultPrices()
 	prices.FounderRate = 0

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -25,6 +26,35 @@ type table struct {
 	pages  []*[pageRows]*format.Row // by slot
 	shards []map[format.Address]int // the slots
 	count  int
+	// Most senders have no row, and few have new keys. These say so for one miss of the cache, where a shard takes three.
+	opened, relocked *sieve
+}
+
+// A sieve has a bit set for each of some accounts, which others may share. Nil is empty.
+type sieve [1 << 17]byte
+
+func placeInSieve(account format.Address) (index int, bit byte) {
+	return int(binary.LittleEndian.Uint32(account[1:])>>3) % len(sieve{}), 1 << (account[1] % 8)
+}
+
+func (s *sieve) mayHave(account format.Address) bool {
+	index, bit := placeInSieve(account)
+	return s != nil && s[index]&bit != 0
+}
+
+// with adds an account, to a copy if the sieve is still the shared one.
+func (s *sieve) with(account format.Address, shared *sieve) *sieve {
+	switch {
+	case s.mayHave(account):
+		return s
+	case s == nil:
+		s = new(sieve)
+	case s == shared:
+		s = new(*s)
+	}
+	index, bit := placeInSieve(account)
+	s[index] |= bit
+	return s
 }
 
 func shardOf(account format.Address) int {
@@ -34,7 +64,7 @@ func shardOf(account format.Address) int {
 func (t table) at(slot int) format.Row { return *t.pages[slot/pageRows][slot%pageRows] }
 
 func (t table) find(account format.Address) (format.Row, bool) {
-	if t.count > 0 {
+	if t.opened.mayHave(account) {
 		if slot, ok := t.shards[shardOf(account)][account]; ok {
 			return t.at(slot), true
 		}
@@ -43,7 +73,7 @@ func (t table) find(account format.Address) (format.Row, bool) {
 }
 
 func (t table) has(account format.Address) (ok bool) {
-	if t.count > 0 {
+	if t.opened.mayHave(account) {
 		_, ok = t.shards[shardOf(account)][account]
 	}
 	return ok
@@ -54,7 +84,7 @@ func (t table) with(rows []format.Row) table {
 	if len(rows) == 0 {
 		return t
 	}
-	next := table{pages: slices.Clone(t.pages), shards: make([]map[format.Address]int, tableShards), count: t.count}
+	next := table{pages: slices.Clone(t.pages), shards: make([]map[format.Address]int, tableShards), count: t.count, opened: t.opened, relocked: t.relocked}
 	copy(next.shards, t.shards)
 	var copied [tableShards]bool
 	for _, row := range rows {
@@ -75,6 +105,10 @@ func (t table) with(rows []format.Row) table {
 			}
 			next.shards[shard][row.Account] = row.Slot
 			next.count++
+			next.opened = next.opened.with(row.Account, t.opened)
+		}
+		if row.Lock != row.Account {
+			next.relocked = next.relocked.with(row.Account, t.relocked)
 		}
 		*place = &row
 	}
