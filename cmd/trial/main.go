@@ -81,7 +81,7 @@ func runCommand() *cobra.Command {
 			if err := p.read(args[0]); err != nil {
 				return err
 			}
-			for index := range p.workload.Validators {
+			for index := range p.workload.Nodes() {
 				p.validators = append(p.validators, index)
 			}
 			return out.write(cmd.OutOrStdout(), p.run(cmd.Context(), cmd.ErrOrStderr()))

@@ -24,6 +24,7 @@ import (
 type clientSide struct {
 	clients []*client.Client
 	witness record.Witness
+	home    config.Home
 }
 
 func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clientSide, error) {
@@ -35,7 +36,7 @@ func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clie
 	if err != nil {
 		return nil, err
 	}
-	side := new(clientSide)
+	side := &clientSide{home: home}
 	if side.witness, err = p.newWitness(g); err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clie
 		beside.Go(func() error { return relays.Run(ctx) })
 		var c *client.Client
 		if err == nil {
-			c, err = client.New(client.Config{Genesis: g, Endpoints: endpoints, Retry: load.Retry(p.workload.Client, workload.DefaultStream())})
+			c, err = client.New(client.Config{Genesis: g, Dir: home.Path("load"), Endpoints: endpoints, Retry: load.Retry(p.workload.Client, workload.DefaultStream())})
 		}
 		if err != nil {
 			side.close()
@@ -102,10 +103,11 @@ func (p *part) send(ctx context.Context, beside *errgroup.Group, side *clientSid
 		p.showProgress(sending, generator, progress)
 		return nil
 	})
+	welcome := p.amend(ctx, beside, side)
 	result, err := generator.Run(ctx)
 	sent()
 	if err == nil {
-		testimony := p.audit(ctx, side.witness)
+		testimony := p.audit(ctx, side.witness, welcome)
 		result.Add(testimony.Findings)
 		result.Roots = testimony.Roots
 	}
@@ -113,7 +115,7 @@ func (p *part) send(ctx context.Context, beside *errgroup.Group, side *clientSid
 	return err
 }
 
-func (p *part) audit(ctx context.Context, witness record.Witness) record.Testimony {
+func (p *part) audit(ctx context.Context, witness record.Witness, welcome func(context.Context) record.Findings) record.Testimony {
 	p.log.Info("auditing")
 	drained := p.timeline.Edges()[len(p.workload.Phases)] + p.workload.Drain.Duration()
 	// A validator that the last fault struck has the drain in which to come back,
@@ -129,7 +131,10 @@ func (p *part) audit(ctx context.Context, witness record.Witness) record.Testimo
 	}
 	auditing, cancel := context.WithTimeout(ctx, drained+allowed-p.timeline.Now())
 	defer cancel()
-	return witness.Audit(auditing)
+	findings := welcome(auditing)
+	testimony := witness.Audit(auditing)
+	testimony.Add(findings)
+	return testimony
 }
 
 // showProgress prints a line now and then, and more seldom in a long run.

@@ -34,6 +34,9 @@ func hookedAppCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: rig.AppCommand + " NAME", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if args[0] == workload.Added {
+				return appkit.Run(cmd.Context(), hook.Added, nil)
+			}
 			index := slices.Index(apps.Names(), args[0])
 			if index < 0 {
 				return fmt.Errorf("no application is called %s", args[0])
@@ -42,7 +45,8 @@ func hookedAppCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return appkit.Run(cmd.Context(), hook.Wrap(apps.All()[index], workload.App(index), home, panel), nil)
+			app := workload.App(index)
+			return appkit.Run(cmd.Context(), hook.Wrap(hook.Release(apps.All()[app], app, home), app, home, panel), nil)
 		},
 	}
 }

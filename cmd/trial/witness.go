@@ -19,6 +19,12 @@ func (p *part) newWitness(g *genesis.Genesis) (record.Witness, error) {
 		Lean: p.workload.Rate > leanRate || p.lean,
 		Log:  p.log, Cuts: p.workload.HasBanks(), Watched: p.workload.Watched(p.accounts.Addresses),
 	}
+	for index, node := range p.plan.Network.Nodes[:p.workload.Nodes()] {
+		if index >= p.workload.Validators {
+			config.Successors = append(config.Successors, genesis.Validator{Name: node.Name, API: "http://" + p.plan.Sites[index].API})
+		}
+	}
+	config.Last = p.workload.Holders(nil, len(p.workload.Phases))
 	checker, err := check.New(config)
 	if err == nil && p.tamper != nil {
 		return p.tamper(checker, config), nil

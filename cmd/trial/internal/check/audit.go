@@ -43,7 +43,12 @@ var errStalled = fmt.Errorf("no progress for %v", patience)
 
 // Audit implements [record.Witness].
 func (c *Checker) Audit(ctx context.Context) record.Testimony {
-	c.receipts.check(&c.received)
+	// Some may be of validators that the replay has yet to learn of. If it never does, they are false.
+	if early := c.receipts.check(&c.received); early > 0 {
+		if err := c.awaitReplay(ctx, early); c.receipts.check(&c.received) > 0 {
+			c.findings.lapse("receipts up to height %d name unknown validators: %v", early, err)
+		}
+	}
 	if height, ok := c.catchUp(ctx); ok {
 		c.auditValidators(ctx, height)
 		c.auditLinks(ctx, height)
@@ -52,7 +57,7 @@ func (c *Checker) Audit(ctx context.Context) record.Testimony {
 	c.inspect(func(r *replay) {
 		roots = slices.Clone(r.roots)
 		c.config.Log.Info("checked", "heights", len(roots), "transactions", r.counts.transactions, "outputs", r.counts.outputs, "receipts", c.receipts.count(), "reads", r.counts.reads,
-			"signers", r.signing.verdict, "heard", r.counts.heard, "paid", r.charging.String())
+			"signers", r.signing.verdict, "heard", r.counts.heard, "paid", r.charging.String(), "charters", len(r.charters.Announced()), "suspended", r.counts.suspended)
 	})
 	return record.Testimony{Findings: c.findings.all(), Roots: roots}
 }
@@ -146,7 +151,7 @@ func (c *Checker) auditValidators(ctx context.Context, height format.Height) {
 		audits  sync.WaitGroup
 		audited atomic.Int32
 	)
-	for _, v := range c.validators.all {
+	for _, v := range c.validators.last {
 		audits.Go(func() {
 			switch err := c.auditValidator(ctx, v, height); {
 			case err == nil:
@@ -174,7 +179,7 @@ func (c *Checker) auditValidator(ctx context.Context, v *validator, height forma
 	group.Go(func() error { return c.auditSigners(ctx, v) })
 	group.Go(func() error { return c.auditState(ctx, v, height) })
 	group.Go(func() error { return c.auditRoots(ctx, v, height) })
-	for receipts := range slices.Chunk(c.receipts.sample(auditReceipts/len(c.validators.all)), lookupIDs) {
+	for receipts := range slices.Chunk(c.receipts.sample(auditReceipts/len(c.validators.last)), lookupIDs) {
 		group.Go(func() error { return c.auditReceipts(ctx, v, height, receipts) })
 	}
 	return group.Wait()
@@ -254,7 +259,7 @@ func (c *Checker) auditSigners(ctx context.Context, v *validator) error {
 	})
 	for _, offence := range status.GetEquivocations() {
 		for _, signer := range c.validators.honest {
-			if c.config.Genesis.Validators[signer.index].Name == offence.GetValidator() {
+			if slices.Concat(c.config.Genesis.Validators, c.config.Successors)[signer.index].Name == offence.GetValidator() {
 				c.findings.violate(record.RuleAgreement, "%s signed twice: %s holds two of its %ss for height %d, round %d",
 					signer, v, offence.GetKind(), offence.GetHeight(), offence.GetRound())
 			}
@@ -349,7 +354,7 @@ func (c *Checker) auditState(ctx context.Context, v *validator, height format.He
 		all          bool
 	)
 	c.inspect(func(r *replay) {
-		keys, all = r.model.Sample(auditKeys / len(c.validators.all))
+		keys, all = r.model.Sample(auditKeys / len(c.validators.last))
 		probed = r.probed
 	})
 	if !all {

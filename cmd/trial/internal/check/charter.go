@@ -47,7 +47,11 @@ func (b *megablock) openCut(batches [][]byte) error {
 
 func (r *replay) runNodeLegs(tx *format.Tx, outcome format.Outcome, height format.Height) {
 	r.checkWindow(tx.ID, height)
-	switch want, isVote := r.charters.Adopt(tx); {
+	want, isVote := r.charters.Adopt(tx)
+	if !isVote {
+		want, isVote = r.charters.Vote(tx, height)
+	}
+	switch {
 	case !isVote || !tx.Verify() || tx.Genesis() != r.genesisHash:
 		r.findings.violate(record.RuleOnce, "height %d ran the node legs of %s, which is no validator's vote for a charter", height, tx.ID)
 	case !sameOutcome(want, outcome):
@@ -64,7 +68,10 @@ func (c *Checker) auditLinks(ctx context.Context, height format.Height) {
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for _, v := range c.validators.honest {
+	for _, v := range c.validators.last {
+		if !v.honest {
+			continue
+		}
 		asking.Go(func() {
 			if links, err := persist(ctx, func(ctx context.Context) ([][]byte, error) { return v.links(ctx, height) }); err != nil {
 				c.findings.lapse("%s gave no links: %v", v, err)
@@ -121,7 +128,10 @@ func modelled(announced format.Height, c *genesis.Charter) model.Charter {
 		}
 	}
 	for _, tenant := range c.Applications {
-		m.Rules = append(m.Rules, tenant.Rules)
+		m.Applications = append(m.Applications, model.Application{Name: tenant.Name, Rules: tenant.Rules, Suspended: tenant.Suspended})
+	}
+	for _, v := range c.Roster {
+		m.Validators = append(m.Validators, model.Validator{Name: v.Name, Power: v.Power, Consensus: v.ConsensusKey, Node: v.NodeKey})
 	}
 	return m
 }

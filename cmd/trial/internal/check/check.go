@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -43,7 +44,11 @@ type Config struct {
 	Share, Shares int
 	// Honest lists the validators that are never Byzantine and never diverge.
 	Honest []int
-	// FirstRules is [model.Charters.FirstRules], for a stand-in that adopts no charter.
+	// Successors are the validators that may join, numbered after those of the genesis.
+	// Last lists those that are left at the end, or is nil for all.
+	Successors []genesis.Validator
+	Last       []int
+	// FirstRules hold until a charter starts. They are for a stand-in that adopts no charter.
 	FirstRules uint64
 	// Cuts has every cut replayed, which the model of keys and references needs. Watched are the accounts with subscribers.
 	Cuts    bool
@@ -81,7 +86,7 @@ type Checker struct {
 func New(config Config) (*Checker, error) {
 	c := &Checker{
 		config:     config,
-		validators: newValidators(config.Genesis, config.Honest),
+		validators: newValidators(config),
 		findings:   newFindings(config.Now, config.Log),
 		probes:     make(chan probe, probers),
 	}
@@ -96,7 +101,7 @@ func New(config Config) (*Checker, error) {
 	// A phase may be advisory, so what the replay finds counts from when its height
 	// was first seen, however far behind it runs.
 	c.replay, err = newReplay(config, c.findings.datedBy(func() time.Duration { return c.commits.seen(c.replay.model.Height() + 1) }))
-	c.replay.charters.FirstRules = config.FirstRules
+	c.commits.follow(0, c.replay.charters.At(0))
 	return c, err
 }
 
@@ -151,6 +156,7 @@ func (c *Checker) replayAll(ctx context.Context, blocks <-chan *megablock) error
 				case c.probes <- r.apply(block):
 				default:
 				}
+				c.commits.follow(block.manifest.Height, r.charters.At(block.manifest.Height+model.Notice))
 			})
 		}
 	}

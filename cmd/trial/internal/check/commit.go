@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -36,11 +35,12 @@ type commits struct {
 	chainID  string
 	findings *findings
 
-	mu         sync.Mutex
-	validators *types.ValidatorSet
-	recent     []*commit // newest first
-	decided    map[format.Height]decision
-	highest    format.Height
+	mu       sync.Mutex
+	eras     []era // newest first
+	replayed format.Height
+	recent   []*commit // newest first
+	decided  map[format.Height]decision
+	highest  format.Height
 }
 
 // A decision is the first block that was seen committed at a height, and when.
@@ -50,14 +50,7 @@ type decision struct {
 }
 
 func newCommits(g *genesis.Genesis, f *findings) *commits {
-	var validators []*types.Validator
-	for _, v := range g.Validators {
-		validators = append(validators, types.NewValidator(ed25519.PubKey(v.ConsensusKey[:]), v.Power))
-	}
-	return &commits{
-		chainID: g.Hash().String()[:types.MaxChainIDLen], findings: f,
-		validators: types.NewValidatorSet(validators), decided: map[format.Height]decision{},
-	}
+	return &commits{chainID: g.Hash().String()[:types.MaxChainIDLen], findings: f, decided: map[format.Height]decision{}}
 }
 
 // verify returns the commit that a certificate proves.
@@ -74,7 +67,7 @@ func (cs *commits) verify(certificate []byte) (*commit, error) {
 		err = signed.ValidateBasic(cs.chainID) // which ties the commit to the header
 	}
 	if err == nil {
-		err = cs.validators.VerifyCommit(cs.chainID, signed.Commit.BlockID, int64(manifest.Height), signed.Commit)
+		err = cs.checkQuorum(signed, manifest.Height)
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ type receipts struct {
 	kept    []format.Receipt // without paths and outputs
 	places  map[format.Height]*reservoir
 	checked int
+	early   []record.Received // see [errEarly]
 	// Receipts come mixed from many streams, so each stretch of a sub-block has its own trail.
 	trails [1024]format.Trail
 }
@@ -38,12 +41,25 @@ func newReceipts(cs *commits, f *findings) *receipts {
 	return &receipts{commits: cs, findings: f, places: map[format.Height]*reservoir{}}
 }
 
-// check returns when every receipt that was put in the inbox before is checked.
-func (rs *receipts) check(received *inbox[record.Received]) {
+// check returns when every receipt that was put in the inbox before is checked,
+// but for those that must wait for the replay. It returns the highest height of those.
+func (rs *receipts) check(received *inbox[record.Received]) (waiting format.Height) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	for _, r := range received.take() {
-		c, err := rs.commits.verify(r.Certificate)
+	all := received.take()
+	if rs.early != nil {
+		all, rs.early = append(rs.early, all...), nil
+	}
+	var first format.Height // that must wait, as must all above it
+	for _, r := range all {
+		c, err := (*commit)(nil), errEarly
+		if first == 0 || r.Receipt.Height < first {
+			c, err = rs.commits.verify(r.Certificate)
+		}
+		if errors.Is(err, errEarly) {
+			first, waiting, rs.early = min(cmp.Or(first, r.Receipt.Height), r.Receipt.Height), max(waiting, r.Receipt.Height), append(rs.early, r)
+			continue
+		}
 		if r.Receipt.HasOutputs() && r.Receipt.Outputs == nil {
 			rs.findings.violate(record.RuleFinality, "a client took the receipt of %s without its outputs", r.Receipt.ID)
 		}
@@ -58,6 +74,7 @@ func (rs *receipts) check(received *inbox[record.Received]) {
 		}
 		rs.keep(r.Receipt)
 	}
+	return waiting
 }
 
 func (rs *receipts) keep(receipt format.Receipt) {

@@ -20,6 +20,7 @@ type replay struct {
 	model       *model.Model
 	outbox      *outbox
 	charters    *model.Charters
+	counter     model.Counter
 	signing     signing
 	histories   histories
 	charging    charging
@@ -32,7 +33,7 @@ type replay struct {
 
 	waiting map[format.Height][]reading // for the model to reach their height
 	probed  []model.Key                 // the last keys of probes, which are hot or written by bundles
-	counts  struct{ transactions, outputs, reads, heard, waiting int }
+	counts  struct{ transactions, outputs, reads, heard, waiting, suspended int }
 }
 
 func newReplay(config Config, f *findings) (*replay, error) {
@@ -44,8 +45,8 @@ func newReplay(config Config, f *findings) (*replay, error) {
 	}
 	return &replay{
 		signing: newSigning(), histories: watched,
-		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f), charters: model.NewCharters(g),
-		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, len(g.Applications)),
+		genesis: g, genesisHash: g.Hash(), findings: f, model: m, outbox: newOutbox(config, f), charters: model.NewCharters(g, config.FirstRules),
+		nextTime: g.Time.UnixMilli(), ordered: make([]format.Height, format.MaxApps),
 		waiting: map[format.Height][]reading{},
 	}, err
 }
@@ -58,6 +59,11 @@ func (r *replay) apply(block *megablock) probe {
 	}
 	r.nextTime = block.header.Time.UnixMilli()
 	r.times, r.roots = append(r.times, block.manifest.Time), append(r.roots, record.RootOf(block.manifest))
+
+	if apps := len(r.charters.At(height).Applications); len(block.segments) != apps {
+		r.findings.violate(record.RuleModel, "height %d has %d applications, and the model %d", height, len(block.segments), apps)
+		block.segments = block.segments[:min(apps, len(block.segments))]
+	}
 
 	p := probe{height: height}
 	r.turnAway(block)
@@ -83,7 +89,7 @@ func (r *replay) apply(block *megablock) probe {
 }
 
 // turnAway checks the results of what no application ran. The generator names only
-// applications that exist and take bundles, so the node rejects only for keys and references.
+// applications that exist and take bundles, so the node rejects only for keys, references and suspensions.
 func (r *replay) turnAway(block *megablock) {
 	height, judged := block.manifest.Height, r.order(block)
 	for _, result := range block.unrun {
@@ -91,6 +97,8 @@ func (r *replay) turnAway(block *megablock) {
 		case judged[result.ID]:
 		case block.nodeTxs[result.ID] != nil:
 			r.runNodeLegs(block.nodeTxs[result.ID], result.Outcome, height)
+		case result.Outcome.Code == format.CodeSuspended:
+			r.checkSuspended(block, result)
 		case status == format.Refused:
 			r.checkWindow(result.ID, height)
 		case status != format.Expired:
@@ -115,7 +123,7 @@ func (r *replay) runSingles(block *megablock, p *probe) {
 	}
 	untilProbe := rand.IntN(count + 1)
 	for part, segments := range block.segments {
-		name := r.genesis.Applications[part].Name
+		name := r.charters.At(height).Applications[part].Name
 		for _, s := range segments {
 			if s.ordered <= r.ordered[part] || s.ordered > height {
 				r.findings.violate(record.RuleOnce, "at height %d, %s settled a segment of height %d after one of %d", height, name, s.ordered, r.ordered[part])
@@ -169,7 +177,7 @@ func (r *replay) runBundles(block *megablock, p *probe) {
 	}
 	for part, count := range legs {
 		if ran := block.manifest.Apps[part].Legs; ran != count {
-			r.findings.violate(record.RuleAtomicity, "at height %d, %s ran %d legs, and the bundles have %d for it", height, r.genesis.Applications[part].Name, ran, count)
+			r.findings.violate(record.RuleAtomicity, "at height %d, %s ran %d legs, and the bundles have %d for it", height, r.charters.At(height).Applications[part].Name, ran, count)
 		}
 	}
 }
@@ -188,35 +196,20 @@ func (r *replay) run(block *megablock, s settled, ordered format.Height, time in
 	if s.tx.Genesis() != r.genesisHash {
 		r.findings.violate(record.RuleOnce, "height %d ran %s, which was signed for another genesis, %s", block.manifest.Height, s.tx.ID, s.tx.Genesis())
 	}
-	effect := r.model.Run(s.tx, time)
+	if s.tx.IsBundle() {
+		ordered = block.manifest.Height
+	}
+	effect := r.effectOf(s.tx, time, r.charters.At(ordered))
 	if !sameOutcome(effect.Outcome, s.outcome) {
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) was %v, and in the model %v",
 			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outcome, effect.Outcome)
 	}
-	if s.tx.IsBundle() {
-		ordered = block.manifest.Height
-	}
-	r.dropOutputs(effect.Outputs, s.tx.Legs, ordered)
 	applied := s.outcome.Status == format.Applied && effect.Outcome.Status == format.Applied
 	if applied && !slices.Equal(effect.Outputs.OrNil(), s.outputs) {
 		r.findings.violate(record.RuleModel, "at height %d, %s (%s) had the outputs %q, and in the model %q",
 			block.manifest.Height, s.tx.ID, calls(s.tx.Legs), s.outputs, effect.Outputs)
 	}
 	return effect
-}
-
-// dropOutputs empties those of the legs that run under rules 0 at a height.
-func (r *replay) dropOutputs(outputs format.Outputs, legs []format.Leg, height format.Height) {
-	for i, output := range outputs {
-		if output.IsEmpty() {
-			continue
-		}
-		if part, _ := r.genesis.Part(legs[i].App); r.charters.Rules(part, height) == 0 {
-			outputs[i] = format.Output{}
-		} else {
-			r.counts.outputs++
-		}
-	}
 }
 
 // sameOutcome ignores the reasons, which are for people.

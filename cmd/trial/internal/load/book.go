@@ -102,7 +102,9 @@ func (b *book) answered(r *request, a answer, now time.Duration) {
 	}
 	if r.builtToSucceed() {
 		if r.cell.Sound++; a.outcome.Status == format.Rejected {
-			r.cell.Rejected++
+			if a.outcome.Code != format.CodeSuspended { // The checker judges those.
+				r.cell.Rejected++
+			}
 			b.phases[r.worker.phase].setbacks[fmt.Sprintf("rejected by %s: %s", r.legs[int(a.outcome.Leg)%len(r.legs)].App, a.outcome.Code)]++
 		}
 	}

@@ -3,57 +3,62 @@ package model
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 )
 
-// A Charter is what the votes for adoption decide of one.
+// A Charter is what votes decide of one.
 type Charter struct {
 	Announced, Start format.Height
 	Operators        map[int]format.Address // by slot
-	Rules            []uint64               // by application
+	Validators       []Validator
+	Applications     []Application
 }
 
-// Charters follows a network's adoption. It knows no other node leg, since no workload sends one.
+// Charters follows a network's adoption and its amendments.
 type Charters struct {
-	// FirstRules hold until a charter starts. On a real network they are 0.
-	FirstRules uint64
-
-	genesis   *genesis.Genesis
-	votes     map[int]string         // by slot: the programs
-	operators map[int]format.Address // announced or not
-	rules     []uint64               // nil until a vote has passed
+	founding  Charter                // holds until a charter starts
+	votes     map[int]string         // by slot: the programs, or the motion
+	operators map[int]format.Address // those that no charter has yet
+	rules     []uint64               // of the first charter; nil until a vote has passed
+	motions   uint64
+	draft     *Charter // as amended by the open height
 	announced []Charter
 }
 
-// NewCharters returns those of the genesis, which are none.
-func NewCharters(g *genesis.Genesis) *Charters {
-	return &Charters{genesis: g, votes: map[int]string{}, operators: map[int]format.Address{}}
+// NewCharters returns those of the genesis, which are none. On a real network the first rules are 0.
+func NewCharters(g *genesis.Genesis, firstRules uint64) *Charters {
+	founding := Charter{Operators: map[int]format.Address{}}
+	for _, v := range g.Validators {
+		founding.Validators = append(founding.Validators, Validator{v.Name, v.Power, v.ConsensusKey, v.NodeKey})
+	}
+	for _, a := range g.Applications {
+		founding.Applications = append(founding.Applications, Application{Name: a.Name, Rules: firstRules})
+	}
+	return &Charters{founding: founding, votes: map[int]string{}, operators: map[int]format.Address{}}
 }
 
 // Announced returns the charters so far, oldest first.
 func (c *Charters) Announced() []Charter { return slices.Clone(c.announced) }
 
-// Rules returns those of an application's work that sees a height.
-func (c *Charters) Rules(part format.Part, height format.Height) uint64 {
-	if len(c.announced) == 0 || height < c.announced[0].Start {
-		return c.FirstRules
+// At returns the charter of a height, as far as it is known. It must not be changed.
+func (c *Charters) At(height format.Height) *Charter {
+	for i := len(c.announced) - 1; i >= 0; i-- {
+		if c.announced[i].Start <= height {
+			return &c.announced[i]
+		}
 	}
-	return c.rules[part]
+	return &c.founding
 }
 
-func (c *Charters) newest() Charter {
-	if len(c.announced) == 0 {
-		return Charter{}
-	}
-	return c.announced[len(c.announced)-1]
-}
+func (c *Charters) newest() *Charter { return c.At(math.MaxInt64) }
 
 // Adopt runs a transaction of node legs. It reports false unless that is a validator's well-formed vote.
 func (c *Charters) Adopt(tx *format.Tx) (format.Outcome, bool) {
-	slot := slices.IndexFunc(c.genesis.Validators, func(v genesis.Validator) bool { return v.NodeKey == tx.Sender() })
+	slot := slices.IndexFunc(c.newest().Validators, func(v Validator) bool { return v.Node == tx.Sender() })
 	call, err := format.ParseCall(tx.Legs[0].Call)
 	if err != nil || slot < 0 || len(tx.Legs) > 1 || call.Method != "adopt" || len(call.Args) != 2 {
 		return format.Outcome{}, false
@@ -62,21 +67,26 @@ func (c *Charters) Adopt(tx *format.Tx) (format.Outcome, bool) {
 	if _, named := c.newest().Operators[slot]; named || !ok {
 		return format.Reject(0, "exists", ""), ok
 	}
-	c.operators[slot], c.votes[slot] = call.Args[0].Address(), call.Args[1].Data
-	var power, total, voters int64
-	for i, v := range c.genesis.Validators {
-		if total += v.Power; c.votes[i] == c.votes[slot] {
-			power, voters = power+v.Power, voters+1
-		}
-	}
-	if c.rules == nil && 3*power > 2*total && (voters > 1 || power == total) {
+	if c.operators[slot] = call.Args[0].Address(); c.rules == nil && c.cast(&c.founding, slot, call.Args[1].Data) {
 		c.rules = rules
 	}
 	return format.Outcome{}, true
 }
 
+// cast notes a validator's vote, and reports whether its motion has passed.
+func (c *Charters) cast(inForce *Charter, slot int, motion string) bool {
+	c.votes[slot] = motion
+	var power, total, voters int64
+	for i, v := range inForce.Validators {
+		if total += v.Power; c.votes[i] == motion && v.Power > 0 {
+			power, voters = power+v.Power, voters+1
+		}
+	}
+	return 3*power > 2*total && (voters > 1 || power == total)
+}
+
 func (c *Charters) readRules(programs []byte) (rules []uint64, ok bool) {
-	rules = make([]uint64, len(c.genesis.Applications))
+	rules = make([]uint64, len(c.founding.Applications))
 	if len(programs) == 0 || int(programs[0]) != len(rules) {
 		return rules, slices.Equal(programs, []byte{0})
 	}
@@ -93,9 +103,20 @@ func (c *Charters) readRules(programs []byte) (rules []uint64, ok bool) {
 
 // Close ends the ordering of a height.
 func (c *Charters) Close(height format.Height) {
-	const notice = 2
-	newest := c.newest()
-	if c.rules != nil && height >= newest.Start && len(c.operators) > len(newest.Operators) {
-		c.announced = append(c.announced, Charter{height, height + notice, maps.Clone(c.operators), c.rules})
+	next, notice := c.draft, format.Height(Notice)
+	if next == nil && c.rules != nil && height >= c.newest().Start && len(c.operators) > 0 {
+		next, notice = c.newest().clone(), 2
 	}
+	if next == nil {
+		return
+	}
+	if c.announced == nil {
+		for part, rules := range c.rules {
+			next.Applications[part].Rules = rules
+		}
+	}
+	maps.Copy(next.Operators, c.operators)
+	clear(c.operators)
+	next.Announced, next.Start = height, height+notice
+	c.announced, c.draft = append(c.announced, *next), nil
 }

@@ -66,6 +66,7 @@ const (
 	RuleAgreement                 // honest validators report the same roots and never sign twice, and no read is stale
 	RuleSurvival                  // no process dies unless a fault caused it
 	RuleService                   // every committed megablock is served in good time
+	RuleAmendment                 // every motion holds within its phase, and a new client can follow them all
 )
 
 // A Violation is a breach of a standing rule.

@@ -53,6 +53,11 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	if c.P99 != nil {
 		results = append(results, atMost("p99_ms", float64(*c.P99), t.Quantile(0.99)))
 	}
+	if c.P99Ratio != nil {
+		baseline := tally(r.requests(slices.IndexFunc(r.Phases, func(p workload.Phase) bool { return p.Name == c.Baseline }), c.Skip.Duration()), selects)
+		baseline.Sent = baseline.Answered // An infinite one would pass anything.
+		results = append(results, atMost("p99_ratio", *c.P99Ratio, t.Quantile(0.99)/baseline.Quantile(0.99)))
+	}
 	if c.WorstP99 != nil {
 		results = append(results, atMost("worst_p99_ms", float64(*c.WorstP99), worstP99(cells, selects, c.Only == workload.OnlyAnswered)))
 	}

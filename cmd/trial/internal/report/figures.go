@@ -132,7 +132,11 @@ func (r *run) probeRate(p int) Number {
 func (r *run) cpu(window span) (whole, node []float64) {
 	for _, v := range r.rec.Validators {
 		var own, apps float64
-		for _, s := range samplesIn(v, window) {
+		samples := samplesIn(v, window)
+		if len(samples) == 0 && r.Nodes() > r.Validators { // It has yet to join, or has left.
+			continue
+		}
+		for _, s := range samples {
 			own, apps = own+float64(s.NodeMillis), apps+float64(s.AppsMillis)
 		}
 		whole, node = append(whole, own+apps), append(node, own)
@@ -180,7 +184,7 @@ func (r *run) faults() (faults []Fault) {
 				Phase: phase.Name, Fault: fault.String(), Began: seconds(real.from), Ended: seconds(real.to),
 				Heights: uint64(r.newestAt(max(real.from, real.to)) - r.newestAt(real.from)), Deeds: map[string]uint64{},
 			}
-			f.Validators, _ = r.Members(fault.Who, phase.Name)
+			f.Validators = r.Holders(fault.Who, p)
 			var total uint64
 			for _, v := range r.rec.Validators {
 				for _, s := range v.Strikes {

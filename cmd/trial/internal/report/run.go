@@ -102,7 +102,7 @@ func (r *run) whole() bool { return len(r.planned) == len(r.Phases)+1 }
 
 // callRoll insists on exactly one record from each part.
 func (r *run) callRoll(remoteApplications bool) {
-	shares, validators := make([]int, 1), make([]int, r.Validators)
+	shares, validators := make([]int, 1), make([]int, r.Nodes())
 	for _, c := range r.rec.Clients {
 		if c.Shares != r.rec.Clients[0].Shares {
 			r.lapse(-1, "client share %d divided the load by %d, and another by %d", c.Share, c.Shares, r.rec.Clients[0].Shares)

@@ -58,7 +58,8 @@ type Keeper struct {
 	mu     sync.Mutex
 	family family
 	active faults
-	starts int // of the node
+	idle   bool // it has yet to join, or has left
+	starts int  // of the node
 	deeds  map[*fault]uint64
 	record record.Validator
 }
@@ -73,7 +74,7 @@ type cue struct {
 // Calls for one plan must not overlap.
 func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error) {
 	k := &Keeper{
-		plan: plan, index: index, home: home, cores: cores,
+		plan: plan, index: index, home: home, cores: cores, idle: index >= plan.Workload.Validators,
 		log:    plan.Log.With("validator", index),
 		faults: faultsOf(plan.Workload),
 		http:   &http.Client{Transport: &http.Transport{}},
@@ -156,7 +157,7 @@ func (k *Keeper) chooseBinaries(c *config.Config) {
 	if len(k.faults.on(k.index, workload.Byzantine)) > 0 {
 		k.family.command = []string{k.plan.StandIn, NodeCommand}
 	}
-	hooked := k.faults.on(k.index, workload.Diverge).apps()
+	hooked := k.faults.on(k.index, workload.Diverge).apps() | k.plan.Workload.Amended(workload.Upgrade)
 	for _, phase := range k.plan.Workload.Phases {
 		for _, spike := range phase.Spikes {
 			hooked |= spike.Apps
@@ -203,16 +204,19 @@ func (k *Keeper) wirePanel() (err error) {
 	return nil
 }
 
-// AwaitReady waits until the validator serves, votes and has committed a height.
+// AwaitReady waits until the validator serves, votes and has committed a height, unless it is not meant to run.
 func (k *Keeper) AwaitReady(ctx context.Context) error {
 	const poll = 100 * time.Millisecond
 	for state := "it does not answer"; ; {
 		k.mu.Lock()
 		k.family.survey()
-		deaths := k.family.deaths
+		deaths, idle := k.family.deaths, k.idle
 		k.mu.Unlock()
 		if len(deaths) > 0 {
 			return fmt.Errorf("validator %d: %w: %s", k.index, ErrDied, deaths[0])
+		}
+		if idle {
+			return nil
 		}
 		if status, err := k.status(ctx); err == nil {
 			if status.Ready && status.Voting && status.Height > 0 && appsConnected(status) {

@@ -54,8 +54,11 @@ func (p *Plan) delay(from, to int) time.Duration {
 }
 
 // Endpoints returns where a client in a region reaches each validator, and adds
-// the relays that this takes.
+// the relays that this takes. Where validators join there are none: the client must find them itself.
 func (p *Plan) Endpoints(region int, relays *Relays) ([]client.Endpoint, error) {
+	if p.Workload.Nodes() > p.Workload.Validators {
+		return nil, nil
+	}
 	var endpoints []client.Endpoint
 	for validator, site := range p.Sites {
 		address := site.API

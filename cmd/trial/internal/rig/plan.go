@@ -59,8 +59,7 @@ func faultsOf(w *workload.Workload) faults {
 	var all faults
 	for p, phase := range w.Phases {
 		for i, f := range phase.Faults {
-			victims, _ := w.Members(f.Who, w.Phases[p].Name)
-			all = append(all, &fault{f, schedule.Entry{Phase: p, Index: i}, victims})
+			all = append(all, &fault{f, schedule.Entry{Phase: p, Index: i}, w.Holders(f.Who, p)})
 		}
 	}
 	return all
@@ -97,7 +96,7 @@ func (fs faults) cut(from, to int) bool {
 func Honest(w *workload.Workload) []int {
 	var honest []int
 	all := faultsOf(w)
-	for validator := range w.Validators {
+	for validator := range w.Nodes() {
 		if len(all.on(validator, workload.Byzantine, workload.Diverge)) == 0 {
 			honest = append(honest, validator)
 		}

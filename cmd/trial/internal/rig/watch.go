@@ -59,6 +59,10 @@ func (k *Keeper) sample(ctx context.Context, timeline *schedule.Timeline) error 
 	for tick := range ticks(ctx, timeline) {
 		sample := record.Sample{Tick: tick}
 		k.mu.Lock()
+		if k.idle {
+			k.mu.Unlock()
+			continue
+		}
 		position := len(k.record.Samples)
 		asking.Go(func() {
 			status, err := k.status(ctx)
