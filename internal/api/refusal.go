@@ -78,6 +78,7 @@ var (
 	errFetchingPast  = refuse(apiv1.ErrorCode_ERROR_CODE_HEIGHT_NOT_REACHED, "this node has skipped heights, and is still fetching them")
 	errInternal      = refuse(apiv1.ErrorCode_ERROR_CODE_INTERNAL, "this node has a fault, which it has logged; use another")
 	errDiskLow       = refuse(apiv1.ErrorCode_ERROR_CODE_OVERLOADED, "%v; use another", lane.ErrDiskLow)
+	errSteppingOut   = refuse(apiv1.ErrorCode_ERROR_CODE_CATCHING_UP, "%v; use another", lane.ErrSteppingOut)
 	errClosedNetwork = refuse(apiv1.ErrorCode_ERROR_CODE_NOT_A_MEMBER, "this network serves only its members, and this follower lists none: its operator can set api.members or api.serve_anyone")
 )
 
@@ -171,6 +172,8 @@ func (s *Server) refusalFor(err error) refusal {
 		return errBadSignature
 	case errors.Is(err, lane.ErrDiskLow):
 		return errDiskLow
+	case errors.Is(err, lane.ErrSteppingOut):
+		return errSteppingOut
 	case errors.Is(err, lane.ErrUnreachable):
 		return errCutOff
 	}

@@ -40,7 +40,7 @@ func TestAValidatorRemembersWhatWaitsOrIsHandedOff(t *testing.T) {
 func TestAValidatorWhoseDiskIsLowTakesOnlyHandOffs(t *testing.T) {
 	onStage(t, handOffValidators, func(t *testing.T, s *stage) {
 		low := true
-		s.diskLow = func() bool { return low }
+		s.closed = func() error { return map[bool]error{true: ErrDiskLow}[low] }
 		own, passed, handed := newBundle(s.genesisHash, 900), newBundle(s.genesisHash, 900), newBundle(s.genesisHash, 900)
 		if verdict := s.Submit(t.Context(), []*format.Tx{own})[0]; !errors.Is(verdict, ErrDiskLow) {
 			t.Errorf("a client is told %v", verdict)

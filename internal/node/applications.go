@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -122,21 +121,20 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 			p.Command[i] = strings.ReplaceAll(p.Command[i], "$"+variable, value)
 		}
 	}
+	slices.Sort(p.Env)
 	return protocol.Endpoint{Address: variables["MEGABLOCK_LISTEN"]}, p, os.MkdirAll(dir, 0o700)
 }
 
 // startApplications starts the applications that the node supervises, and dials
 // all of them. It waits for none. They stop after the services that call them.
 func (n *node) startApplications() error {
-	n.supervisor = supervise.New(n.log, n.metrics)
-	ctx, cancel := context.WithCancel(context.Background())
-	var children sync.WaitGroup
+	n.metrics.MustRegister(n.children.metrics)
 	n.onClose(func() error {
-		cancel()
-		children.Wait()
+		if !n.reopening {
+			n.children.stop()
+		}
 		return nil
 	})
-	n.unsynced = make([]error, len(n.genesis.Applications))
 	for part, app := range n.genesis.Applications {
 		endpoint, process, err := n.link(app.Name, n.options)
 		if err != nil {
@@ -146,21 +144,23 @@ func (n *node) startApplications() error {
 		if err != nil {
 			return fmt.Errorf("application %s: %w", app.Name, err)
 		}
-		client.Terms = &protocol.Terms{Book: n.book, Part: format.Part(len(n.applications))}
+		client.Terms = &protocol.Terms{Book: n.book, Part: format.Part(part)}
 		n.onClose(client.Close)
 		n.applications = append(n.applications, client)
-		if process != nil {
-			children.Go(func() {
-				if err := n.supervisor.Keep(ctx, *process); err != nil && app.SinglesOnly {
-					n.unsynced[part] = fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
-						"Do not upgrade until the node has been started and has stopped without this error", err, process.Log)
-				}
-				// The last one out removes a directory that held only sockets.
-				os.Remove(filepath.Dir(strings.TrimPrefix(endpoint.Address, "unix:")))
-			})
-		}
+		n.children.keep(app.Name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
 	}
 	return nil
+}
+
+// unsynced says, once the applications have stopped, why a singles_only one may not have synced.
+func (n *node) unsynced() (err error) {
+	for _, app := range n.genesis.Applications {
+		if c := n.children.kept[app.Name]; app.SinglesOnly && c != nil && c.err != nil {
+			err = errors.Join(err, fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
+				"Do not upgrade until the node has been started and has stopped without this error", c.err, c.process.Log))
+		}
+	}
+	return err
 }
 
 // WithApplication calls use with one application of a stopped node, which it

@@ -19,7 +19,6 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/keyfile"
-	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history/links"
 	"tidewater.example/megablock/internal/mesh"
@@ -32,33 +31,6 @@ const (
 	// seekTimeout bounds the search for links before a start.
 	seekTimeout = 10 * time.Second
 )
-
-var errNewKeys = errors.New("the charter has replaced this validator's keys by those that were waiting")
-
-var errNewApplication = errors.New("the council has added an application")
-
-// reopens reports whether a run has ended only because the node must be put together anew.
-func reopens(err error) bool {
-	return errors.Is(err, errNewKeys) || errors.Is(err, errNewApplication) || errors.Is(err, genesis.ErrNoRoom)
-}
-
-// lacksApplication reports whether a charter has added one since the node was opened.
-func (n *node) lacksApplication() bool {
-	return len(n.book.Newest().Applications) > len(n.genesis.Applications)
-}
-
-// awaitApplication ends the run in time for an application that is added. The nodes take turns
-// over the first half of the notice, so that a quorum stays.
-func (n *node) awaitApplication(ctx context.Context) error {
-	slot, _ := n.book.Holder(n.validator.NodeKey)
-	for wait.Sleep(ctx, genesis.MinBlockInterval) {
-		c := n.book.Newest()
-		if n.lacksApplication() && n.book.Reached()+genesis.Notice >= c.Start+format.Height((slot+1)*genesis.Notice/2/len(c.Roster)) {
-			return errNewApplication
-		}
-	}
-	return nil
-}
 
 // A strangerError says that the home names a validator or an application of which it has no charter.
 type strangerError struct{ error }
@@ -177,7 +149,7 @@ func (n *node) addHandover(executor *execute.Executor) {
 		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
 		Sources: n.linkSources, Learn: n.consensus.Learn,
 	}.Run)
-	n.add("new applications", n.awaitApplication)
+	n.add("new applications", n.awaitTurn)
 	if n.pass == nil { // With one, its mesh has no validators.
 		n.add("handover", n.followRosters)
 	}

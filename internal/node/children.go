@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/megablock/internal/node/supervise"
+)
+
+// children are the processes of a node's applications. They outlive its
+// reopenings, since one with a large state takes long to start.
+type children struct {
+	*supervise.Supervisor
+	metrics *prometheus.Registry
+	kept    map[string]*child
+}
+
+type child struct {
+	process supervise.Process
+	socket  string
+	stop    context.CancelFunc
+	stopped chan struct{}
+	err     error // how its last run ended, once it has stopped
+}
+
+func newChildren(log *slog.Logger) *children {
+	metrics := prometheus.NewRegistry()
+	return &children{supervise.New(log, metrics), metrics, map[string]*child{}}
+}
+
+// keep sees that an application runs as the given process, which listens on a socket, or with nil as none.
+func (cs *children) keep(name string, process *supervise.Process, socket string) {
+	if c := cs.kept[name]; c != nil {
+		if reflect.DeepEqual(&c.process, process) {
+			return
+		}
+		c.stop()
+		<-c.stopped
+		delete(cs.kept, name)
+	}
+	if process == nil {
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &child{process: *process, socket: socket, stop: stop, stopped: make(chan struct{})}
+	cs.kept[name] = c
+	go func() {
+		defer close(c.stopped)
+		c.err = cs.Keep(ctx, c.process)
+	}()
+}
+
+// stop ends them all, and waits for that.
+func (cs *children) stop() {
+	for _, c := range cs.kept {
+		c.stop()
+	}
+	for _, c := range cs.kept {
+		<-c.stopped
+		os.Remove(filepath.Dir(c.socket)) // once it is empty, if it held only sockets
+	}
+}
