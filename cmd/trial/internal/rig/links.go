@@ -125,6 +125,9 @@ func newLinks(plan *Plan, self int, all faults, c *config.Config) (l *links, err
 		}
 		c.Mesh.Listen, c.API.Listen = site.InnerMesh, site.InnerAPI
 	}
+	if founders := plan.Workload.Validators; self >= founders { // It needs one address once those of the genesis have left.
+		c.Mesh.Seeds = []string{plan.Sites[founders+(self+1)%founders].Mesh}
+	}
 	c.Mesh.Dial = map[string]string{}
 	for peer, site := range plan.Sites {
 		if !plan.relayed(all, self, peer) {
