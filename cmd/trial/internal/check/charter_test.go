@@ -14,9 +14,13 @@ import (
 
 // adopt commits a height that applies the votes of some keys, and announces a charter. It returns the link.
 func (s *story) adopt(c *genesis.Charter, keys ...int) []byte {
+	return s.vote(c, []format.Leg{order.AdoptLeg(s.alice, nil)}, keys...)
+}
+
+func (s *story) vote(c *genesis.Charter, legs []format.Leg, keys ...int) []byte {
 	d, votes := s.empty(), []*format.Tx(nil)
 	for _, key := range keys {
-		draft := format.Draft{Genesis: s.genesis.Hash(), Expiry: s.height, Legs: []format.Leg{order.AdoptLeg(s.alice, nil)}}
+		draft := format.Draft{Genesis: s.genesis.Hash(), Expiry: s.height, Legs: legs}
 		vote := must.Get(draft.Sign(certificatetest.Key(key)))
 		votes, d.unrun = append(votes, vote), append(d.unrun, format.Result{ID: vote.ID})
 	}
@@ -58,6 +62,7 @@ func TestForgedCharters(t *testing.T) {
 		"start":    func(c *genesis.Charter) { c.Start++ },
 		"previous": func(c *genesis.Charter) { c.Previous[0]++ },
 		"operator": func(c *genesis.Charter) { c.Operators[3].Key[0]++ },
+		"power":    func(c *genesis.Charter) { c.Roster[0].Power++ },
 		"rules":    func(c *genesis.Charter) { c.Applications[0].Rules++ },
 	} {
 		s := newStory(t, nil)

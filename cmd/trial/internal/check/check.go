@@ -21,7 +21,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
@@ -101,6 +100,7 @@ func New(config Config) (*Checker, error) {
 	// A phase may be advisory, so what the replay finds counts from when its height
 	// was first seen, however far behind it runs.
 	c.replay, err = newReplay(config, c.findings.datedBy(func() time.Duration { return c.commits.seen(c.replay.model.Height() + 1) }))
+	c.replay.commits = c.commits
 	c.commits.follow(0, c.replay.charters.At(0))
 	return c, err
 }
@@ -156,7 +156,6 @@ func (c *Checker) replayAll(ctx context.Context, blocks <-chan *megablock) error
 				case c.probes <- r.apply(block):
 				default:
 				}
-				c.commits.follow(block.manifest.Height, r.charters.At(block.manifest.Height+model.Notice))
 			})
 		}
 	}

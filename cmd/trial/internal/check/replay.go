@@ -17,6 +17,7 @@ type replay struct {
 	genesis     *genesis.Genesis
 	genesisHash format.Hash
 	findings    *findings
+	commits     *commits
 	model       *model.Model
 	outbox      *outbox
 	charters    *model.Charters
@@ -68,6 +69,7 @@ func (r *replay) apply(block *megablock) probe {
 	p := probe{height: height}
 	r.turnAway(block)
 	r.charters.Close(height)
+	r.commits.follow(height, r.charters.At(height+model.Notice))
 	var beside sync.WaitGroup // since the model alone takes most of a core
 	beside.Go(func() { r.outbox.ranAll(block) })
 	beside.Go(func() { r.histories.add(block) })

@@ -57,21 +57,21 @@ func (c *Charters) Vote(tx *format.Tx, height format.Height) (format.Outcome, bo
 			return format.Outcome{}, false
 		}
 	}
-	slot := -1
-	for s, operator := range inForce.Operators {
+	var slots []int
+	for slot, operator := range inForce.Operators {
 		if operator == tx.Sender() {
-			slot = s
+			slots = append(slots, slot)
 		}
 	}
 	switch call, err := format.ParseCall(tx.Legs[0].Call); {
-	case err != nil || slot < 0 || call.Method != "vote" || len(call.Args) != 1:
+	case err != nil || slots == nil || call.Method != "vote" || len(call.Args) != 1:
 		return format.Outcome{}, false
 	case call.Args[0].Uint != c.motions+1:
 		return format.Reject(0, "stale_motion", ""), true
 	case height < c.newest().Start:
 		return format.Outcome{Status: format.Refused, Code: "backlog"}, true
 	}
-	if c.cast(inForce, slot, motion) {
+	if c.cast(inForce, motion, slots...) {
 		c.draft, c.motions = next, c.motions+1
 		clear(c.votes)
 	}

@@ -67,15 +67,17 @@ func (c *Charters) Adopt(tx *format.Tx) (format.Outcome, bool) {
 	if _, named := c.newest().Operators[slot]; named || !ok {
 		return format.Reject(0, "exists", ""), ok
 	}
-	if c.operators[slot] = call.Args[0].Address(); c.rules == nil && c.cast(&c.founding, slot, call.Args[1].Data) {
+	if c.operators[slot] = call.Args[0].Address(); c.rules == nil && c.cast(&c.founding, call.Args[1].Data, slot) {
 		c.rules = rules
 	}
 	return format.Outcome{}, true
 }
 
-// cast notes a validator's vote, and reports whether its motion has passed.
-func (c *Charters) cast(inForce *Charter, slot int, motion string) bool {
-	c.votes[slot] = motion
+// cast notes some validators' votes, and reports whether their motion has passed.
+func (c *Charters) cast(inForce *Charter, motion string, slots ...int) bool {
+	for _, slot := range slots {
+		c.votes[slot] = motion
+	}
 	var power, total, voters int64
 	for i, v := range inForce.Validators {
 		if total += v.Power; c.votes[i] == motion && v.Power > 0 {
