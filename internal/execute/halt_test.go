@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/execute"
 )
@@ -187,7 +186,6 @@ func TestACopyThatRefusesTheBacklogOfAnUpgradeStaysAtTheHaltHeight(t *testing.T)
 }
 
 func TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram(t *testing.T) {
-	bug := knownbug.Expect(t, "no node halts while a queued transaction crashes an application that cannot undo work")
 	synctest.Test(t, func(t *testing.T) {
 		c, n := newClusterThatCannotUndo(t)
 		n.restartWithHalt(2)
@@ -198,14 +196,13 @@ func TestANodeHaltsBesideATransactionThatCrashesTheEarlierProgram(t *testing.T) 
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
 		if err := n.AwaitHalt(ctx, partOf("c"), 2); err != nil {
-			bug.Errorf("it still waits after ten minutes")
+			t.Errorf("it still waits after ten minutes")
 		}
 	})
 }
 
 // Two nodes stand at the halt height. The others are upgraded, and have run the backlog's last segment again by their new rules.
 func TestTheEarlierProgramsReportsRaiseNoAlarmAfterTheHaltHeight(t *testing.T) {
-	bug := knownbug.Expect(t, "an upgrade with committed_reads raises a false dispute until all nodes are upgraded")
 	synctest.Test(t, func(t *testing.T) {
 		g := vaultGenesis(4)
 		g.Applications[partOf("c")].SinglesOnly = true
@@ -225,7 +222,7 @@ func TestTheEarlierProgramsReportsRaiseNoAlarmAfterTheHaltHeight(t *testing.T) {
 			time.Sleep(time.Second)
 			for _, n := range c.nodes {
 				if s := n.Status().Applications[partOf("c")]; s.Alarm != nil || s.Split || s.Disputed {
-					bug.Errorf("node %d raises it", n.self)
+					t.Errorf("node %d raises it", n.self)
 					return
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/abci/types"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/knownbug"
 )
 
@@ -107,6 +108,25 @@ func TestNewRulesRunTheEarlierProgramsLastBlockAsOftenAsItIsLost(t *testing.T) {
 				t.Errorf("the root is %s, not %s", got, want)
 			}
 		})
+	}
+}
+
+// The program was replaced too early, and the other copies may settle that block by the earlier rules.
+func TestRulesFromAVoteRunNoBlockOfTheEarlierProgramAgain(t *testing.T) {
+	p, dir := snapshotting(1), shortDir(t)
+	p.settings = `{"committed_reads": true}`
+	r := p.start(t, dir)
+	r.advance(3)
+	settled := r.info().Version
+	r.commit(settled, 5)
+	r.execute(settled, 5, "queued=1")
+	check(t, r.close())
+
+	upgraded := p.config(dir)
+	upgraded.Rules = 1
+	r = open(t, upgraded)
+	if _, err := r.Execute(t.Context(), segment(r.info().Version, 5, "queued=1")); !errors.Is(err, protocol.ErrEarlierRules) {
+		t.Errorf("the error is %v", err)
 	}
 }
 

@@ -27,6 +27,7 @@ var checks = []check{
 	{"proofs", checkProofs},
 	{"snapshots", checkSnapshots},
 	{"leaps", checkLeaps},
+	{"rules", checkRules},
 }
 
 const (
@@ -51,6 +52,17 @@ func checkGenesis(t *trial) {
 	root, err := a.app.Seal(t.ctx, a.began.Version)
 	t.succeeds(err, "Seal")
 	t.require(root == a.began.Root, "Seal and Info give different roots")
+}
+
+// Other copies may have run such a segment by the earlier rules, and cannot take that back.
+func checkRules(t *trial) {
+	a := t.start("a")
+	if info := a.began; !info.Bundles && (info.OldestRules > 0 || info.RulesFrom > 1) {
+		request := t.request(info.Version, 1, t.items())
+		request.Rules = max(info.OldestRules, 1) - 1
+		_, err := a.app.Execute(t.ctx, request)
+		t.failsWith(err, protocol.ErrEarlierRules, "without bundles, an Execute under rules that it has dropped")
+	}
 }
 
 func checkDeterminism(t *trial) {

@@ -17,7 +17,6 @@ import (
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/app/conform"
 	"tidewater.example/megablock/internal/app/protocol"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/slowtest"
 )
 
@@ -172,14 +171,9 @@ func TestAnApplicationThatNeverSavesIsFound(t *testing.T) {
 
 // It says that it cannot undo work, and yet runs the heights before its rules, which other copies have run by the earlier ones.
 func TestAnApplicationThatRunsItsEarlierProgramsBacklogIsFound(t *testing.T) {
-	bug := knownbug.Expect(t, "conform passes a singles-only application that runs what its earlier program has left")
-	for _, f := range findings(t, "runs a backlog") {
-		if f.Verdict == conform.Failed {
-			t.Log(f)
-			return
-		}
+	if f := findings(t, "runs a backlog")["rules"]; f.Verdict != conform.Failed {
+		t.Error(f)
 	}
-	bug.Errorf("it fails no check")
 }
 
 func TestEachFlawIsFound(t *testing.T) {

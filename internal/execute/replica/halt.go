@@ -7,6 +7,10 @@ import (
 	"tidewater.example/megablock/format"
 )
 
+// maxDrains is how often a halt has its backlog tried. One that crashes the program would otherwise hold the node for good.
+// A next program with the same rules can run it, and one with other rules refuses it.
+const maxDrains = 5
+
 // drain has an application that cannot undo work run all that stays queued after the halt height.
 // Other copies may have run any of it before the upgrade, and keep those results. So all must run it by the
 // same rules. Any other application runs it after the upgrade, having saved nothing that is unsettled.
@@ -18,8 +22,7 @@ func (r *Replica) drain(s *session) error {
 			return fmt.Errorf("read the backlog of the halt height: %w", err)
 		}
 		if len(tasks) > 0 {
-			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks),
-				"advice", "if that makes it crash on every node, stop them all by hand and upgrade them as 'Upgrading' in docs/run/operations.md says")
+			r.log.Info("the halt waits for the application to run what is ordered and not settled", "segments", len(tasks))
 		}
 		r.mu.Lock()
 		end := last(s.head, s.chain(s.head, tasks))
@@ -27,6 +30,12 @@ func (r *Replica) drain(s *session) error {
 		select {
 		case <-end.done:
 		case <-end.ctx.Done():
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if r.failedDrains++; r.failedDrains == maxDrains {
+				r.log.Warn("the halt leaves that work to the next program, since this one keeps failing on it")
+			}
+			r.changed.Fire()
 			return end.ctx.Err()
 		}
 	}
@@ -41,7 +50,7 @@ func (r *Replica) drain(s *session) error {
 // that, and if it is the halt height, the backlog is drained. A dissenting copy runs no backlog.
 func (r *Replica) AwaitHalt(ctx context.Context, height format.Height) error {
 	if !r.changed.Await(ctx, &r.mu, func() bool {
-		mustDrain := r.SinglesOnly && height == r.haltHeight && r.committed == height && r.dissent == 0
+		mustDrain := r.SinglesOnly && height == r.haltHeight && r.committed == height && r.dissent == 0 && r.failedDrains < maxDrains
 		return r.committed >= height && (!mustDrain || r.session != nil && r.session.drained)
 	}) {
 		return ctx.Err()
