@@ -22,7 +22,7 @@ func (r *run) checks(p int) []Check {
 		if !c.Selects(r.Phases[p].Name) {
 			continue
 		}
-		for _, result := range append(r.requestLimits(p, c), r.validatorLimits(p, c)...) {
+		for _, result := range slices.Concat(r.requestLimits(p, c), r.validatorLimits(p, c), r.ratioLimit(p, c)) {
 			result.Phase, result.Selection = r.Phases[p].Name, describe(c)
 			result.Advisory = r.planned[p] >= r.advisoryFrom
 			results = append(results, result)
@@ -53,11 +53,6 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 	if c.P99 != nil {
 		results = append(results, atMost("p99_ms", float64(*c.P99), t.Quantile(0.99)))
 	}
-	if c.P99Ratio != nil {
-		baseline := tally(r.requests(slices.IndexFunc(r.Phases, func(p workload.Phase) bool { return p.Name == c.Baseline }), c.Skip.Duration()), selects)
-		baseline.Sent = baseline.Answered // An infinite one would pass anything.
-		results = append(results, atMost("p99_ratio", *c.P99Ratio, t.Quantile(0.99)/baseline.Quantile(0.99)))
-	}
 	if c.WorstP99 != nil {
 		results = append(results, atMost("worst_p99_ms", float64(*c.WorstP99), worstP99(cells, selects, c.Only == workload.OnlyAnswered)))
 	}
@@ -87,6 +82,27 @@ func (r *run) requestLimits(p int, c workload.Check) (results []Check) {
 		results = append(results, atMost("no_receipts", 0, early(arrivals(cells, wholly, window), window)))
 	}
 	return results
+}
+
+// ratioLimit takes a check's phases together, and counts for the last of them.
+func (r *run) ratioLimit(p int, c workload.Check) []Check {
+	if c.P99Ratio == nil || slices.ContainsFunc(r.Phases[p+1:], func(later workload.Phase) bool { return c.Selects(later.Name) }) {
+		return nil
+	}
+	var selected, baseline record.Tally
+	for p, phase := range r.Phases {
+		t := tally(r.requests(p, c.Skip.Duration()), func(class record.Class) bool { return r.selects(c, class) })
+		if phase.Name == c.Baseline {
+			baseline = t
+		} else if c.Selects(phase.Name) {
+			selected.Merge(t)
+		}
+	}
+	measured := math.Inf(1)
+	if baseline.Sent = baseline.Answered; baseline.Sent > 0 { // An infinite p99 there would pass anything.
+		measured = selected.Quantile(0.99) / baseline.Quantile(0.99)
+	}
+	return []Check{atMost("p99_ratio", *c.P99Ratio, measured)}
 }
 
 // validatorLimits are about no request, so they hold in a phase without any.

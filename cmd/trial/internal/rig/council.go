@@ -35,18 +35,18 @@ type Council struct {
 
 	motions   int
 	installed bool
-	leaving   sync.WaitGroup
 }
 
 // Run passes each phase's motion. It stops at one that is refused, or does not hold by the end of its phase.
 func (c *Council) Run(ctx context.Context, timeline *schedule.Timeline) error {
-	defer c.leaving.Wait()
+	var timers sync.WaitGroup
+	defer timers.Wait()
 	for p, phase := range c.Plan.Workload.Phases {
 		if len(phase.Amend) == 0 || timeline.Reach(ctx, p, 0) != nil {
 			continue
 		}
 		within, cancel := context.WithCancelCause(ctx)
-		c.leaving.Go(func() {
+		timers.Go(func() {
 			_ = timeline.Reach(within, p+1, 0) // It fails only once cancelled.
 			cancel(errors.New("the phase has ended"))
 		})
@@ -54,14 +54,11 @@ func (c *Council) Run(ctx context.Context, timeline *schedule.Timeline) error {
 		if cancel(nil); err != nil {
 			return fmt.Errorf("the motion of phase %s: %w", phase.Name, err)
 		}
-		c.leaving.Go(func() { // Those that are removed are of use for one more notice.
-			leavers := c.subjects(p, workload.HandOver)
-			if len(leavers) > 0 && c.await(ctx, start+genesis.Notice) == nil {
-				for _, k := range leavers {
-					_ = k.setIdle(true) // Only a start can fail.
-				}
+		for _, k := range c.subjects(p, workload.HandOver) {
+			if c.await(ctx, start+genesis.Notice) == nil { // Until then it is of use.
+				_ = k.setIdle(true) // Only a start can fail.
 			}
-		})
+		}
 	}
 	return nil
 }

@@ -75,13 +75,38 @@ func (w *Workload) Holders(s *Set, phase int) []int {
 	return members
 }
 
+// Machines returns which machine each node has. A successor takes one whose validator has left in an earlier phase, or else a new one.
+func (w *Workload) Machines() []int {
+	machines, used := make([]int, w.Nodes()), w.Validators
+	for validator := range w.Validators {
+		machines[validator] = validator
+	}
+	var free []int
+	for phase := range w.Phases {
+		for _, place := range w.places(Join, phase) {
+			if len(free) == 0 {
+				free, used = []int{used}, used+1
+			}
+			machines[w.Validators+place], free = free[0], free[1:]
+		}
+		free = append(free, w.places(HandOver, phase)...)
+	}
+	return machines
+}
+
+// places returns those that have a change in a phase.
+func (w *Workload) places(change Change, phase int) (places []int) {
+	for _, a := range Amendments(w.Phases[phase:phase+1], change) {
+		members, _ := w.Members(a.Who, w.Phases[phase].Name)
+		places = append(places, members...)
+	}
+	return places
+}
+
 // undergone returns the places that have had a change before a phase.
 func (w *Workload) undergone(change Change, phase int) (places []int) {
 	for p := range phase {
-		for _, a := range Amendments(w.Phases[p:p+1], change) {
-			members, _ := w.Members(a.Who, w.Phases[p].Name)
-			places = append(places, members...)
-		}
+		places = append(places, w.places(change, p)...)
 	}
 	return places
 }
@@ -101,7 +126,7 @@ func (p *problems) amendments(w *Workload) {
 		return
 	}
 	for i, phase := range w.Phases {
-		for _, place := range w.undergone(HandOver, i+1)[len(w.undergone(HandOver, i)):] {
+		for _, place := range w.places(HandOver, i) {
 			p.unless(slices.Contains(w.undergone(Join, i), place), "phase "+phase.Name, "the successor of validator %d must join in an earlier phase", place)
 		}
 		// A node takes no relay to a validator that it does not know yet, and an adversary knows only the genesis.
