@@ -29,6 +29,7 @@ import (
 type abciProgram struct {
 	PersistEvery, SnapshotEvery uint64
 	Faulty, IgnoresSIGTERM      bool
+	CrashesOn                   string // a transaction
 }
 
 func init() {
@@ -50,6 +51,9 @@ func init() {
 	var app abcitypes.Application = inner
 	if p.Faulty {
 		app = faultyABCI{inner}
+	}
+	if p.CrashesOn != "" {
+		app = fragileABCI{app, p.CrashesOn}
 	}
 	if err := server.NewSocketServer(os.Getenv("ABCI_ADDRESS"), app).Start(); err != nil {
 		panic(err)

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/node/config"
+	"tidewater.example/megablock/internal/node/supervise"
 	"tidewater.example/megablock/internal/node/testnet"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -221,7 +222,12 @@ func TestApplicationsAreAddedUnderLoad(t *testing.T) {
 	for _, v := range n.Nodes[:3] {
 		v.ServeCounter(Self(t))
 	}
+	ledger := func() int { return must.Get(supervise.ReadPID(n.Nodes[0].Home.ApplicationPIDFile("ledger"))) }
+	before := ledger()
 	WantText(t, c.amend(home, `install counter 1 bundles "", install notary 1 bundles "{}"`), "the application counter is added")
+	if ledger() != before {
+		t.Error("the ledger was restarted")
+	}
 	u.add(7)
 	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: u.Highest()}, u.sum)
 	WantText(t, Run(t, "tx", home, "--from", "alice", "counter add 3, ledger transfer @"+Payee.String()+" GBP 1"), "applied")

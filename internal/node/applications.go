@@ -32,6 +32,9 @@ const (
 	adapterGrace = 2 * supervise.DefaultGrace
 )
 
+// applicationProcs goes by the node's own setting at its start, since package spare raises that.
+var applicationProcs = min(runtime.GOMAXPROCS(0), maxApplicationProcs)
+
 // BuiltInRulesVariable carries config.toml's rules_from to 'megablock app', whatever command wraps that. It is not
 // the kit's own variable, since other applications, and the built-in ones of version 1, have other rules.
 const BuiltInRulesVariable = "MEGABLOCK_BUILT_IN_RULES_FROM"
@@ -103,7 +106,7 @@ func Command(home config.Home, c config.Config, genesisFile, name string, comman
 		"MEGABLOCK_GENESIS":     genesisFile,
 		"MEGABLOCK_ARCHIVE":     strconv.FormatBool(c.History.Archive),
 		"MEGABLOCK_READS":       reads.String(),
-		"GOMAXPROCS":            strconv.Itoa(min(runtime.GOMAXPROCS(0), maxApplicationProcs)),
+		"GOMAXPROCS":            strconv.Itoa(applicationProcs),
 	}
 	if c.StateMemory > 0 {
 		variables["MEGABLOCK_MEMORY"] = strconv.FormatUint(uint64(c.StateMemory), 10)
