@@ -56,6 +56,9 @@ func (b *Book) At(height format.Height) *Charter {
 // Newest returns the last charter announced, which may not have started.
 func (b *Book) Newest() *Charter { return b.At(^format.Height(0)) }
 
+// Quarantine is that of the height that is being decided. It changes no result, only what a validator votes for.
+func (b *Book) Quarantine() bool { return b.At(b.Reached() + 1).Quarantine }
+
 // Charters returns the charters announced, oldest first. The terms of the genesis are not among them.
 func (b *Book) Charters() []*Charter { return slices.Clip((*b.charters.Load())[1:]) }
 

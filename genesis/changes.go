@@ -77,6 +77,9 @@ func Changes(old, next *Charter) (lines []string) {
 		number("the max_growth of "+t.Name, was.MaxGrowth, t.MaxGrowth)
 		number("the free_growth of "+t.Name, was.FreeGrowth, t.FreeGrowth)
 	}
+	if old.Quarantine != next.Quarantine {
+		lines = append(lines, map[bool]string{true: "a dispute stops only its application", false: "a dispute stops the chain"}[next.Quarantine])
+	}
 	number("growth_price", old.GrowthPrice, next.GrowthPrice)
 	number("byte_price", old.BytePrice, next.BytePrice)
 	number("node_price", old.NodePrice, next.NodePrice)

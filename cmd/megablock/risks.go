@@ -36,6 +36,12 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 	if !slices.Equal(old.Roster, next.Roster) {
 		needQuorum("is known to be ready", func(slot int) bool { return statusOf(slot).GetReady() })
 	}
+	if !slices.Equal(old.Roster, next.Roster) && risks == nil {
+		needQuorum("is ready and has the keys that it will need", func(slot int) bool {
+			v, status := next.Roster[slot], statusOf(slot)
+			return status.GetReady() && (v.NodeKey == roster[slot].NodeKey || slices.Equal(status.GetNextKeys(), []string{v.ConsensusKey.String(), v.NodeKey.String()}))
+		})
+	}
 	for slot, v := range next.Roster {
 		if v.Mesh == "" || slot < len(old.Roster) && v.Mesh == old.Roster[slot].Mesh && v.API == old.Roster[slot].API {
 			continue

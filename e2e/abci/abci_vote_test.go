@@ -36,7 +36,6 @@ func TestAnABCIApplicationIsMendedAndUpgradedWithoutAHalt(t *testing.T) {
 	n.SetBlockInterval(genesis.MinBlockInterval)
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
-	n.AwaitCharter(HasEveryOperator)
 	begin := func(call string) *Submission {
 		return Begin(n.Client, client.Submission{Sign: func() (*format.Tx, error) {
 			return n.Client.Sign(SignedBy(Alice, format.Leg{App: "kv", Call: []byte(call)}))
@@ -56,11 +55,8 @@ func TestAnABCIApplicationIsMendedAndUpgradedWithoutAHalt(t *testing.T) {
 	replace(abciProgram{PersistEvery: 1}.command(t), "restarting an application")
 	WantKVCount(n, "2", poison.Await(t).Height, n.Nodes...)
 
-	vote := []string{"amend", "--home=" + n.ClientHome(), "--motion=1", "application kv rules 1"}
-	for _, v := range n.Nodes {
-		vote = append(vote, "--key", v.Home.OperatorKeyFile())
-	}
-	start := RunJSON[struct{ Start format.Height }](t, vote...).Start
+	n.Amend("application kv rules 1")
+	start := n.Highest() + genesis.Notice
 	var load []*Submission
 	for n.Client.Height() < start {
 		load = append(load, begin(fmt.Sprint("other=", len(load))))

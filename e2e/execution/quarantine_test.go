@@ -13,10 +13,14 @@ import (
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
+func TestAQuarantinedDisputeLetsAnotherApplicationSettle(t *testing.T) { quarantine(t, false) }
+
+func TestTheCouncilCanTurnQuarantineOn(t *testing.T) { quarantine(t, true) }
+
 // Two of four validators have a faulty counter. The bystander is a sound one on all four.
-func TestAQuarantinedDisputeLetsAnotherApplicationSettle(t *testing.T) {
+func quarantine(t *testing.T, byVote bool) {
 	n := NewNetworkOf(t, []genesis.Application{{Name: "counter"}, {Name: "bystander"}}, 1, 1, 1, 1)
-	n.EditGenesis(func(g *genesis.Genesis) { g.Quarantine = true })
+	n.EditGenesis(func(g *genesis.Genesis) { g.Quarantine = !byVote })
 	for i, v := range n.Nodes {
 		sound := config.Application{Command: []string{Self(t)}}
 		served := map[string]config.Application{"counter": sound, "bystander": sound}
@@ -27,6 +31,9 @@ func TestAQuarantinedDisputeLetsAnotherApplicationSettle(t *testing.T) {
 	}
 	Start(n.Nodes...)
 	AwaitReady(n.Nodes...)
+	if byVote {
+		WantText(t, n.Amend("--wait", "set quarantine on"), "a dispute stops only its application")
+	}
 	unrelated := SignedBy(Alice, client.Leg("bystander", "add", format.Uint(1)))
 	_, err := n.Client.Submit(Patient(t), unrelated)
 	Check(t, err)

@@ -23,3 +23,13 @@ func (n *Network) AwaitCharter(meets func(*genesis.Charter) bool) (c *genesis.Ch
 func HasEveryOperator(c *genesis.Charter) bool {
 	return !slices.Contains(c.Operators, genesis.Operator{})
 }
+
+// Amend has the validators' operators pass the network's first motion with the command.
+func (n *Network) Amend(args ...string) string {
+	n.AwaitCharter(HasEveryOperator)
+	args = append([]string{"amend", "--home=" + n.ClientHome(), "--timeout=" + Patience.String(), "--motion=1"}, args...)
+	for _, v := range n.Nodes[:len(n.Genesis.Validators)] {
+		args = append(args, "--key", v.Home.OperatorKeyFile())
+	}
+	return Run(n.T, args...)
+}

@@ -48,6 +48,7 @@ func TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand(t *testing.T) {
 	WantText(t, Run(t, "amend", home, add), "north joins at "+spec.Mesh, "--motion 1")
 
 	rotate := RunJSON[printed](t, "amend", "keys", "--home", string(c.Nodes[1].Home), "validator1").Call
+	RunFailing(t, "has the keys that it will need, and not validator0", "amend", home, strings.Replace(rotate, "validator1", "validator0", 1))
 	RunFailing(t, "only the council and the validator's operator", "amend", home, "--key", c.Nodes[0].Home.OperatorKeyFile(), rotate)
 	WantText(t, c.amend(home, add+", "+rotate), "validator1 gets the consensus key", "in force")
 	v.Power = 0

@@ -208,6 +208,18 @@ func (n *node) followRosters(ctx context.Context) error {
 	}
 }
 
+// nextKeys returns the public halves of the keys that wait in the home, if both do.
+func (s *settings) nextKeys() (keys []string) {
+	for _, file := range []string{s.home.Successor().ConsensusKeyFile(), s.home.Successor().NodeKeyFile()} {
+		key, err := keyfile.Load(file)
+		if err != nil {
+			return nil
+		}
+		keys = append(keys, format.AddressOf(key).String())
+	}
+	return keys
+}
+
 // promoteKeys moves the waiting keys over the node's, and so destroys those. The node key goes first: see [finishPromotion].
 func promoteKeys(home config.Home) error {
 	if err := moveKey(home.Successor().NodeKeyFile(), home.NodeKeyFile()); err != nil {

@@ -184,7 +184,7 @@ func (r *Replica) publish(ctx context.Context, message string, e evidence, copie
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.alarm = &Alarm{Height: height, Transaction: e.Transaction, Evidence: path, ofSplit: message == splitMessage}
-	r.alarm.ofLegs = r.genesis.Quarantine && message == disputeMessage && endsWithLegs(copies)
+	r.alarm.ofLegs = r.history.Book().Quarantine() && message == disputeMessage && endsWithLegs(copies)
 }
 
 // firstDifference returns the first transaction of some steps for which a validator

@@ -158,6 +158,8 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "council" && value.Kind == address:
 		c.Council = value.Address()
 		_, f = t.provide(c.Council)
+	case name == "quarantine" && (value == format.Text("on") || value == format.Text("off")):
+		c.Quarantine = value.Data == "on"
 	case name == "row_price" && value.Kind == number:
 		c.RowPrice = value.Uint
 	case name == "byte_price" && value.Kind == number && value.Uint <= genesis.MaxPrice:
@@ -169,7 +171,7 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
 		c.MaxRows = value.Uint
 	default:
-		f = reject(format.CodeUnsupported, "the council can set council to an address, row_price to a number, byte_price and growth_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
+		f = reject(format.CodeUnsupported, "the council can set council to an address, quarantine to on or off, row_price to a number, byte_price and growth_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
 	}
 	return f
 }

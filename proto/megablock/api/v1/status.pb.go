@@ -303,7 +303,9 @@ type GetStatusResponse struct {
 	Pending      []string `protobuf:"bytes,32,rep,name=pending,proto3" json:"pending,omitempty"`
 	// It has lately been short of CPU. It still admits, but a client that has a
 	// choice should submit elsewhere.
-	Busy          bool `protobuf:"varint,33,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,33,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The consensus key and the node key that wait in its home to replace its own.
+	NextKeys      []string `protobuf:"bytes,44,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +520,13 @@ func (x *GetStatusResponse) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetNextKeys() []string {
+	if x != nil {
+		return x.NextKeys
+	}
+	return nil
 }
 
 // A Stall is what a node knows of a height that does not commit.
@@ -1079,7 +1088,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xb8\a\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xd5\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1108,7 +1117,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12#\n" +
 	"\rcharter_start\x18\x1f \x01(\x04R\fcharterStart\x12\x18\n" +
 	"\apending\x18  \x03(\tR\apending\x12\x12\n" +
-	"\x04busy\x18! \x01(\bR\x04busy\"\x83\x01\n" +
+	"\x04busy\x18! \x01(\bR\x04busy\x12\x1b\n" +
+	"\tnext_keys\x18, \x03(\tR\bnextKeys\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
