@@ -51,6 +51,7 @@ type link struct {
 type session struct {
 	link *link
 	wake wait.Bell
+	end  context.CancelFunc
 
 	queue       [][]byte // not yet written
 	queuedBytes int
@@ -78,9 +79,10 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	defer l.mu.Unlock()
 	s := l.session
 	if s == nil {
-		s = &session{link: l, wake: wait.NewBell()}
+		ctx, end := context.WithCancel(c.life)
+		s = &session{link: l, wake: wait.NewBell(), end: end}
 		l.session = s
-		c.spawn(func() { c.runSession(s) })
+		c.spawn(func() { c.runSession(ctx, s) })
 	}
 	if s.queuedBytes >= maxQueuedBytes || len(s.unanswered) >= maxUnanswered {
 		return nil
@@ -96,23 +98,35 @@ func (c *Client) send(endpoint int, sent sending, encoded []byte) *session {
 	return s
 }
 
+// leave has the next transaction open another stream, and gives the present one some time for its receipts.
+func (l *link) leave(grace time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session != nil {
+		time.AfterFunc(grace, l.session.end)
+		l.session = nil
+	}
+}
+
 // runSession serves a stream until it fails, and then moves its flights on.
-func (c *Client) runSession(s *session) {
-	ctx, cancel := context.WithCancel(c.life)
+func (c *Client) runSession(ctx context.Context, s *session) {
 	stream := s.link.service.SubmitStream(ctx)
 	var writer sync.WaitGroup
 	writer.Go(func() { s.write(ctx, stream, c.nextLinger) })
 	err := printable.Error(c.read(s, stream))
-	cancel()
+	s.end()
 	writer.Wait()
 	_ = stream.CloseResponse() // the stream has failed already
 	if c.life.Err() != nil {
 		return
 	}
 
-	c.router.failed(s.link.index, errors.Is(err, ErrUnverifiable), time.Now())
 	s.link.mu.Lock()
-	s.link.session, s.queue, s.unanswered = nil, nil, nil
+	if s.link.session == s { // Otherwise the endpoint is another node's by now.
+		c.router.failed(s.link.index, errors.Is(err, ErrUnverifiable), time.Now())
+		s.link.session = nil
+	}
+	s.queue, s.unanswered = nil, nil
 	s.link.mu.Unlock()
 	c.everyFlight(func(g *guard, f *flight) { g.disconnect(f, s, err) })
 }

@@ -81,6 +81,9 @@ func Amended(app appkit.App, oldest string) appkit.App {
 	app.Rules, app.OldestRules = 2, must.Get(strconv.ParseUint(oldest, 10, 64))
 	first := app.Run
 	app.Run = func(leg *appkit.Leg) error {
+		if leg.Rules >= 2 && leg.Sender != (format.Address{}) && os.Getenv("COUNTER_HANGS") != "" {
+			time.Sleep(time.Hour)
+		}
 		if leg.Rules >= 2 || app.OldestRules == 2 {
 			Count.Set(leg, Count.Get(leg)+100)
 		}

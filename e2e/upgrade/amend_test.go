@@ -275,3 +275,34 @@ func TestOperatorsAndACouncilApproveWithKeysThatStayOffline(t *testing.T) {
 	approve("board", board, "validator validator1 power 3")
 	c.AwaitCharter(func(c *genesis.Charter) bool { return c.Roster[1].Power == 3 })
 }
+
+func TestAnUpgradeThatHangsHarmsOnlyItsApplication(t *testing.T) {
+	n := NewNetworkOf(t, append(BuiltIn("ledger", "exchange"), genesis.Application{Name: "counter"}), 1, 1, 1, 1)
+	for _, v := range n.Nodes {
+		v.ServeCounter(Self(t))
+	}
+	c := convene(n)
+	home, stop := "--home="+c.ClientHome(), c.KeepPaying()
+	install := func(hangs string) {
+		for _, v := range n.Nodes {
+			Kill(v)
+			v.ServeCounter("env", "COUNTER_OLDEST_RULES=0", "COUNTER_HANGS="+hangs, Self(t))
+			Start(v)
+			Await(t, v.Name+" to vote", func() bool { return v.Status().GetVoting() })
+		}
+	}
+	install("yes")
+	AwaitReady(n.Nodes...)
+	c.amend(home, "application counter rules 2")
+	stuck := Begin(c.Client, client.Submission{Sign: func() (*format.Tx, error) { return c.Client.Sign(AddSeven) }})
+	c.amend(home, "application counter state suspended")
+	c.AwaitMore(20)
+	if receipt := must.Get(c.Client.Submit(Patient(t), AddSeven)); receipt.Outcome.Code != format.CodeSuspended || stuck.Ended() {
+		t.Fatalf("a new call is %v, and the one that hangs has %v", receipt.Outcome, stuck.Receipt)
+	}
+	install("")
+	u := &upgrade{Network: n}
+	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: stuck.Await(t).Height}, 107)
+	stop()
+	c.CheckNewest(n.Nodes...)
+}

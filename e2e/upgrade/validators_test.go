@@ -145,6 +145,7 @@ func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {
 	for _, v := range founders {
 		Await(t, v.Name+" to see that it has left", func() bool { return !v.Status().GetReady() })
 	}
+	c.AwaitMore(20) // Their open streams must not hold the client.
 	StopCleanly(founders...)
 	c.operators = recruits
 
@@ -235,4 +236,36 @@ func TestNodesOutgrowTheirRoomForValidators(t *testing.T) {
 	c.awaitSignature(last)
 	stop()
 	c.CheckNewest(c.Nodes...)
+}
+
+// Each motion gives another validator new keys, without which there is no quorum.
+func TestEveryoneCrashesAtEachHeightAroundAHandover(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1)
+	stop := c.KeepPaying()
+	for i := range 5 {
+		v := c.Nodes[i%len(c.Nodes)]
+		at := c.pass(nextKeys(v)).Start - 3 + format.Height(i)
+		for ctx := Patient(t); format.Height(c.Nodes[(i+1)%len(c.Nodes)].Status().GetHeight())+1 < at; time.Sleep(time.Millisecond) {
+			Check(t, ctx.Err())
+		}
+		Kill(c.Nodes...)
+		Start(c.Nodes...)
+		c.awaitStart(&genesis.Charter{Start: at + 3})
+	}
+	stop()
+	c.CheckNewest(c.Nodes...)
+}
+
+// The retired ones are a quorum of the genesis, and have seen nothing that it has signed since they left.
+func TestRetiredValidatorsCannotMakeAWipedOneSign(t *testing.T) {
+	c := startCouncil(t, 4, 4, 1, 1)
+	retired, wiped, witness := c.Nodes[:2], c.Nodes[2], c.Nodes[3]
+	c.awaitStart(c.pass(client.NodeLeg("remove", format.Text(retired[0].Name)), client.NodeLeg("remove", format.Text(retired[1].Name))))
+	Kill(wiped, witness)
+	Wipe(wiped)
+	Start(wiped)
+	Await(t, "it to hear of a height", func() bool { return wiped.Status().GetNetworkHeight() > 0 })
+	if Within(5*time.Second, func() bool { return wiped.Status().GetVoting() }) {
+		t.Error("it votes on their word")
+	}
 }

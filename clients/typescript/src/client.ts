@@ -1,3 +1,4 @@
+import { shelf } from "#platform";
 import { Lapsed, proven, Unanswered, wellFormed } from "./errors.js";
 import { empty, equal, hash, hex, unhex, utf8 } from "./format/bytes.js";
 import type { Charter, Genesis } from "./format/genesis.js";
@@ -79,7 +80,7 @@ export class Client {
 
   constructor({ genesis, endpoints, ...access }: Config) {
     this.genesis = genesis;
-    this.#verifier = new Verifier(genesis);
+    this.#verifier = new Verifier(genesis, shelf);
     this.#chain = new Chain(this.#verifier, new Router(this.#verifier, endpoints, access));
     this.#fates = new Fates(this.#chain);
     this.#sender = new Sender(this.#chain, this.#fates);

@@ -97,15 +97,16 @@ test("mistakes are named", async () => {
 });
 
 test("it follows a change of validators", async () => {
-  const asleep = connect();
+  const [asleep, fresh] = [connect(), connect()];
   await asleep.sync(patient);
   const motion = [leg("", "validator", "validator1", "power", 5n), leg("", "remove", "validator3")];
   for (const i of [0, 1, 2]) assert.deepEqual((await client.submit({ key: key(`operator${i}`), legs: [leg("", "vote", 1n), ...motion] })).outcome, { status: "applied" });
   await reach(client, client.height + 66);
-  for (const c of [client, asleep, connect()]) {
+  for (const c of [client, asleep, fresh, connect()]) {
     const { certificate } = await c.submit({ key: alice, legs: [pay(newKey().address)] });
     assert.deepEqual([certificate.totalPower, c.charter.validators[3].power], [7n, 0n]);
   }
+  assert.equal(connect().charter.validators[3].power, 0n, "the next run starts from the genesis");
 
   // These two had half of the power, and now have under a third. A client that asks without a sync knows only the genesis.
   const verifier = new Verifier(genesis);

@@ -1,6 +1,9 @@
 // What differs between platforms, for Node.js: HTTP/2, and OpenSSL's much faster Ed25519.
 import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import * as crypto from "node:crypto";
+import * as fs from "node:fs";
+import * as os from "node:os";
+import * as path from "node:path";
 import * as web from "./web.js";
 
 export function dial({ url, interceptors, tls, http1 }: web.Dial): web.Connection {
@@ -21,3 +24,15 @@ export const signingKey: typeof web.signingKey = (seed) => {
 // ZIP-215 accepts all that OpenSSL does, and a little more, which a validator may use.
 export const verify: typeof web.verify = (signature, message, key) =>
   crypto.verify(null, message, { format: "jwk", key: jwk(key) }, signature) || web.verify(signature, message, key);
+
+const cached = (name: string) => path.join(process.env.XDG_CACHE_HOME || path.join(os.homedir(), ".cache"), "megablock", name);
+
+export const shelf: typeof web.shelf = {
+  read: (name) => new Uint8Array(fs.readFileSync(cached(name))),
+  write(name, bytes) {
+    const draft = `${cached(name)}.${crypto.randomUUID()}`;
+    fs.mkdirSync(path.dirname(draft), { recursive: true, mode: 0o700 });
+    fs.writeFileSync(draft, bytes);
+    fs.renameSync(draft, cached(name));
+  },
+};

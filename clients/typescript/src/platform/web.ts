@@ -2,6 +2,7 @@
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ed25519 } from "@noble/curves/ed25519";
+import { base64 } from "@scure/base";
 
 /** A member's certificate and key, and the authorities to trust, in PEM. A browser has its own. */
 export interface TLS {
@@ -36,3 +37,9 @@ export function signingKey(seed: Uint8Array): { publicKey: Uint8Array; sign(mess
 /** Checks a signature by the rules of ZIP-215, as validators do. */
 export const verify = (signature: Uint8Array, message: Uint8Array, key: Uint8Array): boolean =>
   signature.length === 64 && ed25519.verify(signature, message, key, { zip215: true });
+
+/** Files that outlast the process or the page. Either method may throw. */
+export const shelf = {
+  read: (name: string): Uint8Array => base64.decode(localStorage.getItem(`megablock/${name}`) ?? ""),
+  write: (name: string, bytes: Uint8Array): void => localStorage.setItem(`megablock/${name}`, base64.encode(bytes)),
+};

@@ -1,6 +1,6 @@
-import { verify } from "#platform";
+import { type shelf, verify } from "#platform";
 import { proven } from "../errors.js";
-import { concat, decode, equal, hash, tag } from "../format/bytes.js";
+import { concat, decode, equal, hash, hex, tag } from "../format/bytes.js";
 import { type Charter, decodeCharter, type Genesis, powerOf, type Validator } from "../format/genesis.js";
 import { type Claim, decodeOutputs, encodeLapse, hasOutputs, nodePart, type Outcome, type Output, type Place, resultsRoot } from "../format/results.js";
 import { expiryOf } from "../format/transaction.js";
@@ -29,6 +29,9 @@ export function verifyReceipt(claim: Claim, outputs: Uint8Array, id: string, cer
   return { id, outcome, height, part, ordered, index, outputs: outputs.length > 0 ? decodeOutputs(outputs) : [], certificate };
 }
 
+const sameValidators = ({ validators: a }: Charter, { validators: b }: Charter) =>
+  a.length === b.length && a.every((v, slot) => v.power === b[slot].power && equal(v.consensusKey, b[slot].consensusKey));
+
 /** All that has been proven from a genesis: its charters, and recent certificates. It needs no network. */
 export class Verifier {
   /** The genesis, and then each charter. */
@@ -38,9 +41,35 @@ export class Verifier {
   /** The height up to which it is proven to have every charter. */
   chartersKnown = 0;
   readonly #certificates = new Map<number, Certificate>();
+  /** The links of the last charters, which the shelf lacks. */
+  #unsaved: Uint8Array[] = [];
 
-  constructor(readonly genesis: Genesis) {
+  /** With a shelf it starts from the validators that earlier runs have seen take over, and verifies their links again. */
+  constructor(readonly genesis: Genesis, private readonly kept?: typeof shelf) {
     this.charters = [genesis];
+    try {
+      for (let index = 0; kept; index++) this.addLink(index, kept.read(this.#nameOf(index)));
+    } catch {
+      // The first that is missing or false ends them.
+    }
+    this.#unsaved = [];
+    if (this.newest !== genesis) this.height = this.newest.start;
+  }
+
+  #nameOf(index: number): string {
+    return `${hex(this.genesis.hash)}.links/${String(index).padStart(6, "0")}`;
+  }
+
+  /** Saves the links up to the charter in force, if that has other validators than the last one saved. */
+  #save(): void {
+    const saved = this.charters.length - 1 - this.#unsaved.length;
+    const due = this.charters.indexOf(this.charterAt(this.height));
+    if (!this.kept || due <= saved || sameValidators(this.charters[saved], this.charters[due])) return;
+    try {
+      this.#unsaved.splice(0, due - saved).forEach((link, i) => this.kept?.write(this.#nameOf(saved + i), link));
+    } catch {
+      // The next run then starts from an earlier charter.
+    }
   }
 
   get newest(): Charter {
@@ -65,6 +94,7 @@ export class Verifier {
     this.#certificates.set(height, certificate);
     if (this.#certificates.size > keptCertificates) this.#certificates.delete(this.#certificates.keys().next().value ?? 0);
     this.height = Math.max(this.height, height);
+    this.#save();
     return certificate;
   }
 
@@ -80,6 +110,7 @@ export class Verifier {
     proven(equal(node.state, hash(tag("N"), head, charter.hash)), "the link's height did not announce its charter");
     charter.validators.forEach((v, slot) => (v.api ||= this.genesis.validators[slot]?.api ?? ""));
     this.charters.push(charter);
+    this.#unsaved.push(link);
 
     // Whatever the old validators signed from here on has lost its worth.
     for (const h of this.#certificates.keys()) if (h >= charter.start) this.#certificates.delete(h);

@@ -125,7 +125,7 @@ func (k *Keeper) setUp() (err error) {
 	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
 		return err
 	}
-	if err := dropDefaults(k.home.ConfigFile()); err != nil {
+	if err := errors.Join(dropDefaults(k.home.ConfigFile()), os.MkdirAll(k.home.Path("logs"), 0o755)); err != nil {
 		return err
 	}
 	if k.disk != nil {
