@@ -88,7 +88,7 @@ func parseOptions(program string, args []string) (options Options, err error) {
 	flags.DurationVar(&options.Reads, "reads", defaultReads, "the `time` for which past heights can be read from the disk")
 	// Off by default, since only a release that changes results needs it: set it then, to spare a wiped node a
 	// false dissent. See journal/bugs/kit/built-in-results-changed-silently.md.
-	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")
+	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "for a chain whose results changed at a halt, the first `height` that this release ran")
 	// Off by default: [Options.Archive] says why, and when to turn it on.
 	flags.BoolVar(&options.Archive, "archive", false, "keep every height readable, on disk")
 

@@ -73,9 +73,9 @@ and are replaced in its arguments. Its output goes to abci.log in the applicatio
 	flags.StringVar(&options.Address, "address", "", "where the application listens, if it cannot be told: `tcp://HOST:PORT` or unix://PATH")
 	flags.Uint64Var(&options.Rules, "rules", 0, "the `number` that the charter gives this release's rules")
 	// Off by default: [abci.Config.RulesFrom] says when to set it.
-	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "after an upgrade that changed its results, the first `height` that this release ran")
+	flags.Uint64Var((*uint64)(&options.RulesFrom), "rules-from", 0, "for a chain whose results changed at a halt, the first `height` that this release ran")
 	// Off by default: [abci.Config.BacklogFrom] says why, and when to set it.
-	flags.Uint64Var((*uint64)(&options.BacklogFrom), "backlog-from", 0, "after such an upgrade, the `height` that ordered a segment which the earlier release could run on no node")
+	flags.Uint64Var((*uint64)(&options.BacklogFrom), "backlog-from", 0, "to replay such a halt, the `height` that ordered a segment which the earlier release could run on no node")
 	// Off by default: [abci.Config.Archive] says why, and when to turn it on.
 	flags.BoolVar(&options.Archive, "archive", os.Getenv("MEGABLOCK_ARCHIVE") == "true", "keep every height readable at its historical_paths ($MEGABLOCK_ARCHIVE)")
 	flags.StringVar(&options.Name, "name", os.Getenv("MEGABLOCK_APPLICATION"), "its `name` in the genesis ($MEGABLOCK_APPLICATION)")

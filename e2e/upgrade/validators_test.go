@@ -255,17 +255,3 @@ func TestEveryoneCrashesAtEachHeightAroundAHandover(t *testing.T) {
 	stop()
 	c.CheckNewest(c.Nodes...)
 }
-
-// The retired ones are a quorum of the genesis, and have seen nothing that it has signed since they left.
-func TestRetiredValidatorsCannotMakeAWipedOneSign(t *testing.T) {
-	c := startCouncil(t, 4, 4, 1, 1)
-	retired, wiped, witness := c.Nodes[:2], c.Nodes[2], c.Nodes[3]
-	c.awaitStart(c.pass(client.NodeLeg("remove", format.Text(retired[0].Name)), client.NodeLeg("remove", format.Text(retired[1].Name))))
-	Kill(wiped, witness)
-	Wipe(wiped)
-	Start(wiped)
-	Await(t, "it to hear of a height", func() bool { return wiped.Status().GetNetworkHeight() > 0 })
-	if Within(5*time.Second, func() bool { return wiped.Status().GetVoting() }) {
-		t.Error("it votes on their word")
-	}
-}

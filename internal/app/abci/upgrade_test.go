@@ -65,7 +65,7 @@ func TestALateSaverStartsAfterAnUpgradeByHand(t *testing.T) {
 		check(t, r.close())
 
 		config := p.faultyOn("height=").config(dir)
-		config.RulesFrom = 6
+		config.Rules = 1
 		a, err := Open(t.Context(), config)
 		if err != nil && saveEvery > 1 {
 			bug.Errorf("%v", err)
