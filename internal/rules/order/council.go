@@ -171,7 +171,7 @@ func (t *sitting) set(_ format.Address, args format.Values) fault {
 	case name == "max_rows" && value.Kind == number && value.Uint <= mostRows:
 		c.MaxRows = value.Uint
 	default:
-		f = reject(format.CodeUnsupported, "the council can set council to an address, quarantine to on or off, row_price to a number, byte_price and growth_price to at most %d, and max_rows to at most %d", genesis.MaxPrice, mostRows)
+		f = reject(format.CodeUnsupported, "council is an address, quarantine on or off, row_price a number, another price at most %d, and max_rows at most %d", genesis.MaxPrice, mostRows)
 	}
 	return f
 }

@@ -81,6 +81,13 @@ func (c *Council) successor(k *Keeper) *Keeper {
 
 // amend passes a phase's motion, and returns its first height once that has come.
 func (c *Council) amend(ctx context.Context, phase int) (format.Height, error) {
+	for _, k := range c.subjects(phase, workload.HandOver) {
+		for status, _ := c.successor(k).status(ctx); !status.GetReady(); status, _ = c.successor(k).status(ctx) {
+			if !wait.Sleep(ctx, genesis.MinBlockInterval) {
+				return 0, fmt.Errorf("the successor of validator %d is not ready (%w): %s", k.index, context.Cause(ctx), status.GetDetail())
+			}
+		}
+	}
 	ofValidators, err := c.prepareValidators(phase)
 	if err != nil {
 		return 0, err
