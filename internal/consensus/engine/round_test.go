@@ -249,3 +249,15 @@ func TestAPrevoteIsWaitedForThoughItsPrecommitHasCome(t *testing.T) {
 		s.expect(t, 0, signer.Precommit, x.Block)
 	})
 }
+
+// The faulty have sent their prevotes to one validator of many, whose precommit shows it.
+func TestAVoterThatLacksAPolkaFirstAsksOneThatHasIt(t *testing.T) {
+	onStage(t, 40, func(t *testing.T, s *stage) {
+		x := s.propose(0)
+		s.vote(0, signer.Precommit, x.Block, 17)
+		s.pass(new(budget.Meter).VotesDue() + repairTick)
+		if asked := s.takeAsked(); !slices.Contains(asked, 17) {
+			t.Errorf("it has asked %v", asked)
+		}
+	})
+}
