@@ -59,3 +59,13 @@ func TestACutDoesNotAgeWhileTheTurnsBeforeItAreSkipped(t *testing.T) {
 		}
 	})
 }
+
+func TestOneShortBuildDoesNotMakeTheNextBeginLate(t *testing.T) {
+	const usual = 100 * time.Millisecond
+	e, now := early{trip: rigTrip}, time.Unix(1, 0)
+	e.built(usual)
+	e.built(usual / 2)
+	if left := now.Add(3 * rigTrip).Sub(e.begin(now, true, 0)); left < usual {
+		t.Errorf("it has %v until the decision", left)
+	}
+}
