@@ -189,6 +189,29 @@ func TestACopyThatWasTooSlowToBeginLegsIsOnTimeOnceItHasCaughtUp(t *testing.T) {
 	}
 }
 
+// Each call takes it most of a voter's wait, so it has begun the legs, and not finished them, when the round fails.
+func TestACopyThatWasSlowOnItsLegsTooIsOnTimeOnceItHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		late, slow := c.nodes[2].watchLateness("a"), c.nodes[2].process("a")
+		slow.hashTime.Store(int64(c.round(0).Budget.Results * 9 / 10))
+		c.submit(touching("a"))
+		c.decide(0)
+		time.Sleep(time.Second)
+		c.nodes[3].crash()
+		c.submit(touching("a"), touching("a", "b"))
+		if c.playHeight() == 0 {
+			t.Fatal("no round has failed")
+		}
+		slow.hashTime.Store(0)
+		c.submit(touching("a"))
+		c.playHeight()
+		if time.Sleep(time.Second); late.Load() {
+			t.Error("it is still called late")
+		}
+	})
+}
+
 func TestLiarCannotCensorByClaimingToBeLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, vaultGenesis(4))

@@ -35,9 +35,12 @@ func (r *Replica) Patience(tasks []*Task, most time.Duration) time.Duration {
 	if r.pace.items == 0 {
 		return most
 	}
-	items := 0
+	return min(leastPatience+paceMargin*r.pace.of(itemsOf(tasks)), most)
+}
+
+func itemsOf(tasks []*Task) (items int) {
 	for _, t := range tasks {
 		items += t.Size()
 	}
-	return min(leastPatience+paceMargin*r.pace.of(items), most)
+	return items
 }
