@@ -34,6 +34,21 @@ func TestBatchThatCutsPassOverIsNeitherSentAgainNorBatchedAnew(t *testing.T) {
 	})
 }
 
+func TestSlowHeightsDoNotPutOffAReminder(t *testing.T) {
+	onStage(t, 4, func(t *testing.T, s *stage) {
+		own, _ := s.withheld(0, 1)
+		s.receiveBatch(0, own[0].Bytes)
+		s.pool.limits.patience = 4 * stuckAfter
+		for height := range format.Height(stuckAfter) {
+			time.Sleep(remindPeriod / 2)
+			s.Ordered(height+1, nil)
+		}
+		if len(s.passedOver) == 0 {
+			t.Error("it has not reminded its peers")
+		}
+	})
+}
+
 func TestOnlyItsOwnersReminderKeepsABatch(t *testing.T) {
 	for from, kept := range map[mesh.Peer]bool{3: true, 2: false} {
 		onStage(t, 4, func(t *testing.T, s *stage) {
