@@ -85,6 +85,9 @@ type Lanes interface {
 	// Behind reports whether this node leaves signatures to others for now, and so has little to cut.
 	Behind() bool
 
+	// Outrun says that this node is still verifying a block well after others have vouched for it.
+	Outrun()
+
 	// LastFetch returns when this node last had to fetch data.
 	LastFetch() time.Time
 

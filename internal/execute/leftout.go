@@ -19,7 +19,7 @@ func (x *Executor) LeftOut(height format.Height) time.Time {
 	}
 	// This node has cut all that it could. A lane's owner can have more cleared just afterwards.
 	var since time.Time
-	if !x.acceptedOwn {
+	if !x.acceptedOwn.Load() {
 		since = x.lanes.LeftOut(above.below.batches)
 	}
 	neglected := above.neglected()

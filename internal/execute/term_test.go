@@ -179,3 +179,19 @@ func TestANeededVoterWaitsForACopyThatIsSlowAndNotForOneThatHangs(t *testing.T) 
 		})
 	}
 }
+
+func TestOnlyTheValidatorWhoseStepsAreSlowDeclinesItsTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[2].process("a").callTime.Store(int64(10 * time.Millisecond))
+		for began := time.Now(); time.Since(began) < 2*time.Second; {
+			c.submit(touching("a"))
+			c.decide(0)
+		}
+		for i, node := range c.nodes {
+			if first := node.Declines(0, false); first != (i == 2) || node.Declines(2, false) {
+				t.Errorf("node %d declines the first round: %t, and the third: %t", i, first, node.Declines(2, false))
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/contract"
 	"tidewater.example/megablock/internal/execute/replica"
@@ -13,6 +14,25 @@ import (
 
 // furtherWaits is how many more of a round's waits for data a block gets that others have vouched for.
 const furtherWaits = 4
+
+// outrunAfter is how long after others have vouched for a block a voter that keeps up has verified it.
+const outrunAfter = 40 * time.Millisecond
+
+// watchOthers tells the lanes if the verification that calls it is outrun before it calls stop. The machine must be
+// very slow too: a starved voter logs a cut only once it is vouched for, and a large one takes any machine that long.
+func (x *Executor) watchOthers(ctx context.Context, round contract.Round) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-round.Vouched:
+			if wait.Sleep(ctx, outrunAfter) && x.isSlow(true) {
+				x.lanes.Outrun()
+			}
+		case <-ctx.Done():
+		}
+	}()
+	return stop
+}
 
 // awaitPlan waits for a proposal's data and for the height below, and checks all that needs no application.
 //

@@ -36,7 +36,21 @@ func (lane *laneState) isLate(now time.Time) bool {
 // noteStarvation goes by over a third of the lanes. They take turns, so the faulty can make only their own late.
 func (p *pool) noteStarvation(roster genesis.Roster, now time.Time) {
 	if now.Sub(p.starvedUntil) >= recovery && roster.Sum(func(lane int) bool { return p.lanes[lane].isLate(now) }) >= roster.Blocking() {
-		p.starvedUntil = now.Add(starvedFor)
+		p.starvedUntil, p.outrun = now.Add(starvedFor), false
+	}
+}
+
+// Outrun says that others had vouched for a block well before this node could vote on it, so that its own checks would
+// have gained nothing. A starved node then stays so: each try to keep up would hold up a quorum that needs its vote.
+func (l *Lanes) Outrun() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pool.noteOutrun(time.Now())
+}
+
+func (p *pool) noteOutrun(now time.Time) {
+	if p.wasStarved(now) {
+		p.starvedUntil, p.outrun = now.Add(starvedFor), true
 	}
 }
 
@@ -62,7 +76,7 @@ func (h *held) isUnjudged() bool { return h.status == unchecked || h.status == c
 func (l *Lanes) Behind() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pool.isStarved(time.Now()) && l.pool.verified() < l.pool.limits.step
+	return l.pool.isStarved(time.Now()) && (l.pool.outrun || l.pool.verified() < l.pool.limits.step)
 }
 
 // Busy reports whether this node has lately been starved. A transaction costs its entry validator

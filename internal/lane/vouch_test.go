@@ -106,6 +106,27 @@ func TestAStarvedVoterTakesSignaturesOnOthersWordAndChecksThemLater(t *testing.T
 	})
 }
 
+// It is among the coming proposers throughout.
+func TestAStarvedVoterChecksNothingForAsLongAsItIsOutrun(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		if s.Outrun(); s.Busy() {
+			t.Fatal("a slow application has made it starved")
+		}
+		s.starve()
+		for range 6 {
+			s.Outrun()
+			s.deliver(1, newTxsFor(s.genesisHash, 1)...)
+			time.Sleep(starvedFor / 2)
+		}
+		if s.checked() != 0 {
+			t.Errorf("it has checked %d", s.checked())
+		}
+		if time.Sleep(starvedFor); s.checked() != 6 {
+			t.Errorf("afterwards it has checked %d", s.checked())
+		}
+	})
+}
+
 func TestAVoterChecksForItself(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare      func(*stage)

@@ -117,6 +117,8 @@ func (s *stage) UncheckedBatches(ctx context.Context, cut format.Cut, proposer m
 	return s.Batches(ctx, cut, proposer)
 }
 
+func (*stage) Outrun() {}
+
 func (*stage) Behind() bool { return false }
 
 func (*stage) LastFetch() time.Time { return time.Time{} }
