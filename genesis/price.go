@@ -25,7 +25,7 @@ type Prices struct {
 }
 
 // DefaultPrices make a transfer cost about 240. Strangers together can send each application 20 a second, and a
-// founder 100, with credit for 40 million more or for 1,000 rows. See journal/decisions/prices.md.
+// founder 100, with credit for 40 million more or for 1,000 rows. See journal/decisions/charges.md.
 func (g *Genesis) DefaultPrices() *Prices {
 	return &Prices{
 		Byte: 1, Leg: 100, Growth: 10_000, Row: 10_000_000, PublicRate: g.perHeight(5000),

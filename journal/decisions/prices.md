@@ -1,5 +1,7 @@
 # A new network's prices: sell only the reserve
 
+[Charges](charges.md) later replaced these numbers for new networks. The reserve stays.
+
 ## The problem
 
 Prices, rows and credit existed, and every network began with all prices at zero. A stranger could fill an application's 128 MiB in under a minute, and then no member could pay a new payee.
