@@ -48,12 +48,17 @@ func (x *Executor) announceArrivals(ctx context.Context, group *errgroup.Group) 
 type announcer struct {
 	app  string
 	told map[format.Hash]bool
+
+	items []protocol.Item
+	legs  []protocol.Leg // of those
 }
 
-// news returns an item for each of the application's legs in the batches that are new.
-func (a *announcer) news(waiting []*format.Batch) (items []protocol.Item) {
+// news returns an item for each of the application's legs in the batches that are new. They are good until the next call.
+func (a *announcer) news(waiting []*format.Batch) []protocol.Item {
 	told := make(map[format.Hash]bool, len(waiting))
-	var legs []protocol.Leg
+	clear(a.items) // They would keep old batches in memory.
+	clear(a.legs)
+	items, legs := a.items[:0], a.legs[:0]
 	for _, batch := range waiting {
 		if told[batch.Digest] = true; a.told[batch.Digest] {
 			continue
@@ -67,6 +72,6 @@ func (a *announcer) news(waiting []*format.Batch) (items []protocol.Item) {
 			}
 		}
 	}
-	a.told = told
+	a.told, a.items, a.legs = told, items, legs
 	return items
 }
