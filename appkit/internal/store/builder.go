@@ -22,8 +22,7 @@ type builder struct {
 }
 
 func newBuilder(files *pageFiles, memory int64, failed func(error)) *builder {
-	// Shards differ by chance, and the quarter more keeps a state that just fits from being paged here and there.
-	return &builder{restorer: trie.Restore(int(max(memory/8, leastCacheBytes)), failed), files: files, share: (memory + memory/4 + trie.Shards - 1) / trie.Shards}
+	return &builder{restorer: trie.Restore(int(max(memory/8, leastCacheBytes)), failed), files: files, share: (wholeMemory(memory) + trie.Shards - 1) / trie.Shards}
 }
 
 // resume opens the files of a saved state, before its tips are added.

@@ -81,8 +81,14 @@ func (s *sweeper) due(limit int64) bool {
 	for _, f := range s.folds {
 		hot -= f.Frees
 	}
+	if !s.head.Paged() { // Pages would bring a cache, and slow every key's first write.
+		limit = max(limit, wholeMemory(s.memory))
+	}
 	return hot > limit
 }
+
+// wholeMemory returns how large a state may be and still have no pages.
+func wholeMemory(memory int64) int64 { return memory + memory/4 }
 
 // awaitRoom waits while writes have outrun the sweeps by half of the memory.
 func (s *sweeper) awaitRoom(ctx context.Context) error {
