@@ -359,3 +359,15 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestAfterASkipWhatACutOvertakesCountsAsOrdered(t *testing.T) {
+	for height, want := range map[format.Height]int{1: 4, 2: 1} {
+		p, _ := testPool(4)
+		chain := newChain(1, 5, newTxs(1))
+		p.addValid(chain...)
+		p.order(height, nil)
+		if p.order(height+1, chain[3:4]); len(p.lanes[1].unordered) != want {
+			t.Errorf("after a step from 0 to %d, %d batches are left, want %d", height, len(p.lanes[1].unordered), want)
+		}
+	}
+}
