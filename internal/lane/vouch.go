@@ -71,12 +71,13 @@ func (p *pool) skipped(now time.Time) (weight int) {
 
 func (h *held) isUnjudged() bool { return h.status == unchecked || h.status == checking }
 
-// Behind reports whether this node has lately fallen behind with signatures and has little to cut, and so
-// should not propose. After an outage all are behind, and must not hand the turn on at every height.
+// Behind reports whether this node has lately fallen behind with signatures and has little to cut, less than it would leave out,
+// and so should not propose. After an outage or a spike all are behind, and must not hand the turn on at every height.
 func (l *Lanes) Behind() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pool.isStarved(time.Now()) && (l.pool.outrun || l.pool.verified() < l.pool.limits.step)
+	p, now := l.pool, time.Now()
+	return p.isStarved(now) && (p.outrun || p.verified() < min(p.skipped(now), p.limits.step))
 }
 
 // Busy reports whether this node has lately been starved. A transaction costs its entry validator

@@ -210,3 +210,18 @@ func TestAVouchedForgeryStopsEveryLaterRun(t *testing.T) {
 		}
 	})
 }
+
+// A spike starves all validators at once. Were each to pass, every height would take three rounds.
+func TestAStarvedNodeProposesUnlessItWouldLeaveOutMoreThanItCuts(t *testing.T) {
+	onVotersStage(t, func(t *testing.T, s *stage) {
+		s.deliver(1, newTxsFor(s.genesisHash, 3)...)
+		time.Sleep(spread)
+		s.starve()
+		if s.deliver(2, newTxsFor(s.genesisHash, 2)...); s.Behind() {
+			t.Error("it passes although it has checked most")
+		}
+		if s.deliver(3, newTxsFor(s.genesisHash, 2)...); !s.Behind() {
+			t.Error("it proposes although it has skipped most")
+		}
+	})
+}
