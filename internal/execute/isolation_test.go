@@ -818,24 +818,48 @@ func TestLanesFollowASnapshot(t *testing.T) {
 		c := newCluster(t, vaultGenesis(1))
 		c.decide(0)
 		c.decide(0)
-		n, lanes := &node{cluster: c}, &toldLanes{cluster: c}
-		config := execute.Config{
-			Genesis: c.genesis, History: n, Catchup: c, Lanes: lanes, Logger: slog.New(slog.DiscardHandler),
-			Source: &restoringSource{c, func() {
-				n.mu.Lock()
-				defer n.mu.Unlock()
-				n.blocks, n.records = c.nodes[0].blocks, c.nodes[0].records
-			}},
-		}
-		for _, p := range c.nodes[0].processes {
-			config.Applications = append(config.Applications, p)
-		}
-		x := must.Get(execute.New(config))
-		go func() { _ = x.Run(t.Context()) }()
+		lanes := &toldLanes{cluster: c}
+		x := c.jumpingExecutor(t, lanes, c.nodes[0])
 		if err := x.Await(t.Context(), 2); err != nil || lanes.height.Load() != 2 {
 			t.Errorf("the lanes are at height %d: %v", lanes.height.Load(), err)
 		}
 	})
+}
+
+func TestAProposerThatHasJumpedPassesWhileItsCopiesAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, vaultGenesis(4))
+		c.nodes[3].stop()
+		for range 2 {
+			c.submit(touching("a"))
+			c.commit(c.propose(0))
+		}
+		c.nodes[3].process("a").stall(time.Minute)
+		x := c.jumpingExecutor(t, c, c.nodes[3])
+		if must.Do(x.Await(t.Context(), 2)); !x.Declines(0, false) {
+			t.Error("it would propose")
+		}
+	})
+}
+
+// jumpingExecutor runs one with a node's applications, whose history begins by a jump to that of the first node.
+func (c *cluster) jumpingExecutor(t *testing.T, lanes execute.Lanes, like *node) *execute.Executor {
+	n := &node{cluster: c, results: map[resultsKey]format.Results{}}
+	config := execute.Config{
+		Genesis: c.genesis, History: n, Catchup: c, Lanes: lanes, Logger: slog.New(slog.DiscardHandler),
+		Source: &restoringSource{c, func() {
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			n.blocks, n.records = c.nodes[0].blocks, c.nodes[0].records
+		}},
+	}
+	for _, p := range like.processes {
+		config.Applications = append(config.Applications, p)
+	}
+	synctest.Wait()
+	x := must.Get(execute.New(config))
+	go func() { _ = x.Run(t.Context()) }()
+	return x
 }
 
 func TestARestartedApplicationHasNotCaughtUpBelowTheHeightOfItsNode(t *testing.T) {

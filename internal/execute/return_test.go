@@ -85,8 +85,13 @@ func TestAReturningProposerPassesFirstRoundsWhileACopyReplays(t *testing.T) {
 			_, err := n.Propose(t.Context(), c.laterRound(3, round))
 			return err == nil
 		}
-		if ready, first, second := n.Ready(), proposes(0), proposes(1); !ready || first || !second {
-			t.Errorf("it votes: %t; it proposes in the first round: %t, and in the second: %t", ready, first, second)
+		if !n.Ready() {
+			t.Error("it does not vote")
+		}
+		for round := range budget.BriskRounds + 1 {
+			if got := proposes(round); got != (round == budget.BriskRounds) {
+				t.Errorf("it proposes in round %d: %t", round, got)
+			}
 		}
 		time.Sleep(10 * time.Second)
 		if synctest.Wait(); !proposes(0) {
