@@ -13,6 +13,7 @@ import (
 	"tidewater.example/megablock/internal/base/codec"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
+	"tidewater.example/megablock/internal/consensus/certificate"
 	"tidewater.example/megablock/internal/history/historytest"
 	"tidewater.example/megablock/internal/mesh/blame"
 )
@@ -68,6 +69,7 @@ func startLeftBehind(t *testing.T, sound bool, scale int, manners ...manner) (*n
 		t.Fatal("the state does not change")
 	}
 	n.nodes[0].progress.begin(1, "another application", time.Now().Add(time.Hour)) // holds the backfill
+	n.nodes[0].found = n.chain.Height()                                            // so that it follows by a replay
 	for i, m := range manners {
 		n.nodes[1+i].face.behave(m)
 	}
@@ -212,5 +214,34 @@ func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
 		if got := o.wantSnapshot(n.ctx, 1, false); got != want {
 			t.Errorf("beside %T it wants a snapshot: %t", app, got)
 		}
+	}
+}
+
+// Its engine follows the chain, and so holds every certificate.
+func TestANodeThatIsSlowerThanTheChainJumps(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		decidedAtFirst format.Height
+		scale, jumps   int
+	}{
+		"far behind":                {leftAt + 1, trailBytes, 1},
+		"by little work":            {leftAt + 1, 1, 0},
+		"since all have lost power": {4 * window, trailBytes, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := startLeftBehind(t, true, c.scale)
+			o := n.nodes[0]
+			for _, h := range n.heights {
+				o.engine.Learn(must.Get(certificate.Parse(h.Certificate)))
+			}
+			o.found = c.decidedAtFirst
+			for o.replay.reach(leftAt+2, o.Newest()); !o.replay.awaitsExecutor(leftAt+2) && n.ctx.Err() == nil; {
+				time.Sleep(time.Millisecond)
+			}
+			if jumps := n.follow(o); jumps != c.jumps {
+				t.Errorf("it has jumped %d times, want %d", jumps, c.jumps)
+			}
+		})
 	}
 }
