@@ -3,6 +3,7 @@ package appkit
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/appkit/internal/trie"
 	"tidewater.example/megablock/format"
@@ -15,11 +16,15 @@ import (
 // If they are too many it refuses, and the other copy takes a snapshot.
 func (h *Host) Writes(ctx context.Context, from, to format.Height, page int) (encoded []byte, err error) {
 	add := func(writes []trie.Change) error {
+		first := len(encoded) == 0
 		for _, w := range writes {
 			encoded = codec.AppendBytes(codec.AppendBytes(encoded, w.Key), w.Value)
 		}
 		if len(encoded) > protocol.MaxChunkBytes {
 			return fmt.Errorf("%w: the writes from %d to %d are too many", protocol.ErrBadQuery, from, to)
+		}
+		if first { // The pieces are of about one size.
+			encoded = slices.Grow(encoded, min(len(encoded)*trie.Fanout/protocol.WritesPages, protocol.MaxChunkBytes))
 		}
 		return ctx.Err()
 	}

@@ -18,7 +18,7 @@ import (
 
 const (
 	groupsEachPage = trie.Fanout / protocol.WritesPages
-	// maxMergedBytes bounds the memory for the records of one group. Ten minutes of Tidewater's ledger take under half of it.
+	// maxMergedBytes bounds the memory for the records of one group. A copy that has missed more takes a snapshot.
 	maxMergedBytes = 64 << 20
 )
 
@@ -63,8 +63,11 @@ type merge struct {
 	unsaved  []wayBack
 	end      state // where the last leads; held
 
-	undone  [][groupsEachPage][]trie.Change // by unsaved step: what the page's keys held before it
-	records []trie.Change                   // scratch
+	undone [][groupsEachPage][]trie.Change // by unsaved step: what the page's keys held before it
+
+	// Each group uses these anew, since fresh memory would cost more than the merge.
+	cells                 []byte
+	records, olds, laters []trie.Change
 }
 
 func (s *Store) beginMerge(from format.Height) *merge {
@@ -100,11 +103,11 @@ func (m *merge) has(height format.Height) bool {
 func (m *merge) readUnsaved(page int) error {
 	m.undone = make([][groupsEachPage][]trie.Change, len(m.unsaved))
 	for i, back := range m.unsaved {
-		changes, err := back.undo.Changes()
-		if err != nil {
+		var err error
+		if m.records, err = back.undo.AppendEntries(m.records[:0]); err != nil {
 			return err
 		}
-		for _, c := range changes {
+		for _, c := range slices.Backward(m.records) {
 			if group := int(c.Path.Bucket()-trie.FirstBucket) / trie.Fanout; group/groupsEachPage == page {
 				m.undone[i][group%groupsEachPage] = append(m.undone[i][group%groupsEachPage], c)
 			}
@@ -114,16 +117,15 @@ func (m *merge) readUnsaved(page int) error {
 }
 
 // writes returns the net writes in one group of buckets.
-func (m *merge) writes(from, to format.Height, group int) ([]trie.Change, error) {
-	olds, err := m.held(from, group)
-	if err != nil {
+func (m *merge) writes(from, to format.Height, group int) (_ []trie.Change, err error) {
+	m.cells = m.cells[:0]
+	if m.olds, err = m.appendHeld(m.olds[:0], from, group); err != nil {
 		return nil, err
 	}
-	changedLater, err := m.held(to, group)
-	if err != nil {
+	if m.laters, err = m.appendHeld(m.laters[:0], to, group); err != nil {
 		return nil, err
 	}
-	news := slices.Clone(olds)
+	news, changedLater := append(m.records[:0], m.olds...), m.laters
 	if err := m.end.tree.Fill(news); err != nil {
 		return nil, err
 	}
@@ -132,18 +134,18 @@ func (m *merge) writes(from, to format.Height, group int) ([]trie.Change, error)
 		if len(changedLater) > 0 && changedLater[0].Path == c.Path {
 			c, changedLater = changedLater[0], changedLater[1:]
 		}
-		if !bytes.Equal(c.Value, olds[i].Value) {
+		if !bytes.Equal(c.Value, m.olds[i].Value) {
 			writes = append(writes, c)
 		}
 	}
 	return writes, nil
 }
 
-// held returns, sorted, what those keys of a group held at a height that have changed since.
-func (m *merge) held(height format.Height, group int) (_ []trie.Change, err error) {
+// appendHeld appends, sorted, what those keys of a group held at a height that have changed since.
+func (m *merge) appendHeld(to []trie.Change, height format.Height, group int) (_ []trie.Change, err error) {
 	records := m.records[:0]
 	if segments, index := stepsSince(m.segments, height); len(segments) > 0 {
-		records, err = m.log.appendRecords(records, segments, index, trie.FirstBucket+trie.Region(group*trie.Fanout))
+		records, err = m.appendRecords(records, segments, index, trie.FirstBucket+trie.Region(group*trie.Fanout))
 		if err := errors.Join(err, m.log.checkUnpruned(height)); err != nil {
 			return nil, err
 		}
@@ -156,12 +158,13 @@ func (m *merge) held(height format.Height, group int) (_ []trie.Change, err erro
 	}
 	m.records = records
 	slices.Reverse(records) // Each key's first record counts.
-	return trie.Sorted(records), nil
+	return trie.AppendSorted(slices.Grow(to, len(records)), records), nil
 }
 
 // appendRecords appends the records in [trie.Fanout] buckets from a step of the first segment on, each key's first before its others.
 // Their cells are neighbours on the disk, and to look up each by itself would read a whole block for it.
-func (l *leafLog) appendRecords(records []trie.Change, segments []*segment, step int, first trie.Region) (_ []trie.Change, err error) {
+func (m *merge) appendRecords(records []trie.Change, segments []*segment, step int, first trie.Region) (_ []trie.Change, err error) {
+	l := m.log
 	l.dbMu.RLock()
 	defer l.dbMu.RUnlock()
 	if l.db == nil {
@@ -172,14 +175,15 @@ func (l *leafLog) appendRecords(records []trie.Change, segments []*segment, step
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, it.Close()) }()
-	size := 0
 	for c := range cellsSince(segments, step) {
 		it.SetBounds(cellKey(c.from(), c.kind, first), cellKey(c.from(), c.kind, first+trie.Fanout))
 		for it.First(); it.Valid() && err == nil; it.Next() {
-			if size += len(it.Value()); size+len(records)*trie.RecordOverhead > maxMergedBytes {
+			if len(m.cells)+len(it.Value())+len(records)*trie.RecordOverhead > maxMergedBytes {
 				return nil, fmt.Errorf("%w: too much has changed since height %d", protocol.ErrBadQuery, segments[0].from())
 			}
-			err = eachRecord(bytes.Clone(it.Value()), func(r record) {
+			start := len(m.cells)
+			m.cells = append(m.cells, it.Value()...)
+			err = eachRecord(m.cells[start:], func(r record) {
 				if r.step >= c.step {
 					records = append(records, trie.Change{Key: r.key, Value: r.value})
 				}

@@ -55,11 +55,11 @@ func (f *Forest) findInMemory(key []byte) (value []byte, tag uint32, found bool)
 	return value, tag, found
 }
 
-// locate finds the stubs of at most [MaxExpected] searches. They go down together, so that their cache misses overlap.
-func (t *Tree) locate(searches []search) {
+// descend takes at most [MaxExpected] searches along their paths. They go down together, so that their cache misses overlap.
+func (t *Tree) descend(searches []search) {
 	a := &t.forest.arena
 	for i := range searches {
-		searches[i].path, searches[i].at = PathOf(searches[i].key), a.node(t.root)
+		searches[i].at = a.node(t.root)
 	}
 	for next := make([]*node, 1, MaxExpected); len(next) > 0; prefetch.Each(next, nodeBytes+unitBytes) {
 		next = next[:0]
@@ -70,6 +70,14 @@ func (t *Tree) locate(searches []search) {
 			}
 		}
 	}
+}
+
+// locate finds the stubs of at most [MaxExpected] searches.
+func (t *Tree) locate(searches []search) {
+	for i := range searches {
+		searches[i].path = PathOf(searches[i].key)
+	}
+	t.descend(searches)
 	for i := range searches {
 		if s := &searches[i]; s.at.isStub() {
 			if s.stub = s.at.stub(); s.stub.covers(&s.path) {

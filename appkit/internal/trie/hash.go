@@ -137,7 +137,10 @@ func (c *Change) Prefetch() {
 
 // Sorted returns the changes in the order of their paths, keeping only the
 // last one for each key. It leaves its argument alone.
-func Sorted(changes []Change) []Change {
+func Sorted(changes []Change) []Change { return AppendSorted(make([]Change, 0, len(changes)), changes) }
+
+// AppendSorted appends what [Sorted] returns.
+func AppendSorted(sorted, changes []Change) []Change {
 	// Paths are uniform, so one counting pass leaves few changes in each
 	// bucket. Sorting positions spares the moves of whole changes.
 	width := min(bits.Len(uint(len(changes)/2)), 16)
@@ -156,7 +159,6 @@ func Sorted(changes []Change) []Change {
 		ends[b]++
 	}
 
-	sorted := make([]Change, 0, len(changes))
 	start := int32(0)
 	for _, end := range ends[:len(ends)-1] {
 		const ahead = 32

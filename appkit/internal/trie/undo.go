@@ -16,7 +16,13 @@ func (u Undo) Bytes() (size int) {
 // Changes returns the undo as [Tree.Apply] takes it, without copying keys or values.
 func (u Undo) Changes() ([]Change, error) {
 	const typicalEntryBytes = 64
-	changes := make([]Change, 0, u.Bytes()/typicalEntryBytes)
+	changes, err := u.AppendEntries(make([]Change, 0, u.Bytes()/typicalEntryBytes))
+	return Sorted(changes), err
+}
+
+// AppendEntries appends its entries as they come, without copying keys or values.
+func (u Undo) AppendEntries(changes []Change) ([]Change, error) {
+	first := len(changes)
 	for _, piece := range u {
 		for len(piece) > 0 {
 			key, value, rest, err := CutPair(piece)
@@ -26,6 +32,6 @@ func (u Undo) Changes() ([]Change, error) {
 			changes, piece = append(changes, Change{Key: key, Value: value}), rest
 		}
 	}
-	SetPaths(changes)
-	return Sorted(changes), nil
+	SetPaths(changes[first:])
+	return changes, nil
 }

@@ -8,25 +8,20 @@ import (
 )
 
 // Fill gives each change the value that its key has in t, lent until t is released. It may read
-// the disk, and then does least if they are [Sorted]. The searches go down together, so that their cache misses overlap.
+// the disk, and then does least if they are [Sorted].
 func (t *Tree) Fill(changes []Change) error {
-	a := &t.forest.arena
-	var buffer [MaxExpected]*node
+	var buffer [MaxExpected]search
 	for changes := range slices.Chunk(changes, len(buffer)) {
-		at := buffer[:len(changes)]
-		for i := range at {
-			at[i] = a.node(t.root)
+		searches := buffer[:len(changes)]
+		for i := range searches {
+			searches[i].path = changes[i].Path
 		}
-		for moved := true; moved; prefetch.Each(at, nodeBytes+unitBytes) {
-			moved = false
-			for i, n := range at {
-				if !n.isLeaf() {
-					at[i], moved = a.node(n.child[changes[i].Path.side(n.bit())]), true
-				}
-			}
+		t.descend(searches)
+		for i := range searches {
+			prefetch.At(searches[i].at, nodeBytes+2*len(changes[i].Key))
 		}
-		for i, n := range at {
-			c := &changes[i]
+		for i := range searches {
+			c, n := &changes[i], searches[i].at
 			if c.Value = nil; n.isStub() {
 				part, err := t.read(n)
 				if err != nil {
