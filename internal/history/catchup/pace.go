@@ -17,6 +17,8 @@ const (
 	pacedBurst    = 1 << 20
 	// signatureCost is the bytes that are about as much work as checking a signature.
 	signatureCost = 4 << 10
+	// Work counts busyCost times on a node that is short of CPU. Its peers bear the same load, and so probably are too.
+	busyCost = 8
 )
 
 // A pace holds back requests that are not urgent, to a rate in bytes. A reply's size
@@ -25,13 +27,14 @@ const (
 // and charges nothing.
 type pace struct {
 	bytes    *rate.Limiter
+	busy     func() bool   // may be nil
 	requests chan struct{} // a token for each in progress
 	charged  atomic.Int64  // when work was last counted, in Unix nanoseconds
 }
 
 // fork returns a pace of the same rate with tokens of its own, so that requests which hang hold up no other job.
 func (p *pace) fork() *pace {
-	return &pace{bytes: p.bytes, requests: make(chan struct{}, pacedRequests)}
+	return &pace{bytes: p.bytes, busy: p.busy, requests: make(chan struct{}, pacedRequests)}
 }
 
 func newPace(bytesPerSecond int) *pace {
@@ -66,6 +69,9 @@ func (p *pace) await(ctx context.Context) error {
 
 // charge counts work that has been done.
 func (p *pace) charge(bytes int) {
+	if p != nil && p.busy != nil && p.busy() {
+		bytes *= busyCost
+	}
 	for ; p != nil && bytes > 0; bytes -= pacedBurst {
 		p.bytes.ReserveN(time.Now(), min(bytes, pacedBurst))
 		p.charged.Store(time.Now().UnixNano())
