@@ -40,3 +40,8 @@ The last of a third was ready 12 s after its pause, 34.5 s after its power cut a
 In `peak` a transaction cost 42 µs, of which the node took 26. A build took 129 ms, half of it waiting for segments, and the votes 141.
 The tail was the same for every application, so it arose before ordering. [Hand-offs](../decisions/hand-offs.md) are the likely cause.
 In `step` the lanes held 114,000 transactions, which is all the credit that they have in a flood.
+
+## The second question
+
+Is the peak's tail gone with those changes and the cheaper returns, and what gives way next? Hand-offs begin at eight validators, and one machine carries four at this rate.
+The smallest cluster on which clients load lanes unevenly, and some hosts steal time, is about 24 validators of eight cores and four generators. It runs `peak.json` on f65af9c1 and on the new build.
