@@ -163,6 +163,18 @@ func TestAGrowingStateStaysWithinItsMemory(t *testing.T) {
 	}
 }
 
+func TestAStateThatNearlyFitsGetsNoPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	s := open(t, pagedOptions(vfs.NewMem(), nil, bulk(2000, "v").size().Bytes))
+	for _, keys := range []int{2400, 2600} {
+		commit(t, s, bulk(keys, "v"))
+		must.Do(s.sweeper.catchUp())
+		if swept := len(s.sweeper.pending()) > 0; swept != (keys > 2500) {
+			t.Errorf("with memory for 2,000 keys, a state of %d is swept: %t (%d bytes of %d)", keys, swept, hot(s), s.options.Memory)
+		}
+	}
+}
+
 func TestAStartReadsNoPage(t *testing.T) {
 	fs, want := vfs.NewMem(), crowded(400)
 	s := open(t, pagedOptions(fs, want, 1<<20))

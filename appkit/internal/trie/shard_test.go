@@ -1,0 +1,74 @@
+package trie
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater.example/megablock/internal/base/must"
+)
+
+// oneShard returns a forest with some keys, which all lie in the first shard, and its file.
+func oneShard(t *testing.T, keys [][]byte) (*Forest, []byte) {
+	var entries []Change
+	for _, key := range keys {
+		entries = append(entries, Change{PathOf(key), key, heavyValue(key)})
+	}
+	file, stubs := Paginate(Sorted(entries))
+	r := Restore(1<<30, nil)
+	r.Shelve(0, must.Get(OpenShard(1, bytes.NewReader(file), int64(len(file)))))
+	r.Add(stubs)
+	f := must.Get(r.Finish(Size{}))
+	t.Cleanup(f.Close)
+	return f, file
+}
+
+// heavyValue leaves room for only a few in a page.
+func heavyValue(key []byte) []byte { return bytes.Repeat(key, 100) }
+
+func TestFetchedKeysAreReadWithoutTheDisk(t *testing.T) {
+	var even, ground [][]byte
+	for i := 0; len(even) < 600; i++ {
+		key := fmt.Append(nil, "key", i)
+		if path := PathOf(key); path.Shard() == 0 {
+			if even = append(even, key); path[1] < 32 || len(even)%20 == 0 {
+				ground = append(ground, key)
+			}
+		}
+	}
+	for name, stored := range map[string][][]byte{"spread evenly": even[:500], "ground into one half": ground} {
+		f, file := oneShard(t, stored)
+		want := func(key []byte) []byte {
+			if slices.ContainsFunc(stored, func(k []byte) bool { return bytes.Equal(k, key) }) {
+				return heavyValue(key)
+			}
+			return nil
+		}
+		f.Fetch(even)
+		clear(file)
+		for _, key := range even {
+			if got := f.Get(key); !bytes.Equal(got, want(key)) || f.Err() != nil {
+				t.Fatalf("among keys %s, %s has %.20q: %v", name, key, got, f.Err())
+			}
+		}
+	}
+}
+
+func TestEntriesOfEveryShortLengthAreCutOrRefused(t *testing.T) {
+	for _, keyBytes := range []int{0, 1, 126, 127, 128, 129} {
+		for _, valueBytes := range []int{0, 1, 127, 128, 129} {
+			key, value := bytes.Repeat([]byte{'k'}, keyBytes), bytes.Repeat([]byte{'v'}, valueBytes)
+			entry := AppendEntry(nil, key, value)
+			k, v, rest, err := CutPair(append(entry, 7))
+			if right := err == nil && bytes.Equal(k, key) && bytes.Equal(v, value) && len(rest) == 1; right != (keyBytes > 0) {
+				t.Errorf("a key of %d bytes and a value of %d: %v", keyBytes, valueBytes, err)
+			}
+			for size := range entry {
+				if _, _, _, err := CutPair(entry[:size]); err == nil {
+					t.Errorf("the first %d of %d bytes pass for an entry", size, len(entry))
+				}
+			}
+		}
+	}
+}
