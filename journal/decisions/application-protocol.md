@@ -42,7 +42,7 @@ From the project's earlier research, in µs for a round trip of 100 bytes on idl
 
 Unary is the slowest, and was chosen: any language can serve it, and it has cancellation, TLS and concurrent calls
 already. A height takes a handful of calls, so the difference is under a millisecond, except to a proposer that needs
-many passes. If that shows in a profile, a stream for `Execute` alone is the next step.
+many passes. If that shows in a profile, a stream for `Execute` alone is the next step. (It did show: see [direct calls](application-cpu.md).)
 
 What does grow with the load is encoding. `BenchmarkCodec` takes 10,000 singles there and back (three runs, on a busy machine):
 

@@ -53,6 +53,9 @@ Four such heights are a second of the ledger at full load. So uniform keys take 
 
 That last run failed its limits on bundles (2,460 ms) and on memory. Its p99 was about 680 ms until sweeps and compactions began, when the four cores were full. The default memory went to 384 MiB after it.
 
+After [cheaper sweeps, saves and calls](application-cpu.md), 30 million with `--shorten 95 --client shipped` had a p99 of **436 ms**, at 82 µs and 4,799 MiB. A million had 402 ms and 67 µs on that machine (yardstick 77 to 80), with `--shorten 15`.
+That run ended before the first compaction, and the smaller default memory is part of its gain.
+
 ## What is left
 
 - A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
