@@ -84,6 +84,7 @@ func (c *Client) launch(f *flight) {
 	f.launched = g.now
 	f.launchedAt = g.Height()
 	g.hedger.begin(f.kind(), g.now)
+	g.backoff.begin(f.footprint, g.now)
 	g.shard.add(f)
 	g.attempt(f)
 }
@@ -255,6 +256,9 @@ func (g *guard) review(f *flight) {
 	case timedOut:
 		g.timeOut(f)
 		return
+	case turnedAway:
+		g.sendAgain(f, p.age)
+		return
 	case late:
 		g.charge(f)
 	case onTime, dropped, slow:
@@ -279,7 +283,7 @@ func (g *guard) prospect(f *flight) prospect {
 	p.flowing = p.age >= defaultAfter && g.hedger.isFlowing(g.now)
 	// Other refusals are about one node, and the next may have room at once.
 	if refusal, ok := errors.AsType[*Error](f.lastErr); ok && f.session == nil && refusal.Backlog {
-		p.retryAfter = refusal.RetryAfter
+		p.backlog, p.retryAfter = true, refusal.RetryAfter
 	}
 	if !f.overtaken.IsZero() {
 		p.overtakenFor = g.now.Sub(f.overtaken)
@@ -309,6 +313,18 @@ func (g *guard) hedge(f *flight, why verdict) bool {
 	f.serial++
 	g.dispatch(f, endpoint)
 	return true
+}
+
+// sendAgain sends a flight again that was turned away so long ago, unless too many are.
+func (g *guard) sendAgain(f *flight, age time.Duration) {
+	switch waited := g.now.Sub(f.launched); {
+	case f.tries >= f.Route.Retry.Tries || waited/defaultAfter >= time.Duration(f.Route.Retry.Tries):
+		g.waitOn(f)
+	case g.backoff.allow(f.footprint, waited, g.now):
+		g.attempt(f)
+	default:
+		g.remind(f, min(age, defaultAfter)) // seldom, since a flood may leave millions
+	}
 }
 
 // timeOut gives up the current attempt, or ends the wait for an endpoint.
@@ -349,7 +365,7 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		g.finish(f, nil, refusal)
 	case theData, theLoad:
 		g.setBack(f, refusal)
-		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED && !refusal.Backlog {
 			g.charge(f) // other refusals may be the same everywhere
 		}
 		tries := f.Route.Retry.Tries
@@ -422,6 +438,9 @@ func (g *guard) learn(f *flight, endpoint int, receipt *Receipt) {
 	// Bytes that had been sent before settle early, and overtake nobody.
 	if receipt.Ordered > f.launchedAt && f.twin == nil {
 		g.hedger.settle(f.footprint, f.launched, g.now)
+		if f.session != nil && len(f.watching) == 1 { // or else an earlier attempt may have done it
+			g.backoff.settle(f.footprint, g.now.Sub(f.sent), g.genesis.BlockInterval.Duration, g.now)
+		}
 	}
 	switch {
 	case endpoint != f.endpoint || f.charged:

@@ -19,7 +19,8 @@ type prospect struct {
 	tries int
 	// dropped means that the endpoint has said that it will bring no receipt.
 	admitted, dropped bool
-	retryAfter        time.Duration // how long it said that the network has no room
+	backlog           bool          // it said that the network has no room for the application
+	retryAfter        time.Duration // and for how long
 	lost              bool          // a survey has since found that its lane does not deliver
 	overtakenFor      time.Duration // zero if it is not overtaken
 	heights           format.Height // verified since it was sent
@@ -36,6 +37,8 @@ const (
 	dropped
 	late // by its endpoint's fault
 	slow // but so may the whole network be
+	// turnedAway calls for the next attempt, if the [backoff] allows it.
+	turnedAway
 	// timedOut calls for the next attempt in any case.
 	timedOut
 )
@@ -49,6 +52,8 @@ func (p prospect) judge() verdict {
 	switch {
 	case p.dropped && p.age < max(pauseAfter(p.tries), min(p.retryAfter, doubled(spread, p.tries))):
 		return onTime // one node may lie about the wait, so it is believed a step at a time
+	case p.dropped && p.backlog:
+		return turnedAway
 	case p.age >= defaultAfter && !queued && (!held || p.heights >= format.Height(max(1, defaultAfter/p.blockInterval))):
 		return timedOut
 	case p.dropped:

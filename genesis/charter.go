@@ -28,6 +28,8 @@ const (
 	MaxFirstCharterBytes = 11 << 20
 	// RowsPerHeight is the most rows of the table that a network may have for each height of its window.
 	RowsPerHeight = 128
+	// MaxShare bounds an application's share.
+	MaxShare = 1000
 )
 
 const tagCharter = 'A'
@@ -80,7 +82,7 @@ type Tenant struct {
 	// FreeGrowth is the bytes of state that a leg may add unbought, and LegPrice the credit that a leg costs.
 	FreeGrowth uint64 `json:"free_growth"`
 	LegPrice   uint64 `json:"leg_price"`
-	// TimeShare and ByteShare are always 1. They keep a place in the encoding for its claim on a height.
+	// ByteShare is its claim on what validators admit, beside the others'. TimeShare is always 1, and keeps a place in the encoding.
 	TimeShare uint64 `json:"time_share"`
 	ByteShare uint64 `json:"byte_share"`
 	// PublicRate is the credit a height that senders without a row may spend on it together.

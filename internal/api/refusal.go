@@ -133,6 +133,10 @@ func (s *Server) refusalFor(err error) refusal {
 		r.retryAfter = full.RetryAfter.Round(retryGrain)
 		return r
 	}
+	if full, ok := errors.AsType[*lane.ShareError](err); ok {
+		// Not BACKLOG, which would say that the transaction is not on its way. The door does not know.
+		return refusal{code: apiv1.ErrorCode_ERROR_CODE_OVERLOADED, message: full.Error(), retryAfter: full.RetryAfter, backlog: true}
+	}
 	if turned, ok := errors.AsType[*execute.TurnedAwayError](err); ok {
 		if turned.Outcome.Code == format.CodeUnfunded {
 			return refuse(apiv1.ErrorCode_ERROR_CODE_UNFUNDED, "%s", turned.Outcome.Reason)

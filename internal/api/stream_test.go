@@ -3,9 +3,11 @@ package api_test
 import (
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -122,6 +124,33 @@ func TestStreamAnswersEverything(t *testing.T) {
 		if err := receipt.Verify(certificate.Manifest); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestWhatTheDoorRefusesWaitsBehindNothing(t *testing.T) {
+	chain, node := start(t)
+	hang := make(chan struct{})
+	node.Set(apitest.Health{Hang: hang, Full: &lane.ShareError{App: "full", RetryAfter: time.Second}})
+	flood := chain.Sign(0, 5, format.Leg{App: "full"}).Bytes
+	s := openStream(t, chain, node)
+	s.send(flood, chain.Sign(1, 5, sink).Bytes, flood, nil)
+	s.send(flood)
+	s.until(func() bool { return len(s.refused) == 3 })
+	if s.answered != 1 {
+		t.Errorf("%d are answered while the lane hangs", s.answered)
+	}
+	_, err := node.Service.Submit(t.Context(), connect.NewRequest(&apiv1.SubmitRequest{Transaction: flood}))
+	if connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Errorf("a call is told %v", err)
+	}
+	close(hang)
+	s.until(func() bool { return s.answered == 5 })
+	chain.Commit(apitest.Plan{})
+	s.finish()
+	const full = apiv1.ErrorCode_ERROR_CODE_OVERLOADED
+	want := map[uint64]apiv1.ErrorCode{0: full, 2: full, 3: apiv1.ErrorCode_ERROR_CODE_MALFORMED, 4: full}
+	if !maps.Equal(s.refused, want) || len(s.receipts) != 1 || node.Submitted.Load() != 1 || node.Entered.Load() != 0 {
+		t.Errorf("refused %v; %d receipts, %d submitted, %d groups in the door", s.refused, len(s.receipts), node.Submitted.Load(), node.Entered.Load())
 	}
 }
 

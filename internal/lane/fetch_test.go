@@ -260,7 +260,7 @@ func TestFollowerTurnsAwayFromAValidatorThatFailsIt(t *testing.T) {
 	for _, m := range []manner{silent, lying} {
 		onStage(t, 2, func(t *testing.T, s *stage) {
 			s.manners[1] = m
-			if _, err := s.callValidator(t.Context(), newTxs(1)); err == nil || !s.blame.Cost(1).Has(blame.AskedLast) {
+			if err := s.callValidator(t.Context(), newTxs(1), make([]error, 1)); err == nil || !s.blame.Cost(1).Has(blame.AskedLast) {
 				t.Errorf("got %v, and blames %v", err, s.blame.List())
 			}
 		})

@@ -157,8 +157,9 @@ func (in *intake) waited(wait time.Duration, now time.Time) {
 	}
 }
 
-// admit ends the checking of txs. Those without a fault wait, unless they are in flight.
-func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints ...[]signature.Hint) {
+// admit ends the checking of txs. Those without a fault wait, unless they are in flight. It returns the new ones.
+func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints ...[]signature.Hint) []*format.Tx {
+	added := make([]*format.Tx, 0, len(txs))
 	in.checking -= weighAll(txs)
 	for i, tx := range txs {
 		if _, known := in.inFlight[tx.ID]; known || faults[i] != nil {
@@ -169,12 +170,14 @@ func (in *intake) admit(txs []*format.Tx, faults []error, mayHandOff bool, hints
 		}
 		in.waiting += weigh(tx)
 		in.admitted += weigh(tx)
-		if mayHandOff {
-			in.fresh = append(in.fresh, tx)
-		} else {
-			in.bound = append(in.bound, tx)
-		}
+		added = append(added, tx)
 	}
+	if mayHandOff {
+		in.fresh = append(in.fresh, added...)
+	} else {
+		in.bound = append(in.bound, added...)
+	}
+	return added
 }
 
 // divide binds the fresh transactions to our lane as far as its share goes, and

@@ -12,7 +12,7 @@ type metrics struct {
 	handedOff, signatures         prometheus.Counter
 	invalid, overCredit, resent   prometheus.Counter
 	fetchedBytes, servedBytes     prometheus.Counter
-	vouched                       prometheus.Counter
+	vouched, overShare            prometheus.Counter
 	unordered, owed, tardy        prometheus.Gauge
 	verifySeconds                 prometheus.Histogram
 }
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		admitted:     verdicts.WithLabelValues("admitted"),
 		overloaded:   verdicts.WithLabelValues("overloaded"),
+		overShare:    verdicts.WithLabelValues("over_share"),
 		refused:      verdicts.WithLabelValues("refused"),
 		handedOff:    counter("handed_off_total", "Transactions handed to other lanes."),
 		signatures:   counter("signatures_total", "Signatures verified."),

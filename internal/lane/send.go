@@ -153,6 +153,9 @@ func (l *Lanes) depart(withVote bool) {
 	s, now := l.sender, time.Now()
 	l.mu.Lock()
 	handOffs := l.intake.divide(now, l.pool.height, func() int { return l.nextTaker(&s.turn) })
+	for _, h := range handOffs {
+		l.carried(h.txs, -1, now)
+	}
 	l.mu.Unlock()
 	for _, h := range handOffs {
 		l.network.Send(mesh.Peer(h.to), TopicHandOff, encodeTxs(h.txs))

@@ -85,6 +85,7 @@
 - [scheduler](scheduler.md): One scheduler for a height
 - [schemas](schemas.md): Schemas
 - [scouting](scouting.md): What a bundle costs its proposer
+- [shares](shares.md): Shares: an assured rate for each application, and a short queue beyond it
 - [signatures](signatures.md): Verifying signatures
 - [signer](signer.md): Never signing twice
 - [signers](signers.md): Parties, replaced keys, references and offline signing

@@ -39,6 +39,8 @@ type Node struct {
 	Stop    func()
 	// Submitted counts the transactions that have reached its lane.
 	Submitted atomic.Int64
+	// Entered counts the groups that have come to its door and not left.
+	Entered atomic.Int64
 	// Hanging counts the calls that [Health.Hang] has held up.
 	Hanging atomic.Int64
 	// Cancelled counts the queries that were cancelled while they hung.
@@ -73,6 +75,8 @@ type Health struct {
 	Answer []byte
 	// Hang, unless nil, holds up the lane, queries and dry runs until it is closed.
 	Hang chan struct{}
+	// Full, unless nil, is what the door says of one application.
+	Full *lane.ShareError
 	// Lose makes the lane drop what it admits. Trust makes it skip signatures.
 	Lose, Trust bool
 }
@@ -197,6 +201,17 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	}
 	x.chain.Offer(admitted...)
 	return errs
+}
+
+func (x executor) Enter(encoded [][]byte) ([]error, func()) {
+	verdicts, full := make([]error, len(encoded)), x.health.Load().Full
+	for i, b := range encoded {
+		if _, legs := format.PeekTx(b, nil); full != nil && len(legs) > 0 && legs[0].App == full.App {
+			verdicts[i] = full
+		}
+	}
+	x.Entered.Add(1)
+	return verdicts, func() { x.Entered.Add(-1) }
 }
 
 func (executor) Busy() bool { return false }

@@ -117,7 +117,12 @@ func (c *dayClients) attempt(ctx context.Context, r *dayRequest, now time.Time) 
 		r.answer = now
 	} else if node.down.Load() == nil {
 		go func() {
-			refusal := node.lanes.Submit(ctx, []*format.Tx{r.tx})[0]
+			verdicts, leave := node.lanes.Enter([][]byte{r.tx.Bytes})
+			refusal := verdicts[0]
+			if refusal == nil {
+				refusal = node.lanes.Submit(ctx, []*format.Tx{r.tx})[0]
+			}
+			leave()
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if len(r.entries) == attempts {

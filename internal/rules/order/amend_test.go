@@ -177,13 +177,17 @@ func TestEveryPriceIsPaidOnce(t *testing.T) {
 	})
 }
 
-func TestTheSharesCannotBeSet(t *testing.T) {
+func TestOnlyTheByteShareCanBeSet(t *testing.T) {
 	g := named(t, 1)
-	for _, field := range []string{"time_share", "byte_share"} {
-		motion := leg("application", "a", field, 2)
-		g.want(format.CodeUnsupported, g.vote(0, motion))
-		if next, outcome := order.Preview(g.genesis, g.Charter(), []format.Leg{motion}); next != nil || !strings.Contains(outcome.Reason, field+" cannot be set") {
-			t.Errorf("the preview says: %v", outcome)
+	motion := leg("application", "a", "time_share", 2)
+	g.want(format.CodeUnsupported, g.vote(0, motion))
+	if next, outcome := order.Preview(g.genesis, g.Charter(), []format.Leg{motion}); next != nil || !strings.Contains(outcome.Reason, "time_share cannot be set") {
+		t.Errorf("the preview says: %v", outcome)
+	}
+	for share, allowed := range map[int]bool{0: false, 3: true, genesis.MaxShare + 1: false} {
+		next, outcome := order.Preview(g.genesis, g.Charter(), []format.Leg{leg("application", "a", "byte_share", share)})
+		if allowed != (next != nil) || allowed && next.Tenant(0).ByteShare != uint64(share) {
+			t.Errorf("a share of %d: %v", share, outcome)
 		}
 	}
 }

@@ -218,11 +218,12 @@ func (t *sitting) application(_ format.Address, args format.Values) fault {
 		least, most uint64
 	}{
 		"leg_price": {&tenant.LegPrice, 0, genesis.MaxPrice}, "public_rate": {&tenant.PublicRate, 0, format.MaxRate},
+		"byte_share":  {&tenant.ByteShare, 1, genesis.MaxShare},
 		"free_growth": {&tenant.FreeGrowth, 0, genesis.MaxMaxGrowth},
 		"max_growth":  {&tenant.MaxGrowth, cmp.Or(tenant.MaxGrowth, genesis.DefaultMaxGrowth), genesis.MaxMaxGrowth},
 	}
 	switch n, known := numbers[field]; {
-	case field == "time_share" || field == "byte_share":
+	case field == "time_share":
 		return reject(format.CodeUnsupported, "%s cannot be set, since it would have no effect in this release", field)
 	case (field == "max_growth" || field == "free_growth") && tenant.Rules == 0:
 		return reject(format.CodeUnsupported, "under rules 0 an application takes its room from the genesis")

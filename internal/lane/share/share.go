@@ -1,0 +1,257 @@
+// Package share decides which submissions a validator takes, from their first bytes alone.
+//
+// Each application has an assured rate: its share of most of what the node can carry, and whatever the others leave
+// of theirs. Within that it is never refused, so no stall or slow link is taken for overload. Beyond it, an
+// application is admitted while the lanes' queue is short: a second's work, or a sixth of that if it
+// sends more than all the others together. Once it is refused, its lighter payers still get in.
+//
+// Rates are of all lanes together, since clients are uneven. But whatever the other lanes carry,
+// a validator keeps an equal part of each assured rate and of each queue.
+//
+// It does no I/O, takes no lock and reads no clock. Amounts are in the lanes' weight. See journal/decisions/shares.md.
+package share
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+)
+
+const (
+	// memory is the time in which usage fades to 1/e. So a steady rate shows as that long's worth.
+	memory = 250 * time.Millisecond
+	// forgotten is the usage that counts as none. One transaction fades to it in three seconds.
+	forgotten = 1e-3
+	// assuredPart is the part of its speed at which a node still keeps heights short.
+	assuredPart = 0.55
+	// The queues are so long at the node's speed, besides a block interval.
+	longQueue, shortQueue = 825 * time.Millisecond, 25 * time.Millisecond
+	// The long queue is for stalls and bursts. In an overload it would only make heights slow, so it
+	// shrinks by as much as it is offered more than overloadAt times the speed, but no further than to leastPart.
+	overloadAt, leastPart = 1.25, 0.4
+	// uncheckedPart is the part of a queue that may wait for its signature check. Forgeries fill no other.
+	uncheckedPart = 1.0 / 8
+	// reservePart is what light payers may add to an application that is being refused.
+	reservePart = 1.0 / 4
+	// payerSlots is the size of the table of payers. Those that meet in a slot count as one.
+	payerSlots = 1 << 14
+	// elsewhere stands for the application of node legs, and of whatever names none that exists.
+	elsewhere = format.MaxApps
+)
+
+// A Door is one validator's account of who has lately sent what.
+type Door struct {
+	speed   float64 // the weight a second that this node can carry
+	charter *genesis.Charter
+	parts   map[string]int
+	apps    [elsewhere + 1]usage
+	faded   time.Time
+	refused float64 // lately, by the long queue
+
+	unchecked int // has entered and not left
+	seed      maphash.Seed
+	payers    [payerSlots]payer
+}
+
+// usage is what an application has lately been sent.
+type usage struct {
+	share   float64
+	here    float64 // through this door
+	reserve float64 // the part of that which only light payers could have had
+	others  float64 // in other lanes
+}
+
+func (u *usage) all() float64 { return u.here + max(u.others, 0) }
+
+type payer struct {
+	unchecked int32
+	proven    float32
+	at        int64 // when proven was last faded, in Unix nanoseconds
+}
+
+func (p payer) provenBy(now time.Time) float64 {
+	return float64(p.proven) * fading(time.Duration(now.UnixNano()-p.at).Abs())
+}
+
+func fading(d time.Duration) float64 { return math.Exp(-d.Seconds() / memory.Seconds()) }
+
+// NewDoor returns the door of a node that can carry so much weight a second.
+func NewDoor(speed int, charter *genesis.Charter) *Door {
+	d := &Door{speed: float64(speed), seed: maphash.MakeSeed()}
+	d.Follow(charter)
+	return d
+}
+
+// Follow takes the applications and their shares from a charter.
+func (d *Door) Follow(charter *genesis.Charter) {
+	if charter == d.charter {
+		return
+	}
+	d.charter, d.parts = charter, map[string]int{}
+	for part, tenant := range charter.Applications {
+		d.parts[tenant.Name], d.apps[part].share = part, float64(max(tenant.ByteShare, 1))
+	}
+	d.apps[elsewhere].share = 1
+}
+
+func (d *Door) fade(now time.Time) {
+	if !now.After(d.faded) {
+		return
+	}
+	left := fading(now.Sub(d.faded))
+	d.faded, d.refused = now, max(d.refused*left-forgotten, 0)
+	for i := range d.apps {
+		u := &d.apps[i]
+		if u.here, u.reserve, u.others = u.here*left, u.reserve*left, u.others*left; u.here+math.Abs(u.others) < forgotten {
+			*u = usage{share: u.share}
+		}
+	}
+}
+
+// busiest returns the application that a transaction counts against. Were a bundle to count against all of its
+// own, a flood on one application would use up the shares of those that its bundles pass through.
+func (d *Door) busiest(legs []format.Leg) int {
+	busiest, most := elsewhere, -1.0
+	for _, leg := range legs {
+		if part, known := d.parts[leg.App]; known {
+			if used := d.apps[part].all() / d.apps[part].share; used > most {
+				busiest, most = part, used
+			}
+		}
+	}
+	return busiest
+}
+
+func (d *Door) slot(app int, sender format.Address) uint16 {
+	return uint16((maphash.Comparable(d.seed, sender) + uint64(app)) % payerSlots)
+}
+
+// Carried notes a transaction in another lane. One that has come through this door
+// and is handed to another lane is noted beforehand with its weight negated.
+func (d *Door) Carried(legs []format.Leg, weight int, now time.Time) {
+	d.fade(now)
+	d.apps[d.busiest(legs)].others += float64(weight)
+}
+
+// Proven notes a new transaction whose signature is right. Only those count against
+// a payer for longer than their check, or anyone could make another seem heavy.
+func (d *Door) Proven(sender format.Address, legs []format.Leg, weight int, now time.Time) {
+	p := &d.payers[d.slot(d.busiest(legs), sender)]
+	p.proven, p.at = float32(p.provenBy(now))+float32(weight), now.UnixNano()
+}
+
+// Lanes is what waits to be ordered.
+type Lanes struct {
+	Count       int
+	Own, Others int
+}
+
+// A Group is submissions that arrive together.
+type Group struct {
+	*Door
+	lanes Lanes
+	level float64 // the usage that is assured for each unit of share
+	total float64 // of all applications
+	used  float64 // the same, each divided by its share
+
+	entered []entry
+}
+
+type entry struct {
+	slot   uint16
+	weight int32
+}
+
+// Begin starts a group. No other method of the door may be called until its last [Group.Enter].
+func (d *Door) Begin(lanes Lanes, now time.Time) *Group {
+	d.fade(now)
+	g := &Group{Door: d, lanes: lanes}
+	active, shares := make([]*usage, 0, len(d.apps)), 0.0
+	for i := range d.apps {
+		if u := &d.apps[i]; u.all() > 0 {
+			g.total += u.all()
+			if active, shares = append(active, u), shares+u.share; i != elsewhere {
+				g.used += u.all() / u.share
+			}
+		}
+	}
+	// It fills like water: those that use less than their share leave the rest to the others.
+	slices.SortFunc(active, func(a, b *usage) int { return cmp.Compare(a.all()/a.share, b.all()/b.share) })
+	left := assuredPart * d.speed * memory.Seconds()
+	g.level = left
+	for _, u := range active {
+		if g.level = left / shares; u.all() >= g.level*u.share {
+			break
+		}
+		left, shares = left-u.all(), shares-u.share
+	}
+	return g
+}
+
+// Enter reports whether there is room for a transaction, and if so counts it. If not, it names the application that has none.
+func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (full string, ok bool) {
+	app, w := g.busiest(legs), float64(weight)
+	u, slot := &g.apps[app], g.slot(app, sender)
+	p := &g.payers[slot]
+	dominant := g.isDominant(app)
+	if !g.isAssured(u, w) && !g.hasQueueRoom(dominant, w) {
+		if !dominant {
+			g.refused += w
+		}
+		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
+		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.provenBy(g.faded)+w > left/2 {
+			return g.charter.Tenant(format.Part(app)).Name, false
+		}
+		u.reserve += w
+	}
+	if u.here += w; app != elsewhere {
+		g.used += w / u.share
+	}
+	p.unchecked += int32(weight)
+	g.unchecked += weight
+	g.entered = append(g.entered, entry{slot, int32(weight)})
+	return "", true
+}
+
+func (g *Group) isAssured(u *usage, weight float64) bool {
+	return g.fits(g.level*u.share, u.here+weight, max(u.others, 0))
+}
+
+// isDominant reports whether an application has more than all others together, and there are others.
+// A stall, a backlog or a busy day leaves the proportions as they were.
+func (g *Group) isDominant(app int) bool {
+	own, others := g.apps[app].all()/g.apps[app].share, g.used
+	if app != elsewhere {
+		others -= own
+	}
+	return own > others && others >= forgotten
+}
+
+func (g *Group) hasQueueRoom(dominant bool, weight float64) bool {
+	queue := g.speed * (shortQueue + g.charter.BlockInterval.Duration).Seconds()
+	if !dominant {
+		long := g.speed * (longQueue + g.charter.BlockInterval.Duration).Seconds()
+		offered := g.total + g.refused*float64(g.lanes.Count) // if all doors are like this one
+		queue = max(queue, long*min(max(overloadAt*g.speed*memory.Seconds()/offered, leastPart), 1))
+	}
+	return float64(g.unchecked) < uncheckedPart*queue && g.fits(queue, float64(g.lanes.Own+g.unchecked)+weight, float64(g.lanes.Others))
+}
+
+// fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.
+func (g *Group) fits(limit, own, others float64) bool {
+	return own <= max(limit/float64(g.lanes.Count), limit-others)
+}
+
+// Leave notes that all which has entered is checked, and so is in the lane or gone.
+func (g *Group) Leave() {
+	for _, e := range g.entered {
+		g.payers[e.slot].unchecked -= e.weight
+		g.unchecked -= int(e.weight)
+	}
+	g.entered = nil
+}
