@@ -45,3 +45,29 @@ func BenchmarkRefusal(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(encoded)), "ns/tx")
 }
+
+func TestLanesThatFloodCannotMakeACutLarge(t *testing.T) {
+	txs := newTxs(100)
+	batch := weighBatch(&format.Batch{Txs: txs})
+	for name, c := range map[string]struct{ offered, want []int }{ // in batches
+		"two of seven flood":      {[]int{200, 200, 10, 10, 10, 10, 10}, []int{20, 20, 10, 10, 10, 10, 10}},
+		"one has what is left":    {[]int{200, 2, 2, 2, 2, 2, 2}, []int{58, 2, 2, 2, 2, 2, 2}},
+		"a backlog in three":      {[]int{80, 80, 80, 2, 2, 2, 2}, []int{80, 80, 80, 2, 2, 2, 2}},
+		"a gateway with no other": {[]int{200, 0, 0, 0, 0, 0, 0}, []int{200, 0, 0, 0, 0, 0, 0}},
+	} {
+		const interval = 125 * time.Millisecond
+		p := newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
+		p.speed, p.pace = 100*batch, time.Second
+		for lane, batches := range c.offered {
+			p.addValid(newChain(lane, batches, txs)...)
+		}
+		taken, got := map[format.Hash]bool{}, make([]int, 7)
+		for _, b := range p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch)) {
+			taken[b.Digest] = true
+			got[b.Lane]++
+		}
+		if _, oldest := p.leftOut(taken); !slices.Equal(got, c.want) || !oldest.IsZero() {
+			t.Errorf("%s: the cut has %v, want %v; voters miss a batch of %v", name, got, c.want, oldest)
+		}
+	}
+}

@@ -76,12 +76,13 @@ func (s *sender) due(weight int, period time.Duration, now time.Time) time.Time 
 	return s.left.Add(2 * period)
 }
 
-// noteHeight is called whenever one is ordered.
-func (s *sender) noteHeight(now time.Time) {
+// noteHeight is called whenever one is ordered, and returns how long they take.
+func (s *sender) noteHeight(now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.height += (min(now.Sub(s.ordered), time.Second) - s.height) / 4
 	s.ordered = now
+	return s.height
 }
 
 // send makes our lane.

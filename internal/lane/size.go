@@ -1,6 +1,12 @@
 package lane
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tidewater.example/megablock/genesis"
+)
 
 // usualOf is how many decided cuts the usual one is the median of.
 const usualOf = 15
@@ -37,6 +43,37 @@ func (p *pool) cutWeight(round, failed int) int {
 	}
 	return min(weight, p.limits.cut>>min(max(round-1, 0), 4))
 }
+
+// evenWeight returns the weight at which a cut ends if a few lanes offer far more than the rest. Their owners
+// may ignore the shares, and would make every height slow. So each lane counts for no more than twice what some
+// honest one offers, and gets more only while the height stays short. If no honest one need offer any, there is no bound.
+func (p *pool) evenWeight(offers [][][]*held, roster genesis.Roster) int {
+	weights, lanes := make([]int, len(offers)), make([]int, len(offers))
+	for lane, chains := range offers {
+		lanes[lane] = lane
+		for _, chain := range chains {
+			weights[lane] += weighHeld(chain)
+		}
+	}
+	slices.SortFunc(lanes, func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
+	honest, power := 0, int64(0)
+	for _, lane := range lanes {
+		if honest, power = weights[lane], power+roster.Power(lane); power >= roster.Blocking() {
+			break
+		}
+	}
+	if honest == 0 || p.speed == 0 {
+		return math.MaxInt
+	}
+	even := 0
+	for _, weight := range weights {
+		even += min(weight, 2*max(honest, p.owedFront()))
+	}
+	return max(even, int(shortPart*float64(p.speed)*p.pace.Seconds()))
+}
+
+// shortPart is the part of its time that a height may work at this node's speed, and not make the next one longer.
+const shortPart = 0.7
 
 // leastCutPart is the part of the largest cut that a successor may always take.
 const leastCutPart = 16

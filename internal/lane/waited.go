@@ -27,11 +27,14 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	return cleared
 }
 
-// leftOut looks at the front of each lane, up to a quarter of an equal share of a step. Even a full cut has room for that.
+// owedFront is a quarter of an equal share of a step. Even a full cut has room for so much of each lane.
+func (p *pool) owedFront() int { return p.limits.step / p.seated() / 4 }
+
+// leftOut looks at the front of each lane that a cut owes it.
 // It returns the oldest arrival among the cleared batches, and among all.
 func (p *pool) leftOut(taken map[format.Hash]bool) (cleared, all time.Time) {
 	for i := range p.lanes {
-		lane, room := &p.lanes[i], p.limits.step/p.seated()/4
+		lane, room := &p.lanes[i], p.owedFront()
 		for _, h := range lane.unordered {
 			if lane.restricted || room < 0 {
 				break
