@@ -57,7 +57,7 @@ func TestLanesThatFloodCannotMakeACutLarge(t *testing.T) {
 	} {
 		const interval = 125 * time.Millisecond
 		p := newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
-		p.speed, p.pace = 100*batch, time.Second
+		p.speed, p.pace, p.limits.windowWeight = 140*batch, time.Second, p.limits.cut
 		for lane, batches := range c.offered {
 			p.addValid(newChain(lane, batches, txs)...)
 		}

@@ -73,7 +73,7 @@ func (p *pool) evenWeight(offers [][][]*held, roster genesis.Roster) int {
 }
 
 // shortPart is the part of its time that a height may work at this node's speed, and not make the next one longer.
-const shortPart = 0.7
+const shortPart = 0.5
 
 // leastCutPart is the part of the largest cut that a successor may always take.
 const leastCutPart = 16

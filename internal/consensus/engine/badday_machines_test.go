@@ -21,7 +21,7 @@ import (
 // This file has machines on which computing takes fake time, and the network between them.
 
 // One transaction of the rig stands for so many, in every cost and on every link. It sends 2,000 a second.
-var nodeSpeed = flag.Int("speed", 64_500, "what each node has measured that it can carry; the default is four cores' at 62 µs")
+var nodeSpeed = flag.Int("speed", 90_000, "what each node has measured that it can carry; the default is four cores' at 62 µs")
 
 var laneCapacity = flag.Int("capacity", lane.DefaultCapacity*5/4, "the lanes' capacity; at 30000 they are as full as at the peak")
 

@@ -1,6 +1,6 @@
 // Package share decides which submissions a validator takes, from their first bytes alone.
 //
-// Each application has an assured rate: its share of most of what the node can carry, and whatever the others leave
+// Each application has an assured rate: its share of half of what the node can carry, and whatever the others leave
 // of theirs. Within that it is never refused, so no stall or slow link is taken for overload. Beyond it, an
 // application is admitted while the lanes' queue is short: a second's work, or a sixth of that if it
 // sends more than all the others together. Once it is refused, its lighter payers still get in.
@@ -28,12 +28,12 @@ const (
 	// forgotten is the usage that counts as none. One transaction fades to it in three seconds.
 	forgotten = 1e-3
 	// assuredPart is the part of its speed at which a node still keeps heights short.
-	assuredPart = 0.55
-	// The queues are so long at the node's speed, besides a block interval.
-	longQueue, shortQueue = 825 * time.Millisecond, 25 * time.Millisecond
+	assuredPart = 0.5
+	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the short one.
+	longQueue, shortQueue = 800 * time.Millisecond, 125 * time.Millisecond
 	// The long queue is for stalls and bursts. In an overload it would only make heights slow, so it
-	// shrinks by as much as it is offered more than overloadAt times the speed, but no further than to leastPart.
-	overloadAt, leastPart = 1.25, 0.4
+	// shrinks by as much as it is offered more than the speed, but no further than to leastPart.
+	leastPart = 0.45
 	// uncheckedPart is the part of a queue that may wait for its signature check. Forgeries fill no other.
 	uncheckedPart = 1.0 / 8
 	// reservePart is what light payers may add to an application that is being refused.
@@ -233,11 +233,12 @@ func (g *Group) isDominant(app int) bool {
 }
 
 func (g *Group) hasQueueRoom(dominant bool, weight float64) bool {
-	queue := g.speed * (shortQueue + g.charter.BlockInterval.Duration).Seconds()
+	extra := max(g.charter.BlockInterval.Duration-shortQueue, 0)
+	queue := g.speed * (shortQueue + extra).Seconds()
 	if !dominant {
-		long := g.speed * (longQueue + g.charter.BlockInterval.Duration).Seconds()
+		long := g.speed * (longQueue + extra).Seconds()
 		offered := g.total + g.refused*float64(g.lanes.Count) // if all doors are like this one
-		queue = max(queue, long*min(max(overloadAt*g.speed*memory.Seconds()/offered, leastPart), 1))
+		queue = max(queue, long*min(max(g.speed*memory.Seconds()/offered, leastPart), 1))
 	}
 	return float64(g.unchecked) < uncheckedPart*queue && g.fits(queue, float64(g.lanes.Own+g.unchecked)+weight, float64(g.lanes.Others))
 }
