@@ -37,8 +37,9 @@ func (n *node) lacksApplication() bool {
 
 // turnOf returns the height after which a slot's node opens itself again for the applications that a charter adds.
 // The turns are as long as the powers are large, so that a quorum stays. A follower's slot is -1.
+// A validator without power goes first too, since that charter may give it some.
 func turnOf(c *genesis.Charter, roster genesis.Roster, slot int) format.Height {
-	before := roster.Sum(func(other int) bool { return other < slot })
+	before := roster.Sum(func(other int) bool { return other < slot && roster[slot].Power > 0 })
 	return c.Start - genesis.Notice + 2*drainHeights + format.Height(float64(before)/float64(roster.Total())*turnHeights)
 }
 

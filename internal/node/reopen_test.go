@@ -45,3 +45,11 @@ func TestAValidatorStepsOutForNewKeysOnlyIfOthersStay(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorThatIsToGetPowerHasTheFirstTurn(t *testing.T) {
+	c, roster := &genesis.Charter{Start: 1000, Roster: equals(5)}, equals(5)
+	roster[4].Power = 0
+	if turn := turnOf(c, roster, 4); turn != turnOf(c, roster, -1) {
+		t.Errorf("it is away after height %d", turn)
+	}
+}
