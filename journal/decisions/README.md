@@ -16,6 +16,7 @@
 - [budget](budget.md): One budget for a round
 - [bundles](bundles.md): Bundles: a transcript, found by passes and verified in one call
 - [catchup-sharing](catchup-sharing.md): Sharing in catch-up
+- [changes-under-load](changes-under-load.md): Amendments under load
 - [charges](charges.md): Charges on every new network
 - [charter](charter.md): The charter, the council and the table of rows
 - [checker](checker.md): The checker

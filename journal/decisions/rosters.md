@@ -70,7 +70,7 @@ In the simulation, 6 of 150 seeds of whole nodes come to a change of roster, sin
 ## Left to build
 
 - Retiring an application, and a check that the validators have an added one's program.
-- The end of `rules_from` and `--backlog-from`. A vote replaces both, and the node derives the first from the charter, but be37683 documents them and its chains' replays need them.
+- See [the trial of changes](changes-under-load.md), which came next.
 - An ABCI application's next program is put in place by hand, so that application pauses for as long as two thirds of the operators take.
 - Prices in a new network, a client that finds the growth that it needs, the cashier, and the charge in the receipt.
 - The client's endpoints never grow in number, and it learns of a move alone only from `Terms`.

@@ -1,0 +1,76 @@
+# Amendments under load
+
+## The problem
+
+[Changes of the charter](rosters.md) had been tried with two applications, tiny states and no checker. The target is 7 validators of 3 cores at 10,000 transactions a second, with every validator and key replaced,
+and an application added, upgraded and suspended, amid crashes: no gap over 1 s, and the other applications' p99 within a tenth. **The gaps hold. The p99 rises by a quarter.**
+
+## The workload
+
+`workloads/changes.json` passes its motions with `megablock amend`, so the command's own refusals count. The checker derives each roster, rule and suspension from the votes in the chain.
+
+- **Successors join two at a time, on cores of their own.** With all seven beside their validators, the p99 was 2.5 s and blocks took 400 ms, which says nothing about machines of their own.
+- **There is no delay between nodes.** `trial` adds delay by `mesh.dial`, and a node refuses a name there that it does not know yet. So a tenth is only 19 ms.
+- **The baseline has crashes at about the same rate,** and `p99_ratio` takes the phases of change together. In one phase of 15 s, the p99 would say whether its crash hit the proposer.
+
+## Figures
+
+`trial run workloads/changes.json` at ec85bbac, twice, on 32 cores of an AMD EPYC that ran nothing else. One ed25519 verification took 76 and 91 µs. Every phase but the last has one crash.
+No rule was broken and every request was answered.
+
+| Phase | p99 in ms | Longest gap in ms |
+|---|---|---|
+| Baseline | 186, 193 | 160, 205 |
+| Two join; an upgrade | 199, 226 | 153, 174 |
+| They take over; an application is added | 860, 237 | 895, 181 |
+| Two join; two get new keys; a suspension | 288, 525 | 357, 166 |
+| They take over; the suspension ends | 185, 191 | 149, 152 |
+| Two join; two get new keys | 240, 388 | 205, 270 |
+| They take over | 187, 188 | 153, 142 |
+| One joins; two get new keys | 192, 202 | 148, 170 |
+| It takes over | 185, 198 | 147, 166 |
+| It gets new keys while it is down | 185, 198 | 141, 154 |
+| **All those, over the baseline** | **1.26, 1.27** | |
+| One is wiped, and votes again after 11.5 and 13 s | 186, 188 | 159, 145 |
+
+A handover costs nothing. The miss is in the phases in which nodes open themselves again. Two new keys beside a crashed validator leave four of seven until one is back.
+
+Such a reopening takes 0.85 s under this load, and 0.04 s with empty stores: 0.11 to stop, 0.17 for settings and applications, 0.18 for the batch log, 0.2 for history, and 0.17 for the window of IDs.
+Adding an application, by itself, took the p99 from 171 to 235 ms, and cost each node 3.7 s of CPU (one run, on a shared machine).
+To meet the target, a node must take a new application or key without reopening, or keep its stores and its window across one. Neither is built.
+
+## What it found
+
+| Finding | Mend | Gain |
+|---|---|---|
+| Adding an application restarted the other twelve on every node. | Their processes outlive a reopening. | That phase's p99 fell from about 800 to 214 ms, against 199 in the calm (one run each, shared machine). |
+| The first mend did nothing with 3 cores. Package `spare` raises the node's `GOMAXPROCS`, so each application's environment looked changed. | It is read once. | Part of the above |
+| A validator that reopened or left took work until the last moment. | For four heights before, it admits nothing and passes its turns, if over a third stay. | Not measured alone |
+| The Go client turned to a successor, but its open stream stayed with the removed validator until that was stopped. | A stream moves too, and the old one stays 16 heights for receipts. | 886 failed attempts in a handover without a crash; afterwards 243 to 394 with one |
+| A validator without power had the last turn to reopen, just before the same charter gave it power. That is the likely cause of the gap of 895 ms. | It has the first. | Made after the runs above, and not measured |
+
+From reading, and each now with a test:
+
+- `amend` counted a validator as ready for keys that were not in its home. Status now shows the keys that wait.
+- With `committed_reads`, an adapter given `--rules` too early ran the earlier program's last block again. That is safe only at a halt, where no copy can have settled it.
+- The TypeScript client began each run from the genesis. It now keeps links, in the Go client's layout.
+
+## Upgrades at a halt
+
+The manual no longer offers them for an application's results, and the steps by hand around `--backlog-from` are gone. **We deleted none of the code,** since a replay of a be37683 chain with such a halt needs each piece:
+
+| Piece | A replay needs it |
+|---|---|
+| `rules_from` in its three forms | to keep the later program off the earlier heights |
+| The drain of the backlog at a halt | because the network ran that work by the earlier rules |
+| `--backlog-from`, and the inherited block | because the network ran that work by the later rules |
+| The refusal of earlier work | Upgrades by vote use it too. |
+
+Three known issues ended. A halt gives up on a backlog after five failures. [That was once rejected](../bugs/abci/backlog-across-an-upgrade.md) for the copy that would stay down under new rules,
+but now the next program has the same rules, and can run it. A node at its halt height neither sends nor takes reports, so it raises no false dispute. And `megablock conform` checks the refusal.
+
+## Left
+
+- The council cannot set the block interval. Clients, the length of a term and the lanes' limits all take it from the genesis.
+- A node does not start with `[applications.NAME]` for an application that the council has yet to add.
+- The simulation's amendments only scale the powers. Keys and members change only in tests with real processes, and in `spec/handover.pml`.
