@@ -2,7 +2,7 @@
 //
 // Each application has an assured rate: its share of half of what the node can carry, and whatever the others leave
 // of theirs. Within that it is never refused, so no stall or slow link is taken for overload. Beyond it, an
-// application is admitted while the lanes' queue is short: a second's work, or a sixth of that if it
+// application is admitted while the lanes' queue is short: most of a second's work, or a tenth of one if it
 // sends more than all the others together. Once it is refused, its lighter payers still get in.
 //
 // Rates are of all lanes together, since clients are uneven. But whatever the other lanes carry,
@@ -29,8 +29,9 @@ const (
 	forgotten = 1e-3
 	// assuredPart is the part of its speed at which a node still keeps heights short.
 	assuredPart = 0.5
-	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the short one.
-	longQueue, shortQueue = 800 * time.Millisecond, 125 * time.Millisecond
+	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the usual one.
+	longQueue, shortQueue = 800 * time.Millisecond, 100 * time.Millisecond
+	usualInterval         = 125 * time.Millisecond
 	// The long queue is for stalls and bursts. In an overload it would only make heights slow, so it
 	// shrinks by as much as it is offered more than the speed, but no further than to leastPart.
 	leastPart = 0.45
@@ -199,7 +200,7 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	u, slot := &g.apps[app], g.slot(app, sender)
 	p := &g.payers[slot]
 	dominant := g.isDominant(app)
-	if !g.isAssured(u, w) && !g.hasQueueRoom(dominant, w) {
+	if !g.hasRoom(u, dominant, w) {
 		if !dominant {
 			g.refused += w
 		}
@@ -218,8 +219,13 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	return "", true
 }
 
-func (g *Group) isAssured(u *usage, weight float64) bool {
-	return g.fits(g.level*u.share, u.here+weight, max(u.others, 0))
+func (g *Group) hasRoom(u *usage, dominant bool, weight float64) bool {
+	queue, unchecked := g.queue(dominant), float64(g.unchecked)
+	if g.fits(g.level*u.share, u.here+weight, max(u.others, 0)) {
+		// Forgeries make a check several times as dear, so even an assured flood could hold up its stream.
+		return !dominant || unchecked < 2*uncheckedPart*queue
+	}
+	return unchecked < uncheckedPart*queue && g.fits(queue, float64(g.lanes.Own)+unchecked+weight, float64(g.lanes.Others))
 }
 
 // isDominant reports whether an application has more than all others together, and there are others.
@@ -232,15 +238,16 @@ func (g *Group) isDominant(app int) bool {
 	return own > others && others >= forgotten
 }
 
-func (g *Group) hasQueueRoom(dominant bool, weight float64) bool {
-	extra := max(g.charter.BlockInterval.Duration-shortQueue, 0)
+// queue returns the weight that may be unordered in all lanes.
+func (g *Group) queue(dominant bool) float64 {
+	extra := max(g.charter.BlockInterval.Duration-usualInterval, 0)
 	queue := g.speed * (shortQueue + extra).Seconds()
 	if !dominant {
 		long := g.speed * (longQueue + extra).Seconds()
 		offered := g.total + g.refused*float64(g.lanes.Count) // if all doors are like this one
 		queue = max(queue, long*min(max(g.speed*memory.Seconds()/offered, leastPart), 1))
 	}
-	return float64(g.unchecked) < uncheckedPart*queue && g.fits(queue, float64(g.lanes.Own+g.unchecked)+weight, float64(g.lanes.Others))
+	return queue
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.

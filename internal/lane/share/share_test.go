@@ -190,7 +190,7 @@ func TestForgeriesMakeNoPayerHeavy(t *testing.T) {
 
 func TestFewWaitForTheirSignaturesToBeChecked(t *testing.T) {
 	w := newTown(1, 1)
-	w.run(time.Second, singles("ledger", 100), &flow{apps: []string{"exchange"}, rate: speed, forged: true})
+	w.run(time.Second, singles("ledger", 100))
 	group, entered := w.doors[0].Begin(Lanes{Count: 1}, w.now), 0
 	for range speed {
 		if _, ok := group.Enter(format.Address{}, []format.Leg{{App: "exchange"}}, ordinary); ok {
