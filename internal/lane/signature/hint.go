@@ -61,9 +61,13 @@ func fromHint(p *curve.EdwardsPoint, encoded, hint []byte) bool {
 
 // set takes points that come from [decodePoint].
 func (h *Hint) set(r, key *curve.EdwardsPoint) {
+	putX(h[:32], r)
+	putX(h[32:], key)
+}
+
+func putX(half []byte, p *curve.EdwardsPoint) {
 	if sameLayout {
-		copy(h[:32], coordinates(r)[0].Bytes())
-		copy(h[32:], coordinates(key)[0].Bytes())
+		copy(half, coordinates(p)[0].Bytes())
 	}
 }
 

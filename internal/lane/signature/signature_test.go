@@ -76,9 +76,8 @@ func agree(t testing.TB, v *signature.Verifier, txs []*format.Tx, spoil ...func(
 	}
 	for _, spoil := range append(spoil, func(*signature.Hint) {}, negate) {
 		given := pointersTo(slices.Clone(hints))
-		for i, hint := range given {
+		for _, hint := range given {
 			spoil(hint)
-			v.Forget(claims[i].Key)
 		}
 		if v.All(claims, given) != all {
 			t.Fatalf("with hints, All says %v of %d transactions", !all, len(txs))
@@ -267,10 +266,11 @@ func BenchmarkVerify(b *testing.B) {
 				mixed[i] = txs[i]
 			}
 		}
+		var at int
 		run := func(name string, txs []*format.Tx, size int, verify func([]*format.Tx)) {
 			b.Run(fmt.Sprintf("%s/%s/%d", senders, name, size), func(b *testing.B) {
 				b.ReportAllocs()
-				for at := 0; at < b.N; at += size {
+				for at = 0; at < b.N; at += size {
 					verify(txs[at%count:][:size])
 				}
 			})
@@ -286,7 +286,10 @@ func BenchmarkVerify(b *testing.B) {
 			library.Verify(nil)
 		}
 		run("alone", txs, 1, func(txs []*format.Tx) { txs[0].Verify() })
-		for _, size := range []int{16, 64, 128, 256, 1024} {
+		_, made := v.Each(claimsOf(txs))
+		hints := pointersTo(made)
+		for _, size := range []int{16, 64, 128, 256, 1024, 4096} {
+			run("hinted", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), hints[at%count:]) })
 			run("library", txs, size, viaLibrary)
 			run("ours", txs, size, func(txs []*format.Tx) { v.All(claimsOf(txs), nil) })
 		}
