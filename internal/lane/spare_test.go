@@ -87,9 +87,9 @@ func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
 	for _, c := range []struct {
 		proposes             bool
 		perMillisecond, want int
-	}{{false, 10, 210}, {false, 128, voterGroupTxs}, {true, 10, 110}, {true, 128, groupTxs}} {
+	}{{false, 10, 330}, {false, 128, voterGroupTxs}, {true, 10, 110}, {true, 128, groupTxs}} {
 		p, _ := testPool(4)
-		p.proposes = c.proposes
+		p.leads = c.proposes
 		txs := newTxs(c.perMillisecond)
 		var group []*held
 		for at := int64(0); len(group) == 0; at++ {
@@ -106,7 +106,7 @@ func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
 // A third of the lanes is restricted, and a worker never gets to the end of their batches.
 func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *testing.T) {
 	p, roster := testPool(100)
-	p.proposes = false
+	p.proposes, p.leads = false, false
 	txs, groups := newTxs(15), 0
 	for ms := range 1000 {
 		now := epoch.Add(time.Duration(ms) * time.Millisecond)
