@@ -86,6 +86,7 @@ func (p *pools) termsFor(path string) terms {
 func (s *Server) gate(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		growStack(r.ProtoMajor)
 		// From here on each write has a bound of its own, in place of strayTimeout.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // fails only if a decorator hides the connection
 		end, err := door.Begin(r.Context())
@@ -116,6 +117,15 @@ func (s *Server) gate(next http.Handler) http.Handler {
 		}
 		c.finish()
 	})
+}
+
+// growStack gives a call's new goroutine the stack that it will need, while there are few frames to move.
+// Growing it step by step took a quarter of a read's time. The argument keeps the frame from being optimized away.
+//
+//go:noinline
+func growStack(at int) byte {
+	var frame [8 << 10]byte
+	return frame[at%len(frame)]
 }
 
 // serve returns why it refused a call, or nil if next has answered it.
