@@ -66,14 +66,12 @@ func mayPrecedeUse(code string) bool {
 }
 
 func yieldOutput(output Output, yield func(Subject) bool) bool {
-	values, events := output.Lists()
-	for _, value := range values {
-		if !yieldValues(value, yield) {
-			return false
+	b := make([]byte, 0, 256)
+	for item, isEvent := range output.All() {
+		if len(item) <= len(Address{}) {
+			continue
 		}
-	}
-	for _, event := range events {
-		if !yieldCall(event, yield) {
+		if b = append(b[:0], item...); isEvent && !yieldCall(b, yield) || !isEvent && !yieldValues(b, yield) {
 			return false
 		}
 	}

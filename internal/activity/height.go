@@ -96,7 +96,8 @@ func (s *scan) addCut(queues map[string]*queue) error {
 		}
 	}
 	for number, batch := range batches {
-		for _, tx := range batch.Txs {
+		for at, tx := range batch.Txs {
+			order.Expect(batch.Txs[at:])
 			if q := queues[tx.Legs[0].App]; q != nil && len(q.results) > 0 && q.results[0].ID == tx.ID {
 				s.add(tx, &q.results[0], q.next, number)
 				q.results, q.next = q.results[1:], q.next+1

@@ -18,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/prefetch"
 )
 
 const (
@@ -94,7 +95,10 @@ func (r *run) full(postings int) bool { return r.count >= postings || r.last+1-r
 // add adds the postings of the next height, whose keys have no height yet.
 func (r *run) add(postings []posting) {
 	r.last++
-	for _, p := range postings {
+	for i, p := range postings {
+		if ahead := r.buckets[postings[min(i+16, len(postings)-1)].key>>(64-bucketBits)]; len(ahead) > 0 {
+			prefetch.At(&ahead[len(ahead)-1], 2*postingBytes)
+		}
 		p.key |= uint64(r.last - r.first)
 		bucket := &r.buckets[p.key>>(64-bucketBits)]
 		if n := len(*bucket); n == 0 || (*bucket)[n-1] != p {
