@@ -34,7 +34,7 @@ func (x *Executor) announceArrivals(ctx context.Context, group *errgroup.Group) 
 			for wait.Sleep(ctx, askAgainAfter) {
 				wanted, _ := app.Expect(ctx, nil) // Its replica deals with any fault.
 				for wanted && wait.Sleep(ctx, announceEvery) {
-					if items := a.news(x.lanes.Coming(nil)); len(items) > 0 {
+					if items := a.news(x.lanes.Verified()); len(items) > 0 {
 						wanted, _ = app.Expect(ctx, items)
 					}
 				}

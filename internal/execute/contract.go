@@ -64,6 +64,8 @@ type Lanes interface {
 
 	// Coming returns the batches that Cut would name now in a first round, in no order.
 	Coming(below []*format.Batch) []*format.Batch
+	// Verified returns the batches that cuts may soon name, and costs far less than Coming.
+	Verified() []*format.Batch
 
 	// LeftOut returns when the oldest batch arrived that a cut should have had and has not, or the zero time.
 	LeftOut(cut []*format.Batch) time.Time

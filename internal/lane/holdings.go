@@ -47,6 +47,12 @@ type deliveries []delivery
 
 // find returns the place of the first delivery that has at least a sequence number.
 func (ds deliveries) find(seq uint64) (int, bool) {
+	// The newest mostly have no gaps.
+	if last := len(ds) - 1; last >= 0 {
+		if below := ds[last].seq - seq; below <= uint64(last) && ds[last-int(below)].seq == seq {
+			return last - int(below), true
+		}
+	}
 	return slices.BinarySearchFunc(ds, seq, func(d delivery, seq uint64) int { return cmp.Compare(d.seq, seq) })
 }
 
@@ -184,9 +190,11 @@ func (p *pool) judgeLanes(roster genesis.Roster, now time.Time) {
 		p.clearLane(lane, tellers, quorum, now)
 	}
 	// A slow validator is late with all lanes alike, so it is compared with itself.
-	supplied := make([]int64, len(p.lanes))
+	supplied, sorted := make([]int64, len(p.lanes)), make([]time.Duration, len(p.lanes))
 	for _, t := range tellers {
-		usual := slices.Sorted(slices.Values(t.lacks))[p.vacant+(p.seated()-1)/2] // Nothing is lacked of a vacant slot.
+		copy(sorted, t.lacks)
+		slices.Sort(sorted)
+		usual := sorted[p.vacant+(p.seated()-1)/2] // Nothing is lacked of a vacant slot.
 		for lane, lack := range t.lacks {
 			if lack < usual+tardyAfter {
 				supplied[lane] += t.power

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tidewater.example/megablock/format"
@@ -25,14 +26,42 @@ func TestATransactionIsHeldWhileASoundLaneHasItUnordered(t *testing.T) {
 	p.order(1, []*format.Batch{restricted[0], replay[0]})
 	expect("in the honest one alone", true, false)
 	p.order(1000, nil)
-	if len(p.index) > 0 {
-		t.Errorf("%d entries outlive their batches", len(p.index))
+	if p.index.used > 0 {
+		t.Errorf("%d entries outlive their batches", p.index.used)
+	}
+}
+
+func TestTheIndexAgreesWithAMap(t *testing.T) {
+	random, txs := rand.New(rand.NewPCG(1, 1)), newTxs(1000)
+	x, counts, batches := newIndex(), map[format.ID]int{}, make([]*held, 40)
+	for i := range batches {
+		batches[i] = &held{Batch: new(format.Batch)}
+		for range random.IntN(3 * indexAhead) {
+			batches[i].Txs = append(batches[i].Txs, txs[random.IntN(len(txs))])
+		}
+	}
+	for step := range 500 {
+		h, change := batches[random.IntN(len(batches))], 1
+		if h.indexed {
+			x.remove(h)
+			change = -1
+		} else {
+			x.add(h)
+		}
+		for _, tx := range h.Txs {
+			counts[tx.ID] += change
+		}
+		for i, tx := range txs {
+			if x.has(tx.ID) != (counts[tx.ID] > 0) {
+				t.Fatalf("after step %d it is wrong about transaction %d, which is there %d times", step, i, counts[tx.ID])
+			}
+		}
 	}
 }
 
 // BenchmarkIndex times what the index adds to each transaction.
 func BenchmarkIndex(b *testing.B) {
-	x, batches := index{}, make([]*held, 100)
+	x, batches := newIndex(), make([]*held, 100)
 	for i := range batches {
 		batches[i] = &held{Batch: newChain(0, 1, newTxs(100))[0]}
 		x.add(batches[i])

@@ -254,7 +254,7 @@ func (in *intake) endHandOff(tx *format.Tx) {
 //
 // One is lost if no lane shows it although a later batch of ours has been ordered, which takes twice as many trips.
 // That batch left at the time newest. A taker can also show it to us alone, so none waits for more than the patience.
-func (in *intake) takeBack(height format.Height, newest time.Time, shown index) (failed []int) {
+func (in *intake) takeBack(height format.Height, newest time.Time, shown func(format.ID) bool) (failed []int) {
 	in.handOffs = slices.DeleteFunc(in.handOffs, func(h *handOff) bool {
 		stale := height >= h.height+in.limits.patience
 		if !stale && newest.Sub(h.left) < takerWait {
@@ -263,7 +263,7 @@ func (in *intake) takeBack(height format.Height, newest time.Time, shown index) 
 		var lost []*format.Tx
 		h.txs = slices.DeleteFunc(slices.Clone(h.txs), func(tx *format.Tx) bool {
 			_, handed := in.handed[tx.ID]
-			if handed && (stale || shown[indexKey(tx.ID)] == 0) {
+			if handed && (stale || !shown(tx.ID)) {
 				in.endHandOff(tx)
 				lost, handed = append(lost, tx), false
 			}

@@ -94,7 +94,7 @@ func TestADroppedHandOffReturnsOnceALaterBatchIsOrdered(t *testing.T) {
 	in.allowanceAt = left
 	in.admit(txs, make([]error, len(txs)), true)
 	in.divide(left, 0, func() int { return 7 })
-	shown := index{indexKey(txs[0].ID): 1}
+	shown := func(id format.ID) bool { return id == txs[0].ID }
 
 	if failed := in.takeBack(1, left, shown); len(failed)+len(in.bound) > 0 {
 		t.Fatalf("took back %d before the taker could show them, and blamed %v", len(in.bound), failed)

@@ -99,6 +99,8 @@ type stage struct {
 
 func (*stage) Waiting(int, int, []*format.Batch) int { return 0 }
 
+func (*stage) Verified() []*format.Batch { return nil }
+
 func (*stage) Coming([]*format.Batch) []*format.Batch { return nil }
 
 func (s *stage) Cut(int, int, []*format.Batch) format.Cut {
