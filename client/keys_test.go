@@ -2,13 +2,17 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/megablock/client"
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/api/apitest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -76,5 +80,23 @@ func TestForgedReadsOfManyKeysAreCaught(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		n.tellTypeScript(t, "read", apitest.Notes, manyKeys(7), 0)
+	}
+}
+
+// Under load such a height has left the kit's memory, and each key costs up to milliseconds.
+func TestKeysOfAHeightOverTenSecondsOldComeFewAtATime(t *testing.T) {
+	n, _ := written(t)
+	for range 10 * time.Second / genesis.MinBlockInterval {
+		n.Commit(apitest.Plan{})
+	}
+	var replies atomic.Int32
+	n.corrupt(t, lie(func(r *apiv1.QueryResponse) {
+		if replies.Add(1); len(r.Reads) > 32 {
+			t.Errorf("one call has read %d keys", len(r.Reads))
+		}
+	}))
+	answers, err := n.client().ReadKeys(t.Context(), apitest.Notes, manyKeys(40), client.ReadOptions{Height: 2, Route: fromFirst})
+	if err := errors.Join(err, checkManyKeys(answers, 40, 2, "old")); err != nil || replies.Load() == 0 {
+		t.Errorf("after %d replies: %v", replies.Load(), err)
 	}
 }

@@ -31,7 +31,7 @@ const (
 	legCost   = 500 * time.Microsecond
 	// keyCost is that of proving one of many keys, and of checking the proof.
 	keyCost = 25 * time.Microsecond
-	// pastQueryCost is that of a query at a height which the kit reads from its disk.
+	// pastQueryCost is that of a query at a height which the kit may read from its disk.
 	pastQueryCost = 4 * time.Millisecond
 	// replyByteCost is that of sending a byte, which comes after the turn.
 	replyByteCost = 2 * time.Nanosecond

@@ -166,7 +166,7 @@ func (s *Server) landedAt(height format.Height) bool {
 // a moment ago, and if that is gone then the application is restarting or ahead: nothing was pruned.
 func (s *Server) query(ctx context.Context, part format.Part, question protocol.QueryRequest, exact bool) (answer protocol.QueryResponse, err error) {
 	cost := queryCost + time.Duration(len(question.Keys))*keyCost
-	if question.Height+s.genesis.ReadHeights() < s.height() {
+	if question.Height+max(s.genesis.PromisedHeights(), s.genesis.ReadHeights()/3) < s.height() { // Under load the kit has no more in memory.
 		question.Keys = question.Keys[:min(len(question.Keys), maxPastKeys)]
 		cost = time.Duration(max(len(question.Keys), 1)) * pastQueryCost
 	}

@@ -49,7 +49,7 @@ A pool of gRPC streams was not built: by the profile it would save three fifths 
 **Reading ahead** also woke four threads every 15 ms for a few hundred keys. A call now begins with one reader, and takes more only after a slow turn. No benchmark times that part.
 
 **Past heights.** We first kept only 64 in memory. But an export of an older one would then rebuild its whole tree, which any peer could ask for, and 64 short heights are too brief for an importer. So the limit is in bytes, with 10 s at least.
-Under load, a snapshot must now begin within those 10 s. A read between 10 and 30 s back goes to the log, though the API still charges it as a recent one.
+Under load, a snapshot must now begin within those 10 s. An older read goes to the log, so the API now charges for that from 10 s on.
 
 **Change 7** came from a surprise: `peak.json`'s two million accounts were just over the exchange's memory. Reading ahead took 3% of the applications' CPU there, and announcing to them 1 to 8% of the node's.
 
