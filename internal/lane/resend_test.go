@@ -38,7 +38,9 @@ func TestSlowHeightsDoNotPutOffAReminder(t *testing.T) {
 	onStage(t, 4, func(t *testing.T, s *stage) {
 		own, _ := s.withheld(0, 1)
 		s.receiveBatch(0, own[0].Bytes)
+		s.mu.Lock()
 		s.pool.limits.patience = 4 * stuckAfter
+		s.mu.Unlock()
 		for height := range format.Height(stuckAfter) {
 			time.Sleep(remindPeriod / 2)
 			s.Ordered(height+1, nil)
