@@ -248,7 +248,8 @@ func BenchmarkPage(b *testing.B) {
 		x.save(r)
 		x.runs = append(x.runs, r)
 	}
-	for name, first := range map[string]int{"twenty in all runs": 0, "none": f.accounts, "twenty, cold": 0, "none, cold": f.accounts} {
+	for i, name := range []string{"twenty in all runs", "none", "twenty, cold", "none, cold"} {
+		first := i % 2 * f.accounts
 		b.Run(name, func(b *testing.B) {
 			var times []time.Duration
 			entries := 0

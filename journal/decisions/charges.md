@@ -38,6 +38,20 @@ The model needs every cut. Up to 50,000 a second the checker takes both the cut 
 | Pages of 32 rows, not 256 | 0.45 MB less is allocated for that cut. |
 | A bit for each account that has a row, and for each that has new keys | Lookups fell from 3.1% of the node's CPU under steady.json to 0.5% under bank.json. |
 
+Bugs planted by hand in the node's ordering each failed `banked.json`: a reference that is not noted, a party's keys unchecked, and credit taken beside the quota.
+
+## steady.json
+
+`--shorten 15 --validators 4 --cores 4 --client shipped`, three rounds in turn on a 32-core virtual machine. Its host took much of its time in all but be37683's second run, so **these cannot show a difference of 5%.**
+
+| Node | p99, ms | CPU, µs a transaction | Yardstick |
+|---|---|---|---|
+| be37683 | 1,170, 380, 720 | 82, 59, 83 | 90, 72, 89 |
+| d6e7ff1f | 398, 505, 575 | 59, 62, 81 | 87, 84, 90 |
+| d6e7ff1f with `--free` | 390, 680, 525 | 55, 82, 78 | 67, 89, 91 |
+
+With charges a validator held 100 to 160 MiB more. Each of its 13 processes reads 61,000 founders from the genesis, which may be why.
+
 ## A flood at default prices
 
 Two validators on a busy machine got 2,000 transfers a second from fresh keys for 40 s, through the Go client. Of 80,020, 1,976 ran. Another 5,434 signings were ordered and then refused. A founder's 321 bundles all applied, with a p99 of 141 ms.

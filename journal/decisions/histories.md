@@ -24,7 +24,7 @@ A posting names the batch, so an entry parses one batch and not a cut. The newes
 ## Figures
 
 `go test ./internal/activity -run xxx -bench Page -runs 160 -benchtime 500x`: 160 full runs, as 100 million transactions make. Each has two real heights of 3,750 transactions, and random postings for the rest.
-The files were in the page cache, and the machine of 32 cores had a load of 50 to 100. A cold disk was not measured, nor the API's share.
+The files were in the page cache, and the machine of 32 cores had a load of 50 to 100. The API's share was not measured.
 
 | Search in a file | An account with nothing, mean | 18 entries from all runs, mean | Its p99 |
 |---|---|---|---|
@@ -32,6 +32,19 @@ The files were in the page cache, and the machine of 32 cores had a load of 50 t
 | By interpolation, and every third step by halves | 2.2 ms | 8.7 ms | 20.2 ms |
 
 In a profile of steady.json at 15,000 a second on two validators, the index took 1.2 µs a transaction, or 1.6% of the node.
+
+### A cold disk
+
+The benchmark's cold cases drop all files from the page cache before each page. A page then waited for each run and each entry in turn. It now searches 1, 4, 16 and then 32 runs at once, and loads 8 entries at once.
+These are single runs on four processors of the same machine, at a load of 75 to 350. History held 1.2 million real transactions, since 100 million take over 20 GB.
+
+| p50 and p99, ms | An account with nothing | 18 entries from all runs |
+|---|---|---|
+| Cold, in turn | 59, 127 | 80, 186 |
+| Cold, side by side, in two runs | 19, 51; 18, 50 | 49, 121; 34, 72 |
+| Warm, side by side | | 9.2, 28 |
+
+So the median is under 20 ms only while the files are cached. A quiet machine was not measured.
 
 ## What failed
 
