@@ -76,7 +76,7 @@ func (s *session) reviewProposer() {
 }
 
 // complain passes the turn that the proposer of another has at the next height. As ever,
-// that counts only if a quorum does so, or the proposer itself.
+// that counts only if over three fifths do so, or the proposer itself.
 func (e *Engine) complain(turn wire.Turn, reason string) {
 	if next, stays := e.proposers.again(turn); stays && e.roster().order.Len() > 1 {
 		e.metrics.complaints.WithLabelValues(reason).Inc()

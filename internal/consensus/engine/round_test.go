@@ -7,6 +7,7 @@ import (
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
+	"tidewater.example/megablock/internal/mesh"
 )
 
 var (
@@ -258,6 +259,33 @@ func TestAVoterThatLacksAPolkaFirstAsksOneThatHasIt(t *testing.T) {
 		s.pass(new(budget.Meter).VotesDue() + repairTick)
 		if asked := s.takeAsked(); !slices.Contains(asked, 17) {
 			t.Errorf("it has asked %v", asked)
+		}
+	})
+}
+
+func TestAVoterThatLacksTheProposalAsksOneThatHasPrevotedForIt(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		other := without([]int{1, 2}, s.proposers.of(wire.Turn{Height: 1}))[0]
+		s.vote(0, signer.Prevote, signer.Block{Parts: 1}, other)
+		s.takeAsked()
+		if s.pass(repairTick); !slices.Contains(s.takeAsked(), mesh.Peer(other)) {
+			t.Error("it has not asked")
+		}
+	})
+}
+
+// The faulty pass nothing, and one honest validator is too far behind to.
+func TestOverThreeFifthsCanPassATurn(t *testing.T) {
+	onStage(t, 16, func(t *testing.T, s *stage) {
+		turn, count := wire.Turn{Height: 2}, 0
+		for validator := 1; validator < 16; validator++ {
+			if validator != s.proposers.of(turn) {
+				s.deliver(validator, wire.PassTopic, turn.Append(nil))
+				count++
+			}
+			if _, passed := s.inbox.proposal(turn); passed != (count >= 10) {
+				t.Errorf("after %d passes, passed is %t", count, passed)
+			}
 		}
 	})
 }
