@@ -91,6 +91,7 @@
 - [signer](signer.md): Never signing twice
 - [signers](signers.md): Parties, replaced keys, references and offline signing
 - [simulation](simulation.md): The simulation
+- [slow-machines](slow-machines.md): Slow machines as proposers and as needed voters
 - [spare-time](spare-time.md): Signatures in spare time
 - [sql-index](sql-index.md): The SQL index: whole heights, in the database's own transactions
 - [standard-doors](standard-doors.md): Standard doors and packages
