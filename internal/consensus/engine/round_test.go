@@ -7,7 +7,6 @@ import (
 	"tidewater.example/megablock/internal/consensus/budget"
 	"tidewater.example/megablock/internal/consensus/engine/wire"
 	"tidewater.example/megablock/internal/consensus/signer"
-	"tidewater.example/megablock/internal/mesh"
 )
 
 var (
@@ -265,11 +264,12 @@ func TestAVoterThatLacksAPolkaFirstAsksOneThatHasIt(t *testing.T) {
 
 func TestAVoterThatLacksTheProposalAsksOneThatHasPrevotedForIt(t *testing.T) {
 	onStage(t, 7, func(t *testing.T, s *stage) {
-		other := without([]int{1, 2}, s.proposers.of(wire.Turn{Height: 1}))[0]
-		s.vote(0, signer.Prevote, signer.Block{Parts: 1}, other)
+		others := without([]int{1, 2, 3, 4}, s.proposers.of(wire.Turn{Height: 1}))[:3]
+		s.vote(0, signer.Prevote, signer.Block{Parts: 1}, others...)
 		s.takeAsked()
-		if s.pass(repairTick); !slices.Contains(s.takeAsked(), mesh.Peer(other)) {
-			t.Error("it has not asked")
+		s.pass(repairTick)
+		if asked := s.takeAsked(); len(asked) != 1 || !slices.Contains(others, int(asked[0])) {
+			t.Errorf("it has asked %v", asked)
 		}
 	})
 }
