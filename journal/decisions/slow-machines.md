@@ -26,7 +26,7 @@ Each figure below is the median p99 of 4 to 6 seeds in fake time, in ms. Runs of
 | A new proposer's first build begins sooner | `calm` | 589 | 570 |
 | A voter that lacks a polka asks one who has precommitted | `outnumber` | 4,624 | 2,332 |
 | It also asks whoever last helped | `outnumber` | 2,332 | 1,875 |
-| A voter that lacks the proposal asks one who has prevoted | `stingy` | 4,284 | 1,991 |
+| A voter that lacks the proposal asks a prevoter, once a third has prevoted | `stingy` | 4,284 | 3,135 |
 | A proposer is late after one build's time, and not two | `dawdle` | 2,470 | 1,868 |
 | Over three fifths can pass a turn, and not only a quorum | `dawdle` | 1,868 | 1,568 |
 
@@ -38,6 +38,7 @@ Both sides of the first row had lagging validators decline without a limit of ti
 - **Step times.** The threshold is 1.2 times the median and 2 ms. It comes from the calm phases of the eight-core run: proposers under 1.2 times had a p99 of about 515, and those over the threshold about 620.
   About one validator in nine was over it. A turn that is passed costs a trip at each of two heights, so a lower threshold would lose more than it gains. The rig's proposers differ less than real ones.
   A third that lies can move the median to the honest validators' first quartile, and so gain some terms as deputies.
+- **Asking prevoters** was measured together with the row below it. On any one validator's word it gave 1,991 by itself, and 2,442 with that row. But a test demands that one vote causes no ask.
 - **Three fifths** gained nothing by itself (2,892), since nobody found the proposer late. It differs from a quorum only among larger sets. Its price is that two fifths of the honest power, and not half, can be misled into passing a turn.
 
 Two mends have tests and no figure. Legs are blamed for a copy's lateness only once they have run for longer than the whole sub-block should take. An owner reminds its peers of a batch after a second and four heights, however slow those are.
@@ -55,6 +56,16 @@ Two mends have tests and no figure. Legs are blamed for a copy's lateness only o
 **Not kept, though it gained:** the second round's proposer need not wait for the nil votes of a turn that was passed ([patch](slow-machines-early-round.patch)).
 With `-slowness 0.4 -steal 1.1 -stall 20ms -seconds 20`, which resembles the eight-core run, `paused` went from 1,077 to 923, and calm did not gain.
 But a key that has lost its record relies on nobody entering a round before a quorum has finished the last, so **the patch is unsafe** until the recovery and its models change with it.
+
+## With 100 validators
+
+These are single runs without the table's last three rows, and without `-among` and `-packet`.
+
+| Machines | Fault | Before | After | Goal |
+|---|---|---|---|---|
+| `-steal 1.2` | `paused` | 2,770 (15 s) | 1,951; 2,132 | 1,500 |
+| `-steal 1.2` | `withhold`, 17 s | 3,257 | 2,796 | 1,500 |
+| `-slowness 0.55 -steal 0.1` | `paused` | | 537 | 800 |
 
 ## What is left
 
