@@ -19,6 +19,7 @@
 - [changes-under-load](changes-under-load.md): Amendments under load
 - [charges](charges.md): Charges on every new network
 - [charter](charter.md): The charter, the council and the table of rows
+- [cheap-returns](cheap-returns.md): A return must cost less than the absence
 - [checker](checker.md): The checker
 - [client-routing](client-routing.md): Where a client sends, and when it sends again
 - [client-survey](client-survey.md): How a client learns that a transaction is lost

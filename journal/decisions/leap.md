@@ -9,7 +9,7 @@ by two new calls, `Writes` and `Apply`. The node seals the result, and commits i
 | Question | Chosen | Other ways, and why not |
 |---|---|---|
 | Who serves the pages? | One peer for each application, and up to three in turn | Pages from many peers are quicker, but only the root checks them, so a wrong one names nobody. A page could carry the hashes of its subtrees. |
-| The log has only saved heights | The peer saves at once, at most five times as often as usual | Leaping to a height of 5 s ago leaves 150,000 transactions to replay. Waiting for the save costs 2.5 s on average. |
+| The log has only saved heights | The peer saves at once, at most five times as often as usual. [It now merges them from memory](cheap-returns.md). | Leaping to a height of 5 s ago leaves 150,000 transactions to replay. Waiting for the save costs 2.5 s on average. |
 | The copy's own state is wrong | It is compared with its certificate first, and imports | Otherwise it blames three honest peers. |
 | Merged writes cached at fixed heights | Not built | Each returning node has its own first height, and 33 merges spread over 67 peers. |
 

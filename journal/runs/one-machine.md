@@ -35,7 +35,7 @@ In the node's profile, signatures take 47%, the lanes 7%, and Go's scheduler and
 - **The first run at this size was the worst or next to it on every machine.** We think that it pays for fresh pages. A validator grows by 50 MB a second in its first half minute, and on a like machine the first touch of a page cost 9 µs, against 2.3 later.
 - **`waking` failed in every run**, also after a `starved` of 905. The chain settles 13,000 to 17,000 a second from the moment that the four return, and they need 7 to 14 s to be back.
   The median validator uses at most a fifth more cores than before. In a smaller rig a height took two rounds, and the steps of the applications that served the leap took three times as long.
-  The cause is not known. Suspects are the merges for `Writes`, which run at full priority, and the turns of returning proposers. Start here.
+  [The cause was the merges for `Writes`](../decisions/cheap-returns.md).
 
 ## The others, at `b0db027d`
 
