@@ -57,7 +57,8 @@ In `TestBadDay` on 31 validators, with the first constants, `paused` had no refu
 
 ## What failed
 
-- **Shrinking the long queue by the part that it refuses** fed on itself. After an outage of 10 s the p99 was 14.3 s, against 12.2. It now shrinks only by what is offered beyond the speed.
+- **Shrinking the long queue by the part that it refuses** fed on itself. After an outage of 10 s the p99 was 14.3 s, against 12.2.
+- **Shrinking it by what is offered beyond the speed** (6888ba18) counts retries as offers. `starved.json` then settled 25,000 a second in small cuts, with a p99 of 49 s. A queue of 0.36 s on two cores allows just that rate. The queue no longer shrinks.
 - **Leaving out lanes that cuts pass by** let every door believe that it was alone once all lanes were late. Their batches now count when they are ordered.
 - **Counting bytes in full** made a bundle cost nearly two singles, which put `pool.json` at its assured rate.
 - **Retries that earn 1.5 a receipt, and a timer of 12 s,** kept the network full. New requests had a p99 of 24.6 s after the flood. Earning by the receipt's delay, with no timer, gave 1.6 s while 700,000 old ones drained (on two cores, not one).

@@ -32,9 +32,6 @@ const (
 	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the usual one.
 	longQueue, shortQueue = 800 * time.Millisecond, 100 * time.Millisecond
 	usualInterval         = 125 * time.Millisecond
-	// The long queue is for stalls and bursts. In an overload it would only make heights slow, so it
-	// shrinks by as much as it is offered more than the speed, but no further than to leastPart.
-	leastPart = 0.45
 	// uncheckedPart is the part of a queue that may wait for its signature check. Forgeries fill no other.
 	uncheckedPart = 1.0 / 8
 	// reservePart is what light payers may add to an application that is being refused.
@@ -52,7 +49,6 @@ type Door struct {
 	parts   map[string]int
 	apps    [elsewhere + 1]usage
 	faded   time.Time
-	refused float64 // lately, by the long queue
 
 	unchecked int // has entered and not left
 	seed      maphash.Seed
@@ -105,7 +101,7 @@ func (d *Door) fade(now time.Time) {
 		return
 	}
 	left := fading(now.Sub(d.faded))
-	d.faded, d.refused = now, max(d.refused*left-forgotten, 0)
+	d.faded = now
 	for i := range d.apps {
 		u := &d.apps[i]
 		if u.here, u.reserve, u.others = u.here*left, u.reserve*left, u.others*left; u.here+math.Abs(u.others) < forgotten {
@@ -157,7 +153,6 @@ type Group struct {
 	*Door
 	lanes Lanes
 	level float64 // the usage that is assured for each unit of share
-	total float64 // of all applications
 	used  float64 // the same, each divided by its share
 
 	entered []entry
@@ -175,7 +170,6 @@ func (d *Door) Begin(lanes Lanes, now time.Time) *Group {
 	active, shares := make([]*usage, 0, len(d.apps)), 0.0
 	for i := range d.apps {
 		if u := &d.apps[i]; u.all() > 0 {
-			g.total += u.all()
 			if active, shares = append(active, u), shares+u.share; i != elsewhere {
 				g.used += u.all() / u.share
 			}
@@ -199,11 +193,7 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	app, w := g.busiest(legs), float64(weight)
 	u, slot := &g.apps[app], g.slot(app, sender)
 	p := &g.payers[slot]
-	dominant := g.isDominant(app)
-	if !g.hasRoom(u, dominant, w) {
-		if !dominant {
-			g.refused += w
-		}
+	if !g.hasRoom(u, g.isDominant(app), w) {
 		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
 		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.provenBy(g.faded)+w > left/2 {
 			return g.charter.Tenant(format.Part(app)).Name, false
@@ -241,13 +231,10 @@ func (g *Group) isDominant(app int) bool {
 // queue returns the weight that may be unordered in all lanes.
 func (g *Group) queue(dominant bool) float64 {
 	extra := max(g.charter.BlockInterval.Duration-usualInterval, 0)
-	queue := g.speed * (shortQueue + extra).Seconds()
-	if !dominant {
-		long := g.speed * (longQueue + extra).Seconds()
-		offered := g.total + g.refused*float64(g.lanes.Count) // if all doors are like this one
-		queue = max(queue, long*min(max(g.speed*memory.Seconds()/offered, leastPart), 1))
+	if dominant {
+		return g.speed * (shortQueue + extra).Seconds()
 	}
-	return queue
+	return g.speed * (longQueue + extra).Seconds()
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.
