@@ -31,7 +31,7 @@ func main() {
 	}
 	cobra.EnableCommandSorting = false
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), validatorCommand(), applicationsCommand(), clientCommand(), mergeCommand(), hookedAppCommand(), byzantineNodeCommand())
+	root.AddCommand(runCommand(), validatorCommand(), applicationsCommand(), followersCommand(), clientCommand(), mergeCommand(), hookedAppCommand(), byzantineNodeCommand())
 	err := root.ExecuteContext(untilSignal())
 	if verdict, ok := errors.AsType[verdictError](err); ok {
 		os.Exit(report.Verdict(verdict).ExitCode())

@@ -38,6 +38,7 @@ const (
 type part struct {
 	options
 	validators     []int
+	followers      []int
 	applicationsOf []int
 	clients        bool
 	share, shares  int
@@ -59,8 +60,8 @@ type part struct {
 // local reports whether the whole run is on this machine.
 func (p *part) local() bool { return p.hosts == nil }
 
-// hosted returns the validators whose processes run here.
-func (p *part) hosted() []int { return slices.Concat(p.validators, p.applicationsOf) }
+// hosted returns the nodes whose processes run here.
+func (p *part) hosted() []int { return slices.Concat(p.nodes(), p.applicationsOf) }
 
 // name returns what a report calls this machine.
 func (p *part) name() string {
@@ -69,8 +70,8 @@ func (p *part) name() string {
 		return "this machine"
 	case p.clients:
 		return fmt.Sprint("client ", p.share)
-	case len(p.validators) > 0:
-		return fmt.Sprint("validator ", p.validators[0])
+	case len(p.nodes()) > 0:
+		return p.workload.NodeName(p.nodes()[0])
 	}
 	return fmt.Sprint("applications ", p.applicationsOf)
 }
@@ -219,7 +220,11 @@ func (p *part) cleanUp() error {
 	var errs []error
 	for _, keeper := range p.keepers {
 		rec, err := keeper.Close()
-		p.record.Validators, errs = append(p.record.Validators, rec), append(errs, err)
+		if errs = append(errs, err); rec.Index < p.workload.Nodes() {
+			p.record.Validators = append(p.record.Validators, rec)
+		} else {
+			p.record.Followers = append(p.record.Followers, rec)
+		}
 	}
 	for _, applications := range p.applications {
 		p.record.Applications = append(p.record.Applications, applications.Close())

@@ -22,9 +22,10 @@ import (
 // A clientSide is this machine's clients, one for each of its regions, and
 // the witness of what they do.
 type clientSide struct {
-	clients []*client.Client
-	witness record.Witness
-	home    config.Home
+	clients     []*client.Client
+	ofFollowers *client.Client // or nil
+	witness     record.Witness
+	home        config.Home
 }
 
 func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clientSide, error) {
@@ -38,6 +39,9 @@ func (p *part) newClientSide(ctx context.Context, beside *errgroup.Group) (*clie
 	}
 	side := &clientSide{home: home}
 	if side.witness, err = p.newWitness(g); err != nil {
+		return nil, err
+	}
+	if err := p.dialFollowers(ctx, side, g); err != nil {
 		return nil, err
 	}
 	for _, region := range p.regions() {
@@ -90,7 +94,7 @@ func (s *clientSide) close() {
 func (p *part) send(ctx context.Context, beside *errgroup.Group, side *clientSide, progress io.Writer) error {
 	generator := load.New(load.Config{
 		Workload: p.workload, Genesis: p.plan.Network.Genesis, Accounts: p.accounts, Share: p.share, Shares: p.shares,
-		Clients: side.clients, Mode: p.workload.Client, Timeline: p.timeline, Witness: side.witness,
+		Clients: side.clients, OfFollowers: side.ofFollowers, Mode: p.workload.Client, Timeline: p.timeline, Witness: side.witness,
 	})
 	beside.Go(func() error {
 		if err := side.witness.Run(ctx); ctx.Err() == nil {

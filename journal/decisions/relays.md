@@ -25,8 +25,12 @@
 `go test ./e2e/followers -run MoveOn -v -followers 60`: four validators with eight seats, on a busy machine, at some tens of transactions a second, in blocks of 200 ms.
 Followers were no height behind at the median, and one at the 99th percentile. The fifth that fed the most was killed, and one more was paused. The rest were within five heights after 7.3 s, while a dead follower's seat was kept for 4 s. Once a seat ended with its link, that took 1.2 s. Each is one run.
 
+`trial run workloads/followers.json --shorten 10`, once, on 32 cores that other work overloaded: 60 followers at 500 transactions a second served 25,000 verified keys a second, all equal to the model's.
+The generator was late in three phases, so the run does not count. With a fifth killed, none of the rest was out of a second of the tip for over 0.5 s, and among nine liars none was at all. The killed were back in 6 s.
+A follower with twelve applications took 0.2 cores, and its 13 processes 990 MiB, which counts shared pages in each.
+
 ## What is left
 
-- `trial` has no followers, so none of this was measured at full load, nor with 1,000 nodes.
+- None of this was measured at full load, nor with 1,000 nodes.
 - A pass cannot be revoked, and a follower does not renew it by itself.
-- Followers of chosen applications only are not built. Catch-up's net writes are the data that they need, and results would have to come with those.
+- Followers of chosen applications only are not built. They could run those, and fetch the others' results as a node does for an application that is down.

@@ -15,6 +15,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
+	"io/fs"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net/http"
@@ -80,6 +82,9 @@ func Run(ctx context.Context, home config.Home, panel *hook.Panel, log *slog.Log
 		return err
 	}
 	key, err := keyfile.Load(home.ConsensusKeyFile())
+	if errors.Is(err, fs.ErrNotExist) { // A follower forges votes with the key that it has.
+		key, err = keyfile.Load(home.NodeKeyFile())
+	}
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type intent struct {
 	// Or a read:
 	read workload.ReadKind
 	app  workload.App
-	key  []byte
+	keys [][]byte
 	back format.Height
 }
 
@@ -127,6 +127,9 @@ func newDrawer(w *workload.Workload, s workload.Stream, phase string, accounts [
 		accounts: accounts, watched: w.Watched(accounts),
 	}
 	d.entry, _ = w.Members(s.Entry, phase)
+	for i := 0; s.Entry.OfFollowers() && i < len(d.entry); i++ {
+		d.entry[i] -= w.Nodes() // Their client has no other endpoints.
+	}
 	for _, payload := range s.Payload {
 		d.payloads.add(int(payload[0]), payload[1])
 	}
@@ -230,7 +233,10 @@ func (d *drawer) question(at time.Duration) intent {
 	}
 	if q.read == workload.ReadSession || q.read == workload.ReadAtHeight {
 		q.app = d.mix.draw(d.rand)
-		q.apps, q.key = workload.AppsOf(q.app), d.maker.Key(traffic.App(q.app), d.targets.Pick(d.rand, at))
+		q.apps = workload.AppsOf(q.app)
+		for range max(d.Keys, 1) {
+			q.keys = append(q.keys, d.maker.Key(traffic.App(q.app), d.targets.Pick(d.rand, at)))
+		}
 	}
 	return q
 }

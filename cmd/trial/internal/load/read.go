@@ -27,18 +27,24 @@ func (r *request) startRead(ctx context.Context) {
 		defer over()
 		defer w.pending.Add(-1)
 		defer w.reads.Add(-1)
-		read, err := r.ask(ctx, seen)
+		read, values, err := r.ask(ctx, seen)
 		if err != nil {
 			w.book.setback(r, "ended without an answer", false)
 			return
 		}
 		w.book.answered(r, answer{}, w.Timeline.Now())
-		w.Witness.Read(read)
+		if values == nil {
+			w.Witness.Read(read)
+		}
+		for i, answer := range values {
+			read.Key, read.Height, read.Value = r.keys[i], answer.Height, answer.Value
+			w.Witness.Read(read)
+		}
 	})
 }
 
-// ask makes the read, for a generator that has seen the given height.
-func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read, err error) {
+// ask makes the read, for a generator that has seen the given height. For a read of keys it returns their values apart.
+func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read, values []client.Answer, err error) {
 	w := r.worker
 	past := seen - min(r.back, seen-1) // the genesis has no certificate
 	if r.read == workload.ReadAtHeight || r.read == workload.ReadRoots {
@@ -51,14 +57,14 @@ func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read
 	case workload.ReadRoots:
 		certificate, err := w.client.Roots(ctx, options)
 		if err != nil {
-			return read, err
+			return read, nil, err
 		}
 		read.Height, read.Manifest = certificate.Manifest.Height, certificate.Manifest
 	case workload.ReadReceipt:
 		read.ID = w.earlier.pick(past, r.salt)
 		fate, err := w.client.Lookup(ctx, read.ID, options)
 		if err != nil {
-			return read, err
+			return read, nil, err
 		}
 		read.Height, read.Unsettled = fate.Height, fate.Certain && fate.State < client.Final
 		if fate.Receipt != nil {
@@ -66,14 +72,17 @@ func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read
 			w.receive(fate.Receipt)
 		}
 	default:
-		read.App, read.Key = w.Genesis.Applications[r.app].Name, r.key
-		answer, err := w.client.Query(ctx, client.Query{Application: read.App, Key: read.Key}, options)
-		if err != nil {
-			return read, err
+		if read.App = w.Genesis.Applications[r.app].Name; len(r.keys) > 1 {
+			values, err = w.client.ReadKeys(ctx, read.App, r.keys, options)
+			return read, values, err
 		}
-		read.Height, read.Value = answer.Height, answer.Value
+		answer, err := w.client.Query(ctx, client.Query{Application: read.App, Key: r.keys[0]}, options)
+		if err != nil {
+			return read, nil, err
+		}
+		values = append(values, *answer)
 	}
-	return read, nil
+	return read, values, nil
 }
 
 // samplesPerHeight is how many of the requests sent at one height can be looked up.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"tidewater.example/megablock/cmd/trial/internal/workload"
@@ -24,6 +25,7 @@ type Record struct {
 	Run          Run
 	Clients      []Client
 	Validators   []Validator
+	Followers    []Validator // whose indices go on from the validators'
 	Applications []Applications
 	Machines     []Machine
 	// VerifyMicros samples the CPU cost of one crypto/ed25519 verification
@@ -32,6 +34,9 @@ type Record struct {
 	// Findings are those of the machine as a whole, such as a failure to start.
 	Findings
 }
+
+// Nodes returns the records of the validators and the followers.
+func (r *Record) Nodes() []Validator { return slices.Concat(r.Validators, r.Followers) }
 
 // A Run is what all records of one run have in common.
 type Run struct {
@@ -247,6 +252,7 @@ func Load(paths ...string) (*Record, error) {
 		merged.Clients = append(merged.Clients, r.Clients...)
 		merged.Validators = append(merged.Validators, r.Validators...)
 		merged.Applications = append(merged.Applications, r.Applications...)
+		merged.Followers = append(merged.Followers, r.Followers...)
 		merged.Machines = append(merged.Machines, r.Machines...)
 		merged.VerifyMicros = append(merged.VerifyMicros, r.VerifyMicros...)
 		merged.Add(r.Findings)

@@ -22,7 +22,7 @@ func (r *run) checks(p int) []Check {
 		if !c.Selects(r.Phases[p].Name) {
 			continue
 		}
-		for _, result := range slices.Concat(r.requestLimits(p, c), r.validatorLimits(p, c), r.ratioLimit(p, c)) {
+		for _, result := range slices.Concat(r.requestLimits(p, c), r.validatorLimits(p, c), r.ratioLimit(p, c), r.followerLimits(p, c)) {
 			result.Phase, result.Selection = r.Phases[p].Name, describe(c)
 			result.Advisory = r.planned[p] >= r.advisoryFrom
 			results = append(results, result)

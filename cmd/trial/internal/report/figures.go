@@ -47,6 +47,7 @@ func (r *run) phase(p int) Phase {
 	f.Attempts = ratio(float64(all.Attempts+reads.Attempts), float64(all.Sent+reads.Sent))
 	f.TxAttempts = ratio(float64(all.Attempts), float64(all.Sent))
 	f.ReadAttempts = ratio(float64(reads.Attempts), float64(reads.Sent))
+	f.Followers = r.followers(p, 0)
 	f.WorstP99 = Number(worstP99(cells, isTransaction, false))
 	f.Machines, f.TrialCPU = r.machines(p, all.Sent)
 	f.ProbesPerSecond = r.probeRate(p)
@@ -185,8 +186,11 @@ func (r *run) faults() (faults []Fault) {
 				Heights: uint64(r.newestAt(max(real.from, real.to)) - r.newestAt(real.from)), Deeds: map[string]uint64{},
 			}
 			f.Validators = r.Holders(fault.Who, p)
+			if fault.Who.OfFollowers() {
+				f.Validators, f.Followers = nil, len(f.Validators)
+			}
 			var total uint64
-			for _, v := range r.rec.Validators {
+			for _, v := range r.rec.Nodes() {
 				for _, s := range v.Strikes {
 					if s.Phase == p && s.Index == i {
 						f.Deeds[s.Deed] += s.Count
@@ -209,7 +213,11 @@ func (r *run) timeToRejoin(v record.Validator, strike record.Strike) Number {
 		return 0
 	}
 	after := samplesIn(v, span{strike.Ended, never - 1})
-	if i := slices.IndexFunc(after, r.keepsUp); i >= 0 {
+	back := r.keepsUp
+	if v.Index >= r.Nodes() {
+		back = r.abreast
+	}
+	if i := slices.IndexFunc(after, back); i >= 0 {
 		return seconds(after[i].At() - strike.Ended)
 	}
 	return Number(math.Inf(1))

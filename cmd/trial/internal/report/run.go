@@ -54,7 +54,7 @@ func newRun(w *workload.Workload, rec *record.Record, remoteApplications bool) *
 		}
 	}
 	slices.SortFunc(r.cells, func(a, b record.Cell) int { return cmp.Compare(a.Slot, b.Slot) })
-	for _, v := range rec.Validators {
+	for _, v := range rec.Nodes() {
 		r.findings.Add(v.Findings)
 		r.stalls = append(r.stalls, v.Spikes...)
 	}
@@ -102,7 +102,7 @@ func (r *run) whole() bool { return len(r.planned) == len(r.Phases)+1 }
 
 // callRoll insists on exactly one record from each part.
 func (r *run) callRoll(remoteApplications bool) {
-	shares, validators := make([]int, 1), make([]int, r.Nodes())
+	shares, validators := make([]int, 1), make([]int, r.Nodes()+r.Followers)
 	for _, c := range r.rec.Clients {
 		if c.Shares != r.rec.Clients[0].Shares {
 			r.lapse(-1, "client share %d divided the load by %d, and another by %d", c.Share, c.Shares, r.rec.Clients[0].Shares)
@@ -110,7 +110,7 @@ func (r *run) callRoll(remoteApplications bool) {
 		shares = append(shares, make([]int, max(0, c.Shares-len(shares)))...)
 		shares[c.Share]++
 	}
-	for _, v := range r.rec.Validators {
+	for _, v := range r.rec.Nodes() {
 		validators[v.Index]++
 	}
 	var applications []int
@@ -123,7 +123,7 @@ func (r *run) callRoll(remoteApplications bool) {
 	for _, part := range []struct {
 		name   string
 		counts []int
-	}{{"client shares", shares}, {"validators", validators}, {"the applications of validators", applications}} {
+	}{{"client shares", shares}, {"validators", validators[:r.Nodes()]}, {"followers", validators[r.Nodes():]}, {"the applications of validators", applications}} {
 		var wrong []int
 		for i, count := range part.counts {
 			if count != 1 {
@@ -141,7 +141,7 @@ func (r *run) callRoll(remoteApplications bool) {
 
 // findStrikes finds when each fault held on every machine at once.
 func (r *run) findStrikes() {
-	for _, v := range r.rec.Validators {
+	for _, v := range r.rec.Nodes() {
 		for _, s := range v.Strikes {
 			entry := schedule.Entry{Phase: s.Phase, Index: s.Index}
 			all, known := r.struck[entry]
@@ -302,8 +302,8 @@ func (r *run) compareRoots() {
 		claim(fmt.Sprint("client ", c.Share), c.Roots)
 	}
 	heard := false
-	for _, v := range r.rec.Validators {
-		claim(fmt.Sprint("validator ", v.Index), v.Roots)
+	for _, v := range r.rec.Nodes() {
+		claim(r.NodeName(v.Index), v.Roots)
 		heard = heard || len(v.Roots) > 0
 	}
 	if !heard && r.whole() {

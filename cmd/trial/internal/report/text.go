@@ -84,6 +84,12 @@ func (r *Report) WriteText(w io.Writer) error {
 	for _, p := range r.Phases {
 		row(p.Name, p.WorstP99, p.TrialCPU, p.Stolen())
 	}
+	followed := slices.DeleteFunc(slices.Clone(r.Phases), func(p Phase) bool { return p.Followers == nil })
+	table(len(followed), "phase", "followers abreast", "longest behind, s", "heights behind: p50", "p99", "verified keys/s", "cores of one", "most", "MiB", "most")
+	for _, p := range followed {
+		f := p.Followers
+		row(p.Name, f.Abreast, f.LongestBehind, f.LagP50, f.LagP99, f.KeysPerSecond, f.Cores.Median, f.Cores.Max, f.Memory.Median, f.Memory.Max)
+	}
 	table(len(r.Faults)+len(r.Spikes), "phase", "trouble", "what it did", "s to rejoin")
 	for _, f := range r.Faults {
 		row(f.Phase, f.Fault+" on "+f.Victims(), fmt.Sprintf("%s, from %v s to %v s, over %d heights", Counts(f.Deeds), f.Began, f.Ended, f.Heights), f.Rejoined)
@@ -137,6 +143,9 @@ func (p Phase) Stolen() string {
 
 // Victims names the fault's validators.
 func (f Fault) Victims() string {
+	if f.Followers > 0 {
+		return fmt.Sprint(f.Followers, " of the followers")
+	}
 	if len(f.Validators) == 1 {
 		return fmt.Sprint("validator ", f.Validators[0])
 	}

@@ -36,7 +36,7 @@ const HomeVariable = "MEGABLOCK_HOME"
 // storedDir is the directory, in a home, that stands for the validator's disk.
 const storedDir = "disk"
 
-// A Keeper runs one validator through a workload. Call [Keeper.AwaitReady],
+// A Keeper runs one validator or follower through a workload. Call [Keeper.AwaitReady],
 // [Keeper.Run] and [Keeper.Close] in that order.
 type Keeper struct {
 	plan   *Plan
@@ -75,8 +75,8 @@ type cue struct {
 // Calls for one plan must not overlap.
 func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error) {
 	k := &Keeper{
-		plan: plan, index: index, home: home, cores: cores, idle: index >= plan.Workload.Validators,
-		log:    plan.Log.With("validator", index),
+		plan: plan, index: index, home: home, cores: cores, idle: index >= plan.Workload.Validators && index < plan.Workload.Nodes(),
+		log:    plan.Log.With("node", plan.Network.Nodes[index].Name),
 		faults: faultsOf(plan.Workload),
 		http:   &http.Client{Transport: &http.Transport{}},
 		cues:   map[cue]func(){},
@@ -86,7 +86,7 @@ func Start(plan *Plan, index int, home config.Home, cores []int) (*Keeper, error
 	}
 	if err := k.setUp(); err != nil {
 		_, closeErr := k.Close()
-		return nil, fmt.Errorf("validator %d: %w", index, errors.Join(err, closeErr))
+		return nil, fmt.Errorf("%v: %w", k, errors.Join(err, closeErr))
 	}
 	return k, nil
 }
@@ -126,7 +126,7 @@ func (k *Keeper) setUp() (err error) {
 	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
 		return err
 	}
-	if err := errors.Join(dropDefaults(k.home.ConfigFile()), os.MkdirAll(k.home.Path("logs"), 0o755)); err != nil {
+	if err := errors.Join(dropDefaults(k.home.ConfigFile()), k.writePass(), os.MkdirAll(k.home.Path("logs"), 0o755)); err != nil {
 		return err
 	}
 	if k.disk != nil {
@@ -205,7 +205,7 @@ func (k *Keeper) wirePanel() (err error) {
 	return nil
 }
 
-// AwaitReady waits until the validator serves, votes and has committed a height, unless it is not meant to run.
+// AwaitReady waits until the node serves, has committed a height and, if it is a validator, votes, unless it is not meant to run.
 func (k *Keeper) AwaitReady(ctx context.Context) error {
 	const poll = 100 * time.Millisecond
 	for state := "it does not answer"; ; {
@@ -214,19 +214,19 @@ func (k *Keeper) AwaitReady(ctx context.Context) error {
 		deaths, idle := k.family.deaths, k.idle
 		k.mu.Unlock()
 		if len(deaths) > 0 {
-			return fmt.Errorf("validator %d: %w: %s", k.index, ErrDied, deaths[0])
+			return fmt.Errorf("%v: %w: %s", k, ErrDied, deaths[0])
 		}
 		if idle {
 			return nil
 		}
 		if status, err := k.status(ctx); err == nil {
-			if status.Ready && status.Voting && status.Height > 0 && appsConnected(status) {
+			if status.Ready && (status.Voting || k.follows()) && status.Height > 0 && appsConnected(status) {
 				return nil
 			}
 			state = fmt.Sprintf("%v at height %d with %d peers: %s", status.Phase, status.Height, status.Peers, status.Detail)
 		}
 		if !wait.Sleep(ctx, poll) {
-			return fmt.Errorf("validator %d was not ready in time: %s", k.index, state)
+			return fmt.Errorf("%v was not ready in time: %s", k, state)
 		}
 	}
 }
@@ -239,7 +239,7 @@ var ErrDied = errors.New("a process died")
 func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
 	group, running := errgroup.WithContext(ctx)
 	for _, f := range k.faults {
-		if f.strikes(k.index) || f.Action == workload.Partition {
+		if f.strikes(k.index) || f.Action == workload.Partition && !k.follows() {
 			group.Go(func() error { return k.stage(running, timeline, f) })
 		}
 	}
@@ -255,7 +255,7 @@ func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
 	group.Go(func() error { return k.collectStages(running, timeline) })
 	group.Go(func() error { return k.collectTraffic(running, timeline) })
 	if err := group.Wait(); ctx.Err() == nil {
-		return fmt.Errorf("validator %d: %w", k.index, err)
+		return fmt.Errorf("%v: %w", k, err)
 	}
 	return k.collectSpikes(timeline)
 }

@@ -78,7 +78,7 @@ func (p *Plan) Endpoints(region int, relays *Relays) ([]client.Endpoint, error) 
 // relayed reports whether anything ever acts on the connections that one
 // validator dials to another.
 func (p *Plan) relayed(all faults, from, to int) bool {
-	return from != to && (p.delay(from, to) > 0 || all.cut(from, to) || all.cut(to, from) || len(all.on(from, workload.Degrade)) > 0)
+	return from != to && from < p.Workload.Nodes() && (p.delay(from, to) > 0 || all.cut(from, to) || all.cut(to, from) || len(all.on(from, workload.Degrade)) > 0)
 }
 
 // Descriptors estimates the file descriptors that keeping some validators takes.
@@ -125,7 +125,7 @@ func newLinks(plan *Plan, self int, all faults, c *config.Config) (l *links, err
 		}
 		c.Mesh.Listen, c.API.Listen = site.InnerMesh, site.InnerAPI
 	}
-	if founders := plan.Workload.Validators; self >= founders { // It needs one address once those of the genesis have left.
+	if founders := plan.Workload.Validators; self >= founders && self < n { // It needs one address once those of the genesis have left.
 		c.Mesh.Seeds = []string{plan.Sites[founders+(self+1)%founders].Mesh}
 	}
 	c.Mesh.Dial = map[string]string{}

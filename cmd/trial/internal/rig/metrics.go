@@ -163,7 +163,7 @@ func (k *Keeper) Profile(ctx context.Context, dir string, period time.Duration) 
 func (k *Keeper) admin(ctx context.Context, path string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+k.plan.Sites[k.index].Admin+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+k.site().Admin+path, nil)
 	if err != nil {
 		return nil, err
 	}

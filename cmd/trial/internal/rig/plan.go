@@ -30,6 +30,8 @@ type Plan struct {
 	// product as built for a wrong clock, if [Plan.Skews] asks for it.
 	Product, StandIn, Skewed string
 	Log                      *slog.Logger
+
+	followerSites []Site
 }
 
 // Skews reports whether one of the validators ever has a wrong clock.

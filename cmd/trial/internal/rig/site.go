@@ -72,8 +72,10 @@ func (p Place) address(offset int) string {
 }
 
 // HostSites returns a validator's site for each HOST or HOST:PORT.
-func HostSites(hosts []string) (sites []Site, err error) {
-	list, err := places(hosts, basePort, portsPerSite)
+func HostSites(hosts []string) ([]Site, error) { return hostSites(hosts, basePort) }
+
+func hostSites(hosts []string, base int) (sites []Site, err error) {
+	list, err := places(hosts, base, portsPerSite)
 	for _, outer := range list {
 		inner := Place{"127.0.0.1", outer.Port}
 		sites = append(sites, Site{outer.address(0), outer.address(1), inner.address(2), inner.address(3), inner.address(4)})

@@ -104,7 +104,7 @@ func (k *Keeper) takeStock(sample record.Sample) error {
 	for _, death := range f.deaths {
 		if len(k.record.Violations) < maxDeaths {
 			k.log.Error("a process died", "detail", death)
-			detail := fmt.Sprintf("validator %d: %s", k.index, death)
+			detail := fmt.Sprintf("%v: %s", k, death)
 			k.record.Violations = append(k.record.Violations, record.Violation{Rule: record.RuleSurvival, At: sample.At(), Detail: detail})
 		}
 	}

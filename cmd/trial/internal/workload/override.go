@@ -11,6 +11,7 @@ type Overrides struct {
 	Seed       *int64   `json:"seed,omitempty"`
 	Rate       *float64 `json:"rate,omitempty"`
 	Validators *int     `json:"validators,omitempty"`
+	Followers  *int     `json:"followers,omitempty"`
 	Accounts   *int     `json:"accounts,omitempty"`
 	PowerZipf  *float64 `json:"power_zipf,omitempty"`
 	Regions    *int     `json:"regions,omitempty"`
@@ -34,12 +35,16 @@ func (w *Workload) Override(o Overrides) (reduced bool, err error) {
 	assign(&w.Seed, o.Seed)
 	assign(&w.Rate, o.Rate)
 	assign(&w.Validators, o.Validators)
+	assign(&w.Followers, o.Followers)
 	assign(&w.Accounts, o.Accounts)
 	assign(&w.Cores, o.Cores)
 	assign(&w.Client, o.Client)
 	assign(&w.PowerZipf, o.PowerZipf)
 	assign(&w.Network.Regions, o.Regions)
 	assign((*float64)(&w.Network.RTT), o.RTT)
+	if o.Followers != nil && w.Followers == 0 {
+		w.dropFollowers()
+	}
 	if err := w.limitAttempts(o.MaxAttempts); err != nil {
 		return false, err
 	}

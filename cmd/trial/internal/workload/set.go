@@ -16,12 +16,14 @@ const (
 // A Set picks validators in one of four ways: neighbours in the genesis, starting at
 // From, with UpTo or AtLeast a share of the voting power; those of one Region; or
 // a Scattered draw of up to a share of the power. A nil Set is all of them.
+// Or else it picks a share of the Followers.
 type Set struct {
 	From      *float64 `json:"from"`
 	UpTo      *float64 `json:"upto"`
 	AtLeast   *float64 `json:"atleast"`
 	Region    *int     `json:"region"`
 	Scattered *float64 `json:"scattered"`
+	Followers *float64 `json:"followers"`
 }
 
 // Powers returns each validator's voting power.
@@ -46,6 +48,8 @@ func (w *Workload) Members(s *Set, phase string) (members []int, whole bool) {
 		for i := *s.Region; i < w.Validators; i += w.Network.Regions {
 			members = append(members, i)
 		}
+	case s.OfFollowers():
+		members = w.followers(*s.Followers, phase)
 	case s.Scattered != nil:
 		members = w.scattered(*s.Scattered, phase)
 	default:
