@@ -105,3 +105,8 @@ A calm validator used 1.1 cores at that rate and 1.7 at 30,000, and its whole ma
 | Settled a second | 30,000 | 42,900 | 57,100 | 53,900 | 50,500 |
 
 The generator was late in the last two steps.
+
+## The third question
+
+Slow machines now pass their turns, a return costs its peers a tenth as much, and the door has shares. Do the collapses still come, and does the door take a fault for overload?
+The rig in fake time has missed both collapses before, so this takes the same cluster again: 100 validators of four cores and four generators, for one whole bad day.
