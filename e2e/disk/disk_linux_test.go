@@ -217,6 +217,23 @@ func TestADamagedBatchOfWorkThatWaitsCostsNothing(t *testing.T) {
 	}
 }
 
+// The node misses a link only once it has started its applications. It then closes everything, fetches the link and begins again.
+func TestApplicationsRunAfterAStartThatHadToFetchALink(t *testing.T) {
+	n := StartNetwork(t, 1, 1, 1, 1)
+	v, b := n.Nodes[3], &Books{Network: n}
+	Await(t, "votes under a charter", func() bool {
+		status := v.Status()
+		return status.GetCharterStart() > 1 && status.GetHeight() > status.GetCharterStart()+2
+	})
+	v.Process.Stop()
+
+	flipABit(t, filepath.Join(v.Home.Data(config.Default()).Links(), "000000.link"))
+	Start(v)
+	AwaitReady(v)
+	b.Pay(n.Connect(v))
+	b.CheckNewest(v)
+}
+
 // Each file of the signer's, the node's and the ledger's is damaged in turn, in the
 // state in which a crash left them all.
 func TestADamagedFileEndsInARecoveryOrAClearStop(t *testing.T) {

@@ -158,7 +158,7 @@ func (n *node) startApplications() error {
 // unsynced says, once the applications have stopped, why a singles_only one may not have synced.
 func (n *node) unsynced() (err error) {
 	for _, app := range n.genesis.Applications {
-		if c := n.children.kept[app.Name]; app.SinglesOnly && c != nil && c.err != nil {
+		if c := n.children.ended[app.Name]; app.SinglesOnly && c != nil && c.err != nil {
 			err = errors.Join(err, fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
 				"Do not upgrade until the node has been started and has stopped without this error", c.err, c.process.Log))
 		}

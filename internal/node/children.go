@@ -17,7 +17,8 @@ import (
 type children struct {
 	*supervise.Supervisor
 	metrics *prometheus.Registry
-	kept    map[string]*child
+	kept    map[string]*child // those that are to run
+	ended   map[string]*child // those that the last stop ended
 }
 
 type child struct {
@@ -30,7 +31,7 @@ type child struct {
 
 func newChildren(log *slog.Logger) *children {
 	metrics := prometheus.NewRegistry()
-	return &children{supervise.New(log, metrics), metrics, map[string]*child{}}
+	return &children{Supervisor: supervise.New(log, metrics), metrics: metrics, kept: map[string]*child{}}
 }
 
 // keep sees that an application runs as the given process, which listens on a socket, or with nil as none.
@@ -55,12 +56,13 @@ func (cs *children) keep(name string, process *supervise.Process, socket string)
 	}()
 }
 
-// stop ends them all, and waits for that.
+// stop ends them all, and waits for that. A later keep starts a new process.
 func (cs *children) stop() {
-	for _, c := range cs.kept {
+	cs.ended, cs.kept = cs.kept, map[string]*child{}
+	for _, c := range cs.ended {
 		c.stop()
 	}
-	for _, c := range cs.kept {
+	for _, c := range cs.ended {
 		<-c.stopped
 		os.Remove(filepath.Dir(c.socket)) // once it is empty, if it held only sockets
 	}
