@@ -57,6 +57,7 @@
 - [near-a-full-disk](near-a-full-disk.md): Near a full disk
 - [needed-and-behind](needed-and-behind.md): When the quorum needs a validator that is behind
 - [no-gain](no-gain.md): Prototypes for speed that gained nothing
+- [node-cpu](node-cpu.md): What a transaction costs the node
 - [one-signature](one-signature.md): One signature for many transactions
 - [owed-signatures](owed-signatures.md): Signatures that a starved voter owes
 - [own-less](own-less.md): What of our own earns its place?

@@ -1,6 +1,6 @@
 # Verifying signatures
 
-The equation of our own was [deleted once, and restored](own-less.md). A lane that has sent a bad batch is now verified alone [only for 5 s](blame.md).
+The equation of our own was [deleted once, and restored](own-less.md). A lane that has sent a bad batch is now verified alone [only for 5 s](blame.md). [Later work](node-cpu.md) changed the groups, the table of keys and the test for small order.
 
 ## The problem
 
