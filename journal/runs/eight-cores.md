@@ -62,3 +62,7 @@ The median machine lost 2 to 12% of its time. The older build's run has no verdi
 | Sent again for a late receipt, in `step` | | 514,556 | 9,378 |
 
 The run cannot say which change gave how much. With a quarter dead, heights took 235 ms in place of 152, and 212 in the older build: the quorum then needs the machines that lose time.
+
+## The third question
+
+Does that hold among 100? The older build's p99 in `peak` was 855 ms on 24 machines and 2,580 on 100, so the smaller cluster cannot tell. The first cluster's size runs `peak.json` once, on c2e09d58.

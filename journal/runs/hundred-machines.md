@@ -110,3 +110,27 @@ The generator was late in the last two steps.
 
 Slow machines now pass their turns, a return costs its peers a tenth as much, and the door has shares. Do the collapses still come, and does the door take a fault for overload?
 The rig in fake time has missed both collapses before, so this takes the same cluster again: 100 validators of four cores and four generators, for one whole bad day.
+
+## The third answer
+
+**This run did not collapse.** Commit c2e09d58, with charges on, ran once on other machines with a yardstick of 61 µs. The median machine lost 1 to 4% of its time, and the worst validator of a phase 22 to 58%.
+It broke no rule and answered every request, in at most 1.17 attempts outside `no_quorum`. It took 88 core-hours. Earlier collapses turned on the worst machine at a fault's onset, so one run cannot rule them out.
+
+| | p50 | p99 | ms a height | abfa9df6's p99, on other machines |
+|---|---|---|---|---|
+| `warmup` | 510 | 885 | 192 | 985 |
+| `paused` | 640 | 1,460 | 286 | 3,980 |
+| `waking` | 490 | **1,710** | 222 | 4,980 |
+| `power` | 705 | 1,170 | 320 | 23,600 |
+| `rebooting` | 520 | **1,640** | 225 | 5,100 |
+| `slow_links` | 590 | **1,710** | 269 | 2,070 |
+| `backlog`, after 8 s | | **3,680** | 305 | |
+| `withhold` | 715 | **1,570** | 294 | 23,700 |
+| `inject` | 515 | 865 | 207 | 2,660 |
+| `lie` | 492 | 850 | 192 | 4,880 |
+| `after`, after 10 s | | 630 | 180 | |
+
+- The goal for these machines is 1,500 in every phase that has a limit, and 500 when calm. What was sent in the two seconds before the power cut had 2,170.
+- In `waking` and `rebooting` one stretch of 5 s was slow, with 9 and 12 heights. So a return still costs the others something.
+- The backlog drained at 40,000 a second in its first 5 s and 60,000 in the next, by one generator's count, with heights of 0.7 s.
+- A calm validator used 51 µs a transaction, where it had used 53 to 57.
