@@ -139,7 +139,7 @@ func TestForgedReadsAreCaught(t *testing.T) {
 		})},
 		"another receipt": {fate, lie(func(r *apiv1.GetReceiptsRequest) { r.Ids[0] = other.ID.String() })},
 		"stale fate": {fate, lie(func(r *apiv1.GetReceiptsResponse) {
-			r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_PENDING, Height: 3}
+			r.Fates[0] = &apiv1.Fate{Id: r.Fates[0].Id, State: apiv1.Fate_STATE_PENDING, Height: 3}
 		})},
 		"transcript": {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Transcript = nil })},
 		"results":    {block, lie(func(r *apiv1.GetMegablockResponse) { r.Megablock.Parts[0] = r.Megablock.Parts[1] })},
@@ -216,7 +216,7 @@ func TestLookupOutvotesALiar(t *testing.T) {
 	n.corrupt(t, lie(func(r *apiv1.GetReceiptsResponse) {
 		var id format.ID
 		_ = id.UnmarshalText([]byte(r.Fates[0].Id))
-		r.Fates[0], r.LapseSignature = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}, n.signLapse(id[:])
+		r.Fates[0], r.LapseSignature = &apiv1.Fate{Id: r.Fates[0].Id, State: apiv1.Fate_STATE_UNKNOWN, Height: 1000}, n.signLapse(id[:])
 	}))
 	// A lie that is thrown out, as for its signature, would never be outvoted.
 	c, o := n.client(), client.ReadOptions{Route: fromFirst, Setback: func(s client.Setback) { t.Fatalf("a setback: %v", s.Err) }}
@@ -235,6 +235,9 @@ func TestLookupOutvotesALiar(t *testing.T) {
 	if got, err := lonely.Lookup(t.Context(), unsent.ID, client.ReadOptions{}); err != nil || got.Certain || got.Lapsed(unsent.ID) {
 		t.Errorf("from a quarter of the power: got %+v, %v", got, err)
 	}
+	ts.Concludes(t, `"status":"applied"`, n.Genesis, 0, ts.Question{"receipt", settled.ID})
+	ts.Concludes(t, `^"pending"`, n.Genesis, 0, ts.Question{"receipt", pending.ID})
+	ts.Concludes(t, `^"lapsed"`, n.Genesis, 0, ts.Question{"receipt", unsent.ID})
 }
 
 func TestMegablocksResumeElsewhere(t *testing.T) {
@@ -301,7 +304,7 @@ func keepers(t *testing.T, validators int) (n *network, settled *format.Tx) {
 	for i, node := range n.nodes[:validators-1] {
 		node.Set(apitest.Health{Kept: 3})
 		_, n.Genesis.Validators[i].API = serveLiar(t, node.Service, lie(func(r *apiv1.GetReceiptsResponse) {
-			r.Fates[0] = &apiv1.Fate{State: apiv1.Fate_STATE_PRUNED, Height: r.Height}
+			r.Fates[0] = &apiv1.Fate{Id: r.Fates[0].Id, State: apiv1.Fate_STATE_PRUNED, Height: r.Height}
 		}))
 	}
 	return n, settled
@@ -320,6 +323,8 @@ func TestWhatOneEndpointKeepsIsNeverCalledPruned(t *testing.T) {
 			}
 		}
 	}
+	ts.Concludes(t, `^{"values"`, n.Genesis, 0, ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 2})
+	ts.Concludes(t, `"status":"applied"`, n.Genesis, 0, ts.Question{"receipt", settled.ID})
 }
 
 func TestPrunedIsTheAnswerOnceNobodyElseCanBeReached(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/must"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	"tidewater.example/megablock/internal/execute"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 	"tidewater.example/megablock/proto/megablock/api/v1/apiv1connect"
@@ -48,6 +49,7 @@ func TestAHintCannotBlameTheTransaction(t *testing.T) {
 		if refusal, ok := errors.AsType[*client.Error](r.err); ok && refusal.Retry == apiv1.Retry_RETRY_NEVER {
 			t.Errorf("%v: the caller is told that the request is at fault, and %d such await a height", code, n.Offered())
 		}
+		ts.Concludes(t, `^Unsettled: .*Unanswered`, n.Genesis, 0, ts.Question{"send", n.Sign(1, 5, sink).Bytes, ts.Briefly})
 	}
 }
 
@@ -70,6 +72,7 @@ func TestAReadThatGivesUpPassesOnNoUnconfirmedRefusal(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+	ts.Concludes(t, `^Unanswered`, n.Genesis, 0, ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 0, ts.Briefly})
 }
 
 // All streams take turns at verifying certificates, and a liar has any number of true ones.
@@ -148,5 +151,10 @@ func TestALiarCannotChooseWhyAReadIsRefused(t *testing.T) {
 				t.Errorf("%s, asking %d first: got %v", name, first, err)
 			}
 		}
+		want, q := "^Refused: QUERY_REJECTED: "+c.text, ts.Question{"read", apitest.Notes, [][]byte{note("a").Key}, 1}
+		if c.code == 0 {
+			want, q = "^Unanswered", append(q, ts.Briefly)
+		}
+		ts.Concludes(t, want, n.Genesis, 2, q)
 	}
 }

@@ -100,6 +100,9 @@ func TestRetiredKeysCannotLeadTheNextRunBack(t *testing.T) {
 	if next.minHeight != handover || next.router.validatorAt(1).NodeKey != format.AddressOf(newKey(1)) {
 		t.Errorf("it would read from height %d, and believe %+v", next.minHeight, next.router.validatorAt(1))
 	}
+	for believed, later := range map[bool][]byte{true: s.current(handover + 5), false: s.retired(handover + 5)} {
+		ts.Believes(t, believed, s.genesis, ts.Question{"nextRun", s.link, handover, s.current(handover), handover + 5, later})
+	}
 }
 
 // Retired keys can still sign any height of their own time, and a receipt may be of any height.

@@ -290,6 +290,7 @@ func TestAFalseRefusalIsNeverPassedOn(t *testing.T) {
 	if _, refused := errors.AsType[*client.Error](r.err); refused || !errors.Is(r.err, client.ErrGaveUp) || !errors.Is(r.err, client.ErrUnverifiable) {
 		t.Errorf("got %v", r.err)
 	}
+	ts.Concludes(t, `^Unsettled: .*Unanswered`, n.Genesis, 0, ts.Question{"send", n.Sign(1, 5, sink).Bytes, ts.Briefly})
 }
 
 func TestCopiesAllGetTheReceipt(t *testing.T) {
@@ -393,7 +394,7 @@ func TestNobodyOnThePathCanMakeTheClientPayTwice(t *testing.T) {
 			case *apiv1.SubmitStreamResponse:
 				r.Settlements, r.Lapsed, r.LapseSignature = nil, [][]byte{tx.ID[:]}, signature
 			case *apiv1.GetReceiptsResponse:
-				r.Fates[0], r.LapseSignature = &apiv1.Fate{State: apiv1.Fate_STATE_UNKNOWN, Height: r.Height}, signature
+				r.Fates[0], r.LapseSignature = &apiv1.Fate{Id: r.Fates[0].Id, State: apiv1.Fate_STATE_UNKNOWN, Height: r.Height}, signature
 			}
 		})
 	}
@@ -405,6 +406,8 @@ func TestNobodyOnThePathCanMakeTheClientPayTwice(t *testing.T) {
 	if <-r.done; !errors.Is(r.err, client.ErrGaveUp) || errors.Is(r.err, client.ErrLapsed) {
 		t.Errorf("the submission ends with %v", r.err)
 	}
+	ts.Concludes(t, `^Unanswered`, n.Genesis, 0, ts.Question{"receipt", tx.ID, ts.Briefly})
+	ts.Concludes(t, `^Unsettled`, n.Genesis, 0, ts.Question{"send", tx.Bytes, ts.Briefly})
 }
 
 func TestForgedReceiptsAreCaught(t *testing.T) {

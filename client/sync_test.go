@@ -15,6 +15,7 @@ import (
 	"tidewater.example/megablock/internal/api/apitest"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/slowtest"
+	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
 
@@ -84,4 +85,5 @@ func TestANewClientLearnsThatSavedBytesHaveLapsed(t *testing.T) {
 	if _, err := c.SubmitSigned(t.Context(), tx); !errors.Is(err, client.ErrLapsed) {
 		t.Errorf("it ends with %v", err)
 	}
+	ts.Concludes(t, `^Lapsed`, n.Genesis, 0, ts.Question{"send", tx.Bytes})
 }

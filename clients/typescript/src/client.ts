@@ -129,7 +129,7 @@ export class Client {
     }));
   }
 
-  /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed`, `Refused` or `Unsettled`. */
+  /** Sends signed bytes until they have a receipt. It is safe to repeat, and throws `Lapsed` or `Unsettled`. */
   async send(bytes: Uint8Array, { timeoutMs = submitMs, signal }: Limits = {}): Promise<Receipt> {
     return this.#sender.send(decodeTransaction(bytes), timeoutMs, signal);
   }

@@ -27,7 +27,7 @@ export class Unanswered extends Error {
   override name = "Unanswered";
 }
 
-/** A transaction was sent, and may yet settle. Send the same bytes again, or ask for its receipt: do not sign anew. */
+/** A transaction was sent, and may yet settle, even if the cause is a refusal. Send the same bytes again, or ask for its receipt: do not sign anew. */
 export class Unsettled extends Error {
   override name = "Unsettled";
 

@@ -1,31 +1,49 @@
-// Puts one question to each node of a Go test, and prints the answers. See internal/base/typescripttest.
+// Puts one question to each node of a Go test, or to its whole network, and prints the answers. See internal/base/typescripttest.
 import { empty, hex } from "../src/format/bytes.js";
 import { decodeReceipt } from "../src/format/results.js";
-import { Address, Client, Forged, Malformed, parseGenesis } from "../src/index.js";
-import { Router } from "../src/net/router.js";
+import { expiryOf } from "../src/format/transaction.js";
+import { Address, Client, Forged, Key, leg, Malformed, parseGenesis } from "../src/index.js";
+import { type Request, Router } from "../src/net/router.js";
 import { Verifier, verifyReceipt } from "../src/verify/verifier.js";
 
-const [file, [name, ...args], urls] = JSON.parse(process.argv[2]) as [string, [string, ...never[]], string[]];
+const [file, [name, ...args], whom] = JSON.parse(process.argv[2]) as [string, [string, ...never[]], string[] | number];
 const genesis = parseGenesis(file);
 const bytes = (base64: string) => Uint8Array.from(Buffer.from(base64, "base64"));
+const files = new Map<string, Uint8Array>();
+const row = (application: string, key: string) => ({ application, key: bytes(key), decode: hex });
+const expiry = async (c: Client, application: string, timeoutMs?: number) =>
+  expiryOf((await c.sign({ key: new Key(new Uint8Array(32)), legs: [leg(application, "any")] }, { timeoutMs })).id);
+
+/** Whether a height, asked for again and again, grows by a window within ten seconds. */
+async function grows(height: () => Promise<number>): Promise<boolean> {
+  for (const [first, end] = [await height(), performance.now() + 10_000]; performance.now() < end; await new Promise((wake) => setTimeout(wake, 50))) {
+    if ((await height()) >= first + genesis.window) return true;
+  }
+  return false;
+}
 
 function certify(links: string[], height: number, certificate: string) {
-  const verifier = new Verifier(genesis);
+  const verifier = new Verifier(genesis, { read: (name) => files.get(name) ?? empty, write: (name, link) => void files.set(name, link) });
   links.forEach((link, i) => verifier.addLink(i, bytes(link)));
   return verifier.certificate(height, bytes(certificate));
 }
 
 const questions = (client: () => Client): Record<string, (...args: never[]) => unknown> => ({
   certificate: certify,
+  nextRun: (link: string, height: number, certificate: string, later: number, fork: string) => (certify([link], height, certificate), certify([], later, fork)),
   evidence: (links: string[], receipt: string, certificate: string) => {
     const claim = decodeReceipt(bytes(receipt));
     return verifyReceipt(claim, empty, claim.id, certify(links, claim.height, certificate), genesis.window);
   },
-  read: (application: string, keys: string[], height: number) => client().readAll(keys.map((key) => ({ application, key: bytes(key), decode: hex })), { height }),
+  read: (application: string, keys: string[], height: number, timeoutMs?: number) => client().readAll(keys.map((key) => row(application, key)), { height, timeoutMs }),
+  readsKeepUp: (application: string, key: string, c: Client = client()) => grows(async () => (await c.read(row(application, key))).certificate.height),
+  query: (application: string, call: string) => client().query({ application, call: bytes(call), decode: hex }),
+  expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),
+  expiriesKeepUp: (application: string, c: Client = client()) => grows(() => expiry(c, application)),
   roots: () => client().roots(),
-  receipt: (id: string) => client().receipt(id),
+  receipt: (id: string, timeoutMs?: number) => client().receipt(id, { timeoutMs }),
   megablock: (height: number) => client().megablock({ height }),
-  send: (transaction: string) => client().send(bytes(transaction)),
+  send: (transaction: string, timeoutMs?: number) => client().send(bytes(transaction), { timeoutMs }),
   schema: (application: string) => client().schema(application),
   history: (account: string, cursor: string) => client().history({ account: new Address(bytes(account)) }, { cursor }),
   sync: async () => {
@@ -42,6 +60,17 @@ const ask = (url: string) => new Promise((resolve, reject) => {
 const isForgery = (error: unknown) => error instanceof Forged || error instanceof Malformed;
 const show = (answer: unknown) => JSON.stringify(answer, (_, v: unknown) => (typeof v === "bigint" ? String(v) : v instanceof Uint8Array ? hex(v) : v));
 
+/** Asks all validators. One of them is the nearest, and gets the first attempt of each request, whatever it has done before. */
+async function askAll(nearest: number) {
+  const { race } = Router.prototype;
+  Router.prototype.race = function <T>(this: Router, request: Request<T>) {
+    this.nodes.forEach((node, i) => Object.assign(node, i === nearest ? { roundTripMs: 0, avoidedUntil: 0 } : { roundTripMs: 1000 }));
+    return (race<T>).call(this, request);
+  };
+  return questions(() => new Client({ genesis }))[name](...args);
+}
+
 const answers: string[] = [];
-for (const url of urls) answers.push(await ask(url).then(show, (error: Error) => (isForgery(error) ? `refused: ${error.message}` : Promise.reject(error))));
+if (typeof whom === "number") answers.push(await askAll(whom).then(show, String));
+else for (const url of whom) answers.push(await ask(url).then(show, (error: Error) => (isForgery(error) ? `refused: ${error.message}` : Promise.reject(error))));
 process.stdout.write(JSON.stringify(answers), () => process.exit());

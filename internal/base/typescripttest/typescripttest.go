@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -32,15 +33,15 @@ var witness = sync.OnceValues(func() ([]byte, error) {
 	return cmd.Output()
 })
 
-// ask returns the client's answer from each node.
-func ask(t *testing.T, g *genesis.Genesis, q Question, urls ...string) (answers []string) {
+// ask returns the client's answer from each of a list of URLs, or from the whole network if given its nearest validator.
+func ask[W []string | int](t *testing.T, g *genesis.Genesis, q Question, whom W) (answers []string) {
 	slowtest.SkipIfShort(t)
 	program, err := witness()
 	if _, noNode := exec.LookPath("node"); noNode != nil || errors.Is(err, fs.ErrNotExist) {
 		t.Skip("it needs Node, and npm ci in clients/typescript")
 	}
 	must.Do(err)
-	cmd := exec.CommandContext(t.Context(), "node", "--input-type=module", "-", string(must.Get(json.Marshal([]any{string(must.Get(g.File())), q, urls}))))
+	cmd := exec.CommandContext(t.Context(), "node", "--input-type=module", "-", string(must.Get(json.Marshal([]any{string(must.Get(g.File())), q, whom}))))
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(program), t.Output()
 	output, err := cmd.Output()
 	if err != nil {
@@ -55,9 +56,22 @@ func refused(answer string) bool { return strings.HasPrefix(answer, "refused: ")
 // NotFooled asks an honest node and a liar. The client must accuse the liar, or make no use of what it forged.
 func NotFooled(t *testing.T, g *genesis.Genesis, honest, liar string, q Question) {
 	t.Run("TypeScript", func(t *testing.T) {
-		answers := ask(t, g, q, honest, liar)
+		answers := ask(t, g, q, []string{honest, liar})
 		if t.Log(answers[1]); refused(answers[0]) || !refused(answers[1]) && answers[1] != answers[0] {
 			t.Errorf("an honest node gives %s", answers[0])
+		}
+	})
+}
+
+// Briefly is the timeout, in milliseconds, of a question on which the client should give up.
+const Briefly = 1000
+
+// Concludes has a client of all validators ask one of them first. Its answer in JSON, or its error, must match a pattern.
+func Concludes(t *testing.T, pattern string, g *genesis.Genesis, first int, q Question) {
+	t.Run("TypeScript", func(t *testing.T) {
+		answer := ask(t, g, q, first)[0]
+		if t.Logf("%.300s", answer); !regexp.MustCompile(pattern).MatchString(answer) {
+			t.Errorf("%s: want %s", q[0], pattern)
 		}
 	})
 }
@@ -65,7 +79,7 @@ func NotFooled(t *testing.T, g *genesis.Genesis, honest, liar string, q Question
 // Believes checks whether the client believes evidence, which needs no node.
 func Believes(t *testing.T, want bool, g *genesis.Genesis, q Question) {
 	t.Run("TypeScript", func(t *testing.T) {
-		if answer := ask(t, g, q, "")[0]; refused(answer) == want {
+		if answer := ask(t, g, q, []string{""})[0]; refused(answer) == want {
 			t.Error(answer)
 		}
 	})

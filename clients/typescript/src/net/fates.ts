@@ -49,8 +49,9 @@ export class Fates {
     const lapsed = new Set(fates.filter((fate) => fate.state === State.UNKNOWN && fate.height >= expiryOf(fate.id)));
     // The signers may have been retired since the height that the client knows.
     for (const fate of lapsed) if (expiryOf(fate.id) > verifier.height) await this.chain.confirm(node, Number(fate.height));
-    const signer = lapsed.size === 0 ? undefined :
-      verifier.lapseSigner([...lapsed].map((fate) => fate.id), lapseSignature, router.validatorsOf([node]).at(0)?.name);
+    const validator = router.validatorsOf([node]).at(0);
+    const signer = lapsed.size === 0 ? undefined : verifier.lapseSigner([...lapsed].map((fate) => fate.id), lapseSignature, validator?.name);
+    proven(lapsed.size === 0 || signer || !validator?.power, "the validator has not signed that the transactions lapsed");
 
     for (const [i, { id, resolve, said, lapses }] of inquiries.entries()) {
       const { state, receipt, height } = fates[i];

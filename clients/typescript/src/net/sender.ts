@@ -36,7 +36,7 @@ export class Sender {
     };
     const hedgeMs = Math.max(1000, 4 * this.chain.intervalMs);
     const fate = await this.chain.router.race({ attempt, hedgeMs, timeoutMs, signal }).catch((error: unknown) => {
-      throw error instanceof Refused && error.code !== "NOT_A_MEMBER" ? error : new Unsettled(id, bytes, error);
+      throw new Unsettled(id, bytes, error); // No refusal is signed, and whoever has seen the bytes can still have them ordered.
     });
     if (fate === "lapsed") throw new Lapsed(id);
     return fate;
