@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -110,5 +112,22 @@ func TestTypeScriptGetsPastBrokenHTTP(t *testing.T) {
 		n.Genesis.Validators[0].API = url
 		ts.Concludes(t, `"height":4,`, n.Genesis, 0, ts.Question{"roots"})
 		ts.Concludes(t, `"status":"applied"`, n.Genesis, 0, ts.Question{"send", settled.Bytes})
+	}
+}
+
+func TestALiarCannotFillTypeScriptsMemory(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	bug, n := knownbug.Expect(t, "one reply can exhaust the TypeScript client's memory"), newNetwork(t, 1)
+	settle(n.Chain, apitest.Write("a", "b"))
+	var once sync.Once
+	n.corrupt(t, lie(func(r *apiv1.QueryResponse) {
+		once.Do(func() {
+			r.Reads[0].Reset() // to two bytes
+			r.Reads = slices.Repeat(r.Reads, size/2)
+		})
+	}))
+	if ratio := ts.Number(t, n.Genesis, ts.Question{"bytesToRead", apitest.Notes, note("a").Key}) / size; ratio > 64 {
+		bug.Errorf("it takes %d bytes for each that was sent", ratio)
 	}
 }

@@ -36,6 +36,11 @@ const questions = (client: () => Client): Record<string, (...args: never[]) => u
     return verifyReceipt(claim, empty, claim.id, certify(links, claim.height, certificate), genesis.window);
   },
   read: (application: string, keys: string[], height: number, timeoutMs?: number) => client().readAll(keys.map((key) => row(application, key)), { height, timeoutMs }),
+  bytesToRead: async (application: string, key: string) => {
+    const before = process.memoryUsage.rss();
+    await client().read(row(application, key), { timeoutMs: 120_000 });
+    return process.memoryUsage.rss() - before;
+  },
   readsKeepUp: (application: string, key: string, c: Client = client()) => grows(async () => (await c.read(row(application, key))).certificate.height),
   query: (application: string, call: string) => client().query({ application, call: bytes(call), decode: hex }),
   expiry: (application: string, timeoutMs?: number) => expiry(client(), application, timeoutMs),

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -74,6 +75,11 @@ func Concludes(t *testing.T, pattern string, g *genesis.Genesis, first int, q Qu
 			t.Errorf("%s: want %s", q[0], pattern)
 		}
 	})
+}
+
+// Number returns the answer to a question for a figure.
+func Number(t *testing.T, g *genesis.Genesis, q Question) int {
+	return must.Get(strconv.Atoi(ask(t, g, q, 0)[0]))
 }
 
 // Believes checks whether the client believes evidence, which needs no node.
