@@ -58,7 +58,7 @@ Two validators on a busy machine got 2,000 transfers a second from fresh keys fo
 
 ## The cheapest attacks
 
-These are the author's, by arithmetic. Nobody else has tried yet.
+These are the author's, by arithmetic.
 
 | Attack | Cost | Harm |
 |---|---|---|
@@ -67,6 +67,22 @@ These are the author's, by arithmetic. Nobody else has tried yet.
 | Take the free rows | Two minutes in all twelve applications | Newcomers need a sponsor for their first reference. |
 | Flood while a quota lasts | Nothing | The door reserves nothing, so a few heights' flood is stored and then refused. It then stays shut for an eighth of a window. A row with a rate has no such pause. |
 | Flood as a founder | 240 a transfer | It has credit for 40 million, which only the door's shares contain. |
+
+A second reader found no way to spend another's credit, and so attacked the door, which counts a header before any signature is checked.
+Two validators of one core, 80 ms apart, carried 6,000 singles a second from the shipped client, 70% of them the ledger's. One stream sent junk to one validator, for 10 s a row.
+This is one run on a busy machine, so the p99s are noisy.
+
+| Junk | MB a second | Honest attempts refused, for 60,000 requests | p99, ms |
+|---|---|---|---|
+| None, before and after | 0 | 0 and 333 | 575 and 480 |
+| Empty transactions | 0.16 | 381 | 474 |
+| Headers that name all three applications in use | 2.2 | 70 | 476 |
+| Headers that name the ledger | 5.9 | 2,763 | 685 |
+| Those, and as many empty ones | 5.9 | 6,671 | 760 |
+
+Every request was answered. One validator at 4,000 a second refused at most 60, under up to 9 MB a second.
+In the door's model, forgeries at twice its speed and at all doors have 30% of the ledger's users refused, and no others (`TestForgeriesUseUpNoApplicationsShare`).
+Giving a forgery's weight back after its check might mend that. It was not tried, and would lift a bound on the checks that forgeries cost.
 
 ## What stays
 
