@@ -95,8 +95,7 @@ func mountFragile(t *testing.T) (root string, losePower func(stop func())) {
 		Check(t, unix.IoctlSetPointerInt(int(disk.Fd()), ext4Shutdown, noLogFlush))
 		Check(t, disk.Close())
 		stop()
-		Await(t, "the disk to be free", func() bool { return shell("umount disk") == nil })
-		Check(t, shell("mount -o loop image disk"))
+		mountAgain(t, filepath.Join(root, "image"), disk.Name())
 	}
 }
 

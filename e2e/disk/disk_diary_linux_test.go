@@ -16,15 +16,13 @@ import (
 	"tidewater.example/megablock/internal/base/must"
 )
 
-const mountHome = `mount -o loop "$2/image" "$1"`
-
 // newNetworkOnDisks gives each home an ext4 file system of its own. Only the logs stay outside.
 func newNetworkOnDisks(t *testing.T, prepare func(*Network)) *Network {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 1, 1, 1)
 	prepare(n)
 	for _, v := range n.Nodes {
 		t.Cleanup(func() { _ = v.OnDisk(`umount -l "$1"`) })
-		if err := v.OnDisk(`mkdir -p "$2/logs"; cp -a "$1" "$2/home"; truncate -s 1g "$2/image"; mkfs.ext4 -q "$2/image"; ` + mountHome); err != nil {
+		if err := v.OnDisk(`mkdir -p "$2/logs"; cp -a "$1" "$2/home"; truncate -s 1g "$2/image"; mkfs.ext4 -q "$2/image"; mount -o loop "$2/image" "$1"`); err != nil {
 			t.Skipf("this machine cannot mount a disk: %v", err)
 		}
 		Check(t, v.OnDisk(`cp -a "$2/home/." "$1"; rm -rf "$1/logs"; ln -s "$2/logs" "$2/node.log" "$1"; sync -f "$1"`))
@@ -59,8 +57,7 @@ func powerSwitch(nodes ...*Node) (cut func()) {
 func remount(nodes ...*Node) {
 	AwaitExits(nodes...)
 	for _, v := range nodes {
-		Await(v.T, "the disk to be free", func() bool { return v.OnDisk(`umount "$1"`) == nil })
-		Check(v.T, v.OnDisk(mountHome))
+		mountAgain(v.T, v.Outside()+"/image", string(v.Home))
 	}
 }
 

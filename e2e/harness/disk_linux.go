@@ -103,8 +103,11 @@ func (b *Books) ServedBy(c *client.Client) bool {
 
 // OnDisk runs a script that knows the node's home as $1, and a directory beside it as $2.
 func (v *Node) OnDisk(script string) error {
-	return exec.Command("sh", "-ec", script, "sh", string(v.Home), string(v.Home)+"-outside").Run()
+	return exec.Command("sh", "-ec", script, "sh", string(v.Home), v.Outside()).Run()
 }
+
+// Outside returns a directory beside the node's home.
+func (v *Node) Outside() string { return string(v.Home) + "-outside" }
 
 // FillDisk takes all the room on a node's disk but for so many bytes.
 func (v *Node) FillDisk(spare int64) {

@@ -16,4 +16,4 @@ An error of `cp` or `sync` now has the program's name and words. The node has no
 
 **Cost.** None.
 
-**Left.** The tests that mount images of their own, in `e2e` and elsewhere, do not do this, so run them where nothing else makes mount namespaces. Nothing in `.ci/run` does.
+**Left.** `e2e/disk` does the same, since `TestNoReceiptIsLostByFaultsDuringAReturn` failed so beside a run of the black-box audit. The signer's and the batch log's tests that mount images do not, so run them where nothing else makes mount namespaces. Nothing in `.ci/run` does.
