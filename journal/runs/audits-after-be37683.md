@@ -59,3 +59,29 @@ P49 is mended. Two whole runs each ended with `FAIL broken=P9,P25,P78 kept=70/74
 
 - The first ran beside `.ci/run`, and the two took the same port, 13404. A node could not start 17 times, and an upgrade test of CI failed too. **Do not run the two in one network namespace.**
 - In the second, three paused validators got SIGHUP in the second in which the shell that had started the audit ended.
+
+## With charges and shares
+
+Each run was detached with `setsid`, in a network namespace of its own, beside other tests. No rule was changed, and no run was stopped or left out.
+
+| Commit | Last line |
+|---|---|
+| 26603133 | `PASS broken=P9,P25 kept=72/74 accepted=P9,P25 faults=119 skipped=0 unstaged=0 violations=2 lies_caught=100/100 seconds=899` |
+| c2e09d58 | `PASS broken=P9,P25 kept=71/74 accepted=P9,P25 faults=119 skipped=0 unstaged=0 violations=3 lies_caught=100/100 seconds=933` |
+
+The second did not try P54. The networks now have prices, but **no rule checks a charge, a credit or an application's share of the door.** `trial`'s model follows credit.
+
+`ip netns exec` also makes a mount namespace, which keeps other tests' mounts alive. The second run began during `.ci/run`, and [a test of power loss failed so](../bugs/tests/trial-disk-came-back-dead.md).
+`nsenter --net` and `unshare --net` make none.
+
+## The mends of be37683's wrong answers, on real processes
+
+These ran on 26603133, under 50 or 200 payments a second, whose receipts agreed with the balances each time.
+
+| Scene | be37683 | Now |
+|---|---|---|
+| One of four is dead, and another is killed and started | The chain stood for 15 to 19 s | 0.31 to 0.63 s, in 12 tries |
+| One of seven is dead, a second restarts and says that it votes, and a third stops | 4 of 5 tries stalled | None of 10 stood for a second |
+| A key runs twice for 60 s, in a program that logs each signature | Most conflicts went unreported | Six runs had 5, 9, 11, 10, 0 and 8 conflicts. Each other validator counted exactly those, and its status showed the offence. |
+
+be37683's first group of known issues named 15 tests. On 0fd2a122 ten pass unmarked, three have [successors](changed-tests.md#gone) that pass, and two stand under "Limits".

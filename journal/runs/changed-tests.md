@@ -48,8 +48,8 @@ apart from moves, renamed helpers and `SkipIfShort`. About 360 differ. Most only
 | `TestNothingIsRehearsedUnderADeepBacklog` | `TestABundleThatWaitsIsScoutedOnce` | Its rule is gone. The successor bounds the same waste. |
 | `TestReportsOnFullLanesCostACutLittle` | `TestHoldingsOfFullLanesCostACutLittle` | The same limit. |
 | `TestWithheldLaneIsFetchedInOneRoundAndThenBetweenRounds` | `TestWithheldLaneIsFetchedInOneRoundAndThenLeftOut` | It follows the loss of prefetching, above. |
-| `TestPeersThatComplainOfALaneAreAskedForItLater`, `TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest` | `TestANeighbourThatHasHelpedSparesTheProposer`, `TestNoFetchYieldsToAnotherSourcesOverdueRequest` | Read by name only. |
-| About forty tests of polls, complaints, doubt and prefetching, in `lane` and `engine/jam_test.go` | `lane/holdings_test.go`, which has eleven | The messages that they attacked no longer exist. Slander, forks, the window and slow validators each have a successor. These too were matched by name only. |
+| `TestPeersThatComplainOfALaneAreAskedForItLater`, `TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest` | `TestANeighbourThatHasHelpedSparesTheProposer`, `TestNoFetchYieldsToAnotherSourcesOverdueRequest` | See [below](#the-deleted-tests-one-by-one). |
+| About forty tests of polls, complaints, doubt and prefetching, in `lane` and `engine/jam_test.go` | `lane/holdings_test.go`, which has eleven | The messages that they attacked no longer exist. Slander, forks, the window and slow validators each have a successor. [Each is listed below](#the-deleted-tests-one-by-one). |
 
 Two marked tests of the first release's wrong results are still marked, and have no successor: `TestAnArchiveGetsAPageThatTakesOverEightMinutes` and `TestALiarLeavesABackfillAStretchForAnHonestKeeper`.
 The backfill now says that it is unfinished in both cases, so they are listed among the nodes that stay behind.
@@ -127,5 +127,56 @@ A model that wrote none of these read them.
 | The simulation's `couldHideAQuorum` | It counts half of the power in the powers' common unit, as the product does. | It allows only what it already allowed for the same powers divided by that unit. |
 | The audit's rule `reach` | A copy that trails its node by 16 MiB may leap. | It follows the narrower promise, by the audit's own count of bytes. |
 
-[What runs under the race detector](../decisions/test-tiers.md#what-runs-under-the-race-detector) was also cut, and has had no second reading.
-Nor has this: `TestReadingASmallMegablockTakesLittleMemory` now turns snapshots off before its replay. An application that trailed by 16 MiB could leap over the height whose replay the test measures, and the test then waited in vain.
+## After f65af9c1
+
+A model that wrote none of them read the difference of the tests and the harness from f65af9c1 to e9c00b79, that of `trial`'s checker to c2e09d58, and what the earlier readings had left.
+No workload of be37683 has changed, and no test that passed has gained a known-bug mark.
+
+### Looser than before
+
+| Test | What it no longer demands | Verdict |
+|---|---|---|
+| [The race stage](../decisions/test-tiers.md#what-runs-under-the-race-detector) | No race in about 40 of the engine's tests, about 65 of catching up's, and at least seven scenes with real nodes, which be37683 ran under the detector. | Less strict. All still run without it. **The short tests do not "reach the same code",** as `.ci/run` says: they cover 88.2% of `catchup`, and the package's own 95.4% or more (that run was cut off after 200 s). They never enter `takeOff`, `applyWrites`, `pauseImports`, `abandon` or `awaitsExecutor`. Real nodes under the detector may, which was not measured. |
+| `TestABurstOfCostlyBundlesFromFreshKeysMakesNoOtherExpire` | That a newcomer's first bundle applies. It was marked, and now passes at the default prices. A newcomer signs anew without limit, where the Go client tries five times. | Nothing that held is lost, and 50 of 50 must apply, for 45. The case without prices was deleted, although stored chains keep that bug. ad22c444 restores it, marked. |
+| `TestAStrangerStoresNothingForFreeOnceBytesHaveAPrice` | That `byte_price` suffices. It was marked, and now sets `node_price` too. | By design, since stored charters keep their meaning. It also demands the code. |
+| `TestAReturningProposerPassesFirstRoundsWhileACopyReplays` | That a validator which replays proposes in round 1. It must in round 4, and not before. | As exact, but a later bound than be37683's, by design. If all replay at once, a height may pass four rounds for one. |
+| `TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt` | That a voter checks a group at 210 transactions. It is 330, and only the first in line must be prompt. | It follows a longer gathering, by design, and is as exact. |
+| `trial`'s checker, with prices, above 50,000 a second | That a stream's `with_transactions` gives each result's own bytes. It takes them from the cuts. | Lower rates and the black-box audit still check that. In exchange, all that ran must have been in a cut. |
+
+### Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestReadingASmallMegablockTakesLittleMemory` | Snapshots are off for the replay. | That forces the replay which it measures. The bound is the same. A leap's memory is not measured there. |
+| The fixture `startLeftBehind` | It pins its node to a replay. | No assertion changed. `TestANodeThatIsSlowerThanTheChainJumps` has the new rule from both sides. |
+| `agree`, in the tests of signatures | It no longer empties the cache of keys before it spoils a hint. | A key that comes with a hint now bypasses the cache. |
+| `TestFoundersAndWhomTheySponsorGoOnOnceAStrangerHasFilledAnApplication` | The charge and the debit lie in ranges, where both were 1,000. | Looser by itself, but the dry run, the sender and `receipt` must agree. `settle.test.ts` demands the exact debit of real nodes. |
+| `TestOnlyTheByteShareCanBeSet` | `byte_share` is accepted, within bounds. | It is built. `time_share` is still refused. |
+| `TestALateSaverStartsAfterAnUpgradeByHand` | It upgrades by `--rules`. | The same demand, and still marked. |
+| Two tests of halting, and one of `conform` | Their marks are gone. | Stricter. |
+| Four of the client's liars | A forged fate keeps its ID. | No assertion changed. The TypeScript client now has to weigh the lie. |
+| The power losses of `e2e/disk` | They drop stray copies of the mount before they mount again. | The file system is still shut down without a flush first. No demand changed. |
+| The bad day's clients | They pass the door. | It follows the product, and can only refuse more. |
+
+### The deleted tests, one by one
+
+Of be37683's tests, 64 names are gone. The tables above have 17. These are the other 47, each read in full. The lanes have no topic for a poll, a complaint or a prefetch any more.
+
+| Deleted | What holds its demand now |
+|---|---|
+| `TestAComplaintWeighsAsMuchAsItsPower` | **Nothing in `lane`.** Holdings are weighed by power too, but all their tests have equal powers. |
+| `TestAPeerThatClaimsEveryHeightNeitherHidesAKeeperNorHoldsUpAnArchive` | `TestAPeerThatClaimsEveryHeightHidesNoKeeperAndIsNamed`, which is looser, as ruled. |
+| `TestAFollowerThatRestartsKnowsWhatItHasPassedOn` (marked), `TestAFollowerRemembersABundleUntilItIsOrderedOrExpires` | `TestAFollowerNeverSaysBacklogButGivesItsDelay` |
+| `TestAFollowerPassesOnEveryBundleThatItRemembers`, `TestAFollowersMemoryIsBoundedAndForgetsNothingThatWasAdmitted`, `TestAValidatorThatDropsWhatItAdmitsCannotShutAFollower` (marked) | None is needed: they bounded a follower's memory of bundles, which is gone. |
+| `TestABatchIsClearedByAQuorumAndItsComplainersOrTheirDeadline`, `TestAPollDoesNotWaitForAComplainerThatIsNotNeeded`, `TestAPollDoesNotWaitForADeafComplainer`, `TestAProposerCountsItselfAmongTheVoters` | `TestABatchThatIsKeptFromAQuorumIsNotCut`: it is cut once three of four hold it, the proposer among them, even if the fourth is silent. |
+| `TestALaneIsInDoubtOnlyIfTheOtherVotersAreNoQuorum` | That, and `TestASlowValidatorMakesNoLaneTardy`. |
+| `TestLiarsDelayAnHonestLaneByTwoRoundTripsAtMost`, `TestProposerCannotPutMostLanesInDoubtAtOnce`, `TestAValidatorThatIsCaughtPutsNoLaneInDoubt`, `TestComplainersThatAnswerNoPollDoNotShrinkTheWindow` | `TestLiarsNeitherSlanderNorClear` |
+| `TestAComplaintJustBeforeACutCannotKeepOutAnOldBatch` | `TestNoHoldingsKeepABatchOutForGood` |
+| `TestComplainersTogetherFetchLessThanAWindowOfALane` | `TestOnlyAWindowOfALaneIsTakenOnTrust`. **Looser:** each voter may fetch a window, where all together did. The lane is then tardy for a term. |
+| `TestOnlyPrefetchesYieldToAnotherSourcesOverdueRequest` | `TestNoFetchYieldsToAnotherSourcesOverdueRequest`, which is its one case without a prefetch. |
+| `TestPeersThatComplainOfALaneAreAskedForItLater` | `TestANeighbourThatHasHelpedSparesTheProposer`, for the rule that replaced it. |
+| `TestNothingIsPolledUnlessItIsDoubtedOrOverdue` | `TestHoldingsGoOnlyToComingProposersAndShareTheBatchesPackets` bounds the cost in a calm. |
+| `TestABurstOfPollsHoldsUpNeitherAVoteNorTheLanes` | `TestHoldingsOfFullLanesCostACutLittle` |
+| `TestALargeSurprisePutsEveryLaneInDoubt`, `TestAValidatorThatTrailsTheChainComplainsOfNobody`, `TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch`, `TestAnOutageIsNotTakenForAPollsRoundTrip`, `TestExpiredBatchesAtTheFrontOfALaneAreNotPolled` | None is needed: they were rules of when to doubt, poll and wait. |
+| `TestPollsCannotKeepAVoterFromFetching`, `TestARoundsFetchDoesNotWaitForWhatPollsHaveCost`, `TestPrefetchesLeaveARoundsFetchItsPlaceOnALink`, `TestPollsCannotTurnHandOffsAwayFromHonestValidators`, `TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore`, `TestANodeThatIsFarBehindPrefetchesNothing`, `TestPollsCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfOldBatchesCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfBatchesInTheLogArePaidFor`, `TestPollsTakeAThirdOfTheCapacityToVerifyAtMost`, `TestOnlyAComingProposersPollIsFetched` | None is needed: they bounded what a poll could make a node fetch, verify, store or blame. Holdings make it do none of that. |
+| `TestAPrefetchThatAsksNoHelpfulPeerPutsOffNoOther`, `TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified`, `TestOnePollerCannotKeepAnothersBatchFromBeingPrefetched`, `TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch`, `TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow`, `TestAPollHasABatchVerifiedThatIsOnlyInTheCache`, `TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking`, `TestPrefetchesKeepToAPeerThatHasHelped`, `TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched` | None: they demanded that prefetching works, which was given up. |
