@@ -69,6 +69,29 @@ func TestABatchThatIsKeptFromAQuorumIsNotCut(t *testing.T) {
 	}
 }
 
+func TestHoldingsAreWeighedByPower(t *testing.T) {
+	g := testGenesis(5, time.Second)
+	g.Validators[1].Power = 6 // of 10, so 7 are a quorum
+	few, many, all := []int{0, 1}, []int{0, 2, 3, 4}, []int{0, 1, 2, 3, 4}
+	for name, test := range map[string]struct {
+		holders, tellers []int
+		cleared, cut     bool
+	}{
+		"two that are a quorum hold it":   {few, all, true, true},
+		"two that are a quorum tell":      {few, few, true, true},
+		"four that are no quorum hold it": {many, all, false, false},
+		"four that are no quorum tell":    {many[:1], many, false, true}, // on trust
+	} {
+		c := newCircle(len(all))
+		c.roster = g.Roster()
+		c.give(test.holders, newChain(4, 1, newTxs(1))...)
+		cut := len(c.cuts(tardyAfter, test.tellers...)) > 0
+		if cleared := c.pools[0].lanes[4].unordered[0].cleared; cleared != test.cleared || cut != test.cut {
+			t.Errorf("%s: cleared is %t, and cut is %t", name, cleared, cut)
+		}
+	}
+}
+
 func TestAForkDoesNotPassForItsSibling(t *testing.T) {
 	c, ours := newCircle(4), newChain(3, 1, newTxs(1))[0]
 	theirs := ours
