@@ -114,7 +114,6 @@ func TestAnApplicationLeapsPastABadPeer(t *testing.T) {
 }
 
 func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, app := startLeaping(t, true, forgeWrites)
 	if chunks := n.expectAtTip(app); chunks > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
@@ -123,7 +122,6 @@ func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
 }
 
 func TestASnapshotFollowsALeapThatEveryPeerForges(t *testing.T) {
-	slowtest.SkipIfShort(t)
 	t.Parallel()
 	n, app := startLeaping(t, true, forgeWrites, forgeWrites, forgeWrites)
 	if chunks := n.expectAtTip(app); chunks == 0 || !n.nodes[0].charges.has(n.genesis.Validators[1].Name, blame.Forgery) {
