@@ -110,8 +110,9 @@ func (r reading) historyPage(q HistoryQuery, reply *apiv1.GetHistoryResponse) (*
 }
 
 // Subscribe yields a history from a cursor on, oldest first, and then each entry as it is settled. It moves between
-// endpoints as they fail, without a gap or a repeat. To resume later, keep the last entry's After. To begin now, give
-// the height after that of [Client.Sync]. It ends with an error when ctx does, or when the tries run out.
+// endpoints as they fail, and repeats nothing. That it leaves nothing out is each node's word: see [HistoryPage].
+// To resume later, keep the last entry's After. To begin now, give the height after that of [Client.Sync].
+// It ends with an error when ctx does, or when the tries run out.
 func (c *Client) Subscribe(ctx context.Context, subject format.Subject, from format.Cursor, o ReadOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		for q := (HistoryQuery{Subject: subject, Cursor: from, Limit: MaxHistoryEntries}); ; {

@@ -273,7 +273,10 @@ export class Client {
     });
   }
 
-  /** Follows a history from a cursor, without a gap or a repeat. Store each page's `next` along with what you make of its entries. */
+  /**
+   * Follows a history from a cursor, and repeats nothing. That a page leaves nothing out is one node's word.
+   * Store each page's `next` along with what you make of its entries.
+   */
   async *subscribe(subject: Subject, cursor: string | undefined, limits: Limits = {}): AsyncGenerator<Page, never> {
     for (;;) {
       const page = await this.history(subject, { ...limits, cursor, limit: 200, wait: true });
