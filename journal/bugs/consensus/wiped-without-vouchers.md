@@ -14,3 +14,15 @@ So once such builders hold a blocking share of the power, the key abstains as us
 **Cost.** Beside such a validator the return takes until a third of the power has built.
 
 **Tried in vain.** The first form allowed a voucher one height above its tip. But a recovered key vouches although it may have proposed in round 0 of the height after, and the model then finds a double signature (`NO_RECOVERED_BUILDER`).
+
+## Still open: the silent validator can choose the builders
+
+**How it showed.** In seed 20411804 one of four rebooted, and did not vote for the 30 s and 58 heights until the run ended. A faulty one ignored its greeting, and every quorum needed that one's vote.
+It built 52 of the 57 new megablocks, and one voucher the other five. One of four is no blocking share. Staged in fake time, a rebooted key and a wiped one were both still out after five minutes and 3,000 heights.
+
+**Why the rule cannot just be loosened.** The key would see the same if the voucher that builds were the traitor, the other a laggard, and the silent one honest and far ahead. All those megablocks could then be old, and the key could have voted above them.
+The laggard's precommits prove nothing either, since it can add them to a height that was decided long ago.
+
+**What might mend it,** untried: other proof that a megablock is new, such as a batch that the node made after its start. That is a new rule for when a key signs, and needs the model first.
+
+**Remedy and test.** `recover-signer --gone` with the silent validator's name brings the key back. `TestARebootedValidatorComesBackBesideOneThatChoosesTheBuilders` is marked, and checks that remedy.
