@@ -10,7 +10,7 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 20330001 to 20339000 | 71958b40 | 20330555 |
 | 1 to 6000, and the planted bugs | abfa9df6 | None |
 | 20290001 to 20311000, again | abfa9df6 | None. The rest were not run again, for want of time. |
-| 20400001 to 20418000 | c2e09d58 | 20411804 |
+| 20400001 to 20430000 | c2e09d58 | 20411804 |
 
 ## Every failure
 
