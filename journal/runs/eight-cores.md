@@ -66,3 +66,21 @@ The run cannot say which change gave how much. With a quarter dead, heights took
 ## The third question
 
 Does that hold among 100? The older build's p99 in `peak` was 855 ms on 24 machines and 2,580 on 100, so the smaller cluster cannot tell. The first cluster's size runs `peak.json` once, on c2e09d58.
+
+## The third answer
+
+**It holds, but for the step.** One run on other machines, with charges on and a yardstick of 59 µs. The median machine lost 2 to 7% of its time, and the worst 45 to 54%. No rule was broken, and every request was answered.
+
+| Phase | Limit | p50 | p99 | ms a height | f65af9c1's p99, on other machines |
+|---|---|---|---|---|---|
+| `peak` | 600 | 440 | **685** | 163 | 2,580 |
+| `region` | 2,000 | 488 | 695 | 179 | 3,700 |
+| `return` | 1,000 | 462 | 735 | 172 | 9,700 |
+| `spikes`, bystanders | 1,000 | | **1,430** | 176 | 1,260 |
+| `lull`, 30,000 a second | | 356 | 480 | 149 | 570 |
+| `step` | 1,000 | 1,210 | **3,520** | 319 | 11,650 |
+| `after`, from 5 s | 600 | | **890** | 185 | 7,550 |
+
+`step` settled 136,000 a second, with 814,000 refusals as overloaded and a longest wait of 15.3 s. Its validators used 4.2 of their eight cores, so CPU was not the limit on the median machine.
+On the five that we looked at, most refusals were the door's, so its queue may have capped the rate once heights had slowed.
+The run took 118 core-hours. Another 56 were wasted on a cluster that we gave a start time which had already passed.
