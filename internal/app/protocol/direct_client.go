@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
@@ -29,9 +28,14 @@ type pooledConn struct {
 	forget func() bool // what would close it with the pool
 }
 
-func newDirectPool(socket string, beside *grpc.ClientConn) *directPool {
+type watchedConn interface {
+	WaitForStateChange(ctx context.Context, from connectivity.State) bool
+}
+
+func newDirectPool(socket string, beside watchedConn) *directPool {
 	alive, end := context.WithCancel(context.Background())
 	go func() {
+		beside.WaitForStateChange(alive, connectivity.Connecting) // gRPC lets calls through before it reports that it is ready.
 		beside.WaitForStateChange(alive, connectivity.Ready)
 		end()
 	}()

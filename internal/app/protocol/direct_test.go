@@ -6,8 +6,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"tidewater.example/megablock/internal/base/must"
 )
@@ -84,6 +86,32 @@ func TestADirectCallEndsWithTheConnectionBesideIt(t *testing.T) {
 		t.Errorf("the call returns %v", err)
 	}
 	ended.Wait()
+}
+
+type scriptedConn struct {
+	state connectivity.State
+	next  chan connectivity.State
+}
+
+func (c *scriptedConn) WaitForStateChange(_ context.Context, from connectivity.State) bool {
+	if c.state == from {
+		c.state = <-c.next
+	}
+	return true
+}
+
+func TestAPoolOutlastsALateReportThatTheConnectionIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		next := make(chan connectivity.State)
+		pool := newDirectPool("", &scriptedConn{connectivity.Connecting, next})
+		for _, state := range []connectivity.State{connectivity.Ready, connectivity.Idle} {
+			if synctest.Wait(); pool.ended() {
+				t.Fatalf("it has ended before the state %v", state)
+			}
+			next <- state
+		}
+		<-pool.alive.Done()
+	})
 }
 
 func TestADirectReplyHasItsMethodsLimit(t *testing.T) {
