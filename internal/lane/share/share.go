@@ -2,7 +2,7 @@
 //
 // Each application has an assured rate: its share of half of what the node can carry, and whatever the others leave
 // of theirs. Within that it is never refused, so no stall or slow link is taken for overload. Beyond it, an
-// application is admitted while the lanes' queue is short: most of a second's work, or a tenth of one if it
+// application is admitted while the lanes' queue is short: most of a second's work, or a fifth of that if it
 // sends more than all the others together. Once it is refused, its lighter payers still get in.
 //
 // Rates are of all lanes together, since clients are uneven. But whatever the other lanes carry,
@@ -30,7 +30,7 @@ const (
 	// assuredPart is the part of its speed at which a node still keeps heights short.
 	assuredPart = 0.5
 	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the usual one.
-	longQueue, shortQueue = 800 * time.Millisecond, 100 * time.Millisecond
+	longQueue, shortQueue = 800 * time.Millisecond, 150 * time.Millisecond
 	usualInterval         = 125 * time.Millisecond
 	// uncheckedPart is the part of a queue that may wait for its signature check. Forgeries fill no other.
 	uncheckedPart = 1.0 / 8
@@ -61,6 +61,7 @@ type usage struct {
 	here    float64 // through this door
 	reserve float64 // the part of that which only light payers could have had
 	others  float64 // in other lanes
+	touched float64 // in all lanes, whichever application it counts against
 }
 
 func (u *usage) all() float64 { return u.here + max(u.others, 0) }
@@ -105,23 +106,38 @@ func (d *Door) fade(now time.Time) {
 	for i := range d.apps {
 		u := &d.apps[i]
 		if u.here, u.reserve, u.others = u.here*left, u.reserve*left, u.others*left; u.here+math.Abs(u.others) < forgotten {
-			*u = usage{share: u.share}
+			u.here, u.reserve, u.others = 0, 0, 0
+		}
+		if u.touched *= left; math.Abs(u.touched) < forgotten {
+			u.touched = 0
 		}
 	}
 }
 
 // busiest returns the application that a transaction counts against. Were a bundle to count against all of its
 // own, a flood on one application would use up the shares of those that its bundles pass through.
+// It goes by all that touches each. By what counts against each, the one that was busiest first would stay so.
 func (d *Door) busiest(legs []format.Leg) int {
 	busiest, most := elsewhere, -1.0
 	for _, leg := range legs {
 		if part, known := d.parts[leg.App]; known {
-			if used := d.apps[part].all() / d.apps[part].share; used > most {
+			if used := max(d.apps[part].touched, 0) / d.apps[part].share; used > most {
 				busiest, most = part, used
 			}
 		}
 	}
 	return busiest
+}
+
+// touch notes a transaction once for each of its applications.
+func (d *Door) touch(legs []format.Leg, weight float64) {
+	var seen [elsewhere]bool
+	for _, leg := range legs {
+		if part, known := d.parts[leg.App]; known && !seen[part] {
+			seen[part] = true
+			d.apps[part].touched += weight
+		}
+	}
 }
 
 func (d *Door) slot(app int, sender format.Address) uint16 {
@@ -133,6 +149,7 @@ func (d *Door) slot(app int, sender format.Address) uint16 {
 func (d *Door) Carried(legs []format.Leg, weight int, now time.Time) {
 	d.fade(now)
 	d.apps[d.busiest(legs)].others += float64(weight)
+	d.touch(legs, float64(weight))
 }
 
 // Proven notes a new transaction whose signature is right. Only those count against
@@ -203,6 +220,7 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	if u.here += w; app != elsewhere {
 		g.used += w / u.share
 	}
+	g.touch(legs, w)
 	p.unchecked += int32(weight)
 	g.unchecked += weight
 	g.entered = append(g.entered, entry{slot, int32(weight)})

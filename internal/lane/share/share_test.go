@@ -161,6 +161,15 @@ func TestAFloodOnOneApplicationDelaysNoOther(t *testing.T) {
 	}
 }
 
+// The ledger is the busiest application when the flood begins, and half of the flood passes through it.
+func TestBundlesCountAgainstTheApplicationThatIsFlooded(t *testing.T) {
+	w, payments, names := newTown(4, 1), singles("ledger", speed/8), singles("names", speed/40)
+	w.run(time.Second, payments, names)
+	w.run(4*time.Second, payments, names,
+		&flow{apps: []string{"ledger", "exchange"}, rate: speed / 2}, &flow{apps: []string{"lending", "exchange", "lending"}, rate: speed / 2})
+	wantServed(t, 5*interval, payments, names)
+}
+
 func TestPayersTakeTurns(t *testing.T) {
 	for name, flood := range map[string]flow{
 		"one":   {rate: speed, payers: 1},
