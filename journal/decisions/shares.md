@@ -50,7 +50,7 @@ With a core at 1.4, three runs there had 1,110 to 5,400 and 5,300 to 16,200, two
 | Two cores at three times 42,000, one try; they carried only 29,000 before it | | 59%, 11,650 (late generator) |
 
 That validator still proposed honestly. The cut's bound was not run against no bound.
-Short runs of `bad-day.json`, `pool.json` and that flood with a core at 1.4 left many unanswered, at loads of 140 to 300 and with late generators. **They and `rush.json` have had no quiet run with it.**
+Short runs of `bad-day.json`, `pool.json` and that flood with a core at 1.4 left many unanswered, at loads of 140 to 300 and with late generators. [The quiet runs](../runs/with-shares.md) came later, and led to two changes.
 On 24 machines of eight cores, `peak.json` had nothing refused, and a p99 of 980 ms in `step`.
 
 In `TestBadDay` on 31 validators, with the first constants, `paused` had no refusal. An outage of 3 s had a p99 of 4,105 and 4,574 ms, against 5,059 with a door that hardly refuses.

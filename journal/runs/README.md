@@ -19,4 +19,5 @@
 - [returns-on-hundred-machines](returns-on-hundred-machines.md): Where a returning validator's time went, on 100 machines
 - [seeds-after-be37683](seeds-after-be37683.md): Sweeps of the simulation before the second release
 - [speed-until-be37683](speed-until-be37683.md): Every timed run before the first release
+- [with-shares](with-shares.md): One machine, with shares at the door
 - [withhold-and-power](withhold-and-power.md): Why `withhold` and `power` collapsed on 100 machines
