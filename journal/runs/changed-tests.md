@@ -180,3 +180,5 @@ Of be37683's tests, 64 names are gone. The tables above have 17. These are the o
 | `TestALargeSurprisePutsEveryLaneInDoubt`, `TestAValidatorThatTrailsTheChainComplainsOfNobody`, `TestComplainersHaveTheirRoundTripOnceAQuorumHoldsTheBatch`, `TestAnOutageIsNotTakenForAPollsRoundTrip`, `TestExpiredBatchesAtTheFrontOfALaneAreNotPolled` | None is needed: they were rules of when to doubt, poll and wait. |
 | `TestPollsCannotKeepAVoterFromFetching`, `TestARoundsFetchDoesNotWaitForWhatPollsHaveCost`, `TestPrefetchesLeaveARoundsFetchItsPlaceOnALink`, `TestPollsCannotTurnHandOffsAwayFromHonestValidators`, `TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore`, `TestANodeThatIsFarBehindPrefetchesNothing`, `TestPollsCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfOldBatchesCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfBatchesInTheLogArePaidFor`, `TestPollsTakeAThirdOfTheCapacityToVerifyAtMost`, `TestOnlyAComingProposersPollIsFetched` | None is needed: they bounded what a poll could make a node fetch, verify, store or blame. Holdings make it do none of that. |
 | `TestAPrefetchThatAsksNoHelpfulPeerPutsOffNoOther`, `TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified`, `TestOnePollerCannotKeepAnothersBatchFromBeingPrefetched`, `TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch`, `TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow`, `TestAPollHasABatchVerifiedThatIsOnlyInTheCache`, `TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking`, `TestPrefetchesKeepToAPeerThatHasHelped`, `TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched` | None: they demanded that prefetching works, which was given up. |
+
+The race stage now runs each test of `internal/execute` in a process of its own on one thread, as it does the engine's. The race detector had crashed there in a timer of a fake clock. No test is left out. This has had no second reader.

@@ -57,3 +57,15 @@ Now a bundle counts against the application that most traffic touches. The short
 But 2 fails `TestWhatIsAdmittedInASurgeSettlesSoon`, so it was not kept.
 
 **`starved.json` fails when a transaction costs about 50 µs,** as in each machine's first run of it. The door then seems to make it worse: with it open, all were answered within seconds.
+
+## Later runs, at 248f972a
+
+| `steady.json`, in turn | p99 | CPU |
+|---|---|---|
+| With charges | 390, 386, 386 | 53.3, 53.4, 53.8 |
+| `--free` | 386, 390, 382 | 51.6, 55.4, 52.0 |
+| be37683 | 378, 382, 392 | 60.1, 61.7, 59.9 |
+
+- **`starved.json` failed twice more:** 5,500 and 1,020 in `starved`, then 17,000 and 1,730 in `waking`. Refusals seem to make a shortage of CPU worse. A longer queue at the door has not been tried.
+- `peak.json --cores 6` had a late generator, with 675 in `peak`, 580 in `region`, 1,440 in `return`, 1,370 for bystanders of `spikes`, 1.9% of `step` unanswered, and 11,000 in `after`.
+- `bank.json` (at most 500) and `price.json` (462) passed. So did `bad-day.json` and `scattered.json` with 7 validators at 10,000 a second, whose `withhold` had 950 and 1,145. Each ran once.
