@@ -1,9 +1,11 @@
 package volatile
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,20 +20,42 @@ func runtimeDirectory(t *testing.T) string {
 	return dir
 }
 
-func TestASweepErasesOnlyTheNotesAboutWhatIsGone(t *testing.T) {
-	dir, stays, goes := runtimeDirectory(t), t.TempDir(), t.TempDir()
-	for _, note := range []Note{About("a", stays), About("a", goes), Named("b", goes)} {
-		if err := note.Write([]byte("x")); err != nil {
-			t.Fatal(err)
+// One node's disk is unmounted for a moment, in which another node starts on the same machine.
+func TestANoteOutlastsANeighboursStartWhileItsSubjectIsOutOfSight(t *testing.T) {
+	runtimeDirectory(t)
+	subject := t.TempDir()
+	must.Do(About("a", subject).Write([]byte("x")))
+	must.Do(os.Rename(subject, subject+".away"))
+	About("a", t.TempDir())
+	must.Do(os.Rename(subject+".away", subject))
+	if string(About("a", subject).Read()) != "x" {
+		t.Error("the neighbour has erased it")
+	}
+	if must.Do(os.Remove(subject)); About("a", subject).Read() != nil {
+		t.Error("its owner finds a note about what is gone")
+	}
+}
+
+func TestOnlyTheOldestNotesAboutWhatIsGoneAreErased(t *testing.T) {
+	dir, stays := runtimeDirectory(t), t.TempDir()
+	notes := []Note{About("a", stays), Named("b", "no file")}
+	for i := range maxOrphans + 2 {
+		n := Named("a", fmt.Sprint(i))
+		must.Do(os.Symlink(filepath.Join(stays, "gone"), string(n)+subjectLink))
+		notes = append(notes, n)
+	}
+	for i, n := range notes {
+		must.Do(n.Write([]byte("x")))
+		must.Do(os.Chtimes(string(n), time.Time{}, time.Unix(int64(i+1), 0)))
+	}
+	About("a", stays)
+	for i, n := range notes {
+		if erased := n.Read() == nil; erased != (i == 2 || i == 3) {
+			t.Errorf("note %d is erased: %v", i, erased)
 		}
 	}
-	os.Remove(goes)
-	Sweep()
-	if left := must.Get(os.ReadDir(dir)); len(left) != 3 {
-		t.Errorf("two notes and a link should be left: %v", left)
-	}
-	if string(About("a", stays).Read()) != "x" || string(Named("b", goes).Read()) != "x" {
-		t.Error("a note that is still needed is gone")
+	if left := len(must.Get(os.ReadDir(dir))); left != 3+2*maxOrphans {
+		t.Errorf("%d files are left", left)
 	}
 }
 
