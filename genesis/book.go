@@ -18,6 +18,7 @@ type Book struct {
 	adding   sync.Mutex
 	charters atomic.Pointer[[]*Charter] // the first is the terms of the genesis
 	eras     atomic.Pointer[[]*Era]
+	network  atomic.Pointer[Genesis]
 	room     int // see [Book.Reserve]; zero is no bound
 	reached  atomic.Uint64
 	changed  wait.Change // guarded by adding
@@ -37,6 +38,7 @@ func NewBook(g *Genesis) *Book {
 	b := &Book{genesis: g}
 	b.charters.Store(&[]*Charter{g.Charter()})
 	b.eras.Store(&[]*Era{{Roster: g.Roster()}})
+	b.network.Store(g.Founding())
 	return b
 }
 
@@ -90,6 +92,7 @@ func (b *Book) Add(c *Charter) error {
 		return ErrNoRoom
 	}
 	b.addEra(c)
+	b.network.Store(b.Network().with(c))
 	defer b.changed.Fire()
 	charters := append(slices.Clip(*b.charters.Load()), c)
 	b.charters.Store(&charters)

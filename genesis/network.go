@@ -22,14 +22,14 @@ func (c *Charter) Tenant(part format.Part) Tenant {
 
 // Network returns the genesis with the applications that the charters have added, each as it was then. Its hash is still
 // the network's. Saved to a file it has another, and is what the program of its last application starts from.
-func (b *Book) Network() *Genesis {
-	g := b.genesis.Founding()
-	for _, c := range b.Charters() {
-		for _, tenant := range c.Applications[min(len(g.Applications), len(c.Applications)):] {
-			wider := *g
-			wider.founding, wider.Applications = g.Founding(), append(slices.Clip(g.Applications), tenant.Application)
-			g = &wider
-		}
+func (b *Book) Network() *Genesis { return b.network.Load() }
+
+// with returns the genesis with the applications that a charter adds.
+func (g *Genesis) with(c *Charter) *Genesis {
+	for _, tenant := range c.Applications[min(len(g.Applications), len(c.Applications)):] {
+		wider := *g
+		wider.founding, wider.Applications = g.Founding(), append(slices.Clip(g.Applications), tenant.Application)
+		g = &wider
 	}
 	return g
 }
@@ -45,4 +45,14 @@ func (g *Genesis) UpTo(applications int) *Genesis {
 	narrower := *g
 	narrower.Applications = g.Applications[:max(applications, len(g.founding.Applications))]
 	return &narrower
+}
+
+// Absent returns the last height before an application was added, which is zero for one that the network was founded with.
+func (b *Book) Absent(part format.Part) (last format.Height) {
+	for _, c := range *b.charters.Load() {
+		if int(part) < len(c.Applications) {
+			return max(c.Start, 1) - 1
+		}
+	}
+	return ^format.Height(0)
 }

@@ -229,6 +229,7 @@ func TestApplicationsAreAddedUnderLoad(t *testing.T) {
 	if ledger() != before {
 		t.Error("the ledger was restarted")
 	}
+	wantOneRun(c.operators...)
 	u.add(7)
 	u.expectCount(n.Nodes[0], client.ReadOptions{MinHeight: u.Highest()}, u.sum)
 	WantText(t, Run(t, "tx", home, "--from", "alice", "counter add 3, ledger transfer @"+Payee.String()+" GBP 1"), "applied")
@@ -252,6 +253,23 @@ func TestApplicationsAreAddedUnderLoad(t *testing.T) {
 	for _, v := range n.Nodes {
 		u.expectCount(v, client.ReadOptions{MinHeight: u.Highest()}, u.sum)
 	}
+	stop()
+}
+
+func TestAnABCIApplicationIsAddedUnderLoad(t *testing.T) {
+	c := startCouncil(t, 1, 1, 1, 0)
+	follower, stop := c.Nodes[3], c.KeepPaying()
+	ServeKV([]string{Megablock(), "abci", Self(t)}, c.Nodes...)
+	c.amend("--home="+c.ClientHome(), `install kv 0 singles_only "{}"`)
+	WantKVCount(c.Network, "1", ApplyKV(c.Network, "count=1"), c.Nodes...)
+	wantOneRun(c.Nodes...)
+
+	t.Log("a validator crashes, and a follower replays from the genesis")
+	Kill(c.Nodes[0])
+	Wipe(follower)
+	Start(c.Nodes[0], follower)
+	AwaitReady(c.Nodes...)
+	WantKVCount(c.Network, "2", ApplyKV(c.Network, "count=2"), c.Nodes...)
 	stop()
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,12 +112,40 @@ func (c *council) awaitSignature(v *Node) {
 	})
 }
 
-// The node opens itself again, which must not pass for a reboot: beside an absent quarter that waits for an operator.
+// wantOneRun checks that no node has opened itself again.
+func wantOneRun(nodes ...*Node) {
+	for _, v := range nodes {
+		if strings.Contains(v.Logs(), "opening the node again") {
+			v.T.Errorf("%s has opened itself again", v.Name)
+		}
+	}
+}
+
 func TestAValidatorReplacesItsKeysWhileAnotherIsDown(t *testing.T) {
 	c := startCouncil(t, 1, 1, 1, 1)
 	StopCleanly(c.Nodes[3])
-	c.awaitStart(c.pass(nextKeys(c.Nodes[2])))
-	c.awaitSignature(c.Nodes[2])
+	v := c.Nodes[2]
+	for range 2 {
+		c.awaitStart(c.pass(nextKeys(c.Nodes[1]), nextKeys(v)))
+		c.awaitSignature(v)
+		for _, v := range c.Nodes[1:3] {
+			Await(t, "the keys to be put in place", func() bool {
+				_, err := os.Stat(v.Home.Successor().ConsensusKeyFile())
+				return err != nil
+			})
+		}
+	}
+	wantOneRun(c.Nodes...)
+
+	t.Log("keys that come late have it open itself again, which must not pass for a reboot: beside an absent quarter that waits for an operator")
+	rotate, waiting, hidden := nextKeys(v), v.Home.Successor().NodeKeyFile(), v.Home.Path("hidden.key")
+	Check(t, os.Rename(waiting, hidden))
+	c.pass(rotate)
+	Await(t, "the keys to retire", func() bool { return strings.Contains(v.Logs(), "destroy its keys") })
+	Check(t, os.Rename(hidden, waiting))
+	c.awaitStart(c.Client.Charters()[len(c.Client.Charters())-1])
+	c.awaitSignature(v)
+	WantText(t, v.Logs(), "opening the node again")
 }
 
 func TestEveryValidatorIsReplacedUnderLoad(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 func spentServer() *Server {
 	s := &Server{
 		pools: newPools(), budget: newBudget(budgetShare),
-		connections: connectionTable{node: newQuotas(nodeLimits, 0), open: map[net.Conn]*connection{}, hosts: map[string]*host{}},
+		connections: connectionTable{node: newQuotas(nodeLimits), open: map[net.Conn]*connection{}, hosts: map[string]*host{}},
 	}
 	s.members.Store(new(members))
 	s.budget.Charge(debtor{}, int(budgetSavings))

@@ -73,7 +73,7 @@ func (s *socketFrom) RemoteAddr() net.Addr {
 
 func TestAHostQueuesBehindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Server{connections: connectionTable{node: newQuotas(nodeLimits, 0), open: map[net.Conn]*connection{}, hosts: map[string]*host{}}}
+		s := &Server{connections: connectionTable{node: newQuotas(nodeLimits), open: map[net.Conn]*connection{}, hosts: map[string]*host{}}}
 		read := func(address string) error {
 			c := &call{quotas: s.connections.add(&socketFrom{address: address}).quotas}
 			release, err := s.take(context.WithValue(t.Context(), callKey{}, c), reads, maxQueueWait)

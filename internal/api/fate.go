@@ -32,7 +32,7 @@ func lapsed(id format.ID, f history.Fate) bool {
 }
 
 func (s *Server) signLapse(ids [][]byte) []byte {
-	return format.Lapse{Genesis: s.genesisHash, IDs: ids}.Sign(s.config.Key)
+	return format.Lapse{Genesis: s.genesisHash, IDs: ids}.Sign(s.config.Key())
 }
 
 // asOf returns the height at which a fate is true. A transaction that the
@@ -220,5 +220,5 @@ func (s *Server) application(part format.Part) string {
 	if part == format.NodePart {
 		return ""
 	}
-	return s.genesis.Applications[part].Name
+	return s.history.Book().Network().Applications[part].Name
 }

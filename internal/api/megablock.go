@@ -42,8 +42,8 @@ func (s *Server) GetMegablock(ctx context.Context, request *connect.Request[apiv
 		return nil, err
 	}
 	first := request.Msg.GetFirstPart()
-	if first > uint32(len(s.genesis.Applications)) || first > 0 && (!exact || !request.Msg.GetPaged()) {
-		return nil, malformed("first_part is at most %d, and needs height and paged", len(s.genesis.Applications))
+	if first > uint32(len(s.history.Book().Network().Applications)) || first > 0 && (!exact || !request.Msg.GetPaged()) {
+		return nil, malformed("first_part is at most %d, and needs height and paged", len(s.history.Book().Network().Applications))
 	}
 	w := &wish{height, exact, request.Msg.GetWithTransactions(), request.Msg.GetPaged(), int(first), request.Msg.GetWithCut()}
 	block, err := s.awaitMegablock(ctx, w)

@@ -31,5 +31,5 @@ func (s *Server) GetPass(ctx context.Context, request *connect.Request[apiv1.Get
 		return nil, err
 	}
 	s.log.Info("gave a pass to a follower", "member", p.Member, "key", p.Follower, "address", p.Address)
-	return connect.NewResponse(&apiv1.GetPassResponse{Pass: relaypass.Issue(s.genesisHash, s.config.Key, p)}), nil
+	return connect.NewResponse(&apiv1.GetPassResponse{Pass: relaypass.Issue(s.genesisHash, s.config.Key(), p)}), nil
 }

@@ -37,11 +37,11 @@ const (
 )
 
 func queries(part format.Part) resource {
-	return func(q *quotas) *semaphore.Weighted { return q.queries[part] }
+	return func(q *quotas) *semaphore.Weighted { return q.queries.of(part) }
 }
 
 func dryRuns(part format.Part) resource {
-	return func(q *quotas) *semaphore.Weighted { return q.dryRuns[part] }
+	return func(q *quotas) *semaphore.Weighted { return q.dryRuns.of(part) }
 }
 
 // takeUntilEncoded takes a turn that also covers the reply, until that is encoded.
@@ -54,7 +54,7 @@ func (s *Server) takeUntilEncoded(ctx context.Context, r resource) error {
 }
 
 func (s *Server) part(application string) (format.Part, error) {
-	part, ok := s.genesis.Part(application)
+	part, ok := s.history.Book().Network().Part(application)
 	if !ok {
 		return 0, refuse(apiv1.ErrorCode_ERROR_CODE_UNKNOWN_APPLICATION, "there is no application %.40q", application)
 	}
@@ -75,7 +75,7 @@ func (s *Server) Query(ctx context.Context, request *connect.Request[apiv1.Query
 	if err != nil {
 		return nil, err
 	}
-	if readable && s.genesis.Applications[part].SinglesOnly { // It would be asked for another key, and call that absent.
+	if readable && s.history.Book().Network().Applications[part].SinglesOnly { // It would be asked for another key, and call that absent.
 		return nil, malformed("%s is singles_only, and is asked in its own bytes: give key or call", request.Msg.GetApplication())
 	}
 	if question.Height, err = s.queryHeight(ctx, part, request.Msg); err != nil {
@@ -220,7 +220,7 @@ func (s *Server) answering(ctx context.Context, part format.Part, question proto
 	question.Prove, question.Keys = false, question.Keys[:min(len(question.Keys), 1)]
 	for tries, known := 0, newest+1; least < known; tries++ {
 		question.Height = least
-		if tries >= maxTriesInTurn || tries > 0 && s.genesis.Applications[part].SinglesOnly {
+		if tries >= maxTriesInTurn || tries > 0 && s.history.Book().Network().Applications[part].SinglesOnly {
 			question.Height += (known - least) / 2
 		}
 		c, err := s.history.Certificate(question.Height)

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/base/fair"
 )
 
@@ -82,26 +84,36 @@ type quotas struct {
 	above                      *quotas // a connection's host's, or a host's node's
 	reads, recalls, megablocks *semaphore.Weighted
 	largeMegablocks            *semaphore.Weighted
-	queries, dryRuns           []*semaphore.Weighted // by application
+	queries, dryRuns           byApplication
 }
 
-func newQuotas(l limits, applications int) *quotas {
-	q := &quotas{
+// byApplication has a semaphore for each application, which it makes at the first use.
+type byApplication struct {
+	limit int64
+	made  [format.MaxApps]atomic.Pointer[semaphore.Weighted]
+}
+
+func (b *byApplication) of(part format.Part) *semaphore.Weighted {
+	if b.made[part].Load() == nil {
+		b.made[part].CompareAndSwap(nil, semaphore.NewWeighted(b.limit))
+	}
+	return b.made[part].Load()
+}
+
+func newQuotas(l limits) *quotas {
+	return &quotas{
 		reads:           semaphore.NewWeighted(l.reads),
 		recalls:         semaphore.NewWeighted(l.recalls),
 		megablocks:      semaphore.NewWeighted(l.megablocks),
 		largeMegablocks: semaphore.NewWeighted(l.largeMegablocks),
+		queries:         byApplication{limit: l.queries},
+		dryRuns:         byApplication{limit: l.dryRuns},
 	}
-	for range applications {
-		q.queries = append(q.queries, semaphore.NewWeighted(l.queries))
-		q.dryRuns = append(q.dryRuns, semaphore.NewWeighted(l.dryRuns))
-	}
-	return q
 }
 
 // below returns quotas whose users count against q as well.
 func (q *quotas) below(l limits) *quotas {
-	own := newQuotas(l, len(q.queries))
+	own := newQuotas(l)
 	own.above = q
 	return own
 }

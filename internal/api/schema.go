@@ -55,7 +55,7 @@ func (s *Server) describeApplication(part format.Part) description {
 
 // schemaOf returns the schema of the application with that name, or nil.
 func (s *Server) schemaOf(application string) *schema.Schema {
-	if part, ok := s.genesis.Part(application); ok {
+	if part, ok := s.history.Book().Network().Part(application); ok {
 		return s.describeApplication(part).schema
 	}
 	return nil

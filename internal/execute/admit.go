@@ -61,7 +61,7 @@ func (x *Executor) findRoom(tx *format.Tx) error {
 	if !tx.IsBundle() || tx.IsNode() {
 		return nil
 	}
-	b, _ := bundle.New(x.genesis, format.Position{}, tx)
+	b, _ := bundle.New(x.hosted(), format.Position{}, tx)
 	// A lot that followed from the transaction would let its sender try salts until one wins.
 	retryAfter, ok := x.door.Admit(b, rand.Float64())
 	if ok {
@@ -70,7 +70,7 @@ func (x *Executor) findRoom(tx *format.Tx) error {
 	x.metrics.surplus.Inc()
 	var names []string
 	for part := range b.Apps.All() {
-		names = append(names, x.apps[part].Name)
+		names = append(names, x.apps()[part].Name)
 	}
 	reason := "more bundles for " + strings.Join(names, " and ") + " are arriving than the network can settle"
 	return &TurnedAwayError{Outcome: format.Outcome{Status: format.Refused, Code: format.CodeBacklog, Reason: reason}, RetryAfter: retryAfter}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/app/protocol"
 	"tidewater.example/megablock/internal/base/wait"
+	"tidewater.example/megablock/internal/execute/replica"
 )
 
 const (
@@ -23,14 +24,14 @@ const (
 
 // announceArrivals tells each application that wants it of the legs that wait in the lanes, so that it has
 // read their keys from its disk before a build needs them. No result and no wait depends on that.
-func (x *Executor) announceArrivals(ctx context.Context, group *errgroup.Group) {
-	for part, process := range x.processes {
-		app, ok := process.(protocol.Expecter)
+func (x *Executor) announceArrivals(ctx context.Context, group *errgroup.Group, apps []*replica.Replica) {
+	for _, r := range apps {
+		app, ok := x.process(r.Part).(protocol.Expecter)
 		if !ok || x.lanes == nil {
 			continue
 		}
 		group.Go(func() error {
-			a := announcer{app: x.genesis.Applications[part].Name}
+			a := announcer{app: r.Name}
 			for wait.Sleep(ctx, askAgainAfter) {
 				wanted, _ := app.Expect(ctx, nil) // Its replica deals with any fault.
 				for wanted && wait.Sleep(ctx, announceEvery) {

@@ -26,9 +26,11 @@ import (
 type Config struct {
 	Genesis      *genesis.Genesis
 	Applications []protocol.Application // in genesis order
-	History      History
-	Source       Source
-	Catchup      replica.Catchup
+	// Added returns an application that History's book has, and Genesis has not. It may be nil if the council adds none.
+	Added   func(format.Part) protocol.Application
+	History History
+	Source  Source
+	Catchup replica.Catchup
 
 	// Network, Lanes and Proposes are nil on a follower.
 	Network mesh.Network

@@ -98,11 +98,14 @@ func (v nodeView) Decided(height format.Height, part format.Part) ([]*replica.Ta
 	if err != nil {
 		return nil, format.SubBlock{}, err
 	}
+	if int(part) >= len(block.tasks) { // It was added later.
+		return nil, format.SubBlock{}, nil
+	}
 	return block.tasks[part], block.manifest.App(part), nil
 }
 
 func (v nodeView) Queued(height format.Height, part format.Part) ([]*replica.Task, error) {
-	queue, err := order.Queue(v.x.genesis, v.x.history, height, part)
+	queue, err := order.Queue(v.x.hosted(), v.x.history, height, part)
 	return replica.SegmentTasks(queue), err
 }
 
@@ -191,6 +194,7 @@ func (d *decidedBlocks) get(part format.Part, height, applied format.Height) (*d
 		block = read.block
 	}
 	d.mu.Lock()
+	d.given = append(d.given, make([]format.Height, max(0, int(part)+1-len(d.given)))...)
 	d.given[part] = height
 	d.mu.Unlock()
 	if block.items() <= readAheadItems {
@@ -243,7 +247,7 @@ func (x *Executor) readDecided(height format.Height) (*decidedBlock, error) {
 		return nil, err
 	}
 	archive := &weighingArchive{Archive: x.history}
-	work, bundles, err := order.Recall(x.genesis, archive, height, transcript)
+	work, bundles, err := order.Recall(x.hosted(), archive, height, transcript)
 	if err != nil {
 		return nil, err
 	}

@@ -42,11 +42,11 @@ func (x *Executor) DryRun(ctx context.Context, tx *format.Tx) (trace Trace, err 
 	if tried := x.try(tx); tx.IsNode() || tried.Outcome.Status != format.Applied {
 		return tried, nil
 	}
-	b, outcome := bundle.New(x.genesis, format.Position{}, tx)
+	b, outcome := bundle.New(x.hosted(), format.Position{}, tx)
 	if b == nil {
 		return Trace{Height: x.Height(), Outcome: outcome}, nil
 	}
-	if a := x.apps[b.Parts[0]]; a.SinglesOnly {
+	if a := x.apps()[b.Parts[0]]; a.SinglesOnly {
 		return Trace{}, &TurnedAwayError{Outcome: format.Reject(0, format.CodeSinglesOnly, a.Name+" cannot undo work, so it has no dry run")}
 	}
 	for range dryRunTries {
@@ -70,11 +70,11 @@ func (x *Executor) dryRun(ctx context.Context, b *bundle.Bundle) (Trace, error) 
 		return Trace{}, fmt.Errorf("%w: %w", ErrCatchingUp, err)
 	}
 	bases := h.bases()
-	branches := make([]*replica.Branch, len(x.apps))
+	branches := make([]*replica.Branch, len(h.apps))
 	for _, part := range b.Parts {
-		branches[part] = x.apps[part].Branch(wait, bases[part], nil)
+		branches[part] = h.apps[part].Branch(wait, bases[part], nil)
 		if branches[part] == nil {
-			return Trace{}, fmt.Errorf("%s: %w", x.apps[part].Name, ErrCatchingUp)
+			return Trace{}, fmt.Errorf("%s: %w", x.apps()[part].Name, ErrCatchingUp)
 		}
 	}
 

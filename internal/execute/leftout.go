@@ -44,7 +44,7 @@ func (h *openHeight) neglected() (apps bundle.Set) {
 	cancel()
 	var ready, legless bundle.Set
 	left, bases := h.below.settlement.Left(), h.bases()
-	for part, a := range h.x.apps {
+	for part, a := range h.apps {
 		switch queue, sub := left.Queues[part], h.before.App(format.Part(part)); {
 		case len(queue) > 0:
 			if sub.Segments == 0 && len(a.AwaitAgreed(now, bases[part], replica.SegmentTasks(queue[:1]))) > 0 {

@@ -44,7 +44,8 @@ func (l *thinLanes) VouchedBatches(ctx context.Context, cut format.Cut, proposer
 func TestBlocksThatAreValidByTurnsAreAllFetchedInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x := &Executor{lanes: new(thinLanes)}
-		h := x.newHeight(nil, nil, 0)
+		h := &openHeight{x: x, height: 1}
+		h.ctx, h.close = context.WithCancel(context.Background())
 		defer h.close()
 		for round := range 130 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -144,7 +144,7 @@ type Holdings struct {
 // Holdings syncs the store, and returns what it can therefore do without a peer's copy of.
 func (s *Store) Holdings() (Holdings, error) {
 	s.mu.RLock()
-	h := Holdings{s.extent, slices.Clone(s.marks)}
+	h := Holdings{s.extent, slices.Clone(s.marks[:s.parts()])}
 	s.mu.RUnlock()
 	return h, s.Sync()
 }

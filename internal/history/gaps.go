@@ -81,11 +81,11 @@ func (s *Store) Missing(part format.Part, limit int) ([]format.Height, error) {
 func (s *Store) missing(part format.Part, passed format.Height, limit int) (missing []format.Height, err error) {
 	s.mu.RLock()
 	from := max(s.marks[part].checked, s.oldest()-1)
-	through := min(s.last, passed, from+maxScan)
+	checked := max(from, min(s.last, passed, s.Book().Absent(part)))
+	through := min(s.last, passed, checked+maxScan)
 	s.mu.RUnlock()
 
-	checked := from
-	for height := from + 1; height <= through && len(missing) < limit; height++ {
+	for height := checked + 1; height <= through && len(missing) < limit; height++ {
 		switch lacks, err := s.Lacks(height, part); {
 		case err != nil:
 			return nil, err
@@ -144,7 +144,7 @@ func (s *Store) Lacks(height format.Height, part format.Part) (bool, error) {
 func (s *Store) Unchecked() (heights format.Height) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, m := range s.marks {
+	for _, m := range s.marks[:s.parts()] {
 		from, to := max(m.checked, s.oldest()-1), min(m.skipped, s.last)
 		heights = max(heights, max(from, to)-from)
 	}
@@ -156,7 +156,7 @@ func (s *Store) checked() format.Height {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	checked := s.last
-	for _, m := range s.marks {
+	for _, m := range s.marks[:s.parts()] {
 		checked = min(checked, m.checked)
 	}
 	return checked

@@ -187,13 +187,13 @@ func (s *Store) unchanged(part format.Part, from, to format.Height) (bool, error
 		if height == to && record.Manifest.App(part).IsUnnamed() {
 			return true, nil // It has never run.
 		}
-		oldest, err := record.Unsettled(s.genesis)
+		oldest, err := record.Unsettled(s.network())
 		if err != nil {
 			return false, err
 		}
 		roots[i], fronts[i] = record.Manifest.App(part).Root, oldest[part]
 	}
-	return roots[0] == roots[1] && (!s.genesis.Applications[part].SinglesOnly || fronts[0] == fronts[1] && fronts[0] > 0), nil
+	return roots[0] == roots[1] && (!s.network().Applications[part].SinglesOnly || fronts[0] == fronts[1] && fronts[0] > 0), nil
 }
 
 // cutHole cuts out the heights up to through, as far down as they are empty for all the applications that are not durable there.

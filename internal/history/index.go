@@ -241,7 +241,7 @@ func (s *Store) unsettled(l lead, id format.ID, held extent) (Fate, error) {
 	if fate.State != Pending || l.height > max(held.base(), s.held().base()) {
 		return fate, err
 	}
-	waits, err := order.Waits(s.genesis, s, held.last, l.height, format.Part(l.place), id)
+	waits, err := order.Waits(s.network(), s, held.last, l.height, format.Part(l.place), id)
 	if !waits {
 		fate.State = Pruned
 	}

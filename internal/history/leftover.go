@@ -54,7 +54,7 @@ func (s *Store) keepLeftovers(past Past) (copied, loaded int, err error) {
 		return 0, 0, nil
 	}
 	var left leftovers
-	left, err = past.Record.Leftovers(s.genesis, func() ([]*format.Batch, error) {
+	left, err = past.Record.Leftovers(s.network(), func() ([]*format.Batch, error) {
 		batches, err := loadBatches(s.logs, past.Batches)
 		for _, batch := range batches {
 			loaded += len(batch.Bytes)

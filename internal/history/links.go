@@ -17,3 +17,9 @@ func (s *Store) Link(index int) ([]byte, error) {
 func (s *Store) AddLink(encoded []byte, charter *genesis.Charter) error {
 	return s.links.Add(encoded, charter)
 }
+
+// network returns the genesis with every application that the book has.
+func (s *Store) network() *genesis.Genesis { return s.Book().Network() }
+
+// parts counts those. A later call may count more.
+func (s *Store) parts() int { return len(s.network().Applications) }

@@ -137,7 +137,7 @@ func (a attended) Leftover(height format.Height, slot order.Slot) ([]byte, error
 
 // addTransactions drops the parts that then no longer fit the page.
 func (s *Store) addTransactions(ctx context.Context, m *Megablock, size *gauge) error {
-	work, err := order.Recollect(s.genesis, attended{s, ctx.Err}, m.Certificate.Height)
+	work, err := order.Recollect(s.network(), attended{s, ctx.Err}, m.Certificate.Height)
 	if err != nil {
 		return err
 	}

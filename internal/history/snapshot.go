@@ -73,7 +73,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 	if err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
-	if err := order.CheckRestore(s.genesis, top.Certificate.Manifest, staged{snapshot, s}); err != nil {
+	if err := order.CheckRestore(s.network(), top.Certificate.Manifest, staged{snapshot, s}); err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 

@@ -115,6 +115,7 @@ func (m *Mesh) welcome(ctx context.Context, c *conn, host string) error {
 	p := c.link.peer
 	p.cameFrom.Store(host)
 	if m.isValidator(p.id) {
+		p.noteKey(c.key)
 		return m.whileAdmitted(ctx, c, c.link.listen)
 	}
 	return m.whileAdmitted(ctx, c, c.link.carry)

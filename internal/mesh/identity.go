@@ -21,7 +21,6 @@ var (
 // node keys: TLS proves possession of the key, and the key alone is checked.
 // The negotiated protocol name binds a connection to one network and one class.
 type identity struct {
-	key         ed25519.PrivateKey
 	certificate atomic.Pointer[tls.Certificate]
 	door        Door     // or nil
 	protocols   []string // by class
@@ -32,21 +31,21 @@ func newIdentity(key ed25519.PrivateKey, genesis [32]byte) (*identity, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the node key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
 	}
-	id := &identity{key: key}
+	id := new(identity)
 	id.directory.Store(new(directory))
 	for _, name := range classNames {
 		id.protocols = append(id.protocols, fmt.Sprintf("megablock/1/%x/%s", genesis, name))
 	}
-	return id, id.certify(nil)
+	return id, id.certify(key, nil)
 }
 
-func (id *identity) certify(credential []byte) error {
+func (id *identity) certify(key ed25519.PrivateKey, credential []byte) error {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: credential}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, id.key.Public(), id.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return fmt.Errorf("certify the node key: %w", err)
 	}
-	id.certificate.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: id.key})
+	id.certificate.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key})
 	return nil
 }
 

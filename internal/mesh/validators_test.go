@@ -41,3 +41,24 @@ func TestAKeyStandsForAValidatorOnlyWhileItIsListed(t *testing.T) {
 		t.Error("after it, the wrong key is admitted")
 	}
 }
+
+func TestAValidatorStaysUpWhileItChangesItsKey(t *testing.T) {
+	c := meshtest.New(t, 2, 0)
+	c.Start()
+	routes := func() []uint64 {
+		return []uint64{c.Mesh(0).Connections(1, mesh.Votes), c.Mesh(0).Connections(1, mesh.Batches), c.Mesh(1).Connections(0, mesh.Votes), c.Mesh(1).Connections(0, mesh.Batches)}
+	}
+	isUp := func() bool { return c.Mesh(0).Up(1) && c.Mesh(1).Up(0) }
+	apitest.Await(t, "a link", func() bool { return isUp() && slices.Min(routes()) > 0 })
+
+	private := ed25519.NewKeyFromSeed(slices.Repeat([]byte{0xab}, ed25519.SeedSize))
+	validators := slices.Clone(c.Config(0).Validators)
+	validators[1].Next = private.Public().(ed25519.PublicKey)
+	must.Do(c.Mesh(0).SetValidators(slices.Clone(validators)))
+	must.Do(c.Mesh(1).SetKey(private))
+	apitest.Await(t, "each connection to be replaced while the old key is still admitted", func() bool { return slices.Min(routes()) > 1 })
+
+	validators[1].Key, validators[1].Next = validators[1].Next, nil
+	must.Do(c.Mesh(0).SetValidators(validators))
+	apitest.Await(t, "a link", isUp)
+}

@@ -28,7 +28,9 @@ type visitor struct {
 func (m *Mesh) SetDoor(door Door) { m.identity.door = door }
 
 // SetCredential sets what this node presents to the doors of others, from its next connections on.
-func (m *Mesh) SetCredential(credential []byte) error { return m.identity.certify(credential) }
+func (m *Mesh) SetCredential(credential []byte) error {
+	return m.identity.certify(m.identity.certificate.Load().PrivateKey.(ed25519.PrivateKey), credential)
+}
 
 // Visitor returns the credential that a peer has last presented, if it is one that the door has admitted.
 func (m *Mesh) Visitor(id Peer) (credential []byte, isVisitor bool) {

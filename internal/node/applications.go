@@ -68,7 +68,7 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 	if err != nil {
 		return protocol.Endpoint{}, nil, err
 	}
-	if part, _ := s.genesis.Part(name); s.genesis.Applications[part].SinglesOnly {
+	if c := s.book.Newest(); c.Applications[c.Part(name)].SinglesOnly {
 		process.Grace = adapterGrace
 	}
 	if from := s.config.RulesFrom; from != 0 {
@@ -79,12 +79,12 @@ func (s *settings) link(name string, options Options) (protocol.Endpoint, *super
 
 // genesisFileOf returns the file that an application starts from. For one that was added it writes that first.
 func (s *settings) genesisFileOf(name string) (string, error) {
-	part, _ := s.genesis.Part(name)
+	part, _ := s.book.Network().Part(name)
 	if int(part) < len(s.genesis.Founding().Applications) {
 		return s.home.GenesisFile(), nil
 	}
 	path := s.home.Path("genesis." + name + ".json")
-	return path, s.genesis.UpTo(int(part) + 1).Save(path)
+	return path, s.book.Network().UpTo(int(part) + 1).Save(path)
 }
 
 // Command returns the process by which a node runs an application's command, and
@@ -138,26 +138,46 @@ func (n *node) startApplications() error {
 		}
 		return nil
 	})
+	n.onClose(n.added.close)
 	for part, app := range n.genesis.Applications {
-		endpoint, process, err := n.link(app.Name, n.options)
+		client, err := n.startApplication(format.Part(part), app.Name)
 		if err != nil {
 			return err
 		}
-		client, err := protocol.Dial(endpoint)
-		if err != nil {
-			return fmt.Errorf("application %s: %w", app.Name, err)
-		}
-		client.Terms = &protocol.Terms{Book: n.book, Part: format.Part(part)}
 		n.onClose(client.Close)
 		n.applications = append(n.applications, client)
-		n.children.keep(app.Name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
 	}
 	return nil
 }
 
+func (n *node) startApplication(part format.Part, name string) (*protocol.Client, error) {
+	s := *n.settings
+	if int(part) >= len(n.genesis.Applications) { // Its command may have been given since the start.
+		current, err := LoadConfig(n.home)
+		if err != nil {
+			return nil, err
+		}
+		s.config.Applications, s.nodeKey = current.Applications, n.keyInForce()
+	}
+	endpoint, process, err := s.link(name, n.options)
+	if err != nil {
+		return nil, err
+	}
+	client, err := protocol.Dial(endpoint)
+	if err != nil {
+		return nil, fmt.Errorf("application %s: %w", name, err)
+	}
+	if endpoint.Key != nil {
+		n.keyIsPinned.Store(true)
+	}
+	client.Terms = &protocol.Terms{Book: n.book, Part: part}
+	n.children.keep(name, process, strings.TrimPrefix(endpoint.Address, "unix:"))
+	return client, nil
+}
+
 // unsynced says, once the applications have stopped, why a singles_only one may not have synced.
 func (n *node) unsynced() (err error) {
-	for _, app := range n.genesis.Applications {
+	for _, app := range n.book.Network().Applications {
 		if c := n.children.ended[app.Name]; app.SinglesOnly && c != nil && c.err != nil {
 			err = errors.Join(err, fmt.Errorf("%w, so it may not have saved, or its files may not be synced: see %s. "+
 				"Do not upgrade until the node has been started and has stopped without this error", c.err, c.process.Log))

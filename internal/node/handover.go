@@ -5,19 +5,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/durable"
 	"tidewater.example/megablock/internal/base/keyfile"
 	"tidewater.example/megablock/internal/execute"
 	"tidewater.example/megablock/internal/history/links"
@@ -149,7 +144,9 @@ func (n *node) addHandover(executor *execute.Executor) {
 		Store: n.links, Height: executor.Height, Patience: time.Second + 2*n.genesis.BlockInterval.Duration, Lag: n.genesis.MaxLag(),
 		Sources: n.linkSources, Learn: n.consensus.Learn,
 	}.Run)
-	n.add("new applications", n.awaitTurn)
+	if n.isValidator() {
+		n.add("keys", n.followKeys)
+	}
 	if n.pass == nil { // With one, its mesh has no validators.
 		n.add("handover", n.followRosters)
 	}
@@ -175,29 +172,18 @@ func (n *node) linkSources() (sources []links.Source) {
 	}
 	// A node that was away while its keys were replaced is admitted only with the next.
 	next, _ := keyfile.Load(n.home.Successor().NodeKeyFile())
-	return slices.Concat(sources, n.sourcesAs(n.nodeKey, addresses), n.sourcesAs(next, addresses))
+	return slices.Concat(sources, n.sourcesAs(n.keyInForce(), addresses), n.sourcesAs(next, addresses))
 }
 
-// followRosters keeps the mesh to the book. It fails with [errNewKeys] once it has put the next keys in place.
+// followRosters keeps the mesh to the book.
 func (n *node) followRosters(ctx context.Context) error {
-	slot, _ := n.book.Holder(n.validator.NodeKey)
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	for told := false; ; {
+	for {
 		changed := n.book.Changed()
 		executed, _ := n.history.Last()
 		if err := n.mesh.SetValidators(n.peers(executed)); err != nil {
 			return err
-		}
-		if n.book.IsRetired(n.validator.NodeKey) {
-			if next, err := keyfile.Load(n.home.Successor().NodeKeyFile()); err == nil && format.AddressOf(next) == n.book.Now()[slot].NodeKey {
-				return cmp.Or(promoteKeys(n.home), errNewKeys)
-			}
-			// It goes on, since the others may yet need its last votes.
-			if !told {
-				told = true
-				n.log.Warn("the charter has removed this validator, or replaced its keys: stop this node once the others have gone on, and destroy its keys")
-			}
 		}
 		select {
 		case <-changed:
@@ -206,43 +192,4 @@ func (n *node) followRosters(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// nextKeys returns the public halves of the keys that wait in the home, if both do.
-func (s *settings) nextKeys() (keys []string) {
-	for _, file := range []string{s.home.Successor().ConsensusKeyFile(), s.home.Successor().NodeKeyFile()} {
-		key, err := keyfile.Load(file)
-		if err != nil {
-			return nil
-		}
-		keys = append(keys, format.AddressOf(key).String())
-	}
-	return keys
-}
-
-// promoteKeys moves the waiting keys over the node's, and so destroys those. The node key goes first: see [finishPromotion].
-func promoteKeys(home config.Home) error {
-	if err := moveKey(home.Successor().NodeKeyFile(), home.NodeKeyFile()); err != nil {
-		return err
-	}
-	return finishPromotion(home)
-}
-
-// finishPromotion moves a consensus key that waits without its node key.
-func finishPromotion(home config.Home) error {
-	next := home.Successor()
-	if _, err := os.Stat(next.NodeKeyFile()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := moveKey(next.ConsensusKeyFile(), home.ConsensusKeyFile()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-func moveKey(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(to))
 }

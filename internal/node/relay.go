@@ -67,7 +67,7 @@ func (n *node) dialled() []mesh.Validator {
 
 // openRelay gives a validator, and a follower with a pass, their part in feeding followers.
 func (n *node) openRelay() error {
-	c := relay.Config{Book: n.book, Key: n.nodeKey, Mesh: n.mesh, Network: n.network, Logger: n.log, Metrics: n.metrics}
+	c := relay.Config{Book: n.book, Key: n.keyInForce, Mesh: n.mesh, Network: n.network, Logger: n.log, Metrics: n.metrics}
 	if n.pass != nil {
 		c.Validators = func() []mesh.Validator { return n.peers(math.MaxInt64) }
 	} else if !n.isValidator() {

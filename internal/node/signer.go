@@ -18,6 +18,7 @@ func (n *node) openKey() (crypto.Signer, error) {
 	if c.Listen == "" {
 		return n.consensusKey, nil
 	}
+	n.keyIsPinned.Store(true)
 	hosts, err := c.Networks()
 	if err != nil {
 		return nil, err

@@ -132,7 +132,7 @@ func (r *Relay) sign(hash format.Hash) (word, error) {
 		return word{}, errors.New("this validator has yet to hear where the network is")
 	}
 	w := word{slot: int(r.Self()), newest: r.heights.Newest()}
-	copy(w.signature[:], ed25519.Sign(r.config.Key, witnessed(r.network, hash, w.newest)))
+	copy(w.signature[:], ed25519.Sign(r.config.Key(), witnessed(r.network, hash, w.newest)))
 	return w, nil
 }
 

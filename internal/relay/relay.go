@@ -42,7 +42,7 @@ type Mesh interface {
 // Config is what a [Relay] works with.
 type Config struct {
 	Book    *genesis.Book
-	Key     ed25519.PrivateKey // the node key
+	Key     func() ed25519.PrivateKey // the node key in force
 	Mesh    Mesh
 	Network mesh.Network
 	// Validators is nil, unless this is a follower with a pass. It returns where that begins to look for sources.

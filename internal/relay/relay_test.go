@@ -61,7 +61,7 @@ func (s *scene) listen() net.Listener {
 func (s *scene) start(port net.Listener, corrupt func(*Relay)) *actor {
 	key, network := keyOf(s.nodes), s.book.Genesis().Hash()
 	a, dialled := &actor{key: format.AddressOf(key)}, s.validators
-	c := Config{Book: s.book, Key: key, Logger: slog.New(slog.DiscardHandler)}
+	c := Config{Book: s.book, Key: func() ed25519.PrivateKey { return key }, Logger: slog.New(slog.DiscardHandler)}
 	if s.nodes++; s.nodes > len(s.validators) {
 		dialled, c.Validators = make([]mesh.Validator, len(dialled)), func() []mesh.Validator { return s.validators[:1] }
 	}

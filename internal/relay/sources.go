@@ -63,7 +63,7 @@ type source struct {
 }
 
 func newSources(r *Relay) *sources {
-	return &sources{Relay: r, self: format.AddressOf(r.config.Key), bySlot: map[mesh.Peer]*source{}, shunned: map[format.Address]time.Time{}}
+	return &sources{Relay: r, self: format.AddressOf(r.config.Key()), bySlot: map[mesh.Peer]*source{}, shunned: map[format.Address]time.Time{}}
 }
 
 // current returns the slots of the sources that are up.

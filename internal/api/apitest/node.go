@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -112,7 +113,7 @@ func (c *Chain) ServeMembers(validator int, config *tls.Config, members map[stri
 	}
 	n.Server = api.New(api.Config{
 		Genesis: c.Genesis, History: c.History, Activity: index, TLS: config,
-		Validator: name, Key: certificatetest.Key(validator),
+		Validator: name, Key: func() ed25519.PrivateKey { return certificatetest.Key(validator) },
 		Executor: executor{n}, Lane: executor{n}, Engine: consensus{n}, Catchup: source{n}, Standing: source{n}, Network: consensus{n},
 		Blame: blame.New(c.Genesis, nil, nil),
 	})

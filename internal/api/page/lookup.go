@@ -127,7 +127,7 @@ func (p *page) listing(r *http.Request) (l listing, err error) {
 	query, part := r.URL.Query(), format.NodePart
 	if name := query.Get("application"); name != "" {
 		var known bool
-		if part, known = p.Genesis.Part(name); !known {
+		if part, known = p.History.Book().Network().Part(name); !known {
 			return l, fmt.Errorf("%w: there is no application %.40q", format.ErrMalformed, name)
 		}
 	}
@@ -200,7 +200,7 @@ func (p *page) tell(sub subBlock, segment format.Height, index int, result forma
 		for i := range legs {
 			legs[i].Call = txs[at].Call(i, result.Outputs)
 		}
-		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.Genesis, Of: p.SchemaOf}, legs, purses, result.Outputs)
+		t.Sender, t.Legs = txs[at].Sender(), describeLegs(schema.Catalog{Genesis: p.History.Book().Network(), Of: p.SchemaOf}, legs, purses, result.Outputs)
 		sections := txs[at].Sections()
 		for i := range sections.Actors {
 			t.Legs[i].Party = txs[at].Actor(i)

@@ -185,7 +185,7 @@ type validator struct {
 
 func (p *page) network(*http.Request) (network, error) {
 	n := network{IntervalMs: p.Genesis.BlockInterval.Milliseconds()}
-	for _, app := range p.Genesis.Applications {
+	for _, app := range p.History.Book().Network().Applications {
 		n.Applications = append(n.Applications, app.Name)
 		if app.SinglesOnly {
 			n.SinglesOnly = append(n.SinglesOnly, app.Name)

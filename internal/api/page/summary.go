@@ -123,11 +123,11 @@ func (p *page) countApplications(s *summary) error {
 	if err != nil {
 		return err
 	}
-	unsettled, err := record.Unsettled(p.Genesis)
+	unsettled, err := record.Unsettled(p.History.Book().Network())
 	if err != nil {
 		return err
 	}
-	for part, app := range p.Genesis.Applications {
+	for part, app := range p.History.Book().Network().Applications {
 		if part >= len(record.Settled) { // It had yet to be added.
 			s.Singles, s.Legs, s.Behind = append(s.Singles, 0), append(s.Legs, 0), append(s.Behind, 0)
 			continue
@@ -189,7 +189,7 @@ func (p *page) countBundles(s *summary) error {
 
 func (p *page) applications(tx *format.Tx) (set bundle.Set) {
 	for _, leg := range tx.Legs {
-		if part, ok := p.Genesis.Part(leg.App); ok {
+		if part, ok := p.History.Book().Network().Part(leg.App); ok {
 			set = set.With(part)
 		}
 	}

@@ -45,7 +45,7 @@ func (r *Replica) queuedBelow(rulesFrom, height format.Height) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("read the queues of height %d: %w", height, err)
 	}
-	oldest, err := record.Unsettled(r.genesis)
+	oldest, err := record.Unsettled(r.history.Book().Network())
 	return err == nil && oldest[r.Part] != 0 && oldest[r.Part] < rulesFrom, err
 }
 

@@ -61,7 +61,7 @@ func (i importer) run(ctx, offer context.Context) error {
 	}
 	i.root = sub.Root
 	s.taken[i.part].Store(0)
-	name := s.config.Genesis.Applications[i.part].Name
+	name := s.book.Network().Applications[i.part].Name
 	defer s.progress.end(i.part)
 	if i.deadline.IsZero() { // No replay will take its place, so the operator must see what is awaited.
 		s.progress.seek(i.part, name)

@@ -27,12 +27,12 @@ const (
 
 // mayLeap reports whether every application leaps, by its last word. One that has yet to answer is judged by the genesis.
 func (s *Source) mayLeap() bool {
-	for i := range s.config.Applications {
-		if word := s.lastWords[i].Load(); s.config.Genesis.Applications[i].SinglesOnly || word != nil && !word.Leaps {
+	for i := range s.config.applications() {
+		if word := s.lastWords[i].Load(); s.config.network().Applications[i].SinglesOnly || word != nil && !word.Leaps {
 			return false
 		}
 	}
-	return len(s.config.Applications) > 0
+	return len(s.config.applications()) > 0
 }
 
 // A takeoff is a version that an application has made from a peer's writes, and has yet to commit.
@@ -46,7 +46,7 @@ type takeoff struct {
 // takeOff has the applications make their states at a height while the node fetches its own, which is until ctx ends.
 // Each first runs the heights up to last, which the node has.
 func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
-	for part, app := range s.config.Applications {
+	for part, app := range s.config.applications() {
 		t := &takeoff{height: height, done: make(chan struct{})}
 		s.takeoffs[part].Store(t)
 		s.replay.adopt(func(running context.Context) {
@@ -138,7 +138,7 @@ func (i importer) leap(ctx context.Context, info protocol.Info, early *takeoff) 
 	}
 	s.progress.setObstacle(i.part, "")
 	s.metrics.snapshots.WithLabelValues("leap").Inc()
-	s.logger.Info("an application has leapt", "application", s.genesis.Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
+	s.logger.Info("an application has leapt", "application", s.config.network().Applications[i.part].Name, "from", info.Height, "height", i.height, "took", time.Since(began))
 	return true, nil
 }
 

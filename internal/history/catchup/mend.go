@@ -74,7 +74,7 @@ func (s *Source) mayPass(ctx context.Context, height format.Height) bool {
 	} else if !s.config.Archive {
 		return s.canImport(ctx)
 	}
-	for part := range s.genesis.Applications {
+	for part := range s.book.Network().Applications {
 		if s.history.PassedGap(format.Part(part), height) {
 			return true
 		}

@@ -43,7 +43,7 @@ type Config struct {
 	Executor Executor
 	Time     func() int64 // the chain's, in Unix milliseconds
 	Submit   func(ctx context.Context, txs []*format.Tx) []error
-	NodeKey  ed25519.PrivateKey // a validator's
+	NodeKey  func() ed25519.PrivateKey // the validator's that is in force
 }
 
 // An application is what a keeper knows of one.
@@ -63,7 +63,7 @@ func Run(ctx context.Context, c Config) {
 		height := c.Executor.Height()
 		charter := c.Book.At(height + 1)
 		voters := slices.DeleteFunc(slices.Clone(charter.Roster), func(v genesis.Validator) bool { return v.Power == 0 })
-		if voters[int(height/turnHeights)%len(voters)].NodeKey != format.AddressOf(c.NodeKey) {
+		if voters[int(height/turnHeights)%len(voters)].NodeKey != format.AddressOf(c.NodeKey()) {
 			continue
 		}
 		var asking sync.WaitGroup
@@ -95,7 +95,7 @@ func (c Config) tend(ctx context.Context, a *application, part format.Part, name
 	g := c.Book.Genesis()
 	for i := range a.observe(response.Value, height) {
 		draft := format.Draft{Genesis: g.Hash(), Salt: uint64(i), Expiry: height + min(g.Window, patience), Legs: []format.Leg{{App: name, Call: call}}}
-		if tx, err := draft.Sign(c.NodeKey); err == nil && c.Executor.Admit([]*format.Tx{tx})[0] == nil {
+		if tx, err := draft.Sign(c.NodeKey()); err == nil && c.Executor.Admit([]*format.Tx{tx})[0] == nil {
 			c.Submit(ctx, []*format.Tx{tx}) // What is lost is sent again.
 		}
 	}

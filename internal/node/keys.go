@@ -1,0 +1,123 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/durable"
+	"tidewater.example/megablock/internal/base/keyfile"
+	"tidewater.example/megablock/internal/node/config"
+)
+
+// keyInForce returns the node key by which others know this node now.
+func (n *node) keyInForce() ed25519.PrivateKey { return *n.key.Load() }
+
+// followKeys takes a validator from one pair of keys to the next, as a rule without a pause. If it could
+// not take them up beforehand, it steps out, puts them in place and fails with [errNewKeys].
+func (n *node) followKeys(ctx context.Context) (err error) {
+	slot, _ := n.book.Holder(n.validator.NodeKey)
+	var taken ed25519.PrivateKey // the next node key, once the engine and the mesh have it
+	for told, tick := false, time.Tick(genesis.MinBlockInterval); ; {
+		changed, own := n.book.Changed(), format.AddressOf(n.keyInForce())
+		switch {
+		case !n.book.IsRetired(own):
+			if taken == nil && n.book.Coming()[slot].NodeKey != own {
+				if taken, err = n.takeUpKeys(slot); err != nil {
+					return err
+				}
+			}
+		case n.awaitsKey(n.book.Now()[slot].NodeKey):
+			if err := promoteKeys(n.home); err != nil || taken == nil {
+				return cmp.Or(err, errNewKeys)
+			}
+			n.key.Store(new(taken))
+			taken = nil
+			n.log.Info("the charter has replaced this validator's keys by those that were waiting")
+		case !told: // It goes on, since the others may yet need its last votes.
+			told = true
+			n.log.Warn("the charter has removed this validator, or replaced its keys: stop this node once the others have gone on, and destroy its keys")
+		}
+		n.steppingOut.Store(taken == nil && stepsOut(n.book.Newest(), n.book.Now(), slot, n.book.Reached()))
+		select {
+		case <-changed:
+		case <-tick:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// awaitsKey reports whether a node key waits in the home.
+func (s *settings) awaitsKey(key format.Address) bool {
+	next, err := keyfile.Load(s.home.Successor().NodeKeyFile())
+	return err == nil && format.AddressOf(next) == key
+}
+
+// takeUpKeys gives the engine and the mesh the keys that are announced for a slot, and returns the node key, or
+// nil if it is not the time. That is the second half of the notice, by when every peer that votes admits the key.
+func (n *node) takeUpKeys(slot int) (node ed25519.PrivateKey, err error) {
+	era, decided := n.book.Era(^format.Height(0)), n.consensus.Newest()
+	if _, current := n.consensus.Current(); !current || decided+genesis.Notice/2 < era.Start || decided+1 >= era.Start || n.keyIsPinned.Load() {
+		return node, nil
+	}
+	consensus, _ := keyfile.Load(n.home.Successor().ConsensusKeyFile())
+	if consensus == nil || format.AddressOf(consensus) != era.Roster[slot].ConsensusKey || !n.awaitsKey(era.Roster[slot].NodeKey) {
+		return node, nil
+	}
+	if node, err = keyfile.Load(n.home.Successor().NodeKeyFile()); err != nil {
+		return nil, err
+	}
+	if err := n.consensus.Succeed(consensus, node); err != nil {
+		return nil, err
+	}
+	return node, n.mesh.SetKey(node)
+}
+
+// nextKeys returns the public halves of the keys that wait in the home, if both do.
+func (s *settings) nextKeys() (keys []string) {
+	for _, file := range []string{s.home.Successor().ConsensusKeyFile(), s.home.Successor().NodeKeyFile()} {
+		key, err := keyfile.Load(file)
+		if err != nil {
+			return nil
+		}
+		keys = append(keys, format.AddressOf(key).String())
+	}
+	return keys
+}
+
+// promoteKeys moves the waiting keys over the node's, and so destroys those. The node key goes first: see [finishPromotion].
+func promoteKeys(home config.Home) error {
+	if err := moveKey(home.Successor().NodeKeyFile(), home.NodeKeyFile()); err != nil {
+		return err
+	}
+	return finishPromotion(home)
+}
+
+// finishPromotion moves a consensus key that waits without its node key.
+func finishPromotion(home config.Home) error {
+	next := home.Successor()
+	if _, err := os.Stat(next.NodeKeyFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := moveKey(next.ConsensusKeyFile(), home.ConsensusKeyFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func moveKey(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, filepath.Dir(to))
+}
