@@ -2,6 +2,7 @@ package format
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater.example/megablock/internal/base/codec"
 )
@@ -54,10 +55,9 @@ func ParseBatch(b []byte) (*Batch, error) {
 		return nil, fmt.Errorf("%w: a batch of %d bytes", ErrMalformed, len(b))
 	}
 	r := codec.NewReader(b)
-	r.Tag(tagBatch, "a batch")
-	batch := &Batch{Lane: r.Int(MaxValidators-1, "lane"), Seq: r.Uint(), Prev: readHash(r), Bytes: b}
-	txs := make([]Tx, r.Count(MaxBatchBytes, minTxBytes, "transactions"))
-	batch.Txs = make([]*Tx, len(txs))
+	batch, count := readBatchHeader(r)
+	txs := make([]Tx, count)
+	batch.Bytes, batch.Txs = b, make([]*Tx, count)
 	for i := range txs {
 		if err := txs[i].parse(r.Bytes(MaxTxBytes, "transaction")); err != nil {
 			return nil, fmt.Errorf("transaction %d: %w", i, err)
@@ -69,6 +69,26 @@ func ParseBatch(b []byte) (*Batch, error) {
 	}
 	batch.Digest = Sum(b)
 	return batch, nil
+}
+
+func readBatchHeader(r *codec.Reader) (_ *Batch, txs int) {
+	r.Tag(tagBatch, "a batch")
+	batch := &Batch{Lane: r.Int(MaxValidators-1, "lane"), Seq: r.Uint(), Prev: readHash(r)}
+	return batch, r.Count(MaxBatchBytes, minTxBytes, "transactions")
+}
+
+// TxInBatch returns a copy of one transaction of an encoded batch, or nil if it has none with that ID.
+func TxInBatch(b []byte, id ID) *Tx {
+	r, tx := codec.NewReader(b), new(Tx)
+	_, count := readBatchHeader(r)
+	for range count {
+		*tx = Tx{}
+		if encoded := r.Bytes(MaxTxBytes, "transaction"); tx.parse(encoded) == nil && tx.ID == id {
+			tx, _ = ParseTx(slices.Clone(encoded)) // It has just parsed.
+			return tx
+		}
+	}
+	return nil
 }
 
 // A Cut says how far a megablock reaches into the lanes. It orders the batches

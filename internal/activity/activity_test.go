@@ -156,9 +156,12 @@ func TestPagesAgreeWithAPlainReadingThroughRestartsAndDamage(t *testing.T) {
 	stop()
 
 	files := must.Get(filepath.Glob(f.dir + "/*"))
-	if len(files) < 3 {
+	if len(files) < 4 {
 		t.Fatalf("the files are %q", files)
 	}
+	directory := must.Get(os.ReadFile(files[2]))
+	directory[len(directory)-directoryBytes/2] ^= 0x80
+	must.Do(os.WriteFile(files[2], directory, 0o644))
 	spoiled := must.Get(os.ReadFile(files[1]))
 	spoiled[len(spoiled)/2] ^= 1
 	if err := errors.Join(os.Remove(files[len(files)-1]), os.WriteFile(files[1], spoiled, 0o644), os.Truncate(files[0], 100)); err != nil {
@@ -229,19 +232,24 @@ func TestABundleThatASuspensionEndedLeavesNoGap(t *testing.T) {
 
 var benchmarkRuns = flag.Int("runs", 2, "the runs in BenchmarkPage, of which 160 hold 100 million transactions")
 
-// BenchmarkPage has two heights of 3,750 transactions in each run, and fills that up with others' postings.
+// BenchmarkPage has two heights of 3,750 transactions in each run, and fills that up with others' postings, as uneven as Tidewater's.
 func BenchmarkPage(b *testing.B) {
 	f := newFixture(b, 3, 15_000**benchmarkRuns/20)
 	f.named = nil
 	x := must.Get(Open(f.dir, f.store, slog.New(slog.DiscardHandler)))
 	x.runs = nil
+	others, applications := rand.NewZipf(f.random, 1.01, 1, 1e6), rand.NewZipf(f.random, 1.5, 1, 11)
 	for range *benchmarkRuns {
 		r := newRun(f.chain.Height() + 1)
 		for range 2 {
 			f.grow(3750)
 			postings := must.Get(x.postingsOf(f.chain.Height(), nil))
 			for len(postings) < runPostings/2 {
-				postings = append(postings, posting{key: keyOf(f.random.Uint64()>>(64-hashBits), 0)})
+				subject := account(2*f.accounts + int(others.Uint64()))
+				if len(postings)%3 == 0 {
+					subject = format.Subject{Application: fmt.Sprint("other", applications.Uint64())}
+				}
+				postings = append(postings, posting{key: keyOf(hashOf(subject), 0), place: place(len(postings))})
 			}
 			r.add(postings)
 		}

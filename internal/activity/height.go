@@ -198,14 +198,8 @@ func (x *Index) fromBatch(height format.Height, number int, id format.ID) (*form
 		_, why := x.history.Batches(height) // which tells pruning from damage
 		return nil, errors.Join(why, err)
 	}
-	batch, err := format.ParseBatch(entry.Bytes)
-	if err != nil {
-		return nil, err
-	}
-	for _, tx := range batch.Txs {
-		if tx.ID == id {
-			return tx, nil
-		}
+	if tx := format.TxInBatch(entry.Bytes, id); tx != nil {
+		return tx, nil
 	}
 	return nil, errDamaged
 }

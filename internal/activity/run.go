@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -32,6 +33,10 @@ const (
 	postingBytes = 14
 	pagePostings = 292 // with their checksum, just under 4 KiB
 	pageBytes    = pagePostings*postingBytes + crc32.Size
+
+	// A file ends with a directory, which has an entry for each value of a hash's top bits.
+	directoryBits  = 10
+	directoryBytes = 4<<directoryBits + crc32.Size
 
 	// noBatch marks a transaction that an earlier height ordered.
 	noBatch = format.MaxCutBatches
@@ -77,14 +82,18 @@ func (p posting) compare(other posting) int {
 }
 
 // A run has the postings of some consecutive heights. It grows in memory, where the index's lock guards it,
-// and then becomes a file that never changes: pages of sorted postings, each with a checksum.
+// and then becomes a file that never changes: pages of sorted postings and their directory, each with a checksum.
 //
 // The file is not synced. If a crash or damage spoils it, it is made again from history.
 type run struct {
 	first, last format.Height // last is first-1 while it is empty
 	count       int
 	buckets     *[1 << bucketBits][]posting // by the top of the hash, each by height; nil once it is a file
+	directory   atomic.Pointer[directory]   // nil until the file is first searched
 }
+
+// A directory says, for each value of a hash's top bits, how many postings lie below it.
+type directory [1 << directoryBits]uint32
 
 func newRun(first format.Height) *run {
 	return &run{first: first, last: first - 1, buckets: new([1 << bucketBits][]posting)}
@@ -115,7 +124,7 @@ func (r *run) path(dir string) string {
 }
 
 func (r *run) fileBytes() int64 {
-	return int64(r.count*postingBytes + (r.count+pagePostings-1)/pagePostings*crc32.Size)
+	return int64(r.count*postingBytes + (r.count+pagePostings-1)/pagePostings*crc32.Size + directoryBytes)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -132,12 +141,15 @@ func (r *run) write(dir string) error {
 		return err
 	}
 	var (
-		w       = bufio.NewWriterSize(file, 1<<20)
-		page    []byte
-		sorted  []posting
-		written int
+		w               = bufio.NewWriterSize(file, 1<<20)
+		page, directory []byte
+		sorted          []posting
+		written         int
 	)
-	for _, bucket := range r.buckets {
+	for i, bucket := range r.buckets {
+		if i%(1<<(bucketBits-directoryBits)) == 0 {
+			directory = binary.LittleEndian.AppendUint32(directory, uint32(written))
+		}
 		sorted = append(sorted[:0], bucket...)
 		slices.SortFunc(sorted, posting.compare)
 		for _, p := range sorted {
@@ -149,7 +161,39 @@ func (r *run) write(dir string) error {
 			}
 		}
 	}
+	_, _ = w.Write(binary.LittleEndian.AppendUint32(directory, r.checksum(-1, directory))) // Flush reports it.
 	return errors.Join(w.Flush(), file.Close())
+}
+
+// read fills b with a page, or the directory, and its checksum.
+func (r *run) read(file *os.File, b []byte, page int, at int64) error {
+	size := len(b) - crc32.Size
+	_, err := file.ReadAt(b, at)
+	if errors.Is(err, io.EOF) || err == nil && binary.LittleEndian.Uint32(b[size:]) != r.checksum(page, b[:size]) {
+		return errDamaged
+	}
+	return err
+}
+
+// around returns the range of a file's postings whose keys have the same top bits as a key.
+func (r *run) around(file *os.File, key uint64) (low, high int, _ error) {
+	d := r.directory.Load()
+	if d == nil {
+		b := make([]byte, directoryBytes)
+		if err := r.read(file, b, -1, r.fileBytes()-directoryBytes); err != nil {
+			return 0, 0, err
+		}
+		d = new(directory)
+		for i := range d {
+			d[i] = binary.LittleEndian.Uint32(b[4*i:])
+		}
+		r.directory.Store(d)
+	}
+	top, high := int(key>>(64-directoryBits)), r.count
+	if top+1 < len(d) {
+		high = int(d[top+1])
+	}
+	return int(d[top]), high, nil
 }
 
 var errDamaged = errors.New("a file of the index is damaged")
@@ -218,7 +262,10 @@ type pageReader struct {
 // search returns the index of the first posting that is not below one. Hashes are even, so it guesses the place
 // from the keys on either side. Every third step halves the range instead, since a busy subject fills many pages.
 func (r *pageReader) search(wanted posting) int {
-	low, high, lowKey, highKey := 0, r.run.count, 0.0, float64(math.MaxUint64)
+	const rest = math.MaxUint64 >> directoryBits
+	var low, high int
+	low, high, r.err = r.run.around(r.file, wanted.key)
+	lowKey, highKey := float64(wanted.key&^rest), float64(wanted.key|rest)
 	for step := 1; low < high; step++ {
 		i := (low + high) / 2
 		if share := (float64(wanted.key) - lowKey) / (highKey - lowKey); step%3 != 0 && share >= 0 && share < 1 {
@@ -241,10 +288,7 @@ func (r *pageReader) at(i int) posting {
 	le := binary.LittleEndian
 	if number := i / pagePostings; number != r.number && r.err == nil {
 		size := min(pagePostings, r.run.count-number*pagePostings) * postingBytes
-		_, r.err = r.file.ReadAt(r.page[:size+crc32.Size], int64(number)*pageBytes)
-		if r.number = number; errors.Is(r.err, io.EOF) || r.err == nil && le.Uint32(r.page[size:]) != r.run.checksum(number, r.page[:size]) {
-			r.err = errDamaged
-		}
+		r.number, r.err = number, r.run.read(r.file, r.page[:size+crc32.Size], number, int64(number)*pageBytes)
 	}
 	b := r.page[i%pagePostings*postingBytes:]
 	return posting{le.Uint64(b), place(le.Uint32(b[8:])), le.Uint16(b[12:])}
