@@ -14,7 +14,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/internal/api/apitest"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	ts "tidewater.example/megablock/internal/base/typescripttest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
@@ -118,7 +117,7 @@ func TestTypeScriptGetsPastBrokenHTTP(t *testing.T) {
 func TestALiarCannotFillTypeScriptsMemory(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
-	bug, n := knownbug.Expect(t, "one reply can exhaust the TypeScript client's memory"), newNetwork(t, 1)
+	n := newNetwork(t, 1)
 	settle(n.Chain, apitest.Write("a", "b"))
 	var once sync.Once
 	n.corrupt(t, lie(func(r *apiv1.QueryResponse) {
@@ -128,6 +127,6 @@ func TestALiarCannotFillTypeScriptsMemory(t *testing.T) {
 		})
 	}))
 	if ratio := ts.Number(t, n.Genesis, ts.Question{"bytesToRead", apitest.Notes, note("a").Key}) / size; ratio > 64 {
-		bug.Errorf("it takes %d bytes for each that was sent", ratio)
+		t.Errorf("it takes %d bytes for each that was sent", ratio)
 	}
 }

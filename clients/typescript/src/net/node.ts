@@ -4,6 +4,7 @@ import { Refused, wellFormed } from "../errors.js";
 import { NodeService } from "../gen/megablock/api/v1/api_pb.js";
 import { ErrorSchema } from "../gen/megablock/api/v1/error_pb.js";
 import type { Connection, TLS } from "../platform/web.js";
+import { transport } from "./transport.js";
 
 const replyBytes = 16 << 20;
 const pageBytes = 256 << 20;
@@ -42,9 +43,9 @@ export class Node {
       wellFormed(protocol === "https:" || /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname), `a token for ${url} would travel unencrypted`);
       interceptors = [...interceptors, (next) => (request) => (request.header.set("Authorization", `Bearer ${token}`), next(request))];
     }
-    this.connection = dial({ url, interceptors, tls, http1 });
-    this.api = createClient(NodeService, this.connection.transport(replyBytes));
-    this.bulk = createClient(NodeService, this.connection.transport(pageBytes));
+    this.connection = dial({ url, tls, http1 });
+    this.api = createClient(NodeService, transport(this.connection.http, url, interceptors, replyBytes));
+    this.bulk = createClient(NodeService, transport(this.connection.http, url, interceptors, pageBytes));
   }
 }
 

@@ -1,16 +1,15 @@
 // What differs between platforms, for Node.js: HTTP/2, and OpenSSL's much faster Ed25519.
-import { createConnectTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import { createNodeHttpClient, Http2SessionManager } from "@connectrpc/connect-node";
 import * as crypto from "node:crypto";
 import * as fs from "node:fs";
 import * as os from "node:os";
 import * as path from "node:path";
 import * as web from "./web.js";
 
-export function dial({ url, interceptors, tls, http1 }: web.Dial): web.Connection {
-  const common = { baseUrl: url, interceptors, acceptCompression: [] };
-  if (http1) return { transport: (readMaxBytes) => createConnectTransport({ ...common, readMaxBytes, httpVersion: "1.1", nodeOptions: tls }), duplex: false, close() {} };
-  const sessionManager = new Http2SessionManager(url, { pingIntervalMs: 10_000 }, tls);
-  return { transport: (readMaxBytes) => createConnectTransport({ ...common, readMaxBytes, httpVersion: "2", sessionManager }), duplex: true, close: () => sessionManager.abort() };
+export function dial({ url, tls, http1 }: web.Dial): web.Connection {
+  if (http1) return { http: createNodeHttpClient({ httpVersion: "1.1", nodeOptions: tls }), duplex: false, close() {} };
+  const sessions = new Http2SessionManager(url, { pingIntervalMs: 10_000 }, tls);
+  return { http: createNodeHttpClient({ httpVersion: "2", sessionProvider: () => sessions }), duplex: true, close: () => sessions.abort() };
 }
 
 const jwk = (publicKey: Uint8Array) => ({ kty: "OKP", crv: "Ed25519", x: Buffer.from(publicKey).toString("base64url") });

@@ -1,6 +1,5 @@
 // What differs between platforms, for browsers. package.json chooses between this and node.ts.
-import type { Interceptor, Transport } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-web";
+import { readAllBytes, type UniversalClientFn, universalClientResponseFromFetch } from "@connectrpc/connect/protocol";
 import { ed25519 } from "@noble/curves/ed25519";
 import { base64 } from "@scure/base";
 
@@ -13,22 +12,29 @@ export interface TLS {
 
 export interface Dial {
   url: string;
-  interceptors: Interceptor[];
   tls?: TLS;
   http1?: boolean;
 }
 
 export interface Connection {
-  transport(readMaxBytes: number): Transport;
+  http: UniversalClientFn;
   /** Whether it can carry a stream both ways. */
   duplex: boolean;
   close(): void;
 }
 
-export function dial({ url, interceptors }: Dial): Connection {
-  const direct: typeof fetch = (input, init) => fetch(input, { ...init, redirect: "error" });
-  return { transport: () => createConnectTransport({ baseUrl: url, interceptors, useBinaryFormat: true, fetch: direct }), duplex: false, close() {} };
-}
+const http: UniversalClientFn = async ({ url, method, header: headers, signal, body }) => {
+  headers.delete("User-Agent"); // which a node does not allow from another origin
+  const sent = body && new Uint8Array(await readAllBytes(body, Infinity));
+  const response = universalClientResponseFromFetch(await fetch(url, { method, headers, signal, body: sent, redirect: "error" }));
+  // The browser has undone any compression.
+  const header = new Headers(response.header);
+  header.delete("Content-Encoding");
+  header.delete("Content-Length");
+  return { ...response, header };
+};
+
+export const dial: (to: Dial) => Connection = () => ({ http, duplex: false, close() {} });
 
 export function signingKey(seed: Uint8Array): { publicKey: Uint8Array; sign(message: Uint8Array): Uint8Array } {
   return { publicKey: ed25519.getPublicKey(seed), sign: (message) => ed25519.sign(message, seed) };
