@@ -132,7 +132,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 }
 
 // write sends what is queued, at most once a linger unless batches are full.
-func (s *session) write(ctx context.Context, stream *submitStream, linger func() time.Duration) {
+func (s *session) write(ctx context.Context, stream *submitStream, linger func(txs int) time.Duration) {
 	// Closing also starts a stream that never sent, for which the reader waits.
 	defer func() { _ = stream.CloseRequest() }()
 	pause := time.NewTimer(0)
@@ -142,7 +142,7 @@ func (s *session) write(ctx context.Context, stream *submitStream, linger func()
 			return
 		case <-s.wake:
 		}
-		pause.Reset(linger())
+		pause.Reset(linger(s.queued()))
 		for more := true; more; {
 			var batch [][]byte
 			if batch, more = s.nextBatch(); len(batch) == 0 {
@@ -158,6 +158,12 @@ func (s *session) write(ctx context.Context, stream *submitStream, linger func()
 		case <-pause.C:
 		}
 	}
+}
+
+func (s *session) queued() int {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	return len(s.queue)
 }
 
 func (s *session) nextBatch() (batch [][]byte, more bool) {
