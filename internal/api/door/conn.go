@@ -1,6 +1,7 @@
 package door
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
@@ -23,6 +24,8 @@ const (
 	// take less than the 4 KiB that net/http writes at once, so they cannot pile up.
 	writeBytes    = 32 << 10
 	maxUnanswered = 64
+	// aheadBytes lets all the frames of a small call come in one system call.
+	aheadBytes = 512
 	// initialWindow is a connection's window before any update.
 	initialWindow = 1<<16 - 1
 )
@@ -49,12 +52,13 @@ type conn struct {
 	certificate []byte // the client's, if any; set before the first request
 
 	// These belong to Read.
-	shaken    bool        // the handshake of TLS is over
-	preface   string      // what is yet to come of it; empty once the protocol is known
-	header    frameHeader // of the frame being read
-	unread    []byte      // of that header
-	left      int         // of that frame's payload
-	continued bool        // a block of headers is unfinished
+	shaken    bool          // the handshake of TLS is over
+	preface   string        // what is yet to come of it; empty once the protocol is known
+	ahead     *bufio.Reader // of frames
+	header    frameHeader   // of the frame being read
+	unread    []byte        // of that header
+	left      int           // of that frame's payload
+	continued bool          // a block of headers is unfinished
 
 	written frameScanner // belongs to Write
 
@@ -82,6 +86,7 @@ func (l *listener) newConn(socket net.Conn) *conn {
 		c.Conn = tls.Server(&meter{Conn: socket, payer: c}, l.tls) // the first read shakes hands
 		c.owed.Store(handshakeCost)
 	}
+	c.ahead = bufio.NewReaderSize(c.Conn, aheadBytes)
 	return c
 }
 
@@ -186,7 +191,7 @@ func (c *conn) readFrames(b []byte) (int, error) {
 		c.unread = c.unread[n:]
 		return n, nil
 	}
-	n, err := c.Conn.Read(b[:min(len(b), c.left)])
+	n, err := c.ahead.Read(b[:min(len(b), c.left)])
 	c.left -= n
 	return n, err
 }
@@ -194,7 +199,7 @@ func (c *conn) readFrames(b []byte) (int, error) {
 // nextFrame reads a frame's header, and returns when net/http may have that frame.
 func (c *conn) nextFrame() error {
 	h := &c.header
-	if _, err := io.ReadFull(c.Conn, h[:]); err != nil {
+	if _, err := io.ReadFull(c.ahead, h[:]); err != nil {
 		return err
 	}
 	if c.spend(c.ctx, h.cost()) != nil {
