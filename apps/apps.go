@@ -52,9 +52,8 @@ func Lookup(name string) (appkit.App, bool) {
 // Assets returns the names of the assets that the ledger issues.
 func Assets() []string { return slices.Clone(asset.Names[:]) }
 
-// MaxAccounts is the most accounts that a genesis can fund, with room left in a
-// uint64 for the supply to grow.
-const MaxAccounts = 50_000_000
+// MaxAccounts is the most accounts that a genesis can fund. Beyond 50 million each gets less than [Funding].
+const MaxAccounts = 500_000_000
 
 // Genesis returns the twelve's sections of a genesis with demonstration money, on which anyone can
 // draw. It must list 1 to [MaxAccounts] distinct accounts. All are funded, and the first is the

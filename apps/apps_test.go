@@ -12,6 +12,7 @@ import (
 	"tidewater.example/megablock/appkit"
 	"tidewater.example/megablock/appkit/appkittest"
 	"tidewater.example/megablock/apps"
+	"tidewater.example/megablock/apps/internal/asset"
 	"tidewater.example/megablock/format"
 )
 
@@ -191,11 +192,18 @@ func TestGenesisRefusesHoldingsThatDoNotMatchItsBooks(t *testing.T) {
 }
 
 func TestTheLargestGenesisFits(t *testing.T) {
-	supply := uint64(apps.MaxAccounts) * 100_000_000_000
-	for _, section := range apps.Genesis(apps.MaxAccounts) {
-		supply = appkit.Add(supply, section.Holdings["USD"])
+	for accounts, funding := range map[int]uint64{1: 1e11, 50_000_000: 1e11, 50_000_001: 5e10, 100_000_000: 5e10, apps.MaxAccounts: 1e10} {
+		if got := asset.FundingAmong(accounts); got != funding {
+			t.Errorf("each of %d accounts gets %d, want %d", accounts, got, funding)
+		}
+		supply := appkit.Mul(uint64(accounts), funding)
+		for _, section := range apps.Genesis(accounts) {
+			supply = appkit.Add(supply, section.Holdings["USD"])
+		}
+		if supply > 16e18 {
+			t.Errorf("%d accounts hold %d USD, which leaves the supply no room", accounts, supply)
+		}
 	}
-	t.Logf("the supply of USD is %d", supply)
 }
 
 func TestLookup(t *testing.T) {

@@ -46,10 +46,10 @@ func genesis(g *appkit.Genesis) error {
 		}
 		return nil
 	}
-	funded := account{balances: asset.Each(asset.Funding)}
+	funded := account{balances: asset.Each(asset.FundingAmong(len(g.Accounts)))}
 	for i, p := range genesisPools(len(g.Accounts)) {
 		pools.Set(g, uint64(i), p)
-		funded.shares[i] = genesisShares
+		funded.shares[i] = genesisShares(len(g.Accounts))
 	}
 	for _, address := range g.Accounts {
 		accounts.Set(g, address, funded)

@@ -40,16 +40,16 @@ func (p *pool) exchange(in asset.Sum) (asset.Sum, error) {
 // a route can leave USD through one and return through the other.
 const Pools = 2 * (int(asset.Count) - 1)
 
-const (
-	genesisShares = asset.Funding / 100 // of each pool, for each genesis account
-	// lockedShares belong to nobody, so no pool of demonstration money is ever empty.
-	lockedShares = 1_000_000_000_000
-)
+// lockedShares belong to nobody, so no pool of demonstration money is ever empty.
+const lockedShares = 1_000_000_000_000
+
+// genesisShares returns what each of so many genesis accounts has of each pool.
+func genesisShares(accounts int) uint64 { return asset.FundingAmong(accounts) / 100 }
 
 // genesisPools prices each pair's pools 1% apart, which leaves a first
 // borrow-swap-repay something to earn.
 func genesisPools(accounts int) (pools [Pools]pool) {
-	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), genesisShares))
+	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), genesisShares(accounts)))
 	for i := 0; i < Pools; i += 2 {
 		pair := [2]string{asset.USD.String(), asset.Names[1+i/2]}
 		pools[i] = pool{pair, 5, [2]uint64{shares, shares}, shares}
@@ -60,7 +60,7 @@ func genesisPools(accounts int) (pools [Pools]pool) {
 
 // Holdings returns what the exchange holds at a genesis with that many accounts.
 func Holdings(accounts int) asset.Amounts {
-	held := asset.Each(appkit.Mul(uint64(accounts), asset.Funding))
+	held := asset.Each(appkit.Mul(uint64(accounts), asset.FundingAmong(accounts)))
 	for _, p := range genesisPools(accounts) {
 		for side, reserve := range p.reserves {
 			rule.Credit(&held[asset.Known(p.assets[side])], reserve)

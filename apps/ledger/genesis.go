@@ -98,10 +98,11 @@ func demonstrate(g *appkit.Genesis) error {
 	if err != nil {
 		return err
 	}
+	funding := asset.FundingAmong(len(g.Accounts))
 	for _, address := range g.Accounts {
-		accounts.Set(g, address, asset.Each(asset.Funding))
+		accounts.Set(g, address, asset.Each(funding))
 	}
 	issuer.Set(g, operator)
-	supply.Set(g, asset.Each(appkit.Mul(uint64(len(g.Accounts)), asset.Funding)))
+	supply.Set(g, asset.Each(appkit.Mul(uint64(len(g.Accounts)), funding)))
 	return nil
 }

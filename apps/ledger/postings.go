@@ -76,7 +76,7 @@ func Opening(g *network.Genesis, account format.Address) (map[string]uint64, err
 	funded, err := g.LoadAccounts()
 	if slices.Contains(funded, account) {
 		for _, name := range asset.Names {
-			balances[name] = asset.Funding
+			balances[name] = asset.FundingAmong(len(funded))
 		}
 	}
 	return balances, err

@@ -62,8 +62,9 @@ func genesis(g *appkit.Genesis) error {
 	}
 	m := genesisMarket(len(g.Accounts))
 	books.Set(g, book{markets: [...]market{m, m, m, m}})
+	balance, supplied, borrowed := genesisPosition(len(g.Accounts))
 	for _, address := range g.Accounts {
-		accounts.Set(g, address, account{asset.Each(asset.Funding), asset.Each(genesisSupply), asset.Each(genesisDebt)})
+		accounts.Set(g, address, account{asset.Each(balance), asset.Each(supplied), asset.Each(borrowed)})
 	}
 	return Holdings(len(g.Accounts)).CheckHoldings(g)
 }

@@ -126,9 +126,6 @@ func (p position) healthy() error {
 }
 
 const (
-	// What each genesis account has supplied and borrowed of each asset.
-	genesisSupply = asset.Funding / 10
-	genesisDebt   = asset.Funding / 100
 	// lockedShares belong to nobody, so no market's value is ever zero, and its
 	// shares cannot be made so dear that rounding robs the next supplier.
 	lockedShares = 1_000_000_000_000
@@ -136,13 +133,20 @@ const (
 	firstLockedShares = 1_000_000
 )
 
+// genesisPosition returns what each of so many genesis accounts holds, has supplied and has borrowed of each asset.
+func genesisPosition(accounts int) (balance, supplied, borrowed uint64) {
+	balance = asset.FundingAmong(accounts)
+	return balance, balance / 10, balance / 100
+}
+
 func genesisMarket(accounts int) market {
-	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), genesisSupply))
-	debt := uint64(accounts) * genesisDebt
+	_, supplied, borrowed := genesisPosition(accounts)
+	shares := appkit.Add(lockedShares, appkit.Mul(uint64(accounts), supplied))
+	debt := uint64(accounts) * borrowed
 	return market{price: priceUnit, cash: shares - debt, shares: shares, scaled: debt, index: indexUnit}
 }
 
 // Holdings returns what lending holds at a genesis with that many accounts.
 func Holdings(accounts int) asset.Amounts {
-	return asset.Each(appkit.Add(genesisMarket(accounts).cash, appkit.Mul(uint64(accounts), asset.Funding)))
+	return asset.Each(appkit.Add(genesisMarket(accounts).cash, appkit.Mul(uint64(accounts), asset.FundingAmong(accounts))))
 }

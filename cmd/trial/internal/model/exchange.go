@@ -37,7 +37,8 @@ type exchange struct {
 }
 
 func foundExchange(app *application) {
-	const stake = funding / 100
+	funding := app.model.funding()
+	stake := funding / 100
 	size := liquidity + uint64(len(app.model.funded.addresses))*stake
 	var first [pools]pool
 	for p := range first {

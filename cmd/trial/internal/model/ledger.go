@@ -12,7 +12,7 @@ func (l *leg) currency(i int, code string) int {
 
 func foundLedger(app *application) {
 	app.issuer = true
-	accounts := newAccounts(app, each(funding), func(balances Amounts) Amounts { return balances })
+	accounts := newAccounts(app, each(app.model.funding()), func(balances Amounts) Amounts { return balances })
 	first := app.books
 	for _, other := range app.model.apps[1:] {
 		first = first.Plus(other.holdings)

@@ -118,7 +118,7 @@ type lending struct {
 }
 
 func foundLending(app *application) {
-	n := uint64(len(app.model.funded.addresses))
+	n, funding := uint64(len(app.model.funded.addresses)), app.model.funding()
 	shares, scaled := liquidity+n*(funding/10), n*(funding/100)
 	first := market{priceUnit, shares - scaled, shares, scaled, indexUnit}
 	x := lending{

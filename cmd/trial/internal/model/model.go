@@ -19,7 +19,6 @@ import (
 
 // The genesis, in the document's terms.
 const (
-	funding   = 100_000_000_000   // F
 	liquidity = 1_000_000_000_000 // L
 	far       = 4102444800        // FAR
 	objects   = 1024
@@ -111,6 +110,11 @@ func New(g *genesis.Genesis, accounts []format.Address) (*Model, error) {
 		return nil, fmt.Errorf("model: at genesis, %w", err)
 	}
 	return m, nil
+}
+
+// funding returns the document's F.
+func (m *Model) funding() uint64 {
+	return 100_000_000_000 / uint64(math.Ceil(float64(len(m.funded.addresses))/50_000_000))
 }
 
 func (m *Model) app(name string) *application {
