@@ -26,7 +26,7 @@ import (
 const (
 	// On one machine the network gets this long to come up, and the audit this
 	// long after the drain. Neither is waited out.
-	localStartTime = 5 * time.Minute
+	localStartTime = 10 * time.Minute
 	localAuditTime = 2 * time.Minute
 	// runUp is the time from a network that is ready to its first phase, in which
 	// the generator signs ahead.

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -117,6 +118,9 @@ func (r *replay) judgeRoots(source string, height format.Height, root record.Roo
 func (r *replay) judgeValue(read reading) (excess model.Amounts) {
 	key := read.key()
 	want, err := r.model.Read(key, read.Height)
+	if errors.Is(err, model.ErrForgotten) && read.Repeats != nil { // The model has judged that one.
+		want, err = read.Repeats.Value, nil
+	}
 	if err != nil {
 		r.findings.lapse("a read from %s at height %d could not be checked at height %d: %v", read.source, read.Height, r.model.Height(), err)
 	}

@@ -36,6 +36,7 @@ type intent struct {
 	app  workload.App
 	keys [][]byte
 	back format.Height
+	age  time.Duration // see [workload.Stream.Age]
 }
 
 // A flaw is what makes a request invalid.
@@ -227,7 +228,7 @@ func (d *drawer) transaction(sender, failLeg int) intent {
 }
 
 func (d *drawer) question(at time.Duration) intent {
-	q := intent{entry: d.entry, read: d.reads.draw(d.rand), back: format.Height(d.rand.IntN(d.Depth + 1)), salt: d.rand.Uint64()}
+	q := intent{entry: d.entry, read: d.reads.draw(d.rand), back: format.Height(d.rand.IntN(d.Depth + 1)), age: d.Age.Duration(), salt: d.rand.Uint64()}
 	if q.read == workload.ReadAtHeight && d.Depth > 0 {
 		q.back = format.Height(1 + d.rand.IntN(d.Depth))
 	}

@@ -20,6 +20,15 @@ func (r *request) startRead(ctx context.Context) {
 		w.pending.Add(-1)
 		return
 	}
+	var repeats *record.Read
+	if r.age > 0 {
+		if repeats = w.answers.asOf(r.app, r.due-r.age); repeats == nil {
+			w.book.lapse(r.due, fmt.Sprintf("no read of %v had been answered %v before", r.app, r.age))
+			w.pending.Add(-1)
+			return
+		}
+		r.keys = [][]byte{repeats.Key}
+	}
 	w.reads.Add(1)
 	seen := w.height()
 	over := w.Witness.Asking(seen - min(r.back, seen))
@@ -27,7 +36,7 @@ func (r *request) startRead(ctx context.Context) {
 		defer over()
 		defer w.pending.Add(-1)
 		defer w.reads.Add(-1)
-		read, values, err := r.ask(ctx, seen)
+		read, values, err := r.ask(ctx, seen, repeats)
 		if err != nil {
 			w.book.setback(r, "ended without an answer", false)
 			return
@@ -40,13 +49,19 @@ func (r *request) startRead(ctx context.Context) {
 			read.Key, read.Height, read.Value = r.keys[i], answer.Height, answer.Value
 			w.Witness.Read(read)
 		}
+		if values != nil && repeats == nil {
+			w.answers.add(r.app, read, w.Timeline.Now())
+		}
 	})
 }
 
 // ask makes the read, for a generator that has seen the given height. For a read of keys it returns their values apart.
-func (r *request) ask(ctx context.Context, seen format.Height) (read record.Read, values []client.Answer, err error) {
+func (r *request) ask(ctx context.Context, seen format.Height, repeats *record.Read) (read record.Read, values []client.Answer, err error) {
 	w := r.worker
 	past := seen - min(r.back, seen-1) // the genesis has no certificate
+	if read.Repeats = repeats; repeats != nil {
+		past = repeats.Height
+	}
 	if r.read == workload.ReadAtHeight || r.read == workload.ReadRoots {
 		read.AtHeight = past
 	} else {

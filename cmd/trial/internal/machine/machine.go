@@ -26,6 +26,7 @@ type Process struct {
 	Parent   int
 	CPU      time.Duration // user and system
 	Resident int64         // bytes
+	Shared   int64         // those of them that belong to files, such as its program
 }
 
 // Inspect returns a process's account, or false once all its threads have ended.
@@ -45,7 +46,11 @@ func Inspect(pid int) (Process, bool) {
 		return n
 	}
 	dead := (string(fields[0]) == "Z" || string(fields[0]) == "X") && number(threads) <= 1
+	var shared int64
+	statm, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/statm")
+	_, _ = fmt.Sscan(string(statm), new(int64), new(int64), &shared) // One that has just ended shares nothing.
 	return Process{
+		Shared:   shared * int64(os.Getpagesize()),
 		Parent:   int(number(parent)),
 		CPU:      time.Duration(number(user)+number(system)) * tick,
 		Resident: number(resident) * int64(os.Getpagesize()),

@@ -105,6 +105,15 @@ func freeze(dir *os.File, frozen bool) error {
 	return unix.IoctlSetInt(int(dir.Fd()), fiThaw, 0)
 }
 
+// cachedBytes needs Linux 6.5.
+func cachedBytes(file *os.File) (int64, error) {
+	var stat unix.Cachestat_t
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0)
+	return int64(stat.Cache) * int64(os.Getpagesize()), os.NewSyscallError("cachestat", err)
+}
+
+func dropCache(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
 // connections returns the counts of each TCP socket that a process has open.
 func connections(pid int) (map[uint64]Traffic, error) {
 	process, err := unix.PidfdOpen(pid, 0)

@@ -30,4 +30,8 @@ func shutDown(*os.File) error { return errNotLinux }
 
 func freeze(*os.File, bool) error { return errNotLinux }
 
+func cachedBytes(*os.File) (int64, error) { return 0, errNotLinux }
+
+func dropCache(*os.File) error { return errNotLinux }
+
 func connections(int) (map[uint64]Traffic, error) { return nil, errNotLinux }

@@ -72,6 +72,8 @@ type Read struct {
 	App   string
 	Key   []byte
 	Value []byte // empty if the key is absent
+	// Repeats, unless nil, is an earlier answer for this key and height, which the witness has been shown.
+	Repeats *Read
 
 	Manifest *format.Manifest // the answer to a read of roots
 

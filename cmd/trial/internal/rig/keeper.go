@@ -59,8 +59,9 @@ type Keeper struct {
 	mu     sync.Mutex
 	family family
 	active faults
-	idle   bool // it has yet to join, or has left
-	starts int  // of the node
+	idle   bool  // it has yet to join, or has left
+	cached int64 // bytes of its files that the kernel has kept, if its memory is limited
+	starts int   // of the node
 	deeds  map[*fault]uint64
 	record record.Validator
 }
@@ -251,6 +252,7 @@ func (k *Keeper) Run(ctx context.Context, timeline *schedule.Timeline) error {
 		}
 	}
 	group.Go(func() error { return k.sample(running, timeline) })
+	group.Go(func() error { return k.limitCache(running) })
 	group.Go(func() error { return k.collectRoots(running) })
 	group.Go(func() error { return k.collectStages(running, timeline) })
 	group.Go(func() error { return k.collectTraffic(running, timeline) })

@@ -25,9 +25,10 @@ const (
 
 // A process is one that the rig has seen alive.
 type process struct {
-	pid    int // 0 if there is none
-	cpu    time.Duration
-	paused bool
+	pid              int // 0 if there is none
+	cpu              time.Duration
+	resident, shared int64 // see [machine.Process]
+	paused           bool
 }
 
 // start runs a command with more variables, on the given cores or on any. The
@@ -62,7 +63,7 @@ func (p *process) account(u *usage) bool {
 	now, alive := machine.Inspect(p.pid)
 	if alive {
 		u.cpu, u.resident = u.cpu+now.CPU-p.cpu, u.resident+now.Resident
-		p.cpu = now.CPU
+		p.cpu, p.resident, p.shared = now.CPU, now.Resident, now.Shared
 	}
 	return alive
 }
@@ -149,6 +150,15 @@ func (f *family) all() []*process {
 		all = append(all, &f.apps[i])
 	}
 	return all
+}
+
+// occupied returns the resident bytes as of the last survey, with the program that the processes share counted once.
+func (f *family) occupied() int64 {
+	var sum, most int64
+	for _, p := range f.all() {
+		sum, most = sum+p.resident-p.shared, max(most, p.shared)
+	}
+	return sum + most
 }
 
 // survey reads the processes' accounts, and notes which have come and gone.

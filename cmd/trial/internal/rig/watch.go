@@ -100,6 +100,9 @@ func (k *Keeper) takeStock(sample record.Sample) error {
 		sample.NodeMillis, sample.AppsMillis = uint32(f.nodeUsed.cpu.Milliseconds()), uint32(f.appsUsed.cpu.Milliseconds())
 	}
 	sample.MemoryMiB = uint32((f.nodeUsed.resident + f.appsUsed.resident) >> 20)
+	if k.follows() || k.plan.Workload.MemoryGiB > 0 {
+		sample.MemoryMiB = uint32((f.occupied() + k.cached) >> 20)
+	}
 	k.record.Samples = append(k.record.Samples, sample)
 	for _, death := range f.deaths {
 		if len(k.record.Violations) < maxDeaths {
