@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +47,7 @@ func (p *part) layOutFollowers(seed string) (err error) {
 		sites, err = rig.FollowerSites(p.followerHosts)
 	}
 	p.plan.AddFollowers(sites, seed)
+	p.plan.FollowerThreads = max(1, runtime.GOMAXPROCS(0)/max(1, len(p.nodes())))
 	return err
 }
 

@@ -123,6 +123,9 @@ func (k *Keeper) setUp() (err error) {
 	}
 	k.api = apiv1connect.NewNodeServiceClient(k.http, "http://"+address)
 
+	if k.follows() {
+		k.family.env = append(k.family.env, fmt.Sprint("GOMAXPROCS=", k.plan.FollowerThreads))
+	}
 	k.chooseBinaries(c)
 	if err := k.plan.Network.WriteHome(k.index, k.home); err != nil {
 		return err

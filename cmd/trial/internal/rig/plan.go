@@ -31,6 +31,9 @@ type Plan struct {
 	Product, StandIn, Skewed string
 	Log                      *slog.Logger
 
+	// FollowerThreads is a follower's share of this machine's cores, which Go would take from a container's limit.
+	FollowerThreads int
+
 	followerSites []Site
 }
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package node
+
+func (*node) slackenTimers() error { return nil }
