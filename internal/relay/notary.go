@@ -20,6 +20,8 @@ import (
 const (
 	// stampEvery is the least time between two stamps that a node asks for. Each hop may wait so long.
 	stampEvery = 300 * time.Millisecond
+	// A validator's stamp takes a call to every other, so it waits canvassShare for each, up to slowestCanvass.
+	canvassShare, slowestCanvass = 10 * time.Millisecond, 750 * time.Millisecond
 	// stampTimeout is when a stamp would be too old to be of use.
 	stampTimeout = 4 * time.Second
 	// recountEvery is how often a validator looks whether it has learnt of the heights in the words that it has.
@@ -73,10 +75,18 @@ func (n *notary) get(ctx context.Context, from mesh.Peer, nonce format.Hash) (st
 	}
 }
 
-func (n *notary) run(ctx context.Context) {
+// stampPause returns the least time between two of this node's stamps.
+func (r *Relay) stampPause() time.Duration {
+	if r.sources != nil {
+		return stampEvery
+	}
+	return min(max(stampEvery, canvassShare*time.Duration(len(r.config.Book.Now()))), slowestCanvass)
+}
+
+func (n *notary) run(ctx context.Context, every func() time.Duration) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = stampEvery {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = every() {
 		select {
 		case <-n.asked:
 		case <-ctx.Done():

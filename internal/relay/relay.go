@@ -102,7 +102,7 @@ func (r *Relay) Watch(heights Heights) { r.heights = heights }
 // Run returns nil when ctx ends.
 func (r *Relay) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { r.notary.run(ctx); return nil })
+	group.Go(func() error { r.notary.run(ctx, r.stampPause); return nil })
 	if r.sources != nil {
 		group.Go(func() error { return r.sources.run(ctx) })
 	}
