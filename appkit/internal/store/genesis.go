@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,22 +15,28 @@ import (
 // genesisWrites is how many writes of a genesis are sorted together. They take about 150 MB while they wait.
 const genesisWrites = 1 << 19
 
+// The sorted writes lie in a file for each spillShards shards, which goes once those are built.
+// So they take little disk beside the state that they become.
+const spillShards = 64
+
 // A Genesis is the state at height zero, being written. Its methods are those of a [Draft], but it has no undo
 // and is for one goroutine. It sorts on the disk, so it may be far larger than the memory.
 type Genesis struct {
 	writes *layer
 	limit  int // of those
 
-	create func() (vfs.File, error)
-	file   vfs.File // or nil until there is a run
-	runs   []*run
-	err    error // of the file
+	fs      vfs.FS
+	scratch string
+	files   [trie.Shards / spillShards]vfs.File // nil until there is a run
+	sizes   [trie.Shards / spillShards]int64
+	runs    []*run
+	err     error // of the files
 }
 
-// A run is some writes that have gone to the file, as entries in the order of their paths.
+// A run is some writes that have gone to the files, as entries in the order of their paths.
 type run struct {
-	offsets [trie.Shards + 1]int64
-	filter  []uint64 // a Bloom filter of the paths, in which each has four bits of one word
+	spans  [trie.Shards]struct{ offset, bytes int64 }
+	filter []uint64 // a Bloom filter of the paths, in which each has four bits of one word
 }
 
 func (r *run) probe(path *trie.Path) (word *uint64, bits uint64) {
@@ -69,34 +76,53 @@ func (g *Genesis) Set(key, value []byte) {
 
 // spill makes a run of the writes in memory.
 func (g *Genesis) spill() {
-	changes, data := stack{g.writes}.changes(), make([]byte, 0, len(g.writes.data)+5*g.writes.keys)
+	changes, data := stack{g.writes}.changes(), make([]byte, 0, len(g.writes.data)/8)
 	g.writes = newLayer(len(g.writes.log), len(g.writes.data))
 	r := &run{filter: make([]uint64, len(changes)/4+1)}
-	if len(g.runs) > 0 {
-		r.offsets[0] = g.runs[len(g.runs)-1].offsets[trie.Shards]
-	}
 	for index := range trie.Shards {
+		file, before := index/spillShards, len(data)
 		for ; len(changes) > 0 && changes[0].Path.Shard() == index; changes = changes[1:] {
 			changes[min(16, len(changes)-1)].Prefetch()
 			data = trie.AppendEntry(data, changes[0].Key, changes[0].Value)
 			word, bits := r.probe(&changes[0].Path)
 			*word |= bits
 		}
-		r.offsets[index+1] = r.offsets[0] + int64(len(data))
+		r.spans[index].offset, r.spans[index].bytes = g.sizes[file]+int64(before), int64(len(data)-before)
+		if (index+1)%spillShards == 0 {
+			g.extend(file, data)
+			data = data[:0]
+		}
 	}
-	if g.file == nil && g.err == nil {
-		g.file, g.err = g.create()
+	g.runs = append(g.runs, r)
+}
+
+func (g *Genesis) path(file int) string { return g.fs.PathJoin(g.scratch, fmt.Sprint("genesis", file)) }
+
+func (g *Genesis) extend(file int, data []byte) {
+	if g.files[file] == nil && g.err == nil {
+		var created vfs.File
+		if created, g.err = g.fs.Create(g.path(file), vfs.WriteCategoryUnspecified); g.err == nil {
+			g.files[file] = created
+		}
 	}
-	if g.runs = append(g.runs, r); g.err == nil {
-		_, g.err = g.file.Write(data)
+	if g.sizes[file] += int64(len(data)); g.err == nil {
+		_, g.err = g.files[file].Write(data)
 	}
+}
+
+func (g *Genesis) remove(file int) error {
+	open := g.files[file]
+	if g.files[file] = nil; open == nil {
+		return nil
+	}
+	return errors.Join(open.Close(), g.fs.Remove(g.path(file)))
 }
 
 // read appends a run's writes to one shard, without their paths.
 func (g *Genesis) read(changes []trie.Change, r *run, shard int) []trie.Change {
-	data := make([]byte, r.offsets[shard+1]-r.offsets[shard])
+	data := make([]byte, r.spans[shard].bytes)
 	if g.err == nil && len(data) > 0 {
-		_, g.err = g.file.ReadAt(data, r.offsets[shard])
+		_, g.err = g.files[shard/spillShards].ReadAt(data, r.spans[shard].offset)
 	}
 	for len(data) > 0 && g.err == nil {
 		var c trie.Change
@@ -124,20 +150,23 @@ func (g *Genesis) build(b *builder) error {
 		if trie.SetPaths(changes); g.err == nil {
 			g.err = add(trie.Sorted(changes))
 		}
+		if (shard+1)%spillShards == 0 && g.err == nil {
+			g.err = g.remove(shard / spillShards)
+		}
 	}
 	return g.err
 }
 
 func writeGenesis(b *builder, fs vfs.FS, scratch string, write func(*Genesis) error) error {
-	path, anchor := fs.PathJoin(scratch, "genesis"), trie.Anchor()
-	g := &Genesis{writes: newLayer(0, 0), limit: genesisWrites, create: func() (vfs.File, error) { return fs.Create(path, vfs.WriteCategoryUnspecified) }}
+	anchor := trie.Anchor()
+	g := &Genesis{writes: newLayer(0, 0), limit: genesisWrites, fs: fs, scratch: scratch}
 	g.writes.add(hashKey(anchor.Key), anchor.Key, anchor.Value)
 	err := write(g)
 	if err == nil {
 		err = g.build(b)
 	}
-	if g.file != nil {
-		err = errors.Join(err, g.file.Close(), fs.Remove(path))
+	for file := range g.files {
+		err = errors.Join(err, g.remove(file))
 	}
 	return err
 }
