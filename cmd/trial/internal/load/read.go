@@ -59,12 +59,17 @@ func (r *request) startRead(ctx context.Context) {
 func (r *request) ask(ctx context.Context, seen format.Height, repeats *record.Read) (read record.Read, values []client.Answer, err error) {
 	w := r.worker
 	past := seen - min(r.back, seen-1) // the genesis has no certificate
-	if read.Repeats = repeats; repeats != nil {
-		past = repeats.Height
+	if seen > w.synced {
+		w.first.CompareAndSwap(0, uint64(seen))
 	}
-	if r.read == workload.ReadAtHeight || r.read == workload.ReadRoots {
+	switch first := format.Height(w.first.Load()); {
+	case repeats != nil:
+		read.AtHeight, read.Repeats = repeats.Height, repeats
+	case r.read == workload.ReadRoots:
 		read.AtHeight = past
-	} else {
+	case r.read == workload.ReadAtHeight && first > 0: // Before the start, an application may still have been writing its genesis.
+		read.AtHeight = max(past, first)
+	default:
 		read.MinHeight = seen
 	}
 	options := client.ReadOptions{Height: read.AtHeight, MinHeight: read.MinHeight, Route: r.route(), Attempt: r.attempt, Setback: r.setback}
