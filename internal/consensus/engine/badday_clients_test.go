@@ -181,6 +181,21 @@ func (c *dayClients) figures(from, to time.Time) string {
 		}
 	}
 	c.day.p99 = percentile(all, 99)
+	if c.day.plan.trace {
+		c.traceTail(from, to)
+	}
 	return fmt.Sprintf("p50 %d p99 %d (honest entry %d), %.2f attempts, %d unanswered",
 		percentile(all, 50).Milliseconds(), c.day.p99.Milliseconds(), percentile(honest, 99).Milliseconds(), float64(attempts)/float64(len(all)), open)
+}
+
+// traceTail logs when the slowest hundredth of the requests were answered, and where they had entered.
+func (c *dayClients) traceTail(from, to time.Time) {
+	when, where := map[int64]int{}, map[string]int{}
+	for _, r := range c.all {
+		if !r.first.Before(from) && r.first.Before(to) && r.answer.Sub(r.first) >= c.day.p99 {
+			when[r.answer.Sub(c.day.attack).Truncate(100*time.Millisecond).Milliseconds()]++
+			where[fmt.Sprintf("%d/%.0f%%", r.entries[0], 100*c.day.outlets[r.entries[0]].steal)]++
+		}
+	}
+	c.day.t.Logf("the tail, by ms: %v; by entry: %v", when, where)
 }

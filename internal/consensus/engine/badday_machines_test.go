@@ -30,9 +30,8 @@ var txScale = flag.Int("scale", 15, "how many transactions each of the rig's sta
 // What work costs on the median virtual machine of the target rig, whose yardstick was 62 µs and whose
 // traffic went through tunnels on the same cores. A width is how many cores it can use at once.
 const (
-	costVote    = 80 * time.Microsecond // its signature, and the state machine
-	costSigning = 4 * time.Millisecond  // the syncs before a vote leaves; no core is busy
-	costBuild   = 15 * time.Millisecond // whatever the cut
+	costVote  = 80 * time.Microsecond // its signature, and the state machine
+	costBuild = 15 * time.Millisecond // whatever the cut
 
 	// These are the wall time for each transaction.
 	costSignature = 16 * time.Microsecond
@@ -47,6 +46,8 @@ const (
 	timeSlice = 3 * time.Millisecond
 	crawl     = 6
 )
+
+var costSigning = flag.Duration("signing", 4*time.Millisecond, "the syncs and wake-ups before a vote leaves, in which no core is busy")
 
 var costPacket = flag.Duration("packet", 220*time.Microsecond, "what one write to a peer costs, and one read")
 
@@ -240,7 +241,7 @@ func (p *outlet) post(m parcel, rides bool) {
 	}
 	switch {
 	case m.topic == wire.VoteTopic || m.topic == wire.ProposalTopic:
-		leaves, m.cost = leaves.Add(time.Duration(float64(costSigning)*p.slowness)), m.cost+costVote
+		leaves, m.cost = leaves.Add(time.Duration(float64(*costSigning)*p.slowness)), m.cost+costVote
 	case carriesTxs(m.topic):
 		m.cost += perTx(costParse, bytes/170)
 		bytes *= *txScale
