@@ -56,7 +56,7 @@ type Config struct {
 
 // Lanes holds the data of megablocks that are not decided yet.
 type Lanes interface {
-	// Cut names batches that this node holds verified and that are not ordered
+	// Cut names batches that this node holds, the newest perhaps unchecked, and that are not ordered
 	// yet, nor in the megablock below, [format.MaxCutBytes] at most. After some rounds
 	// have failed, it should keep to batches that others are known to hold.
 	Cut(round, failed int, below []*format.Batch) format.Cut
@@ -82,7 +82,7 @@ type Lanes interface {
 	// checked the signatures, and a node that is behind with them checks them only afterwards.
 	VouchedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer, vouched <-chan struct{}) ([]*format.Batch, error)
 
-	// UncheckedBatches is Batches for running ahead. On a node that is behind they
+	// UncheckedBatches is Batches for running ahead. On the proposer, or a node that is behind, they
 	// may be neither verified nor on disk, so no vote may rest on it.
 	UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error)
 

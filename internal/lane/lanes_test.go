@@ -160,7 +160,7 @@ func (n *network) settle(txs []*format.Tx, proposer int) {
 	})
 }
 
-// awaitCut waits until a validator would propose that many transactions.
+// awaitCut waits until a validator would propose that many transactions, and has checked them.
 func (n *network) awaitCut(i, txs int) {
 	n.Helper()
 	meshtest.Await(n, "batches to arrive", func() bool {
@@ -168,7 +168,9 @@ func (n *network) awaitCut(i, txs int) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for _, b := range l.pool.named(l.pool.cut(0, 0, nil, l.book.Now(), time.Now())) {
-			count += len(b.Txs)
+			if l.pool.all[b.Digest].status == valid {
+				count += len(b.Txs)
+			}
 		}
 		return count == txs
 	})

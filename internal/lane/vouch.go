@@ -106,10 +106,10 @@ func (p *pool) verified() (weight int) {
 	return weight
 }
 
-// UncheckedBatches is [Lanes.Batches] for running ahead of a vote. A starved node returns
-// them as soon as it holds them, neither verified nor logged, so nothing may be signed on its strength.
+// UncheckedBatches is [Lanes.Batches] for running ahead of a vote. A starved node, and the proposer, return
+// them as soon as they hold them, neither verified nor logged, so nothing may be signed on its strength.
 func (l *Lanes) UncheckedBatches(ctx context.Context, cut format.Cut, proposer mesh.Peer) ([]*format.Batch, error) {
-	if !l.isStarved() {
+	if int(proposer) != l.self && !l.isStarved() {
 		return l.Batches(ctx, cut, proposer)
 	}
 	if err := checkRuns(cut, l.book.Slots()); err != nil {

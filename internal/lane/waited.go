@@ -21,8 +21,12 @@ func (l *Lanes) LeftOut(cut []*format.Batch) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.pool.judgeLanes(l.book.Now(), now)
 	cleared, all := l.pool.leftOut(taken)
+	// A prevote is about to leave, and needs this lock. No complaint rests on what has waited less.
+	if !all.IsZero() && now.Sub(all) >= spread {
+		l.pool.judgeLanes(l.book.Now(), now)
+		cleared, _ = l.pool.leftOut(taken)
+	}
 	l.suspects = !all.IsZero() && now.Sub(all) >= suspectAfter
 	return cleared
 }
