@@ -84,13 +84,15 @@ hidden byte i, j, k, moved; /* scratch: `hidden` keeps it out of the state */
 
 #define mayEnter(me, r) ((r) == 1 || (r) == v[me].firstRound || \
 	passed(at((r) - 1, PRECOMMIT)) >= QUORUM || passed(at(r, PREVOTE)) >= BLOCKING)
+/* After a first round that was passed, it prevotes in the second unaided. */
+#define goesAhead(me, r, step) ((r) == 2 && (step) == PREVOTE && v[me].furthest == at(1, PRECOMMIT))
 #ifdef SILENT /* That search is large, so it leaves out the runs that have no room for a recovery and a round after it. */
 #define leavesRoom(me, r) (losses > 0 || (me) == 2 || UNHEARD >> (me) & 1 || (r) <= ROUNDS - 3)
 #else
 #define leavesRoom(me, r) true
 #endif
 #define maySign(me, r, step) ((r) <= ROUNDS && leavesRoom(me, r) && !v[me].recovering && \
-	(r) >= v[me].firstRound && at(r, step) > v[me].furthest && mayEnter(me, r))
+	(r) >= v[me].firstRound && at(r, step) > v[me].furthest && (mayEnter(me, r) || goesAhead(me, r, step)))
 
 #define overrules(me, k, r) \
 	((k) > v[me].lockRound && (k) <= (r) && polka(k) && candidate[k] != candidate[v[me].lockRound])

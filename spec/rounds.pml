@@ -154,6 +154,7 @@ inline chaosStep(me) {
 	:: timeOut(me)
 	:: d_step { v[me].step < PRECOMMIT && (abandoned(me) || prevoted(me)) -> enterPrecommit(me) }
 	:: d_step { v[me].step == PREVOTE -> enterPrecommit(me) } /* the turn has been passed */
+	:: d_step { v[me].round == 1 && v[me].step == PRECOMMIT -> timeOutInto(me, 2) } /* and the next proposal has come */
 	:: d_step { prevoted(me) -> receiveValid(me) }
 	:: d_step { mayCommit(me, 1) -> enterCommit(me, 1) }
 	:: d_step { mayCommit(me, 2) -> enterCommit(me, 2) }

@@ -12,13 +12,13 @@ func TestEarlyBuildEndsAtTheDecision(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name            string
-		took, period    time.Duration
+		took, period    time.Duration // a build is allowed a quarter more than it took
 		accepted, begin time.Duration // after the last decision
 	}{
-		{"a far proposer", 60 * ms, 130 * ms, 45 * ms, 65 * ms},
-		{"a near one, whose block the others get no sooner", 60 * ms, 130 * ms, 5 * ms, 60 * ms},
-		{"a late one", 60 * ms, 130 * ms, 300 * ms, 320 * ms},
-		{"a build longer than the votes", 200 * ms, 130 * ms, 45 * ms, -75 * ms},
+		{"a far proposer", 48 * ms, 130 * ms, 45 * ms, 65 * ms},
+		{"a near one, whose block the others get no sooner", 48 * ms, 130 * ms, 5 * ms, 60 * ms},
+		{"a late one", 48 * ms, 130 * ms, 300 * ms, 320 * ms},
+		{"a build longer than the votes", 160 * ms, 130 * ms, 45 * ms, -75 * ms},
 		{"a first turn under load", 0, 240 * ms, 45 * ms, -15 * ms},
 	} {
 		e := early{decision: time.Unix(1, 0), trip: 40 * ms, took: c.took, period: c.period}
@@ -34,7 +34,7 @@ func TestSkippedTurnsDoNotAdvanceTheNextEarlyBuild(t *testing.T) {
 	var begins []time.Duration
 	for skipped := range 3 {
 		e := early{decision: time.Unix(1, 0), trip: rigTrip}
-		e.decided(wire.Turn{Height: 1, Round: skipped}, e.decision.Add(calm+time.Duration(skipped)*rigTrip))
+		e.decided(wire.Turn{Height: 1, Round: skipped}, false, e.decision.Add(calm+time.Duration(skipped)*rigTrip))
 		begins = append(begins, e.begin(e.decision, false, 0).Sub(e.decision))
 	}
 	if slices.Min(begins) != slices.Max(begins) {
