@@ -46,7 +46,7 @@ var (
 		lane.TopicBatch, lane.TopicPackedBatch, lane.TopicHints, lane.TopicHoldings, lane.TopicTranscript, lane.TopicHandOff, lane.TopicPause, noticeTopic, execute.ReportTopic,
 	}
 	callTopics = []mesh.Topic{
-		wire.AskTopic, wire.RollTopic, newestTopic,
+		wire.AskTopic, wire.RollTopic, wire.ValidTopic, newestTopic,
 		lane.TopicSubmit, lane.TopicFetch, lane.TopicReminder, fingerprintTopic, pageTopic, chunkTopic,
 	}
 )

@@ -11,6 +11,7 @@ Main moved during the first sweep, so each 3,000 ran on the newest commit of the
 | 1 to 6000, and the planted bugs | abfa9df6 | None |
 | 20290001 to 20311000, again | abfa9df6 | None. The rest were not run again, for want of time. |
 | 20400001 to 20430000 | c2e09d58 | 20411804 |
+| 20500001 to 20501500 | 9472850f, with the cure for 20411804 | None |
 
 ## Every failure
 
@@ -25,4 +26,4 @@ The first four rows are from earlier sweeps. A change alters what a seed does, s
 | 20322074 | The product | A key that rebooted during its recovery did not call its operator (as for 20274632) | Mended |
 | 20298789 | The simulation | While all nodes were starting, its operator took an old abstention for an open one, and gave up a whole record | Mended |
 | 20330555 | The simulation | Its own copy of the rule of five sixths, `couldHideAQuorum`, does not count in the powers' unit. With powers of 6, 2 and 2 it objects to a recovery that it allows with 3, 1 and 1. | The copy now counts in that unit too. |
-| 20411804 | The product | [A validator that never vouches can choose the builders](../bugs/consensus/wiped-without-vouchers.md#still-open-the-silent-validator-can-choose-the-builders), and so keeps a rebooted one from voting | Open, with a marked test. The seed still fails. |
+| 20411804 | The product | [A validator that never vouches can choose the builders](../bugs/consensus/wiped-without-vouchers.md#the-silent-validator-could-choose-the-builders), and so keeps a rebooted one from voting | Mended. It passes at c2e09d58 with the cure. |

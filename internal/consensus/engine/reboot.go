@@ -101,7 +101,7 @@ func (v *voter) heardSince(since signer.Position) func(validator int) bool {
 func (v *voter) dispel() error {
 	e := v.engine
 	// A validator that helps the chain along and never answers must not keep this one out.
-	if v.builtSinceStart() {
+	if e.passedFresh() {
 		e.greeting.limitWitnesses(e.Newest() + blindHeights)
 	}
 	height := e.Newest() + 1
