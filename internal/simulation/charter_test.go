@@ -10,13 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/types"
-
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate"
-	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	"tidewater.example/megablock/internal/consensus/certificate/comet"
 	"tidewater.example/megablock/internal/consensus/engine"
 	"tidewater.example/megablock/internal/history/links"
@@ -29,8 +26,8 @@ func operatorKey(slot int) ed25519.PrivateKey { return clientKey(byte(100 + slot
 // adopt is the product's own vote for the first charter.
 func (l *life) adopt() {
 	must.Do(adoption.Run(l.ctx, adoption.Config{
-		Book: l.store.Book(), Executor: l.executor, NodeKey: certificatetest.Key(int(l.peer)), Logger: slog.New(storyHandler{life: l}),
-		Programs: programsOf(l.genesis),
+		Book: l.store.Book(), Executor: l.executor, NodeKey: l.key.PrivateKey, Logger: slog.New(storyHandler{life: l}),
+		Programs: programsOf(l.genesis.Founding()),
 		Operator: func() (format.Address, error) { return format.AddressOf(operatorKey(int(l.peer))), nil },
 		Submit: func(ctx context.Context, txs []*format.Tx) []error {
 			l.clients.genuine[string(txs[0].Bytes)] = true
@@ -43,15 +40,18 @@ func nodeLeg(method string, args ...format.Value) format.Leg {
 	return format.Leg{App: format.NodeApp, Call: format.EncodeCall(method, args...)}
 }
 
+func (c *clients) signAs(key ed25519.PrivateKey, legs ...format.Leg) *format.Tx {
+	draft := format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.sent)), Expiry: c.oracle.now().height + c.genesis.Window - 1, Legs: legs}
+	tx := must.Get(draft.Sign(key))
+	c.sent, c.genuine[string(tx.Bytes)] = append(c.sent, tx), true
+	return tx
+}
+
 // govern has the operators vote for grants and amendments in turn, and the payers open rows and give credit.
 func (c *clients) govern() {
 	for sleep(c.ctx, c.upTo(16*c.genesis.BlockInterval.Duration)) && !c.idle {
 		now, txs := c.oracle.now(), []*format.Tx(nil)
-		sign := func(key ed25519.PrivateKey, legs ...format.Leg) {
-			draft := format.Draft{Genesis: c.genesis.Hash(), Salt: uint64(len(c.sent)), Expiry: now.height + c.genesis.Window - 1, Legs: legs}
-			tx := must.Get(draft.Sign(key))
-			txs, c.sent, c.genuine[string(tx.Bytes)] = append(txs, tx), append(c.sent, tx), true
-		}
+		sign := func(key ed25519.PrivateKey, legs ...format.Leg) { txs = append(txs, c.signAs(key, legs...)) }
 		motion := []format.Leg{nodeLeg("grant", format.AddressOf(clientKeys[0]).Value(), format.Uint(0), format.Uint(20), format.Uint(format.DefaultRanges))}
 		switch turn := (now.affairs.motions + uint64(c.seed/4%2)) % 4; {
 		case turn == 1 && len(c.genesis.Validators) <= 4: // More would not fit in a transaction here.
@@ -85,17 +85,30 @@ func scaled(g *genesis.Genesis, scale int64) genesis.Roster {
 
 func (a serialAffairs) nextScale() int64 { return int64(len(a.eras)) + 2 }
 
-// validatorsAt returns those of a height, as CometBFT sees them.
-func (w *world) validatorsAt(height format.Height) *types.ValidatorSet {
-	scale := int64(1)
-	if !w.bare {
-		for _, start := range w.oracle.now().affairs.eras {
-			if start <= height {
-				scale++
-			}
+// forever is a height under the newest charter.
+const forever = ^format.Height(0)
+
+// An era is a roster, and its first height.
+type era struct {
+	start  format.Height
+	roster genesis.Roster
+}
+
+func (s *serial) rosterAt(height format.Height) genesis.Roster {
+	for _, e := range slices.Backward(s.affairs.eras) {
+		if e.start <= height {
+			return e.roster
 		}
 	}
-	return comet.NetworkOf(w.genesis, scaled(w.genesis, scale)).Validators
+	return s.genesis.Roster()
+}
+
+// rosterAt returns the validators of a height, by what is decided.
+func (w *world) rosterAt(height format.Height) genesis.Roster { return w.oracle.now().rosterAt(height) }
+
+// cometAt returns them as CometBFT sees them.
+func (w *world) cometAt(height format.Height) *comet.Network {
+	return comet.NetworkOf(w.genesis, w.rosterAt(height))
 }
 
 // linkSources has a node ask each validator that it can reach, whether or not its own mesh runs.
@@ -128,7 +141,10 @@ func (l *life) followLinks() {
 // openEngineWithLinks fetches links first if the signer's directory needs them, as a node does.
 func (l *life) openEngineWithLinks(fs disk, logger *slog.Logger) (*engine.Engine, error) {
 	for {
-		e, err := l.openEngine(fs, logger)
+		e, err := (*engine.Engine)(nil), certificate.ErrUnknownRoster
+		if slot, _ := l.links.Book().Holder(l.presented); slot >= 0 || !l.turnover {
+			e, err = l.openEngine(fs, logger)
+		}
 		if !errors.Is(err, certificate.ErrUnknownRoster) || !sleep(l.ctx, time.Second) {
 			return e, err
 		}
@@ -146,7 +162,8 @@ type serialAffairs struct {
 	starts    []format.Height       // of the charters announced
 	operators map[int]format.Height // by slot: the start of the first charter that has it, or zero if that is yet to come
 	amended   bool                  // by the height that is being ordered
-	eras      []format.Height       // the starts of those that scale the powers
+	eras      []era                 // of those that change the validators
+	installed format.Height         // the first height of the application that is added, or zero
 	motions   uint64
 	votes     map[int]string // by slot: the call
 	credit    map[format.Address]uint64
@@ -178,13 +195,15 @@ func (s *serial) runNodeLegs(tx *format.Tx) format.Outcome {
 
 func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 	a, call, sender := &s.affairs, must.Get(format.ParseCall(tx.Legs[leg].Call)), tx.Sender()
-	var slot int
-	for i, v := range s.genesis.Validators {
-		if v.NodeKey == sender || format.AddressOf(operatorKey(i)) == sender {
+	slot, inForce := -1, s.rosterAt(s.height)
+	for i, v := range s.rosterAt(s.height + genesis.Notice - 1) {
+		if v.NodeKey == sender || format.AddressOf(operatorKey(i)) == sender && i < len(inForce) && !inForce[i].IsVacant() {
 			slot = i
 		}
 	}
 	switch method := call.Method; {
+	case method == "adopt" && slot < 0:
+		return format.CodeUnauthorized
 	case method == "adopt" && a.operators[slot] != 0:
 		return format.CodeExists
 	case method == "adopt":
@@ -199,30 +218,59 @@ func (s *serial) runNodeLeg(tx *format.Tx, leg int) (code string) {
 	case method == "vote" && call.Args[0].Uint != a.motions+1:
 		return format.CodeStaleMotion
 	case leg > 1: // The first call stands for the motion.
-	case (method == "set" || method == "validator") && s.charterPending():
+	case method != "vote" && method != "grant" && s.charterPending():
 		return format.CodeBacklog
+	case method == "set" && call.Args[0].Data == "window":
+		return format.CodeUnsupported
 	case method != "vote" && s.passes(slot, method):
 		if a.motions++; method == "grant" {
 			a.credit[call.Args[0].Address()] += call.Args[2].Uint
-		} else if a.amended = true; method == "validator" {
-			a.eras = append(slices.Clip(a.eras), s.height+genesis.Notice)
+		} else {
+			s.amend(tx.Legs[1:])
 		}
 	}
 	return ""
 }
 
+// amend runs a motion that changes the charter.
+func (s *serial) amend(motion []format.Leg) {
+	a, start, roster := &s.affairs, s.height+genesis.Notice, s.rosterAt(forever)
+	for _, leg := range motion {
+		call := must.Get(format.ParseCall(leg.Call))
+		switch call.Method {
+		case "add":
+			a.operators[len(roster)] = start
+		case "install":
+			a.installed = start
+		}
+		roster = amended(roster, call)
+	}
+	if a.amended = true; !slices.Equal(roster, s.rosterAt(forever)) {
+		a.eras = append(slices.Clip(a.eras), era{start, roster})
+	}
+}
+
+// parts counts the applications of the present height.
+func (s *serial) parts() int {
+	if installed := s.affairs.installed; installed != 0 && installed <= s.height {
+		return len(s.genesis.Applications)
+	}
+	return len(s.genesis.Founding().Applications)
+}
+
 func (s *serial) passes(slot int, motion string) bool {
 	s.affairs.votes[slot] = motion
-	if 3*s.genesis.Roster().Sum(func(slot int) bool { return s.affairs.votes[slot] == motion }) <= 2*s.genesis.TotalPower() {
-		return false
-	}
-	for other, theirs := range s.affairs.votes {
-		if theirs == motion && (other != slot || len(s.genesis.Validators) == 1) {
-			clear(s.affairs.votes)
-			return true
+	var power, total, voters int64
+	for slot, v := range s.rosterAt(s.height) {
+		if total += v.Power; s.affairs.votes[slot] == motion {
+			power, voters = power+v.Power, voters+min(v.Power, 1)
 		}
 	}
-	return false
+	if 3*power <= 2*total || voters < 2 {
+		return false
+	}
+	clear(s.affairs.votes)
+	return true
 }
 
 func (a *serialAffairs) useRow(sender format.Address, call format.Call) (code string) {
@@ -271,8 +319,15 @@ func (o *oracle) checkLinks(l *life, height format.Height) {
 	for index, start := range o.chain[height].after.affairs.starts {
 		if _, err := l.store.Link(index); err != nil || l.store.Book().Charters()[index].Start != start {
 			o.fail("links: at height %d, %v lacks the charter that starts at %d: %v", height, l.node, start, err)
+		} else if !slices.EqualFunc(l.store.Book().At(start).Roster, o.rosterAt(start), sameSeat) {
+			o.fail("links: %v has other validators from height %d than a serial run gives", l.node, start)
 		}
 	}
+}
+
+func sameSeat(a, b genesis.Validator) bool {
+	a.Mesh = b.Mesh
+	return a == b
 }
 
 // countAffairs counts what a decided height has changed.
@@ -280,8 +335,11 @@ func (o *oracle) countAffairs(before, after serialAffairs) {
 	if len(after.starts) > len(before.starts) {
 		o.count(fmt.Sprint("charters, number ", min(len(after.starts), 3)))
 	}
-	if slices.Contains(after.eras, o.now().height) {
+	if slices.ContainsFunc(after.eras, func(e era) bool { return e.start == o.now().height }) {
 		o.count("changes of roster")
+	}
+	if after.installed != before.installed {
+		o.count("applications added")
 	}
 	if len(after.credit) > len(before.credit) {
 		o.count("heights that open rows")

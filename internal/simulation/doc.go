@@ -11,6 +11,7 @@
 //	go test ./internal/simulation                                      a few seeds, and the planted bugs
 //	go test ./internal/simulation -run Seeds -seeds 1-5000 -timeout 0  a range, on all cores
 //	go test ./internal/simulation -run Seeds -seeds 17 -story -v       one seed, told event by event
+//	go test ./internal/simulation -run Seeds -seeds 1000000001-1000000200  1,000 amendments: see turnover_test.go
 //	go test ./internal/simulation -run Seeds -keep /tmp/sim            keeps the binary, which needs no Go:
 //	/tmp/sim -test.run Seeds -test.v -seeds 1-200000 -shard 3/8        one machine's share of a range
 //	/tmp/sim -test.run Seeds -test.v -seeds 1-200000 -worlds whole     only whole nodes; or bare, or a theme
@@ -30,6 +31,7 @@
 //	retention  checks what a node prunes, and what it regains
 //	oracle     checks every vote, commit, receipt and read against a serial run
 //	clients    vote for amendments, some of which change the roster; write and read, and demand progress of whole nodes in the calm
+//	turnover   in seeds above a billion, has validators added, removed and given new keys, and an application added
 //	bare       demands a decision within a bound on rounds in each calm
 //
 // Go's scheduler takes no seed, so the tests build themselves again with a few

@@ -179,6 +179,11 @@ func (o *oracle) decide(p *proposal) {
 	o.countAffairs(o.now().affairs, p.after.affairs)
 	o.chain = append(o.chain, p)
 	o.count("heights")
+	for slot, v := range o.rosterAt(p.Height + 1) {
+		if o.turnover {
+			o.nodes[slot].power = v.Power
+		}
+	}
 	if weigh(p.batches) > format.MaxCutBytes/2 {
 		o.count("heights whose cut has over half the most bytes")
 	}
@@ -273,7 +278,7 @@ func (o *oracle) checkRecovery(l *life) {
 // audit sees that, once all is settled, every honest node has every receipt.
 func (o *oracle) audit(deadline time.Time) {
 	for _, n := range o.nodes {
-		if o.ctx.Err() != nil || n.adversary != nil {
+		if o.ctx.Err() != nil || n.adversary != nil || !n.isMember() {
 			continue
 		}
 		o.checkAlarms(n)

@@ -61,8 +61,10 @@ func (n *node) mayRecoverUnattended(record *signer.Record) bool {
 }
 
 func (w *world) listedFollowers() (listed []mesh.Follower) {
-	for _, n := range w.nodes[len(w.validators()):] {
-		listed = append(listed, mesh.Follower{Peer: n.peer})
+	for _, n := range w.nodes {
+		if !n.hasKey() {
+			listed = append(listed, mesh.Follower{Peer: n.peer})
+		}
 	}
 	return listed
 }

@@ -107,6 +107,9 @@ var scaleEdits = []edit{
 	swap("internal/rules/order/council.go", "p.Schema[:]...", "p.Schema[:0]..."),
 	swap("internal/rules/order/council.go", "r.Fill(p.Schema[:])", ""),
 	swap("internal/rules/order/council.go", `len(format.Hash{}), "programs"`, `1, "programs"`),
+	// Nor would one that adds a validator. Here its two keys are the same.
+	swap("internal/rules/order/legs.go", "text, address, address, address, text, text", "text, address, text, address, text, text"),
+	swap("internal/rules/order/validators.go", "NodeKey: args[2].Address()", "NodeKey: args[1].Address()"),
 }
 
 // scale divides every size and rate that the packages in scaledDirs state as a constant such

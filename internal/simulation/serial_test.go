@@ -69,7 +69,9 @@ func (s *serial) begin(time int64, batches []*format.Batch) *serial {
 
 // next returns the state after a megablock, or the promise that it would break.
 func (s *serial) next(m *format.Manifest, batches []*format.Batch, transcript format.Transcript) (*serial, error) {
-	s = s.begin(m.Time, batches)
+	if s = s.begin(m.Time, batches); s.genesis != s.genesis.Founding() && len(m.Apps) != s.parts() {
+		return nil, fmt.Errorf("promise 3: it has %d applications", len(m.Apps))
+	}
 	for part, sub := range m.Apps {
 		if sub.Segments > s.runnable(part) {
 			return nil, fmt.Errorf("promise 3: app%d settles more segments than it may", part)
@@ -140,7 +142,7 @@ func (s *serial) order(time int64, txs []*format.Tx) {
 
 func (s *serial) route(tx *format.Tx) format.Outcome {
 	for i, leg := range tx.Legs {
-		if part, known := s.genesis.Part(leg.App); !known {
+		if part, known := s.genesis.Part(leg.App); !known || int(part) >= s.parts() {
 			return format.Reject(i, format.CodeUnknownApplication, "")
 		} else if len(tx.Legs) > 1 && s.genesis.Applications[part].SinglesOnly {
 			return format.Reject(i, format.CodeSinglesOnly, "")
