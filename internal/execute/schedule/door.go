@@ -13,8 +13,8 @@ const (
 	// heavyBundles is how many of a payer's bundles must wait for it to be a flow of its
 	// own. A flow with no more than that waiting is never narrowed.
 	heavyBundles = 64
-	// A gate starts to narrow when narrowAt heights' worth of its flow wait. It then aims to
-	// leave aimAt heights' worth, and to get there in drainHeights.
+	// A gate starts to narrow when narrowAt heights' worth of its flow wait, unless that is a hiccup.
+	// It then aims to leave aimAt heights' worth, and to get there in drainHeights.
 	narrowAt     = 1
 	aimAt        = 0.25
 	drainHeights = 4
@@ -48,6 +48,7 @@ type Door struct {
 	byPayer  map[flow]int       // waiting bundles; no entry is zero
 	bySet    map[bundle.Set]int // likewise
 	crowd    crowd
+	backlog  backlog
 }
 
 // A gate is the door's view of one flow. Its rates are in bundles a height.
@@ -61,6 +62,7 @@ type gate struct {
 	// At the last height.
 	added, run, waiting int
 	lackedTime          bool
+	longFor             int // heights in a row after which too many waited
 }
 
 // NewDoor returns a door that is wide open, beside the bundles that wait.
@@ -101,8 +103,15 @@ func (d *Door) Advance(s *order.Settlement, full bool) {
 	}
 	d.measure(s)
 	d.crowd.advance(s, full)
+	var added, run, waiting int
 	for f, g := range d.gates {
-		g.adjust(full && f.apps.Within(s.CaughtUp))
+		if f.apps.Within(s.CaughtUp) {
+			added, run, waiting = added+g.added, run+g.run, waiting+g.waiting
+		}
+	}
+	d.backlog.advance(added, run, waiting)
+	for f, g := range d.gates {
+		g.adjust(full && f.apps.Within(s.CaughtUp), d.backlog.standing)
 		if g.shares[0] == 1 && g.waiting == 0 && (g.added == 0 || f.payer != format.Address{}) {
 			delete(d.gates, f)
 		}
@@ -163,7 +172,8 @@ func (d *Door) gate(b *bundle.Bundle) *gate {
 // adjust sets the share for the next height. Only a height that had no time for the flow
 // narrows it. One whose application is behind, or whose passes were wasted, does not.
 // An open gate waits for two such heights in a row, since each is only one proposer's word.
-func (g *gate) adjust(lackedTime bool) {
+// Unless the whole [backlog] is standing, it also gives its own the time that a hiccup takes.
+func (g *gate) adjust(lackedTime, standing bool) {
 	share, waiting := g.shares[0], float64(g.waiting)
 	admitted := (g.shares[0] + g.shares[1] + g.shares[2]) / 3
 	// While the gate is open its rates rise at once and fall slowly, so that neither a burst nor
@@ -180,12 +190,15 @@ func (g *gate) adjust(lackedTime bool) {
 
 	wanted := max(g.capacity+(aimAt*g.capacity-waiting)/drainHeights, leastBundles)
 	fitting := min(max(wanted/max(g.offered, 1), leastShare), 1)
+	if g.longFor++; waiting <= max(narrowAt*g.capacity, heavyBundles) {
+		g.longFor = 0
+	}
 	switch {
 	case !lackedTime && g.waiting == 0 && g.shares[1] == 1:
 		share = 1 // It has only just narrowed, and that was a false alarm.
 	case !lackedTime:
 		share = min(max(share*reopening, fitting), 1)
-	case share < 1 || g.lackedTime && waiting > max(narrowAt*g.capacity, heavyBundles):
+	case share < 1 || g.lackedTime && (standing && g.longFor > 0 || g.longFor > hiccupHeights):
 		share = fitting
 	}
 	g.lackedTime = lackedTime

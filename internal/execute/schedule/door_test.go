@@ -217,3 +217,31 @@ func TestBundlesThatWaitForAnApplicationNarrowNoOthersDoor(t *testing.T) {
 		d.height(func(bool) bool { return true })
 	}
 }
+
+// A height takes three times as long as usual, and so its cut makes the next one long too.
+func TestAHiccupInASteadyFlowHasNothingRefused(t *testing.T) {
+	d := newDoorway(2000, 1)
+	payers := rand.NewZipf(rand.New(rand.NewPCG(3, 4)), 1.01, 1, 50_000)
+	for _, offered := range append([]int{1500, 1500, 4500, 2500}, slices.Repeat([]int{1500}, 9)...) {
+		for range offered {
+			if d.offer(int(payers.Uint64()), 1, "a b") > 0 {
+				t.Fatalf("a bundle is refused at height %d, while %d wait", d.state.Height(), d.waiting())
+			}
+		}
+		d.height(nil)
+	}
+	if d.waiting() > 0 {
+		t.Errorf("%d still wait", d.waiting())
+	}
+}
+
+func TestASmallFlowThatStandsBesideALargeOneIsNarrowed(t *testing.T) {
+	d := newDoorway(1020, 1)
+	for range 60 {
+		d.offer(1, 40, "a c")
+		refused := d.offer(-1, 1000, "a b")
+		if d.height(nil); refused > 0 || d.waiting() > 500 {
+			t.Fatalf("at height %d, %d others are refused and %d wait", d.state.Height(), refused, d.waiting())
+		}
+	}
+}
