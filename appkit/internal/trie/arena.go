@@ -91,6 +91,14 @@ const typicalLeafBytes = nodeBytes + 72
 // expect prefetches a node that may be a leaf.
 func (a *arena) expect(r ref) { prefetch.At(a.node(r), typicalLeafBytes) }
 
+// expectAhead prefetches for a loop that is at the first of some nodes, and reads no hash of them.
+func (a *arena) expectAhead(rest []ref) {
+	const ahead = 16
+	if len(rest) > ahead {
+		prefetch.At(&a.node(rest[ahead]).birth, 1)
+	}
+}
+
 // take appends count places of one class to places.
 func (a *arena) take(places []ref, class, units, count int) []ref {
 	a.mu.Lock()
@@ -152,6 +160,7 @@ func (l *nodeList) merge(m nodeList) {
 func (a *arena) free(l nodeList) {
 	leafClasses := make([]uint8, len(l.leaves))
 	for i, r := range l.leaves {
+		a.expectAhead(l.leaves[i:])
 		class, _ := classOf(leafUnits(len(a.node(r).data())))
 		leafClasses[i] = uint8(class)
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"unsafe"
 )
 
@@ -21,11 +22,26 @@ func AppendUint[N ~uint8 | ~uint32 | ~uint64 | ~int](b []byte, n N) []byte {
 // CutUint returns the integer that [AppendUint] wrote at the start of b, and its
 // size in bytes, which is zero if there is none.
 func CutUint(b []byte) (n uint64, size int) {
-	n, size = binary.Uvarint(b)
+	if len(b) >= 8 { // Amounts take five or six bytes, and a loop over those mispredicts its end.
+		word := binary.LittleEndian.Uint64(b)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			n, size = pack(word&(ends^(ends-1))), bits.TrailingZeros64(ends)/8+1
+		}
+	}
+	if size == 0 {
+		n, size = binary.Uvarint(b)
+	}
 	if size <= 0 || size > 1 && b[size-1] == 0 {
 		return 0, 0
 	}
 	return n, size
+}
+
+// pack joins the low seven bits of each byte.
+func pack(n uint64) uint64 {
+	n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
+	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
+	return n&0x000000000fffffff | n&0x0fffffff00000000>>4
 }
 
 // AppendBytes appends s after its length.

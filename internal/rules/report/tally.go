@@ -18,6 +18,7 @@ type Tally struct {
 	quorum  int64
 	senders []sender
 	polls   map[format.Hash]*poll
+	divided int // the polls that have had more than one result
 }
 
 type sender struct {
@@ -88,7 +89,11 @@ func (t *Tally) Add(validator int, standing Standing) (agreed bool) {
 		if p.choices[validator] != 0 {
 			continue
 		}
+		united := len(p.options) == 1
 		power := p.join(validator, s.power, report.Result)
+		if united && len(p.options) > 1 {
+			t.divided++
+		}
 		agreed = agreed || power >= t.quorum && power-s.power < t.quorum
 		if s.polls = append(s.polls, p); len(s.polls) > remembered {
 			t.forgetOldest(validator)
@@ -123,6 +128,9 @@ func (t *Tally) forgetOldest(validator int) {
 	p.choices[validator] = 0
 	if p.voters--; p.voters == 0 {
 		delete(t.polls, p.input)
+		if len(p.options) > 1 {
+			t.divided--
+		}
 	}
 }
 
@@ -175,6 +183,9 @@ func (t *Tally) Stuck(height format.Height) bool {
 // third of the power cannot bring that about.
 func (t *Tally) Disputed() []format.Hash {
 	dissent := slices.ContainsFunc(t.senders, func(s sender) bool { return s.dissenting })
+	if t.divided == 0 && !dissent {
+		return nil
+	}
 	var inputs []format.Hash
 	for input, p := range t.polls {
 		if len(p.options) == 1 && !dissent {
