@@ -224,8 +224,10 @@ func (os Outputs) siblings() [2]Sibling { return [2]Sibling{{}, {Hash: os.digest
 // ParseOutputs decodes a transaction's outputs, of which some must not be empty.
 func ParseOutputs(b []byte) (Outputs, error) { return codec.Parse(b, readOutputs) }
 
-func readOutputs(r *codec.Reader) Outputs {
-	os := Outputs(codec.List(r, MaxLegs, len(emptyOutput), "outputs", readOutput))
+func readOutputs(r *codec.Reader) Outputs { return readOutputsInto(new(codec.Slab[Output]), r) }
+
+func readOutputsInto(slab *codec.Slab[Output], r *codec.Reader) Outputs {
+	os := Outputs(slab.List(r, MaxLegs, len(emptyOutput), "outputs", readOutput))
 	if os.OrNil() == nil {
 		r.Fail("outputs that are all empty")
 	}

@@ -131,12 +131,20 @@ func (p Purse) Append(b []byte) []byte {
 // ParsePurse decodes a purse.
 func ParsePurse(b []byte) (Purse, error) { return codec.Parse(b, readPurse) }
 
-func readPurse(r *codec.Reader) Purse {
+func readPurse(r *codec.Reader) Purse { return new(purseReader).read(r) }
+
+// A purseReader has many purses share their allocations.
+type purseReader struct {
+	coins       codec.Slab[Coin]
+	obligations codec.Slab[Obligation]
+}
+
+func (s *purseReader) read(r *codec.Reader) Purse {
 	p := Purse{
-		Coins: codec.List(r, MaxCoins, 2, "coins", func(r *codec.Reader) Coin {
+		Coins: s.coins.List(r, MaxCoins, 2, "coins", func(r *codec.Reader) Coin {
 			return Coin{Asset: r.View(MaxNameBytes, "asset"), Amount: r.Uint()}
 		}),
-		Obligations: codec.List(r, MaxObligations, 2, "obligations", func(r *codec.Reader) Obligation {
+		Obligations: s.obligations.List(r, MaxObligations, 2, "obligations", func(r *codec.Reader) Obligation {
 			return Obligation{Issuer: r.View(MaxNameBytes, "issuer"), Terms: r.View(MaxTermsBytes, "terms")}
 		}),
 	}

@@ -60,15 +60,16 @@ func (e Entry) Result(id ID) Result {
 
 // Encode returns the transcript's encoding.
 func (t Transcript) Encode() []byte {
-	var tail []byte
-	count := 0
+	const typicalEntryBytes = 64 // and as many for its outputs
+	tail, count := make([]byte, 0, len(t)*typicalEntryBytes), 0
 	for i := range t {
 		if t[i].Outputs != nil {
 			tail = t[i].Outputs.Append(codec.AppendUint(tail, i))
 			count++
 		}
 	}
-	return appendTail(codec.AppendList([]byte{tagTranscript}, t, Entry.Append), count, tail)
+	b := append(make([]byte, 0, len(t)*typicalEntryBytes+len(tail)), tagTranscript)
+	return appendTail(codec.AppendList(b, t, Entry.Append), count, tail)
 }
 
 // Append appends the entry's encoding to b. Its outputs follow all the entries.
@@ -93,10 +94,13 @@ func ParseTranscript(b []byte) (Transcript, error) {
 	}
 	return codec.Parse(b, func(r *codec.Reader) Transcript {
 		r.Tag(tagTranscript, "a transcript")
+		var purses codec.Slab[Purse]
+		var outputs codec.Slab[Output]
+		var purse purseReader
 		t := codec.List(r, MaxTranscriptBundles, 4, "bundles", func(r *codec.Reader) Entry {
 			return Entry{
 				Bundle:  readPosition(r),
-				Purses:  codec.List(r, MaxLegs, 2, "purses", readPurse),
+				Purses:  purses.List(r, MaxLegs, 2, "purses", purse.read),
 				Outcome: readOutcome(r),
 			}
 		})
@@ -106,7 +110,7 @@ func ParseTranscript(b []byte) (Transcript, error) {
 		last := -1
 		readTail(r, func() {
 			i := r.Int(len(t)-1, "entry")
-			if t[i].Outputs = readOutputs(r); i <= last || len(t[i].Outputs) != len(t[i].Purses) {
+			if t[i].Outputs = readOutputsInto(&outputs, r); i <= last || len(t[i].Outputs) != len(t[i].Purses) {
 				r.Fail("the outputs of entry %d are out of order, or not one for each purse", i)
 			}
 			last = i

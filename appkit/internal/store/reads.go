@@ -1,12 +1,16 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+
+	"tidewater.example/megablock/internal/base/codec"
+)
 
 // reads remembers what some keys held before a draft began. Nearly every write follows a read of
 // its key, and would search the layers and the forest again. A key takes its slot from any other.
 type reads struct {
-	slots [16]read
-	room  []byte // for the next copies
+	slots  [16]read
+	copies codec.Slab[byte]
 }
 
 type read struct {
@@ -27,16 +31,5 @@ func (r *reads) add(hash uint32, key, value []byte) {
 	s.hash, s.key, s.value = hash, append(s.key[:0], key...), value
 }
 
-// copy returns nil if b is empty. Many copies share one allocation.
-func (r *reads) copy(b []byte) []byte {
-	const roomBytes = 2 << 10
-	if len(b) == 0 {
-		return nil
-	}
-	if len(b) > len(r.room) {
-		r.room = make([]byte, max(len(b), roomBytes))
-	}
-	b = append(r.room[:0:len(b)], b...)
-	r.room = r.room[len(b):]
-	return b
-}
+// copy returns nil if b is empty.
+func (r *reads) copy(b []byte) []byte { return append(r.copies.Take(len(b)), b...) }

@@ -148,25 +148,3 @@ func (c cursor) count(tag uint64, limit int) int {
 	}
 	return n
 }
-
-// A slab cuts many short slices from few allocations.
-type slab[T any] struct {
-	free []T
-	size int
-}
-
-const maxSlab = 512
-
-// take returns an empty slice with room for n, or nil if n is zero.
-func (s *slab[T]) take(n int) []T {
-	if n == 0 {
-		return nil
-	}
-	if len(s.free) < n {
-		s.size = max(min(2*s.size, maxSlab), n)
-		s.free = make([]T, s.size)
-	}
-	list := s.free[:0:n]
-	s.free = s.free[n:]
-	return list
-}

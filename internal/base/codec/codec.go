@@ -22,6 +22,9 @@ func AppendUint[N ~uint8 | ~uint32 | ~uint64 | ~int](b []byte, n N) []byte {
 // CutUint returns the integer that [AppendUint] wrote at the start of b, and its
 // size in bytes, which is zero if there is none.
 func CutUint(b []byte) (n uint64, size int) {
+	if len(b) > 0 && b[0] < 0x80 {
+		return uint64(b[0]), 1
+	}
 	if len(b) >= 8 { // Amounts take five or six bytes, and a loop over those mispredicts its end.
 		word := binary.LittleEndian.Uint64(b)
 		if ends := ^word & 0x8080808080808080; ends != 0 {
@@ -180,15 +183,7 @@ func (r *Reader) Text(limit int, what string) string { return string(r.Bytes(lim
 
 // List reads a count and then that many elements. An empty list is nil.
 func List[T any](r *Reader, limit, elementBytes int, what string, read func(*Reader) T) []T {
-	n := r.Count(limit, elementBytes, what)
-	if n == 0 {
-		return nil
-	}
-	list := make([]T, n)
-	for i := 0; i < n && r.err == nil; i++ {
-		list[i] = read(r)
-	}
-	return list
+	return new(Slab[T]).List(r, limit, elementBytes, what, read)
 }
 
 // AppendList appends what [List] reads. Its last argument is usually a method
