@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"tidewater.example/megablock/appkit/internal/trie"
@@ -57,6 +58,28 @@ func newLayer(writes, bytes int) *layer {
 		data:  make([]byte, 0, bytes),
 		slots: make([]slot, 1<<bits.Len(uint(2*writes))),
 	}
+}
+
+// An appetite is how many writes and bytes recent drafts have needed for each write that was guessed.
+// Applications differ fivefold in that.
+type appetite struct{ writes, bytes float64 }
+
+// mostForeseenBytes bounds what one greedy draft makes the next allocate.
+const mostForeseenBytes = 4 << 20
+
+func (a *appetite) note(guess int, l *layer) {
+	const spare, leastGuess = 1.125, 32
+	if guess >= leastGuess {
+		a.writes, a.bytes = spare*float64(len(l.log))/float64(guess), spare*float64(len(l.data))/float64(guess)
+	}
+}
+
+func (a *appetite) newLayer(guess int) *layer {
+	writes, bytes := int(a.writes*float64(guess)), int(a.bytes*float64(guess))
+	if bytes == 0 || bytes+writes*int(unsafe.Sizeof(write{})) > mostForeseenBytes {
+		writes, bytes = guess, guess*typicalWriteBytes
+	}
+	return newLayer(writes, bytes)
 }
 
 func (l *layer) key(w *write) []byte { return l.data[w.offset:][:w.keyBytes] }
@@ -113,9 +136,18 @@ func (l *layer) add(hash uint32, key, value []byte) {
 	} else {
 		l.keys++
 	}
+	l.log, l.data = doubled(l.log, 1), doubled(l.data, len(key)+len(value))
 	l.log = append(l.log, write{len(l.data), hash, s.latest, uint32(len(value)), uint16(len(key)), false})
 	l.data = append(append(l.data, key...), value...)
 	*s = slot{hash, position(len(l.log))}
+}
+
+// doubled makes room for n more. A large slice would otherwise grow by a quarter at a time.
+func doubled[T any](s []T, n int) []T {
+	if len(s)+n > cap(s) {
+		return slices.Grow(s, len(s)+n)
+	}
+	return s
 }
 
 // truncate undoes all but the first n writes.
@@ -228,9 +260,32 @@ func (s stack) find(hash uint32, key []byte) (value []byte, written bool) {
 }
 
 // changes returns the effect of the layers in the form that a tree takes.
-func (s stack) changes() []trie.Change {
+func (s stack) changes() []trie.Change { return s.changesIn(new(changeBuffer)) }
+
+// A changeBuffer has room for changes before and after they are sorted.
+type changeBuffer struct{ written, sorted []trie.Change }
+
+// changeBuffers spares a tenth of what a height allocates.
+var changeBuffers = sync.Pool{New: func() any { return new(changeBuffer) }}
+
+// maxPooledChanges is more than a height has. The room for a replay's would stay for good.
+const maxPooledChanges = 1 << 16
+
+// applyTo returns the tree that the layers make of another, which the caller must release.
+func (s stack) applyTo(tree *trie.Tree) *trie.Tree {
+	b := changeBuffers.Get().(*changeBuffer)
+	tree = tree.Apply(s.changesIn(b))
+	if cap(b.written) <= maxPooledChanges {
+		clear(b.written) // They would keep the layers in memory.
+		clear(b.sorted)
+		changeBuffers.Put(b)
+	}
+	return tree
+}
+
+func (s stack) changesIn(b *changeBuffer) []trie.Change {
 	keys, _ := s.size()
-	changes := make([]trie.Change, 0, keys)
+	changes := slices.Grow(b.written[:0], keys)
 	for _, l := range s {
 		for i := range l.log {
 			if w := &l.log[i]; !w.overridden {
@@ -239,5 +294,6 @@ func (s stack) changes() []trie.Change {
 		}
 	}
 	trie.SetPaths(changes)
-	return trie.Sorted(changes)
+	b.written, b.sorted = changes, trie.AppendSorted(slices.Grow(b.sorted[:0], keys), changes)
+	return b.sorted
 }

@@ -129,7 +129,8 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 		return nil, fmt.Errorf("%w: %d has no %d items to rewind", protocol.ErrUnknownVersion, id, rewind)
 	}
 	top, below, start := v.writes, v.below, v.marks[len(v.marks)-1-rewind]
-	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v, size: start.size}
+	d := &Draft{store: s, forest: s.forest, began: s.committed, parent: v, size: start.size, guess: writes}
+	appetite := s.appetite
 	var unmerged stack
 	if below == nil && v != s.committed {
 		_, unmerged = v.parent.ancestry(s.isCommitted)
@@ -154,14 +155,14 @@ func (s *Store) Begin(id protocol.Version, rewind, writes int) (*Draft, error) {
 	if top != nil {
 		below = below.push(top)
 	}
-	d.below, d.writes = below, newLayer(writes, writes*typicalWriteBytes)
+	d.below, d.writes = below, appetite.newLayer(writes)
 	d.marks = append(make([]mark, 0, 1+writes/2), mark{size: start.size})
 	return d, nil
 }
 
 // add names a finished draft, unless a commit has cut off its branch. The
-// committed version was began when it started.
-func (s *Store) add(v, began *version) (protocol.Version, error) {
+// committed version was began when it started, with a guess at its writes.
+func (s *Store) add(v, began *version, guess int) (protocol.Version, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -172,6 +173,7 @@ func (s *Store) add(v, began *version) (protocol.Version, error) {
 		v.release()
 		return 0, fmt.Errorf("%d versions are neither released nor committed", maxVersions)
 	}
+	s.appetite.note(guess, v.writes)
 	if began != s.committed {
 		v.below = nil
 	}
@@ -219,7 +221,7 @@ func (s *Store) seal(v *version) error {
 	v.sealing = make(chan struct{})
 	s.mu.Unlock()
 	folded := base.Folded(folds)
-	tree := folded.Apply(layers.changes())
+	tree := layers.applyTo(folded)
 	folded.Release()
 	base.Release()
 	s.mu.Lock()

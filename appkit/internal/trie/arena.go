@@ -2,6 +2,7 @@ package trie
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -156,6 +157,9 @@ func (l *nodeList) merge(m nodeList) {
 	l.leaves = append(l.leaves, m.leaves...)
 }
 
+func (l *nodeList) clone() nodeList   { return nodeList{slices.Clone(l.inner), slices.Clone(l.leaves)} }
+func (l *nodeList) emptied() nodeList { return nodeList{l.inner[:0], l.leaves[:0]} }
+
 // free takes back the places of nodes that no tree holds any more.
 func (a *arena) free(l nodeList) {
 	leafClasses := make([]uint8, len(l.leaves))
@@ -233,5 +237,6 @@ func (a *allocator) close() {
 	defer a.arena.mu.Unlock()
 	for class, places := range &a.places {
 		a.arena.spare[class] = append(a.arena.spare[class], places...)
+		a.places[class] = places[:0]
 	}
 }

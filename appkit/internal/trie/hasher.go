@@ -1,10 +1,6 @@
 package trie
 
-import (
-	"sync"
-
-	"tidewater.example/megablock/internal/base/multisum"
-)
+import "tidewater.example/megablock/internal/base/multisum"
 
 // A hasher fills in the hashes of new nodes, many at a time. A node's children
 // fork at later bits than it does, so all that fork at one bit can go together,
@@ -21,8 +17,6 @@ type newLeaf struct {
 	node *node
 	path Path
 }
-
-var hashers = sync.Pool{New: func() any { return new(hasher) }}
 
 func (h *hasher) addLeaf(n *node, c *Change) {
 	h.queue.Add(&n.hash, c.Value)

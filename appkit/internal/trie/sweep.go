@@ -140,7 +140,7 @@ func (t *Tree) Folded(folds []*Fold) *Tree {
 			continue
 		}
 		if w == nil {
-			w = t.newWriter(len(fold.pages), 1)
+			w = t.newWriter(1)
 			if w.shards = new(shelf); t.shards != nil {
 				*w.shards = *t.shards
 			}
