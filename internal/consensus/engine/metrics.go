@@ -9,6 +9,7 @@ type metrics struct {
 	height, lastSigned                   prometheus.Gauge
 	jumps, ingested, asks, equivocations prometheus.Counter
 	rounds, decide, sign                 prometheus.Histogram
+	sent                                 *prometheus.HistogramVec
 	complaints                           *prometheus.CounterVec
 }
 
@@ -36,6 +37,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		complaints: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "complaints_total", Help: "Turns that this validator has passed in order to end a proposer's term, by reason.",
 		}, []string{"reason"}),
+		sent: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: prefix + "sent_seconds", Help: "Time from a height's opening until this validator's proposal or vote for a block left.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+		}, []string{"step"}),
 		rounds: histogram("rounds", "Rounds that a height took.", 1, 6),
 		decide: histogram("decide_seconds", "Time from the arrival of a proposal to its certificate.", 0.005, 11),
 		sign:   histogram("sign_seconds", "Time to sign a statement and sync the signer's files.", 0.0005, 11),
