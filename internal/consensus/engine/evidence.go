@@ -87,7 +87,7 @@ func (e *evidence) hear(validator int, s signer.Statement) signer.Statement {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	heard := e.heard[validator]
-	for i := range heard {
+	for i := len(heard) - 1; i >= 0; i-- {
 		if heard[i].Position == s.Position {
 			return heard[i]
 		}
