@@ -38,6 +38,7 @@
 - [generator](generator.md): A generator that is not the limit
 - [guides](guides.md): Guides and alerts
 - [hand-offs](hand-offs.md): Hand-offs at the peak
+- [hiccups](hiccups.md): The bundles' gate: a hiccup is no surge
 - [histories](histories.md): An account's history
 - [holdings](holdings.md): Holdings, in place of polls
 - [isolation](isolation.md): Keeping a slow application from the others

@@ -67,3 +67,21 @@ No function takes over 7% now, and that is SHA-256. The nine small applications 
 
 **The build is no faster under overload.** `peak.json`'s traffic on 4 validators of 6 cores, with changes 1 to 6 (yardstick 85), had a p99 of 640 ms at 100,000 a second, at 48 µs of which the applications took 15.
 Offered 150,000, it settled 105,000. That would need 7.2 cores at the same cost, so the CPU gives way first, and builds wait for it: about 6 µs a transaction at 100,000, and 9 beyond.
+
+## A second look, at `0bbd1965`
+
+**It gained 0.5 to 1.4 µs, and the applications still take 12.5 to 13.** [The roofline](roofline.md#the-applications-rows) says where.
+
+Three programs ran as the validators of one network, under `steady.json` on a crowded machine, with `perf record -e cpu-clock -a -g` for 10 s. `BenchmarkBuild -txs 4300 -rest 100ms -builds 120` ran side by side, and differs by 1 µs between like programs.
+
+| µs a transaction | In the network | Of it the collector and fresh pages | Go's scheduler | The benchmark |
+|---|---|---|---|---|
+| Before | 13.2 | 1.26 | 0.89 | 15.1, 15.0, 14.9 |
+| A draft remembers 16 reads, and results share allocations | | | | 16.5, 15.3, 13.9 |
+| **Also: a seal reuses its lists, and a draft is sized by the last** | 12.5, 13.0 | 0.85, 0.83 | 0.92, 0.92 | 13.5, beside the third |
+| That, with [a quiet socket](application-cpu-quiet-socket.patch) | 12.7 | 0.79 | 0.70 | |
+
+The second row shows no gain here. It stays since it took 6 to 10% off the applications' CPU for [bundles](hiccups.md#more-room).
+
+**The quiet socket lost.** Go's poller wakes the sender of each message when that is read, and the reader hands each call to another goroutine. The patch ends both with two more epoll instances, on Linux only, and that is worth 0.2 µs.
+Sixteen SHA-256 sums at once with AVX-512 might save 0.4 µs. We did not write it, since it would be more cryptography of our own.

@@ -20,6 +20,20 @@
 | The applications' collector and saving | 3.1 | ~0.3 | | 1.1 less, below |
 | Go's scheduler, votes, fresh pages | 5.5 | 0 | | |
 
+### The applications' rows
+
+These are the means of two validators after [the second look](application-cpu.md), with events on. They sum to 12.7 against a floor of 4, and only the first two are within twice theirs.
+
+| Part | Measured | Floor | Why it stays there |
+|---|---|---|---|
+| Execution | 2.5 | 1.5 | |
+| The trie | 3.2 | 2.0 | |
+| Saves and commits | 2.8 | ~0.3 | The floor left out the log by which past heights are proved, which takes about half. The rest compares two trees whose nodes have left the cache, and writes tables. A large gain needs another stored format, or longer replays. |
+| Calls, the applications' side | 1.2 | 0.2 | The floor has 10,000 items a call. Twelve applications and seven heights a second make it about 100. |
+| Go's scheduler and its monitor thread | 1.5 | 0 | Each call wakes an idle process and several of its threads. Only fewer processes would end that, and they are what isolates applications. |
+| The collector and fresh pages | 0.8 | 0 | A larger heap trades one for the other. Past heights stay in memory for 10 to 30 s, so that long a run still takes fresh pages. |
+| Queries, and the rest | 0.8 | 0 | The floor has no reads. |
+
 ## The serial path
 
 A height takes (trip + fixed) / (1 − b × rate), where b is the build's wall time for a transaction. These are b in µs on four idle cores at `be37683`. The floors are estimates.
