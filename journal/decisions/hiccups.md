@@ -43,8 +43,8 @@ No gate narrowed in `pool.json`. Only 7, 4 and 2 of about 475 heights were full,
 
 ## Light bundles beside heavy ones
 
-Without prices, a chain of sixteen legs from 80 keys has 38 of 50 bundles of two legs refused. [A gate for each weight](hiccups-gate-per-weight.patch) mends that, and passes every test of the scheduler.
-We dropped it on finding that [an earlier trial](../bugs/execution/floods-from-fresh-keys.md) had shown it to be worse under a flood of every weight.
+Without prices, a chain of sixteen legs from 80 keys has 38 of 50 bundles of two legs refused. [A gate for each weight](hiccups-gate-per-weight.patch) mends that, and passed every test of the scheduler.
+We dropped it on finding that [an earlier trial](../bugs/execution/floods-from-fresh-keys.md) had shown it to be worse under a flood of every weight. `TestAFloodOfEveryWeightHasOneAllowance` now shows that, with 4,682 waiting.
 
 At default prices that chain has none of a founder's refused, but 43 of a newcomer's 50, as `UNFUNDED`: it [uses up the public quota](charges.md#the-cheapest-attacks).
 After the burst in `TestABurstOfCostlyBundlesFromFreshKeysMakesNoOtherExpire` nothing expires at default prices, but the slowest bundle waits for 126 heights, even a founder's.
