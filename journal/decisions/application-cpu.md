@@ -85,3 +85,5 @@ The second row shows no gain here. It stays since it took 6 to 10% off the appli
 
 **The quiet socket lost.** Go's poller wakes the sender of each message when that is read, and the reader hands each call to another goroutine. The patch ends both with two more epoll instances, on Linux only, and that is worth 0.2 µs.
 Sixteen SHA-256 sums at once with AVX-512 might save 0.4 µs. We did not write it, since it would be more cryptography of our own.
+
+Afterwards, a save stopped reading the nodes that its two trees share. In the store's `BenchmarkHeight/keep=64` it took 44.9 and 42.3 ms a height, against 47.7 and 50.1.

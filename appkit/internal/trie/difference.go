@@ -136,6 +136,9 @@ func (c *comparison) tipsOf(d difference, yield func(Change) bool) bool {
 		} else if before, after := c.nextBit(c.was), c.nextBit(c.is); before < after {
 			c.was.enter(c.arena)
 		} else if after < pathBits {
+			if before == after { // Then a child that they share is skipped unread, which spares a cache miss.
+				c.was.enter(c.arena)
+			}
 			c.is.enter(c.arena)
 		} else if !yield(c.takeFirst()) {
 			return false
