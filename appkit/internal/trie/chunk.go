@@ -90,15 +90,3 @@ func ParseChunk(root Hash, b []byte) (Chunk, error) {
 	}
 	return c, nil
 }
-
-// hashSmall returns the hash of a small subtree with the given sorted entries.
-func hashSmall(entries []Change) Hash {
-	first, last := &entries[0], &entries[len(entries)-1]
-	if first == last {
-		return hashLeaf(&first.Path, first.Value)
-	}
-	bit := first.Path.fork(&last.Path)
-	left, right := split(entries, bit)
-	leftHash, rightHash := hashSmall(left), hashSmall(right)
-	return Fork{Bit: uint8(bit)}.hash(&leftHash, &rightHash)
-}
