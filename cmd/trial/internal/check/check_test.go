@@ -1,16 +1,19 @@
 package check
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/megablock/cmd/trial/internal/model"
 	"tidewater.example/megablock/cmd/trial/internal/model/modeltest"
 	"tidewater.example/megablock/cmd/trial/internal/record"
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
 	apiv1 "tidewater.example/megablock/proto/megablock/api/v1"
 )
@@ -283,6 +286,23 @@ func TestReads(t *testing.T) {
 				s.want(c.rule, c.text)
 			})
 		}
+	}
+}
+
+func TestARepeatedReadMustEqualTheFirstOnceTheModelHasForgotten(t *testing.T) {
+	for _, c := range []struct {
+		rule        record.Rule
+		value, text string
+	}{{0, "first", ""}, {record.RuleModel, "other", "in the model"}} {
+		s := newStory(t, nil)
+		first := record.Read{AtHeight: 1, Height: 1, App: "ledger", Key: format.EncodeCall("account", s.bob.Value()), Value: []byte("first")}
+		for err := error(nil); !errors.Is(err, model.ErrForgotten); _, err = s.replay.model.Read(model.Key{}, 1) {
+			must.Do(s.replay.model.Commit())
+		}
+		again := first
+		again.Value, again.Repeats = []byte(c.value), &first
+		s.Read(again)
+		s.want(c.rule, c.text)
 	}
 }
 
