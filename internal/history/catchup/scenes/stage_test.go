@@ -30,10 +30,14 @@ func heightOf(request []byte) format.Height {
 	return format.Height(codec.NewReader(request[2:]).Uint())
 }
 
+func asksForInventory(request []byte) bool  { return request[0] == 0 }
 func asksForTranscript(request []byte) bool { return request[0] == 3 }
 
 // notYet is the reply of a peer that is behind.
 func notYet() []byte { return []byte{1, 0, 0, 3} }
+
+// gone is that of one which has pruned what it is asked for.
+func gone() []byte { return []byte{2, 0, 0, 3} }
 
 // emptyHeight is the reply that brings a height without transactions.
 func emptyHeight(certificate []byte) []byte {
