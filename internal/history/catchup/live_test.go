@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/history/catchup/catchuptest"
 	"tidewater.example/megablock/internal/history/historytest"
 )
@@ -47,10 +46,9 @@ func TestALateLaneAndARareSlowReplyDoNotKeepAValidatorWaiting(t *testing.T) {
 	waitForALateLane(t, 300, slowRequest, t.Errorf)
 }
 
-// It does so every five seconds, and is slower. Only the count of vain waits ends that.
+// It does so every five seconds, and is slower. Only its vain waits end that.
 func TestALateLaneAndFrequentSlowRepliesDoNotKeepAValidatorWaiting(t *testing.T) {
-	bug := knownbug.Expect(t, "one faulty validator with a late lane and slow replies keeps a returning one behind for minutes")
-	waitForALateLane(t, 50, 3*time.Second, bug.Errorf)
+	waitForALateLane(t, 50, 3*time.Second, t.Errorf)
 }
 
 func waitForALateLane(t *testing.T, withholdEvery int, reply time.Duration, tooLong func(format string, args ...any)) {

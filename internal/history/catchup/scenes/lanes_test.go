@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/megablock/format"
 	"tidewater.example/megablock/genesis"
-	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/base/must"
 	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history/catchup"
@@ -40,8 +39,7 @@ func TestAValidatorThatIsFarBehindGainsOnSuchALinkToo(t *testing.T) {
 
 // With 1.2 times the chain's bytes it could be back in 75 s.
 func TestAValidatorGainsOnALinkWithAFifthToSpare(t *testing.T) {
-	bug := knownbug.Expect(t, "a validator whose link has only a fifth to spare fetches the batches that it is being sent, and stays behind")
-	returnOnAFullLink(t, liveMissed, 12*liveHeightBytes, 150*time.Second, bug.Errorf)
+	returnOnAFullLink(t, liveMissed, 12*liveHeightBytes, 150*time.Second, t.Errorf)
 }
 
 // returnOnAFullLink has a validator's link carry the lanes' new batches beside the history that it asks for.
