@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/wait"
 	"tidewater.example/megablock/internal/history"
 )
 
@@ -25,8 +26,14 @@ import (
 // makes its gap a little at a time, and each piece that is filled becomes a file.
 const tendEvery = 5 * time.Second
 
+// restShare is how many times as long as it has worked the filling of a gap rests, while it must [Index.Yield].
+const restShare = 15
+
 // An Index is safe for concurrent use.
 type Index struct {
+	// Yield reports whether the node needs its CPU to catch up. It may be set before the index runs.
+	Yield func() bool
+
 	dir     string
 	history *history.Store
 	log     *slog.Logger
@@ -201,8 +208,12 @@ func (x *Index) fill(ctx context.Context, first, last format.Height) (next forma
 		err      error
 	)
 	for next = first; next <= last && err == nil && !r.full(x.runPostings) && ctx.Err() == nil; next++ {
+		began := time.Now()
 		if postings, err = x.postingsOf(next, postings); err == nil {
 			r.add(postings)
+		}
+		if x.Yield != nil && x.Yield() {
+			wait.Sleep(ctx, min(restShare*time.Since(began), tendEvery))
 		}
 	}
 	if x.save(r) {

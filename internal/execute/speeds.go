@@ -95,6 +95,9 @@ func (x *Executor) handleSpeed(from mesh.Peer, message []byte) {
 	}
 }
 
+// Slow reports whether most validators run their steps much faster than this node.
+func (x *Executor) Slow() bool { return x.isSlow(false) }
+
 func (x *Executor) isSlow(very bool) bool {
 	return x.speeds.isSlow(x.history.Book().Now(), very, time.Now())
 }

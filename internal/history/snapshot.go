@@ -15,7 +15,7 @@ import (
 )
 
 // A Snapshot is the node's own state at its highest height: that height, the
-// window of heights before it, and those whose work still waits.
+// window of heights before it, and those whose work still waits. It may leave out the part of the window that history holds.
 type Snapshot map[format.Height]Past
 
 // A Past is one height of a [Snapshot]. Its record and batches must be the ones
@@ -73,7 +73,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 	if err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
-	if err := order.CheckRestore(s.network(), top.Certificate.Manifest, staged{snapshot, s}); err != nil {
+	if err := order.CheckRestore(held.last, s.network(), top.Certificate.Manifest, staged{snapshot, s}); err != nil {
 		return fmt.Errorf("install a snapshot: %w", err)
 	}
 

@@ -21,8 +21,11 @@ const (
 	leapTime = snapshotTime / 20
 	// An application that trails its own node leaps if that skips over trailBytes. That is 3 s of Tidewater's traffic.
 	trailBytes = 16 << 20
-	// leapPeers are tried before a snapshot. All pages come from one, since only together they can be checked.
+	// Many peers share the pages, so that none has a whole merge to do. But pages can be checked only together.
+	// So if they are false, leapPeers are each asked for all of them, before a snapshot is tried.
 	leapPeers = 3
+	// The first politeCalls for a page let a peer that is short of CPU decline. While a third returns, the quorum waits for the slowest of the rest.
+	politeCalls = 4
 )
 
 // mayLeap reports whether every application leaps, by its last word. One that has yet to answer is judged by the genesis.
@@ -160,14 +163,24 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 		return 0, ctx.Err()
 	}
 	q := request{kind: kindWrites, height: i.height, part: i.part, from: info.Height}
-	for tried := []mesh.Peer{}; len(tried) < leapPeers; {
+	for tried, shared := []mesh.Peer{}, true; len(tried) < leapPeers; shared = false {
 		asked := time.Now()
 		first, peer, err := ask(seeking, s.peers, q, protocol.MaxChunkBytes, onePage, tried...)
 		if err != nil {
 			break
 		}
-		tried = append(tried, peer)
-		version, err := i.applyWrites(ctx, q, peer, info.Version, first, offerTimeout+protocol.WritesPages*time.Since(asked))
+		get := func(ctx context.Context, q request) ([]byte, error) {
+			writes, _, err := ask(ctx, s.peers, q, protocol.MaxChunkBytes, onePage)
+			return writes, err
+		}
+		if !shared {
+			tried, get = append(tried, peer), func(ctx context.Context, q request) ([]byte, error) {
+				reply, err := s.peers.call(ctx, peer, q)
+				s.peers.blame(peer, err)
+				return reply.payload, err
+			}
+		}
+		version, err := i.applyWrites(ctx, q, get, info.Version, first, offerTimeout+protocol.WritesPages*time.Since(asked))
 		var root format.Hash
 		if err == nil {
 			root, err = i.app.Seal(ctx, version)
@@ -176,7 +189,9 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 		case err == nil && root == end.Manifest.App(i.part).Root:
 			return version, nil
 		case err == nil, errors.Is(err, protocol.ErrBadChunk):
-			s.peers.blame(peer, lied("the writes up to height %d do not give its root", i.height))
+			if !shared {
+				s.peers.blame(peer, lied("the writes up to height %d do not give its root", i.height))
+			}
 		case !errors.Is(err, errGone):
 			return 0, fmt.Errorf("apply the writes up to height %d: %w", i.height, err)
 		}
@@ -184,32 +199,31 @@ func (i importer) fetchWrites(ctx context.Context, info protocol.Info) (protocol
 	return 0, ctx.Err()
 }
 
-// applyWrites applies the first page, and the others as they come from the same peer. It fails with [errGone] unless they all do within patience.
-func (i importer) applyWrites(ctx context.Context, q request, peer mesh.Peer, version protocol.Version, first []byte, patience time.Duration) (_ protocol.Version, err error) {
+// applyWrites applies the first page, and the others as they come. It fails with [errGone] unless they all do within patience.
+func (i importer) applyWrites(ctx context.Context, q request, get func(context.Context, request) ([]byte, error), version protocol.Version, first []byte, patience time.Duration) (_ protocol.Version, err error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	seeking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	type arrival struct {
-		page
-		err error
+		writes []byte
+		err    error
 	}
 	arrivals := make(chan arrival, protocol.WritesPages)
-	arrivals <- arrival{page: page{payload: first}}
+	arrivals <- arrival{writes: first}
 	for q.cursor = 1; q.cursor < protocol.WritesPages; q.cursor++ {
 		q := q
 		calls.Go(func() {
-			reply, err := i.source.peers.call(seeking, peer, q)
-			arrivals <- arrival{reply, err}
+			writes, err := get(seeking, q)
+			arrivals <- arrival{writes, err}
 		})
 	}
 	for range protocol.WritesPages {
 		a := <-arrivals
 		if a.err != nil {
-			i.source.peers.blame(peer, a.err)
 			return 0, errGone
 		}
-		if version, err = i.app.Apply(ctx, version, a.payload); err != nil {
+		if version, err = i.app.Apply(ctx, version, a.writes); err != nil {
 			return 0, err
 		}
 	}

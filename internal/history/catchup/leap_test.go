@@ -2,6 +2,8 @@ package catchup
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +34,11 @@ func startLeaping(t *testing.T, sound bool, manners ...manner) (*network, *appki
 
 // startLeftBehind is startLeaping before the jump. Each byte of history stands for scale.
 func startLeftBehind(t *testing.T, sound bool, scale int, manners ...manner) (*network, *appkit.Host) {
+	return startAmongSlowPeers(t, sound, scale, 0, manners...)
+}
+
+// startAmongSlowPeers is startLeftBehind where the first so many peers are [Config.Slow].
+func startAmongSlowPeers(t *testing.T, sound bool, scale, slow int, manners ...manner) (*network, *appkit.Host) {
 	n := newNetwork(t, historytest.Genesis(validators, 3, window))
 	app := appkit.App{Name: "app0", Run: func(leg *appkit.Leg) error {
 		height := uint64(leg.Height)
@@ -45,7 +52,7 @@ func startLeftBehind(t *testing.T, sound bool, scale int, manners ...manner) (*n
 	for i := range hosts {
 		hosts[i] = must.Get(appkit.Open(app, appkit.Options{Genesis: n.genesis, Accounts: []format.Address{}, Dir: t.TempDir()}))
 		t.Cleanup(func() { _ = hosts[i].Close() })
-		n.open(i, vfs.NewMem(), Config{Snapshots: true, Scale: scale, Applications: []protocol.Application{hosts[i]}})
+		n.open(i, vfs.NewMem(), Config{Snapshots: true, Scale: scale, Slow: func() bool { return i <= slow }, Applications: []protocol.Application{hosts[i]}})
 	}
 	n.cluster.Start()
 	single := []protocol.Item{{Legs: []protocol.Leg{{Call: format.EncodeCall("fill")}}, Single: true}}
@@ -118,6 +125,28 @@ func TestALeapTakesNoSnapshotAndKeepsTheCopysPast(t *testing.T) {
 	n, app := startLeaping(t, true, forgeWrites)
 	if chunks := n.expectAtTip(app); chunks > 0 || must.Get(app.Info(n.ctx)).Oldest > leftAt {
 		t.Errorf("it has asked for %d chunks, and is at %+v", chunks, must.Get(app.Info(n.ctx)))
+	}
+}
+
+func TestSlowPeersDeclineToMergeUntilALeapInsists(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for _, slow := range []int{1, validators - 1} {
+		var declined atomic.Int32
+		count := func(_ context.Context, q request, honest func(request) page) page {
+			reply := honest(q)
+			if q.polite && reply.verdict == served {
+				t.Errorf("a slow peer has merged page %d unbidden", q.cursor)
+			} else if q.polite {
+				declined.Add(1)
+			}
+			return reply
+		}
+		n, app := startAmongSlowPeers(t, true, 0, slow, slices.Repeat([]manner{count}, slow)...)
+		n.jump(n.nodes[0])
+		if chunks := n.expectAtTip(app); chunks > 0 || declined.Load() == 0 {
+			t.Errorf("%d slow peers have declined %d pages, and it has asked for %d chunks", slow, declined.Load(), chunks)
+		}
 	}
 }
 

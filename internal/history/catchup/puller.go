@@ -35,6 +35,7 @@ type want struct {
 	// Once seeking has ended no further page is asked for, but the present one is awaited while calling lasts.
 	seeking, calling context.Context
 	calls            sync.WaitGroup
+	made             int // calls, so far
 	replies          chan reply
 	givenUp          chan error
 	endStrain        func() // nil unless it counts for the [strain]
@@ -165,7 +166,10 @@ func (u *puller) event(tell func(now time.Time)) {
 		if w.endStrain == nil && (w.q.kind == kindMegablock || w.q.kind == kindBatches) {
 			w.endStrain = u.peers.strain.begin(c.Trip)
 		}
-		w.calls.Go(func() { u.fetch(w, c) })
+		q := w.q
+		q.polite = w.made < politeCalls
+		w.made++
+		w.calls.Go(func() { u.fetch(w, c, q) })
 	}
 	if pause := min(max(now.Sub(u.eventAt)/4, minTick), maxTick); u.tick == nil {
 		u.tick = time.AfterFunc(pause, func() { u.event(nil) })
@@ -174,8 +178,8 @@ func (u *puller) event(tell func(now time.Time)) {
 	}
 }
 
-func (u *puller) fetch(w *want, c *pull.Call) {
-	payloads, err := u.peers.pages(w.seeking, w.calling, c.Peer, w.q, w.maxBytes)
+func (u *puller) fetch(w *want, c *pull.Call, q request) {
+	payloads, err := u.peers.pages(w.seeking, w.calling, c.Peer, q, w.maxBytes)
 	if err == nil {
 		select {
 		case w.replies <- reply{c, payloads}:

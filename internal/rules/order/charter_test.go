@@ -335,6 +335,7 @@ func TestEveryWayToAStateGivesTheSameAffairs(t *testing.T) {
 			}
 			return g.sign(from, leg("give", to, 7))
 		}), 0, 5)
+		earlier := []*order.State{order.New(g.genesis)}
 		for range rapid.IntRange(1, 3*window).Draw(t, "heights") {
 			next := batchesOf(txs.Draw(t, "next")...)
 			root := func(s *order.State) format.SubBlock {
@@ -343,7 +344,9 @@ func TestEveryWayToAStateGivesTheSameAffairs(t *testing.T) {
 			var early format.SubBlock
 			g.beforeAdvance = func(s *order.Settlement) { early = root(g.After(s)) }
 			g.order(txs.Draw(t, "cut")...)
-			restored, total := must.Get(order.Restore(g.genesis, g.last, g)), uint64(0)
+			from := earlier[rapid.IntRange(0, len(earlier)-1).Draw(t, "earlier")]
+			restored, total := must.Get(order.RestoreFrom(from, g.genesis, g.last, since{g, from.Height()})), uint64(0)
+			earlier = append(earlier, restored)
 			for n := range byte(10) {
 				row := g.Row(account(n))
 				if !reflect.DeepEqual(row, restored.Row(account(n))) {

@@ -218,7 +218,7 @@ func TestAfterOrdersLikeAdvanceAndChangesNothing(t *testing.T) {
 
 func TestRestoreAndRecallMatchTheLiveState(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := &chain{State: order.New(network)}
+		c, jumper := &chain{State: order.New(network)}, order.New(network)
 		for range 12 {
 			s, transcript := c.step(t, rapid.SliceOfN(rapid.SampledFrom(pool), 0, 40).Draw(t, "cut"))
 			work, _, err := order.Recall(network, c, c.Height(), transcript)
@@ -240,8 +240,27 @@ func TestRestoreAndRecallMatchTheLiveState(t *testing.T) {
 			if live.Node != again.Node {
 				t.Fatal("the restored state orders differently")
 			}
+			if rapid.Bool().Draw(t, "jumps") {
+				jumper = must.Get(order.RestoreFrom(jumper, network, c.last, since{c, jumper.Height()}))
+				if again, _ := jumper.Order(0, batchesOf(pool...)).Settle(make([]int, 3), nil); live.Node != again.Node {
+					t.Fatal("a state that has jumped orders differently")
+				}
+			}
 		}
 	})
+}
+
+// since is an archive without the records up to a height.
+type since struct {
+	order.Archive
+	height format.Height
+}
+
+func (s since) Record(height format.Height) (*order.Record, error) {
+	if height <= s.height {
+		return nil, order.ErrUnreadable
+	}
+	return s.Archive.Record(height)
 }
 
 func TestRestoreRefusesAForgedArchive(t *testing.T) {
