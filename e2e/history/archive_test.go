@@ -42,6 +42,39 @@ func TestANodeWithoutSnapshotsComesBackFromAnArchive(t *testing.T) {
 	}
 }
 
+// The validator has pruned the payments. The old archive runs when the first new one starts, and comes back only after the second has jumped.
+func TestANewArchiveFillsItselfFromAnOldOne(t *testing.T) {
+	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 0, 0, 0)
+	n.SetPace(40)
+	validator, old, first, second := n.Nodes[0], n.Nodes[1], n.Nodes[2], n.Nodes[3]
+	for _, v := range n.Nodes {
+		v.Configure(func(c *config.Config) {
+			c.History.Retention, c.History.Archive = config.Retention{Age: time.Second}, v != validator
+		})
+	}
+	Start(validator, old)
+	AwaitReady(validator, old)
+	b := &Books{Network: n}
+	paid := b.Pay(n.Client)
+	last := b.Pay(n.Client)
+	Await(t, "pruning", func() bool { return validator.Status().GetOldestHeight() > uint64(last+100) })
+
+	Start(first)
+	AwaitReady(first)
+	b.CheckReceipts(first)
+	b.CheckState(n.Connect(first), paid)
+
+	Kill(old, first)
+	Start(second)
+	AwaitReady(second)
+	if oldest := second.Status().GetOldestHeight(); oldest <= uint64(last) {
+		t.Fatalf("no running node had height %d", oldest)
+	}
+	Start(old)
+	Await(t, "the gap to close", func() bool { return second.Status().GetOldestHeight() == 1 })
+	b.CheckReceipts(second)
+}
+
 func TestAListedArchiveComesBackFromALongOutageWithoutAGap(t *testing.T) {
 	n := NewNetworkOf(t, BuiltIn("ledger", "exchange"), 1, 0)
 	n.SetPace(40)

@@ -89,6 +89,20 @@ func (s *Store) Claim(follower int, from format.Height) error {
 	return nil
 }
 
+// OtherArchives returns the archives beside a follower, or none unless that is listed. All are indexes in [Config.Followers].
+func (s *Store) OtherArchives(follower int) (archives []int) {
+	listed, claims := s.followers(), s.claims.all()
+	if follower < 0 || follower >= len(listed) || listed[follower] == "" {
+		return nil
+	}
+	for other, key := range listed {
+		if other != follower && claims[key] > 0 {
+			archives = append(archives, other)
+		}
+	}
+	return archives
+}
+
 // lastUnclaimed returns the newest height up to doomed that every listed archive has, and those that lack any.
 func (s *Store) lastUnclaimed(held extent, doomed format.Height) (unclaimed format.Height, laggards []Laggard) {
 	unclaimed, claims := doomed, s.claims.all()

@@ -72,7 +72,7 @@ func (s *server) have(ctx context.Context, from mesh.Peer, q request) (reply pag
 		reply.verdict = gone
 	}
 	volume, _ := s.history.Volume(max(q.height, 1) - 1) // It is only a hint, and the inventory counts for more.
-	reply.payload = inventory{int(max(volume, 0)), s.history.First(), s.history.Oldest(), s.history.Held()}.encode()
+	reply.payload = inventory{int(max(volume, 0)), s.history.First(), s.history.Oldest(), s.history.Held().Plus(s.archived(ctx, from))}.encode()
 	return reply, errors.Join(waitErr, err)
 }
 
