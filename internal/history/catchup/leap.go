@@ -47,7 +47,7 @@ type takeoff struct {
 }
 
 // takeOff has the applications make their states at a height while the node fetches its own, which is until ctx ends.
-// Each first runs the heights up to last, which the node has.
+// Each first runs the heights up to last, which the node has, unless it is waiting to leap anyway.
 func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
 	for part, app := range s.config.applications() {
 		t := &takeoff{height: height, done: make(chan struct{})}
@@ -55,7 +55,7 @@ func (s *Source) takeOff(ctx context.Context, last, height format.Height) {
 		s.replay.adopt(func(running context.Context) {
 			defer close(t.done)
 			for ok := true; ok; ok = wait.Sleep(ctx, applyPause) {
-				if info, err := app.Info(ctx); err == nil && info.Height >= last {
+				if info, err := app.Info(ctx); err == nil && (info.Height >= last || s.waiting[part].Load()) {
 					if t.parent = info.Version; info.Leaps && info.Height < height {
 						// The leap meets any fault of the application again.
 						t.version, _ = importer{source: s, app: app, part: format.Part(part), height: height}.fetchWrites(running, info)
@@ -90,6 +90,29 @@ func (s *Source) keepUp(ctx context.Context, part format.Part, app protocol.Appl
 	}
 	i.deadline = time.Now().Add(offerTimeout)
 	return i.leap(ctx, info, nil)
+}
+
+// awaitNode holds back an application that would leap while its node is itself far behind, and reports whether it has.
+// The leap would only lead to the next, and take the CPU that the node needs to vote.
+func (s *Source) awaitNode(ctx context.Context, part format.Part, info protocol.Info) bool {
+	behind := func() bool {
+		last, _ := s.history.Last()
+		return s.Newest() > last+s.genesis.MaxLag() && !s.endsAt(last) && info.Height >= s.replayBase(part, info)
+	}
+	target := s.trailTarget(part, info)
+	if target == 0 || !behind() {
+		return false
+	}
+	s.waiting[part].Store(true)
+	defer s.waiting[part].Store(false)
+	ctx, cancel := context.WithTimeout(ctx, surveyEvery)
+	defer cancel()
+	if unmade, err := s.history.Unmade(part, info.Height, target); err == nil {
+		_ = s.holdResults(ctx, part, unmade, lastChance) // The leap needs them, and meets any fault again.
+	}
+	for behind() && wait.Sleep(ctx, applyPause) {
+	}
+	return true
 }
 
 // trailTarget returns the height to which an application should leap to keep up with its node, or zero.

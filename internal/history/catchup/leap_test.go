@@ -201,6 +201,33 @@ func TestACopyThatTrailsItsNodeLeapsUnlessThatSavesLittleOrFails(t *testing.T) {
 	}
 }
 
+// A power loss has taken the copy's last heights, which its node still has.
+func TestACopyThatTrailsAReturningNodeLeapsOnlyOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	n, app := startLeftBehind(t, true, trailBytes)
+	o := n.nodes[0]
+	for _, h := range n.heights[leftAt : 3*leftAt] {
+		h.Log(t, o.log)
+		h.Write(t, o.history)
+	}
+	began, jumped := time.Now(), make(chan time.Duration, 1)
+	go func() {
+		for !o.waiting[0].Load() && time.Since(began) < surveyEvery/4 {
+			time.Sleep(time.Millisecond)
+		}
+		if err := o.restore(n.ctx); err != nil {
+			t.Error(err)
+		}
+		jumped <- time.Since(began)
+	}()
+	leapt, err := o.RestoreApplication(n.ctx, 0, app, leftAt)
+	// On a machine that is very slow, the copy may rightly have given up waiting.
+	if info := must.Get(app.Info(n.ctx)); <-jumped < surveyEvery && (!leapt || err != nil || info.Height != n.chain.Height()) {
+		t.Errorf("leapt: %v, %v; the application is at %+v", leapt, err, info)
+	}
+}
+
 // A leap ends some heights below the node's. If those counted, then with large heights each leap would be the reason for the next.
 func TestACopyLeapsOnlyIfWhatItWouldSkipIsWorthIt(t *testing.T) {
 	slowtest.SkipIfShort(t)
