@@ -15,6 +15,7 @@
 - [block-interval](block-interval.md): The default block interval, and how much lanes may hold
 - [budget](budget.md): One budget for a round
 - [bundles](bundles.md): Bundles: a transcript, found by passes and verified in one call
+- [calm-budget](calm-budget.md): Where a calm receipt's 470 ms go
 - [catchup-sharing](catchup-sharing.md): Sharing in catch-up
 - [changes-under-load](changes-under-load.md): Amendments under load
 - [charges](charges.md): Charges on every new network

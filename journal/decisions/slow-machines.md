@@ -55,7 +55,7 @@ Two mends have tests and no figure. Legs are blamed for a copy's lateness only o
 
 **Not kept, though it gained:** the second round's proposer need not wait for the nil votes of a turn that was passed ([patch](slow-machines-early-round.patch)).
 With `-slowness 0.4 -steal 1.1 -stall 20ms -seconds 20`, which resembles the eight-core run, `paused` went from 1,077 to 923, and calm did not gain.
-But a key that has lost its record relies on nobody entering a round before a quorum has finished the last, so **the patch is unsafe** until the recovery and its models change with it.
+But a key that has lost its record relies on nobody entering a round before a quorum has finished the last, so **the patch is unsafe** as it stands. [A safe form](calm-budget.md) has since been built.
 
 ## With 100 validators
 
