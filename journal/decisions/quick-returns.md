@@ -35,6 +35,7 @@ Seconds until a validator voted within two heights of the newest, as median, sec
 
 A wiped validator, in a like run with 1 to 3, was at the tip after 4.8 s and had all applications after 11.5. Importing three states of a million accounts took 6.6 s of that.
 It then served all 2.3 million results of 550 heights. Its backfill made 12 heights a second.
+`TestAReturningValidatorLeapsAndRegainsEveryReceipt`, with a kill for 7,200 nearly empty heights, was at the tip after 0.5 s and had all its 6,132 receipts after 65. So long an absence was not run under full load.
 
 ## The known issues
 
