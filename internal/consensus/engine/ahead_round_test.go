@@ -58,6 +58,22 @@ func TestWhatAKeySignsUnaidedLiesWithinTheLeastBar(t *testing.T) {
 	}
 }
 
+// Two liars and a recovered key are a third. With this key they are no quorum, so all four may forget or deny that they were here.
+func TestOpeningsDoNotMakeAKeyThatIsAheadPrecommit(t *testing.T) {
+	onStage(t, 7, func(t *testing.T, s *stage) {
+		first := wire.Turn{Height: 1}
+		s.deliver(s.proposers.of(first), wire.PassTopic, first.Append(nil))
+		block := s.propose(1).Block
+		s.pass(time.Second)
+		opening := signer.Statement{Position: signer.Position{Height: 1, Round: barsAfter(0)[1], Step: signer.Precommit}}
+		for _, validator := range []int{4, 5, 6} {
+			s.deliver(validator, wire.VoteTopic, resign(s.roster(), validator, opening).Append(nil))
+		}
+		s.pass(time.Minute)
+		s.expect(t, 1, signer.Prevote, block)
+	})
+}
+
 func TestNobodyProposesAheadSoonAfterASecondRoundHasFailed(t *testing.T) {
 	var e early
 	second := wire.Turn{Height: 10, Round: 1}

@@ -28,6 +28,7 @@
 - [slow-return-in-late-rounds](slow-return-in-late-rounds.md): A validator that restarted at the first height, with an application away, held up a chain that needed it
 - [stale-node-passes-for-current](stale-node-passes-for-current.md): A node passed off an ever older height as the newest
 - [stall-seen-late-from-afar](stall-seen-late-from-afar.md): Behind a slow link, a stalled chain looked healthy for longer than promised
+- [three-ways-to-sign-twice](three-ways-to-sign-twice.md): Three narrow ways for an honest key to sign twice
 - [vote-before-the-replay-is-synced](vote-before-the-replay-is-synced.md): A returning validator voted before it had synced what it replayed
 - [waits-that-never-grew](waits-that-never-grew.md): Round trips of 3 s halted consensus, because some waits never grew
 - [wiped-without-vouchers](wiped-without-vouchers.md): One validator that never vouched kept a wiped one out for good

@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/genesis"
+	"tidewater.example/megablock/internal/base/must"
+	"tidewater.example/megablock/internal/consensus/certificate/certificatetest"
+	"tidewater.example/megablock/internal/consensus/signer"
+)
+
+// From keyChange on, one validator has the keys with the number nextKeys.
+const keyChange, nextKeys = genesis.Notice + 2, 99
+
+func (a *arena) announceKeys(slot int) {
+	for _, s := range a.seats {
+		s.book = genesis.NewBook(a.genesis)
+		next, key := s.book.Newest().Clone(), format.AddressOf(certificatetest.Key(nextKeys))
+		next.Format, next.Previous, next.Start = genesis.Format, s.book.HashOf(s.book.Newest()), keyChange
+		next.Roster[slot].ConsensusKey, next.Roster[slot].NodeKey = key, key
+		must.Do(s.book.Add(next))
+	}
+}
+
+// Stolen keys have been replaced on a clean machine. The thief reaches the wiped validator while that is still
+// in the first era, and so does the second era's traitor. Then a laggard shows it the second era.
+func TestAReplacedKeyDoesNotVouchForItsSuccessor(t *testing.T) {
+	const wiped, robbed, laggard, traitor = 0, 1, 2, 3
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announceKeys(robbed)
+		a.seats[robbed].keys = nextKeys
+		a.start(wiped, robbed, laggard, traitor)
+		must.Get(a.seats[laggard].Await(t.Context(), keyChange+2))
+		a.stop(laggard)
+		s := a.seats[wiped]
+		must.Get(s.Await(t.Context(), keyChange+12))
+		a.stop(wiped, robbed, traitor)
+		signed := s.Status().LastSigned
+		time.Sleep(time.Second)
+
+		s.fs = vfs.NewMem()
+		a.traitor(robbed)
+		a.traitor(traitor)
+		a.start(wiped)
+		time.Sleep(time.Second)
+		a.stop(robbed)
+		a.start(laggard)
+		restored := func() bool { return !s.voter.signer.Record().Lost }
+		if a.within(10*time.Second, restored) {
+			t.Fatalf("the key has signed at height %d, and abstains through %d", signed, s.voter.signer.Record().Abstain)
+		}
+		if a.start(robbed); !a.within(time.Minute, restored) || s.voter.signer.Record().Abstain < signed {
+			t.Errorf("once the successor has vouched, its record is %+v", s.voter.signer.Record())
+		}
+	})
+}
+
+// Only the victim sees the last height of its old key decided. It votes with the next, and is rolled back to just before.
+func TestARolledBackValidatorHeedsAWitnessOfItsNextKey(t *testing.T) {
+	const victim = 0
+	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+		a.announceKeys(victim)
+		s, next := a.seats[victim], certificatetest.Key(nextKeys)
+		var image *vfs.MemFS
+		a.withhold = func(from, to int, said signer.Statement) bool {
+			last := said.Height == keyChange-1 && said.Step == signer.Precommit
+			if last && from == victim && image == nil {
+				image = s.fs.CrashClone(vfs.CrashCloneCfg{})
+				s.plug.services.Clear()
+			}
+			return last && to != victim
+		}
+		for _, other := range a.seats[1:] {
+			other.chain.work = 5 * a.delay // so that the victim precommits first
+		}
+		a.start(0, 1, 2, 3)
+		must.Get(s.Await(t.Context(), keyChange/2))
+		check(t, s.Succeed(next, next))
+		must.Get(s.Await(t.Context(), keyChange-1))
+		a.setCut(func(from, to int) bool { return from != victim && to != victim })
+		if !a.within(time.Minute, func() bool { return a.seats[1].inbox.lastFrom(victim).Height == keyChange }) {
+			t.Fatal("the script has failed: nobody has seen the next key vote")
+		}
+		a.stop(victim)
+		s.fs = image
+		a.start(victim)
+		if !a.within(time.Second, func() bool { r := s.voter.signer.Record(); return r.Lost || r.Abstain >= keyChange }) {
+			t.Errorf("its record passes for whole, and ends with the %v", s.voter.signer.Record().Last())
+		}
+	})
+}
