@@ -252,7 +252,7 @@ func TestRestrictedLaneTakesLittleOfACutAndNoCredit(t *testing.T) {
 
 func TestGroups(t *testing.T) {
 	p, _ := testPool(3)
-	txs := newTxs(groupTxs / 4)
+	txs := newTxs(laneGroupTxs / 4)
 	add := func(lane, length int) (batches []*held) {
 		for _, b := range newChain(lane, length, txs) {
 			h := p.extend(b, epoch)

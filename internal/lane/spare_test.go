@@ -83,13 +83,9 @@ func TestALaneCannotKeepAWorkerInSpareTime(t *testing.T) {
 	}
 }
 
-func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
-	for _, c := range []struct {
-		proposes             bool
-		perMillisecond, want int
-	}{{false, 10, 330}, {false, 128, voterGroupTxs}, {true, 10, 110}, {true, 128, groupTxs}} {
+func TestGroupsGrowWithTheRate(t *testing.T) {
+	for _, c := range []struct{ perMillisecond, want int }{{10, 410}, {128, laneGroupTxs}} {
 		p, _ := testPool(4)
-		p.leads = c.proposes
 		txs := newTxs(c.perMillisecond)
 		var group []*held
 		for at := int64(0); len(group) == 0; at++ {
@@ -106,9 +102,9 @@ func TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt(t *testing.T) {
 // A third of the lanes is restricted, and a worker never gets to the end of their batches.
 func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *testing.T) {
 	p, roster := testPool(100)
-	p.proposes, p.leads = false, false
+	p.proposes = false
 	txs, groups := newTxs(15), 0
-	for ms := range 1000 {
+	for ms, open := 0, 0; ms < 960 || open > 0; ms++ { // to the end of a group
 		now := epoch.Add(time.Duration(ms) * time.Millisecond)
 		for _, lane := range []int{ms % 33, 33 + ms%67} {
 			p.lanes[lane].restricted = lane < 33
@@ -121,8 +117,9 @@ func TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved(t *t
 		for _, h := range group {
 			p.judge(h, true)
 		}
+		open, _ = p.sortBacklog()
 	}
-	if most := int(time.Second / voterLinger); groups > most || groups < most/2 {
+	if most := int(time.Second / p.limits.linger); groups > most || groups < most/2 {
 		t.Errorf("the others were verified in %d groups", groups)
 	}
 	p.schedule(p.extend(newChain(50, 1, txs)[0], epoch), epoch)

@@ -68,7 +68,7 @@ func (d *day) startNode(ctx context.Context, i int, fs vfs.FS, app *costedApp) *
 	}
 	procs := runtime.GOMAXPROCS(2) // See startWhole.
 	lanes := lane.New(lane.Config{
-		Genesis: g, Network: n, Escort: escort, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Leading: e.Leading, Newest: e.Newest, Logger: logger,
+		Genesis: g, Network: n, Escort: escort, Log: log, Blame: record, Height: last, Upcoming: e.Upcoming, Newest: e.Newest, Logger: logger,
 		Speed: *nodeSpeed / *txScale, Capacity: *laneCapacity / *txScale, Scale: *txScale, NewVerifier: func() lane.Verifier { return n.machine },
 	})
 	runtime.GOMAXPROCS(procs)
