@@ -2,7 +2,7 @@
 
 ## The problem
 
-With `steady.json --validators 4 --cores 4 --client shipped` the node took 41.5 µs a transaction, against a goal of 24. **That goal is missed.**
+With `steady.json --validators 4 --cores 4 --client shipped` the node took 41.5 µs a transaction, against a goal of 24. **That goal is missed,** even after [a second round](#a-second-round-fewer-and-larger-batches).
 Figures are in µs, from a crowded machine with a yardstick of 51 to 62, one run each.
 
 Hints were sent and used, and a sender's terms were merged. Signatures took 15.6 of the profile's 37.9 because the groups were small.
@@ -42,3 +42,64 @@ A proposer that stands in now lacks up to 32 ms of batches in its first cut, unl
 | Huge pages | A random read of 512 MiB took 0.19 against 0.29. A first touch of 4 KiB took 8.6 once and 0.15 then, against 1.8. [The node had shown no gain](../runs/one-machine.md). |
 
 At 100 validators and 30,000 tx/s, votes' signatures take 1.8, the mesh's reads and writes 2.9, and Go's scheduler 4.1. None was changed. At 100,000 the last two take 1.3 and 1.1.
+
+## A second round: fewer and larger batches
+
+Node and applications took 53 against `be37683`'s 60, and the goal is 0.6 of that. **They now take 0.78, so it is missed.**
+These ran in turn on a virtual machine of 32 cores, with `--shorten 20`, the new generator, builds without cgo, and `--free` for `be37683`. The new commit also has changes to applications and rounds.
+
+| | CPU | Of it the node | p99, ms | Yardstick |
+|---|---|---|---|---|
+| `be37683` | 62.2, 58.4, 61.4 | 41.6, 41.6, 43.6 | 410, 406, 412 | 73, 85, 80 |
+| Now | 43.2, 48.1, 48.4 | 29.7, 33.2, 33.4 | 370, 380, 410 | 68, 95, 86 |
+
+Each change was measured once on a crowded machine, with a yardstick of 52 to 60. That drift may explain a part of the first two gains.
+
+| Change | The node, before and after | Why it gains |
+|---|---|---|
+| A busy client lingers for up to 16 ms, not 2, and all streams admit on one beat | 39.1, 33.6 | Admission's groups grew from 41 to 84, and the mesh wrote a third less often. |
+| A proposer gathers signatures as voters do, and all wait for 40 ms | 33.6, 28.5 | "First in line" looked two heights ahead, which was three validators of four. Groups grew from 275 to 800. Its cut now takes unchecked batches. |
+| Timers have slack | 27.9; 26.9 at 250 µs, 25.8 at 1 ms | Go's monitor thread wakes less. Applications went from 12.6 to 11.7 and 11.5. Validators swapped settings every 2 s within one run. 500 µs was chosen. |
+| The API reads 512 bytes ahead | not measured | Its reads were 1.1% of the node. |
+| The library tells a key of small order again | 0.55 **more**, by `perf` | Our own comparison with its list was cryptography of our own, for too small a gain. |
+
+Lingering costs a busy gateway about 3 ms on average, and several gateways on one node about 9, by calculation. Under 1,000 transactions a second to an endpoint, a client lingers as before.
+While a lane is restricted, or after a failed round, a cut takes only checked batches, and so lacks up to 40 ms of them.
+
+| Not kept | Why |
+|---|---|
+| Huge pages, a third time | Two validators with them took 10.56 and 10.72 s, and two without, in the same run, 10.33 and 10.42. |
+| Admission in one group with the other lanes | By counting additions, their groups would shrink by as much as admission's gained. Not built. |
+| Groups of 2,048 | 15% fewer additions, but a vote could wait twice as long for a group in spare time. Not built. |
+| A larger table of decoded keys, shared by all | It would save 0.2, by calculation. Not built. |
+| Hints from clients | They would move a square root to the client, and save none. |
+| Weights of 64 bits | A fifth fewer additions, but a weaker check than the library's. |
+
+### Why each row stays over twice its floor
+
+Shares are from a profile of the run that took 28.5, with the monitor thread's from `perf`. A validator admits a quarter of the traffic, and answers 170 reads and probes a second. The floors assume neither.
+
+| | Measured | Floor | Why |
+|---|---|---|---|
+| Other lanes' signatures, three quarters | 5.5 | 4.4 | It is within twice. |
+| Admitted signatures, a quarter | 4.5 | 1.5 | Somebody must take the square roots, and a group of 1,000 would wait 130 ms. |
+| Reads and HTTP/2 | 3.5 | none | A read passes through five goroutines and several writes. At this rate each wakes cold, and the whole takes about 500 µs. |
+| Admission, receipts, lanes and mesh | 4 | 1 | Tables keyed by a random ID miss the processor's cache at each stage, and each peer gets its own encrypted copy. |
+| Ordering, charges, calls to applications and results' hashes | 4.5 | 0.6 | The same misses, and dozens of calls in each height. |
+| History, its indexes and the disk | 1.5 | 0.3 | Over 100 syncs a second, whatever the rate. The floor has no index. |
+| Votes, Go's scheduler and its collector | 5 | 0.1 | Wake-ups are dear in a virtual machine, and a transaction allocates about 4 KB. |
+
+Outside signatures and the runtime, no function of ours has 2% of the node.
+
+### The peak
+
+A `peak.json` of 10 s at 100,000 a second, 3 s of lull and 10 s at 150,000 ran after each of the new commit's runs, with `--cores 6`.
+
+| Cores' wait for the host | `peak`: p99, CPU | `step` | Generator in `step` |
+|---|---|---|---|
+| 434 s; the machine's first | collapsed; 119 | collapsed | 58% late |
+| 12 s; `--capacity 200000` | 510; 39 | 127,000 settled a second, p99 6,450 | on time, at 43 |
+| 109 s | 625; 40.5 | 92,000 a second, 10% unanswered after 6 s | 3.5% late |
+
+**`step` cannot pass there:** at a yardstick of 90, 150,000 times 39 µs is 5.85 of six cores, and the door refuses the excess.
+Against the stand-in, the generator sent 150,000 a second on eight cores in time, at 31. With a real network it also runs the relays and retries the refusals.
