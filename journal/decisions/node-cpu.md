@@ -81,13 +81,13 @@ Shares are from a profile of the run that took 28.5, with the monitor thread's f
 
 | | Measured | Floor | Why |
 |---|---|---|---|
-| Other lanes' signatures, three quarters | 5.5 | 4.4 | It is within twice. |
-| Admitted signatures, a quarter | 4.5 | 1.5 | Somebody must take the square roots, and a group of 1,000 would wait 130 ms. |
-| Reads and HTTP/2 | 3.5 | none | A read passes through five goroutines and several writes. At this rate each wakes cold, and the whole takes about 500 µs. |
-| Admission, receipts, lanes and mesh | 4 | 1 | Tables keyed by a random ID miss the processor's cache at each stage, and each peer gets its own encrypted copy. |
-| Ordering, charges, calls to applications and results' hashes | 4.5 | 0.6 | The same misses, and dozens of calls in each height. |
-| History, its indexes and the disk | 1.5 | 0.3 | Over 100 syncs a second, whatever the rate. The floor has no index. |
-| Votes, Go's scheduler and its collector | 5 | 0.1 | Wake-ups are dear in a virtual machine, and a transaction allocates about 4 KB. |
+| Other lanes' signatures, three quarters | 5.2 | 4.4 | It is within twice. |
+| Admitted signatures, a quarter | 4.6 | 1.5 | Somebody must take the square roots, and a group of 1,000 would wait 130 ms. |
+| Reads and HTTP/2 | 3.4 | none | A read passes through five goroutines and several writes. At this rate each wakes cold, and the whole takes about 500 µs. |
+| Admission, receipts, lanes and mesh | 4.4 | 1 | Tables keyed by a random ID miss the processor's cache at each stage, and each peer gets its own encrypted copy. |
+| Ordering, charges, calls to applications and results' hashes | 3.7 | 0.6 | The same misses, and dozens of calls in each height. |
+| History, its indexes and the disk | 1.7 | 0.3 | Over 100 syncs a second, whatever the rate. The floor has no index. |
+| Votes, the Go runtime and the rest | 5.5 | 0.1 | Wake-ups are dear in a virtual machine, and a transaction allocates about 4 KB. |
 
 Outside signatures and the runtime, no function of ours has 2% of the node.
 
