@@ -11,6 +11,9 @@ const (
 	promptEarns, tardyEarns = 2, 0.25
 	// The quickest receipt is forgotten by this part of the time that passes.
 	forgetPart = 256
+	// A prompt receipt may be later by this part of the time since the last refusal. Otherwise a network that has
+	// become slower than it once was would stay idle beside those that wait.
+	darePart, maxDare = 8, guessAfter / 2
 	// backoffSlots is a prime modulo which no two bits of a footprint are equal.
 	backoffSlots = 227
 )
@@ -28,6 +31,7 @@ type retries struct {
 	early, earned bucket
 	quickest      time.Duration
 	quickestAt    time.Time
+	refusedAt     time.Time
 }
 
 // begin counts a request.
@@ -35,6 +39,13 @@ func (b *backoff) begin(f footprint, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.slots[f%backoffSlots].early.add(hedgeShare, now)
+}
+
+// refuse counts a refusal for a backlog.
+func (b *backoff) refuse(f footprint, now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.slots[f%backoffSlots].refusedAt = now
 }
 
 // settle counts a receipt that came so long after its attempt.
@@ -46,7 +57,7 @@ func (b *backoff) settle(f footprint, took, blockInterval time.Duration, now tim
 	if took < quickest {
 		r.quickest, r.quickestAt = took, now
 	}
-	if took <= quickest+slack+blockInterval {
+	if took <= quickest+slack+blockInterval+min(now.Sub(r.refusedAt)/darePart, maxDare) {
 		r.earned.add(promptEarns, now)
 	} else {
 		r.earned.add(tardyEarns, now)

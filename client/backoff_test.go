@@ -24,6 +24,7 @@ func TestRetriesKeepPaceWithTheirApplicationsReceipts(t *testing.T) {
 			b.settle(f, took, interval, now)
 		}
 	}
+	b.refuse(flooded, now)
 	want("without traffic", flooded, time.Minute, freeHedges)
 	settle(other, quick)
 	want("after another's receipts", flooded, time.Minute, 0)
@@ -37,4 +38,11 @@ func TestRetriesKeepPaceWithTheirApplicationsReceipts(t *testing.T) {
 	want("old ones after new requests", flooded, defaultAfter, 0)
 	want("new ones after new requests", flooded, time.Second, 30+freeHedges)
 	want("the other", other, time.Minute, 200+freeHedges)
+
+	now = now.Add(time.Minute)
+	want("after a rest", flooded, time.Minute, freeHedges-1)
+	settle(flooded, tardy)
+	want("after tardy receipts, long after the last refusal", flooded, time.Minute, 200)
+	settle(flooded, 2*tardy)
+	want("after very tardy ones", flooded, time.Minute, 25)
 }

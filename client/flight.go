@@ -365,7 +365,9 @@ func (g *guard) refuse(sent sending, s *session, refusal *Error) {
 		g.finish(f, nil, refusal)
 	case theData, theLoad:
 		g.setBack(f, refusal)
-		if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED && !refusal.Backlog {
+		if refusal.Backlog {
+			g.backoff.refuse(f.footprint, g.now)
+		} else if refusal.Code == apiv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			g.charge(f) // other refusals may be the same everywhere
 		}
 		tries := f.Route.Retry.Tries
