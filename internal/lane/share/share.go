@@ -2,8 +2,8 @@
 //
 // Each application has an assured rate: its share of half of what the node can carry, and whatever the others leave
 // of theirs. Within that it is never refused, so no stall or slow link is taken for overload. Beyond it, an
-// application is admitted while the lanes' queue is short: most of a second's work, or a fifth of that if it
-// sends more than all the others together. Once it is refused, its lighter payers still get in.
+// application is admitted while the lanes' queue has room. That is long, since heights must be able to grow for a slow network to keep its rate.
+// It is shorter while far more is offered than any queue would help with, and short for an application that is flooded. Once it is refused, its lighter payers still get in.
 //
 // Rates are of all lanes together, since clients are uneven. But whatever the other lanes carry,
 // a validator keeps an equal part of each assured rate and of each queue.
@@ -30,8 +30,12 @@ const (
 	// assuredPart is the part of its speed at which a node still keeps heights short.
 	assuredPart = 0.5
 	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the usual one.
-	longQueue, shortQueue = 800 * time.Millisecond, 150 * time.Millisecond
-	usualInterval         = 125 * time.Millisecond
+	// The long one is divided by how many times that speed is offered, down to overloadQueue.
+	longQueue, overloadQueue, shortQueue = 1600 * time.Millisecond, 650 * time.Millisecond, 150 * time.Millisecond
+	usualInterval                        = 125 * time.Millisecond
+	// floodOffer is how many times as much as all the others a flooded application is offered.
+	// Clients' retries add less than that, so the largest application does not become a flood by having been refused.
+	floodOffer = 2
 	// uncheckedPart is the part of a queue that may wait for its signature check. Forgeries fill no other.
 	uncheckedPart = 1.0 / 8
 	// reservePart is what light payers may add to an application that is being refused.
@@ -60,11 +64,20 @@ type usage struct {
 	share   float64
 	here    float64 // through this door
 	reserve float64 // the part of that which only light payers could have had
+	refused float64 // at this door
 	others  float64 // in other lanes
 	touched float64 // in all lanes, whichever application it counts against
 }
 
 func (u *usage) all() float64 { return u.here + max(u.others, 0) }
+
+// offered takes the other doors to refuse the same part as this one.
+func (u *usage) offered() float64 {
+	if u.here == 0 {
+		return u.all() + u.refused
+	}
+	return u.all() * (1 + u.refused/u.here)
+}
 
 type payer struct {
 	unchecked int32
@@ -107,6 +120,9 @@ func (d *Door) fade(now time.Time) {
 		u := &d.apps[i]
 		if u.here, u.reserve, u.others = u.here*left, u.reserve*left, u.others*left; u.here+math.Abs(u.others) < forgotten {
 			u.here, u.reserve, u.others = 0, 0, 0
+		}
+		if u.refused *= left; u.refused < forgotten {
+			u.refused = 0
 		}
 		if u.touched *= left; math.Abs(u.touched) < forgotten {
 			u.touched = 0
@@ -170,7 +186,8 @@ type Group struct {
 	*Door
 	lanes Lanes
 	level float64 // the usage that is assured for each unit of share
-	used  float64 // the same, each divided by its share
+	used  float64 // by all applications, each divided by its share
+	load  float64 // how many times the node's speed is offered
 
 	entered []entry
 }
@@ -186,7 +203,8 @@ func (d *Door) Begin(lanes Lanes, now time.Time) *Group {
 	g := &Group{Door: d, lanes: lanes}
 	active, shares := make([]*usage, 0, len(d.apps)), 0.0
 	for i := range d.apps {
-		if u := &d.apps[i]; u.all() > 0 {
+		u := &d.apps[i]
+		if g.load += u.offered() / (d.speed * memory.Seconds()); u.all() > 0 {
 			if active, shares = append(active, u), shares+u.share; i != elsewhere {
 				g.used += u.all() / u.share
 			}
@@ -213,6 +231,7 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	if !g.hasRoom(u, g.isDominant(app), w) {
 		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
 		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.provenBy(g.faded)+w > left/2 {
+			u.refused += w
 			return g.charter.Tenant(format.Part(app)).Name, false
 		}
 		u.reserve += w
@@ -236,14 +255,14 @@ func (g *Group) hasRoom(u *usage, dominant bool, weight float64) bool {
 	return unchecked < uncheckedPart*queue && g.fits(queue, float64(g.lanes.Own)+unchecked+weight, float64(g.lanes.Others))
 }
 
-// isDominant reports whether an application has more than all others together, and there are others.
+// isDominant reports whether an application has more than all others together, is offered far more, and there are others.
 // A stall, a backlog or a busy day leaves the proportions as they were.
 func (g *Group) isDominant(app int) bool {
 	own, others := g.apps[app].all()/g.apps[app].share, g.used
 	if app != elsewhere {
 		others -= own
 	}
-	return own > others && others >= forgotten
+	return own > others && others >= forgotten && g.apps[app].offered()/g.apps[app].share > floodOffer*others
 }
 
 // queue returns the weight that may be unordered in all lanes.
@@ -252,7 +271,7 @@ func (g *Group) queue(dominant bool) float64 {
 	if dominant {
 		return g.speed * (shortQueue + extra).Seconds()
 	}
-	return g.speed * (longQueue + extra).Seconds()
+	return g.speed * (max(longQueue.Seconds()/max(g.load, 1), overloadQueue.Seconds()) + extra.Seconds())
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.

@@ -249,6 +249,21 @@ func TestABusyDayIsNoFlood(t *testing.T) {
 	}
 }
 
+// A height of a slow network must be large, or it cannot keep the rate.
+func TestSlowHeightsLowerNoRate(t *testing.T) {
+	w, flows := newTown(4, 1), mix(speed*0.8)
+	w.pace = 900 * time.Millisecond
+	w.run(5*time.Second, flows...)
+	wantServed(t, 2*w.pace+interval, flows...)
+}
+
+func TestTheLargestApplicationsRetriesAreNoFlood(t *testing.T) {
+	w, flows := newTown(4, 1), append(mix(speed*0.7), singles("ledger", speed*0.2))
+	w.pace = 2 * interval
+	w.run(3*time.Second, flows...)
+	wantServed(t, 2*w.pace+interval, flows...)
+}
+
 func TestOverloadIsPushedBack(t *testing.T) {
 	for _, flows := range [][]*flow{mix(3 * speed), {singles("ledger", 10*speed)}} {
 		w, admitted := newTown(4, 1), 0
