@@ -40,7 +40,7 @@ func BenchmarkRefusal(b *testing.B) {
 	l.mu.Unlock()
 	encoded := slices.Repeat([][]byte{signAs(format.Hash{}, 1).Bytes}, 256)
 	for b.Loop() {
-		_, leave := l.Enter(encoded)
+		_, leave := l.Enter("", encoded)
 		leave()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(encoded)), "ns/tx")

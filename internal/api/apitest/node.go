@@ -204,7 +204,7 @@ func (x executor) Submit(ctx context.Context, txs []*format.Tx) []error {
 	return errs
 }
 
-func (x executor) Enter(encoded [][]byte) ([]error, func()) {
+func (x executor) Enter(_ string, encoded [][]byte) ([]error, func(...int)) {
 	verdicts, full := make([]error, len(encoded)), x.health.Load().Full
 	for i, b := range encoded {
 		if _, legs := format.PeekTx(b, nil); full != nil && len(legs) > 0 && legs[0].App == full.App {
@@ -212,7 +212,7 @@ func (x executor) Enter(encoded [][]byte) ([]error, func()) {
 		}
 	}
 	x.Entered.Add(1)
-	return verdicts, func() { x.Entered.Add(-1) }
+	return verdicts, func(...int) { x.Entered.Add(-1) }
 }
 
 func (executor) Busy() bool { return false }

@@ -117,7 +117,7 @@ func (c *dayClients) attempt(ctx context.Context, r *dayRequest, now time.Time) 
 		r.answer = now
 	} else if node.down.Load() == nil {
 		go func() {
-			verdicts, leave := node.lanes.Enter([][]byte{r.tx.Bytes})
+			verdicts, leave := node.lanes.Enter("", [][]byte{r.tx.Bytes})
 			refusal := verdicts[0]
 			if refusal == nil {
 				refusal = node.lanes.Submit(ctx, []*format.Tx{r.tx})[0]

@@ -1,22 +1,26 @@
 package share
 
-import (
-	"testing"
+import "testing"
 
-	"tidewater.example/megablock/internal/base/knownbug"
-)
-
-// A forgery is never ordered and pays nothing. But it counts against the application that it names, which then gets the short queue.
+// Neither a forgery nor a replay is ordered, so they pay nothing.
 func TestForgeriesUseUpNoApplicationsShare(t *testing.T) {
-	bug := knownbug.Expect(t, "forgeries use up the share of the application that they name")
-	w, usual := newTown(4, 1), mix(speed*0.3)
-	w.pace = 5 * shortQueue / 2
-	w.run(8*w.pace, usual...)
-	wantServed(t, 3*w.pace, usual...)
+	for _, junk := range []*flow{{forged: true}, {void: true}} {
+		junk.apps, junk.rate, junk.source = []string{"ledger"}, 4*assuredPart*speed, "a stranger"
+		w, usual := newTown(4, 1), mix(speed*0.3)
+		w.pace = 5 * shortQueue / 2
+		w.run(8*w.pace, usual...)
+		wantServed(t, 3*w.pace, usual...)
 
-	w.run(12*w.pace, append(usual, &flow{apps: []string{"ledger"}, rate: 4 * assuredPart * speed, forged: true})...)
-	wantServed(t, 3*w.pace, usual[1:]...)
-	if ledger := usual[0]; ledger.admitted < ledger.sent {
-		bug.Errorf("%d of %d payments were admitted", ledger.admitted, ledger.sent)
+		w.run(12*w.pace, append(usual, junk)...)
+		wantServed(t, 3*w.pace, usual...)
+		if junk.forged && junk.admitted > junk.sent/6 {
+			t.Errorf("%d of %d forgeries were checked", junk.admitted, junk.sent)
+		}
 	}
+}
+
+func TestAGatewaysForgeriesHoldUpNoOtherApplication(t *testing.T) {
+	usual := mix(speed * 0.3)
+	newTown(4, 1).run(8*interval, append(usual, &flow{apps: []string{"ledger"}, rate: 2 * speed, forged: true})...)
+	wantServed(t, 3*interval, usual[1:]...)
 }

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -40,7 +41,10 @@ const (
 	uncheckedPart = 1.0 / 8
 	// reservePart is what light payers may add to an application that is being refused.
 	reservePart = 1.0 / 4
-	// payerSlots is the size of the table of payers. Those that meet in a slot count as one.
+	// forgedPart is the part of its speed at which a node checks one source's forgeries for one application.
+	// It is generous, since a source may be a gateway that checks nothing.
+	forgedPart = 1.0 / 16
+	// payerSlots is the size of the tables of payers and of sources. Those that meet in a slot count as one.
 	payerSlots = 1 << 14
 	// elsewhere stands for the application of node legs, and of whatever names none that exists.
 	elsewhere = format.MaxApps
@@ -57,6 +61,7 @@ type Door struct {
 	unchecked int // has entered and not left
 	seed      maphash.Seed
 	payers    [payerSlots]payer
+	forged    [payerSlots]tally // by source and application
 }
 
 // usage is what an application has lately been sent.
@@ -73,7 +78,7 @@ func (u *usage) all() float64 { return u.here + max(u.others, 0) }
 
 // offered takes the other doors to refuse the same part as this one.
 func (u *usage) offered() float64 {
-	if u.here == 0 {
+	if u.here < forgotten {
 		return u.all() + u.refused
 	}
 	return u.all() * (1 + u.refused/u.here)
@@ -81,13 +86,23 @@ func (u *usage) offered() float64 {
 
 type payer struct {
 	unchecked int32
-	proven    float32
-	at        int64 // when proven was last faded, in Unix nanoseconds
+	proven    tally
 }
 
-func (p payer) provenBy(now time.Time) float64 {
-	return float64(p.proven) * fading(time.Duration(now.UnixNano()-p.at).Abs())
+// A tally is a weight that fades.
+type tally struct {
+	weight float64
+	at     int64 // in Unix nanoseconds
 }
+
+func (t *tally) by(now time.Time) float64 {
+	if t.weight == 0 {
+		return 0
+	}
+	return t.weight * fading(time.Duration(now.UnixNano()-t.at).Abs())
+}
+
+func (t *tally) add(weight float64, now time.Time) { *t = tally{t.by(now) + weight, now.UnixNano()} }
 
 func fading(d time.Duration) float64 { return math.Exp(-d.Seconds() / memory.Seconds()) }
 
@@ -133,26 +148,32 @@ func (d *Door) fade(now time.Time) {
 // busiest returns the application that a transaction counts against. Were a bundle to count against all of its
 // own, a flood on one application would use up the shares of those that its bundles pass through.
 // It goes by all that touches each. By what counts against each, the one that was busiest first would stay so.
-func (d *Door) busiest(legs []format.Leg) int {
+func (d *Door) busiest(apps uint64) int {
 	busiest, most := elsewhere, -1.0
-	for _, leg := range legs {
-		if part, known := d.parts[leg.App]; known {
-			if used := max(d.apps[part].touched, 0) / d.apps[part].share; used > most {
-				busiest, most = part, used
-			}
+	for ; apps != 0; apps &= apps - 1 {
+		part := bits.TrailingZeros64(apps)
+		if used := max(d.apps[part].touched, 0) / d.apps[part].share; used > most {
+			busiest, most = part, used
 		}
 	}
 	return busiest
 }
 
-// touch notes a transaction once for each of its applications.
-func (d *Door) touch(legs []format.Leg, weight float64) {
-	var seen [elsewhere]bool
+// among returns a bit for each application of a transaction.
+func (d *Door) among(legs []format.Leg) (apps uint64) {
 	for _, leg := range legs {
-		if part, known := d.parts[leg.App]; known && !seen[part] {
-			seen[part] = true
-			d.apps[part].touched += weight
+		if part, known := d.parts[leg.App]; known {
+			apps |= 1 << part
 		}
+	}
+	return apps
+}
+
+const _ uint64 = 1 << (format.MaxApps - 1)
+
+func (d *Door) touch(apps uint64, weight float64) {
+	for ; apps != 0; apps &= apps - 1 {
+		d.apps[bits.TrailingZeros64(apps)].touched += weight
 	}
 }
 
@@ -164,15 +185,20 @@ func (d *Door) slot(app int, sender format.Address) uint16 {
 // and is handed to another lane is noted beforehand with its weight negated.
 func (d *Door) Carried(legs []format.Leg, weight int, now time.Time) {
 	d.fade(now)
-	d.apps[d.busiest(legs)].others += float64(weight)
-	d.touch(legs, float64(weight))
+	apps := d.among(legs)
+	d.apps[d.busiest(apps)].others += float64(weight)
+	d.touch(apps, float64(weight))
 }
 
 // Proven notes a new transaction whose signature is right. Only those count against
-// a payer for longer than their check, or anyone could make another seem heavy.
+// a payer or an application for longer than their check, or anyone could make another seem heavy for nothing.
 func (d *Door) Proven(sender format.Address, legs []format.Leg, weight int, now time.Time) {
-	p := &d.payers[d.slot(d.busiest(legs), sender)]
-	p.proven, p.at = float32(p.provenBy(now))+float32(weight), now.UnixNano()
+	d.fade(now)
+	apps := d.among(legs)
+	app, w := d.busiest(apps), float64(weight)
+	d.apps[app].here += w
+	d.touch(apps, w)
+	d.payers[d.slot(app, sender)].proven.add(w, now)
 }
 
 // Lanes is what waits to be ordered.
@@ -184,23 +210,26 @@ type Lanes struct {
 // A Group is submissions that arrive together.
 type Group struct {
 	*Door
-	lanes Lanes
-	level float64 // the usage that is assured for each unit of share
-	used  float64 // by all applications, each divided by its share
-	load  float64 // how many times the node's speed is offered
+	source uint64 // its hash
+	began  time.Time
+	lanes  Lanes
+	level  float64 // the usage that is assured for each unit of share
+	used   float64 // by all applications, each divided by its share
+	load   float64 // how many times the node's speed is offered
 
 	entered []entry
 }
 
 type entry struct {
-	slot   uint16
-	weight int32
+	apps      uint64
+	app, slot uint16
+	weight    int32
 }
 
-// Begin starts a group. No other method of the door may be called until its last [Group.Enter].
-func (d *Door) Begin(lanes Lanes, now time.Time) *Group {
+// Begin starts a group from one source, such as a host. No other method of the door may be called until its last [Group.Enter].
+func (d *Door) Begin(source string, lanes Lanes, now time.Time) *Group {
 	d.fade(now)
-	g := &Group{Door: d, lanes: lanes}
+	g := &Group{Door: d, source: maphash.String(d.seed, source), began: d.faded, lanes: lanes}
 	active, shares := make([]*usage, 0, len(d.apps)), 0.0
 	for i := range d.apps {
 		u := &d.apps[i]
@@ -225,12 +254,16 @@ func (d *Door) Begin(lanes Lanes, now time.Time) *Group {
 
 // Enter reports whether there is room for a transaction, and if so counts it. If not, it names the application that has none.
 func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (full string, ok bool) {
-	app, w := g.busiest(legs), float64(weight)
+	apps := g.among(legs)
+	app, w := g.busiest(apps), float64(weight)
+	if g.forgedFor(app).by(g.began) > forgedPart*g.speed*memory.Seconds() {
+		return g.charter.Tenant(format.Part(app)).Name, false
+	}
 	u, slot := &g.apps[app], g.slot(app, sender)
 	p := &g.payers[slot]
 	if !g.hasRoom(u, g.isDominant(app), w) {
 		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
-		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.provenBy(g.faded)+w > left/2 {
+		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.proven.by(g.began)+w > left/2 {
 			u.refused += w
 			return g.charter.Tenant(format.Part(app)).Name, false
 		}
@@ -239,12 +272,14 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 	if u.here += w; app != elsewhere {
 		g.used += w / u.share
 	}
-	g.touch(legs, w)
+	g.touch(apps, w)
 	p.unchecked += int32(weight)
 	g.unchecked += weight
-	g.entered = append(g.entered, entry{slot, int32(weight)})
+	g.entered = append(g.entered, entry{apps, uint16(app), slot, int32(weight)})
 	return "", true
 }
+
+func (g *Group) forgedFor(app int) *tally { return &g.forged[(g.source+uint64(app))%payerSlots] }
 
 func (g *Group) hasRoom(u *usage, dominant bool, weight float64) bool {
 	queue, unchecked := g.queue(dominant), float64(g.unchecked)
@@ -279,9 +314,18 @@ func (g *Group) fits(limit, own, others float64) bool {
 	return own <= max(limit/float64(g.lanes.Count), limit-others)
 }
 
-// Leave notes that all which has entered is checked, and so is in the lane or gone.
-func (g *Group) Leave() {
+// Leave notes that all which has entered is checked, and so is [Door.Proven] or gone.
+// It is given the places of the forgeries among those.
+func (g *Group) Leave(forged ...int) {
+	for _, place := range forged {
+		e := g.entered[place]
+		g.forgedFor(int(e.app)).add(float64(e.weight), g.faded)
+	}
+	left := fading(g.faded.Sub(g.began))
 	for _, e := range g.entered {
+		u, w := &g.apps[e.app], left*float64(e.weight)
+		u.here = max(u.here-w, 0)
+		g.touch(e.apps, -w)
 		g.payers[e.slot].unchecked -= e.weight
 		g.unchecked -= int(e.weight)
 	}

@@ -24,7 +24,9 @@ type flow struct {
 	payers int // zero for ever new ones
 	weight int // zero for ordinary
 	doors  int // zero for all
+	source string
 	forged bool
+	void   bool // it is turned away after the door for less than a signature's check, as a replay is
 
 	sent, admitted int
 	longest        time.Duration // wait to be ordered
@@ -100,13 +102,18 @@ func (w *town) send(f *flow) {
 	if f.doors > 0 {
 		lane %= f.doors
 	}
-	group := w.doors[lane].Begin(Lanes{len(w.doors), w.lanes[lane], w.waiting - w.lanes[lane]}, w.now)
+	group := w.doors[lane].Begin(f.source, Lanes{len(w.doors), w.lanes[lane], w.waiting - w.lanes[lane]}, w.now)
 	_, ok := group.Enter(sender, legs, weight)
-	group.Leave()
-	if f.sent++; !ok || f.forged {
+	if f.sent++; !ok {
 		return
 	}
-	f.admitted++
+	if f.admitted++; f.forged {
+		group.Leave(0)
+		return
+	}
+	if group.Leave(); f.void {
+		return
+	}
 	for i, d := range w.doors {
 		if i == lane {
 			d.Proven(sender, legs, weight, w.now)
@@ -200,7 +207,7 @@ func TestForgeriesMakeNoPayerHeavy(t *testing.T) {
 func TestFewWaitForTheirSignaturesToBeChecked(t *testing.T) {
 	w := newTown(1, 1)
 	w.run(time.Second, singles("ledger", 100))
-	group, entered := w.doors[0].Begin(Lanes{Count: 1}, w.now), 0
+	group, entered := w.doors[0].Begin("", Lanes{Count: 1}, w.now), 0
 	for range speed {
 		if _, ok := group.Enter(format.Address{}, []format.Leg{{App: "exchange"}}, ordinary); ok {
 			entered++
