@@ -31,8 +31,8 @@ const (
 	// assuredPart is the part of its speed at which a node still keeps heights short.
 	assuredPart = 0.5
 	// The queues are so long at the node's speed, and longer by as much as a block interval exceeds the usual one.
-	// The long one is divided by how many times that speed is offered, down to overloadQueue.
-	longQueue, overloadQueue, shortQueue = 1600 * time.Millisecond, 650 * time.Millisecond, 150 * time.Millisecond
+	// The long one falls to overloadQueue as what is offered rises from that speed to twice as much.
+	longQueue, overloadQueue, shortQueue = 1600 * time.Millisecond, 500 * time.Millisecond, 150 * time.Millisecond
 	usualInterval                        = 125 * time.Millisecond
 	// floodOffer is how many times as much as all the others a flooded application is offered.
 	// Clients' retries add less than that, so the largest application does not become a flood by having been refused.
@@ -201,6 +201,19 @@ func (d *Door) Proven(sender format.Address, legs []format.Leg, weight int, now 
 	d.payers[d.slot(app, sender)].proven.add(w, now)
 }
 
+// Lopsided reports whether one application has lately had more than all others together, and there are others.
+func (d *Door) Lopsided() bool {
+	var most, all float64
+	for i := range d.apps {
+		if u := &d.apps[i]; u.all() > 0 {
+			most, all = max(most, u.all()/u.share), all+u.all()/u.share
+		}
+	}
+	return outweighs(most, all-most)
+}
+
+func outweighs(own, others float64) bool { return own > others && others >= forgotten }
+
 // Lanes is what waits to be ordered.
 type Lanes struct {
 	Count       int
@@ -232,12 +245,18 @@ func (d *Door) Begin(source string, lanes Lanes, now time.Time) *Group {
 	g := &Group{Door: d, source: maphash.String(d.seed, source), began: d.faded, lanes: lanes}
 	active, shares := make([]*usage, 0, len(d.apps)), 0.0
 	for i := range d.apps {
-		u := &d.apps[i]
-		if g.load += u.offered() / (d.speed * memory.Seconds()); u.all() > 0 {
+		if u := &d.apps[i]; u.all() > 0 {
 			if active, shares = append(active, u), shares+u.share; i != elsewhere {
 				g.used += u.all() / u.share
 			}
 		}
+	}
+	for i := range d.apps {
+		offered := d.apps[i].offered()
+		if offered > 0 && g.isDominant(i) {
+			offered = d.apps[i].all() // A flood must not shorten the others' queue.
+		}
+		g.load += offered / (d.speed * memory.Seconds())
 	}
 	// It fills like water: those that use less than their share leave the rest to the others.
 	slices.SortFunc(active, func(a, b *usage) int { return cmp.Compare(a.all()/a.share, b.all()/b.share) })
@@ -265,6 +284,7 @@ func (g *Group) Enter(sender format.Address, legs []format.Leg, weight int) (ful
 		// A payer may have half as much as is left of the reserve. So heavy ones get equal parts, and never the last of it.
 		if left := reservePart*u.here - u.reserve; float64(p.unchecked)+p.proven.by(g.began)+w > left/2 {
 			u.refused += w
+			g.touch(apps, w) // Or refusals would make another application the busiest, and split the flood.
 			return g.charter.Tenant(format.Part(app)).Name, false
 		}
 		u.reserve += w
@@ -297,7 +317,7 @@ func (g *Group) isDominant(app int) bool {
 	if app != elsewhere {
 		others -= own
 	}
-	return own > others && others >= forgotten && g.apps[app].offered()/g.apps[app].share > floodOffer*others
+	return outweighs(own, others) && g.apps[app].offered()/g.apps[app].share > floodOffer*others
 }
 
 // queue returns the weight that may be unordered in all lanes.
@@ -306,7 +326,7 @@ func (g *Group) queue(dominant bool) float64 {
 	if dominant {
 		return g.speed * (shortQueue + extra).Seconds()
 	}
-	return g.speed * (max(longQueue.Seconds()/max(g.load, 1), overloadQueue.Seconds()) + extra.Seconds())
+	return g.speed * ((longQueue + extra).Seconds() - min(max(g.load-1, 0), 1)*(longQueue-overloadQueue).Seconds())
 }
 
 // fits reports whether this validator may have so much of what all may have: an equal part, or what the others leave.
