@@ -34,8 +34,10 @@ func (lane *laneState) isLate(now time.Time) bool {
 }
 
 // noteStarvation goes by over a third of the lanes. They take turns, so the faulty can make only their own late.
+//
+// A node that vouches is not starved, however late. If all were, all would idle until the proposal, and then wait for each other.
 func (p *pool) noteStarvation(roster genesis.Roster, now time.Time) {
-	if now.Sub(p.starvedUntil) >= recovery && roster.Sum(func(lane int) bool { return p.lanes[lane].isLate(now) }) >= roster.Blocking() {
+	if !p.vouches && now.Sub(p.starvedUntil) >= recovery && roster.Sum(func(lane int) bool { return p.lanes[lane].isLate(now) }) >= roster.Blocking() {
 		p.starvedUntil, p.outrun = now.Add(starvedFor), false
 	}
 }
@@ -49,6 +51,7 @@ func (l *Lanes) Outrun() {
 }
 
 func (p *pool) noteOutrun(now time.Time) {
+	p.vouches = false
 	if p.wasStarved(now) {
 		p.starvedUntil, p.outrun = now.Add(starvedFor), true
 	}
@@ -144,6 +147,7 @@ func (l *Lanes) awaitValid(ctx context.Context, w *walk, batches []*held) error 
 			l.endStarvation() // Nobody was quicker, so all may be waiting for each other.
 		}
 	}
+	l.noteWhoVouches(w.vouched, err == nil && !w.defers)
 	if err != errVouched { //nolint:errorlint // it is never wrapped
 		return err
 	}
@@ -195,6 +199,18 @@ func (l *Lanes) demand(w *walk, batches []*held) {
 	}
 	w.defers = false
 	l.checkable.Ring()
+}
+
+// noteWhoVouches is called when the wait for a proposal's signatures has ended.
+func (l *Lanes) noteWhoVouches(others <-chan struct{}, checked bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	select {
+	case <-others:
+		l.pool.vouches = false
+	default:
+		l.pool.vouches = checked
+	}
 }
 
 func (l *Lanes) endStarvation() {

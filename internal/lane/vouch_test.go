@@ -82,6 +82,27 @@ func TestOnlyOverAThirdOfTheLanesCanShowThatANodeIsBehind(t *testing.T) {
 	}
 }
 
+func TestANodeThatOthersRelyOnGoesOnChecking(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, first := range []bool{true, false} {
+		onMeteredStage(t, func(t *testing.T, s *stage, _ *meter) {
+			vouched := make(chan struct{})
+			if !first {
+				close(vouched)
+			}
+			must.Get(s.VouchedBatches(t.Context(), s.deliver(1, newTxsFor(s.genesisHash, 1)...), proposer, vouched))
+			for lane := range 3 {
+				for range 3 * checkLag / (groupTxs * signatureTime) {
+					s.deliver(1+lane, newTxsFor(s.genesisHash, groupTxs)...)
+				}
+			}
+			if time.Sleep(2 * checkLag); s.Busy() == first {
+				t.Errorf("before a third it knew the signatures: %t; and it is starved: %[1]t", first)
+			}
+		})
+	}
+}
+
 func TestAStarvedVoterTakesSignaturesOnOthersWordAndChecksThemLater(t *testing.T) {
 	onVotersStage(t, func(t *testing.T, s *stage) {
 		s.starve()
