@@ -46,6 +46,18 @@ func BenchmarkRefusal(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(encoded)), "ns/tx")
 }
 
+func TestAMixInFewLanesIsCutAtFullSpeed(t *testing.T) {
+	const interval = 125 * time.Millisecond
+	txs, p := newTxs(100), newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
+	p.mixed, p.speed, p.pace, p.limits.windowWeight = true, 140*weighBatch(&format.Batch{Txs: txs}), time.Second, p.limits.cut
+	for lane, batches := range []int{100, 100, 2, 2, 2, 2, 2} {
+		p.addValid(newChain(lane, batches, txs)...)
+	}
+	if got := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))); got != 140 {
+		t.Errorf("the cut has %d batches", got)
+	}
+}
+
 func TestLanesThatFloodCannotMakeACutLarge(t *testing.T) {
 	txs := newTxs(100)
 	batch := weighBatch(&format.Batch{Txs: txs})

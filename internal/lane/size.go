@@ -69,7 +69,11 @@ func (p *pool) evenWeight(offers [][][]*held, roster genesis.Roster) int {
 	for _, weight := range weights {
 		even += min(weight, 2*max(honest, p.owedFront()))
 	}
-	return max(even, int(shortPart*float64(p.speed)*p.pace.Seconds()))
+	carried := float64(p.speed) * p.pace.Seconds()
+	if !p.mixed { // Honest clients crowd into a few lanes too, when the other validators are busy.
+		carried *= shortPart
+	}
+	return max(even, int(carried))
 }
 
 // shortPart is the part of its time that a height may work at this node's speed, and not make the next one longer.
