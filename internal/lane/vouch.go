@@ -35,9 +35,9 @@ func (lane *laneState) isLate(now time.Time) bool {
 
 // noteStarvation goes by over a third of the lanes. They take turns, so the faulty can make only their own late.
 //
-// A node that vouches is not starved, however late. If all were, all would idle until the proposal, and then wait for each other.
+// A node that has just vouched is not starved, however late. If all were, all would idle until the proposal, and then wait for each other.
 func (p *pool) noteStarvation(roster genesis.Roster, now time.Time) {
-	if !p.vouches && now.Sub(p.starvedUntil) >= recovery && roster.Sum(func(lane int) bool { return p.lanes[lane].isLate(now) }) >= roster.Blocking() {
+	if now.Sub(p.vouched) >= calmFor && now.Sub(p.starvedUntil) >= recovery && roster.Sum(func(lane int) bool { return p.lanes[lane].isLate(now) }) >= roster.Blocking() {
 		p.starvedUntil, p.outrun = now.Add(starvedFor), false
 	}
 }
@@ -51,7 +51,7 @@ func (l *Lanes) Outrun() {
 }
 
 func (p *pool) noteOutrun(now time.Time) {
-	p.vouches = false
+	p.vouched = time.Time{}
 	if p.wasStarved(now) {
 		p.starvedUntil, p.outrun = now.Add(starvedFor), true
 	}
@@ -205,11 +205,13 @@ func (l *Lanes) demand(w *walk, batches []*held) {
 func (l *Lanes) noteWhoVouches(others <-chan struct{}, checked bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.pool.vouched = time.Time{}
 	select {
 	case <-others:
-		l.pool.vouches = false
 	default:
-		l.pool.vouches = checked
+		if checked {
+			l.pool.vouched = time.Now()
+		}
 	}
 }
 
