@@ -29,6 +29,8 @@ The log replaces the undos of the last 30 s, which held the same keys and values
 `BenchmarkPastProof` has a million keys and 27,000 skewed writes a second. On a busy machine ten minutes took 839 MB, and a proof that far back 7.8 ms with its verification.
 Of each height of 6,750 writes, finding the old hashes took 1 ms in the commit, and the log 3.7 ms of CPU in the save.
 
+`workloads/past.json` reads ten minutes back under full load. The model would need gigabytes to keep all writes for so long. So such a read repeats one that the model judged when it was new, and must get the same answer.
+
 ## What lost, and what is left
 
 - **Finding the old hashes in the save** takes them off the commit, but holds every unsaved tree: a test's memory grew from 7.6 to 69 MB.

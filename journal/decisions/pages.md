@@ -41,7 +41,7 @@ The store then took 1.3 GiB and 3.2 GB of disk. Its genesis took 43 s, and a res
 | 65 million keys, 700 heights | 162 | 1,518 | 5.6 | 112 | 5.9 |
 | 30 million with `-uniform`, 400 heights | 326 | 1,656 | 3.9 | 49 | 8.1 |
 
-Four such heights are a second of the ledger at full load. So uniform keys take 1.3 cores for it alone, which a validator of four lacks. 100 million keys were not tried, for want of disk.
+Four such heights are a second of the ledger at full load. So uniform keys take 1.3 cores for it alone, which a validator of four lacks.
 
 `trial run workloads/steady.json --validators 4 --cores 4`, at 30,000 transactions a second on a quiet machine of 32 cores. Every answer was right.
 
@@ -56,8 +56,24 @@ That last run failed its limits on bundles (2,460 ms) and on memory. Its p99 was
 After [cheaper sweeps, saves and calls](application-cpu.md), 30 million with `--shorten 95 --client shipped` had a p99 of **436 ms**, at 82 µs and 4,799 MiB. A million had 402 ms and 67 µs on that machine (yardstick 77 to 80), with `--shorten 15`.
 That run ended before the first compaction, and the smaller default memory is part of its gain.
 
+### With the kernel's cache counted
+
+A cgroup would change the machine's settings. So with `memory_gib`, `trial` counts a validator's cached files every second, and has the kernel drop those written longest ago. The virtual disk's host may still cache them.
+
+`trial run workloads/nation.json --shorten 35` **passed** once, on a quiet machine (yardstick 80): one validator of eight cores, with 100 million accounts at 30,000 transactions a second. Its p99 was 228 ms without any network delay,
+at 140 µs a transaction, 8,057 MiB at most, and 34 GB of disk. It ended before the first compaction, while the applications still grew. The genesis took 191 s, and up to 2.2 GiB in each large application, before the limit applied.
+Such a genesis had been refused, since its money overflowed a uint64. Its sorted writes also lay on the disk until its end, and now go as their shards are built.
+
+`paged.json` was rehearsed on a busy machine with 4 million accounts, 50 MiB and 10,000 transactions a second. A killed validator was back in 3 s. A wiped one took 33: 10 for its genesis, 20 for the snapshots, and then a leap.
+With a limit of 3 GiB some validator reached 3.3 meanwhile. Proofs 35 s old had a p99 of 172 ms.
+
+| `BenchmarkPages -keys 30000000 -benchtime 600x`, one run each on a busy machine | Before | After |
+|---|---|---|
+| A restart, with four threads that merge the saves' tables | 5.6 s | 3.2 |
+| The CPU of a genesis, with each page's nodes hashed together | 41 s | 34 |
+
 ## What is left
 
 - A cold key costs about 30 µs in all: reading and hashing its page, opening it, saving five new tips, and sweeping. Packing a page's tips into one entry would cut the saves.
 - Only keys that the forecast guesses are read ahead: the sender and the first address, in one table. Any other cold key stalls a build by one read, which nobody pays for.
-- A genesis runs on one thread. A limit on the kernel's cache and a cold disk were not measured, nor were proofs of old heights in a large state. Each of those opens most of a bucket's pages.
+- A genesis runs on one thread, and a wiped validator runs it before it takes a snapshot. A cold disk was not measured, nor were proofs of old heights in a large state. Each of those opens most of a bucket's pages.

@@ -29,8 +29,31 @@ Followers were no height behind at the median, and one at the 99th percentile. T
 The generator was late in three phases, so the run does not count. With a fifth killed, none of the rest was out of a second of the tip for over 0.5 s, and among nine liars none was at all. The killed were back in 6 s.
 A follower with twelve applications took 0.2 cores, and its 13 processes 990 MiB, which counts shared pages in each.
 
+## What a follower costs
+
+At 500 transactions a second, `perf` put half of a follower's CPU in the kernel. Its threads woke 4,600 times a second, and Go's monitor thread alone took 17%, in sleeps of 20 µs.
+Four followers of one run, on a busy machine, differed only in this:
+
+| | Cores | Wake-ups a second |
+|---|---|---|
+| Four threads (32 were no worse) | 0.162 | 4,100 |
+| One thread, which is its share of the machine in `trial` | 0.137 | 3,000 |
+| Four threads, and 2 ms of slack in the kernel's timers, which takes a build without cgo | 0.141 | 2,600 |
+| Both | 0.121 | 1,900 |
+
+What stays is some 30 calls to applications and eight syncs at each height. The 990 MiB were wrong: they counted the program's 64 MB thirteen times. It takes 280 to 510.
+
+`trial run workloads/followers.json` then **passed** whole, in one run on a quiet machine of 32 cores (yardstick 82). A follower took 0.18 cores there. With a fifth killed, none of the rest was behind for over 0.8 s,
+and the killed were back in 6 s. The validators' p99 was 468 to 955 ms. Before these changes, on a busy machine, the return of the killed had twice stalled the validators for 4 to 8 s.
+
+The form for many machines ran on one busy machine, with 12 followers at 10,000 transactions a second in blocks of 200 ms, each serving the 580 keys a second that it would among 900.
+A follower took 0.34 to 0.45 cores and 1.1 GiB, and up to 0.85 and 1.7 while it caught up. That run **failed**: one sample in 81 was late after the kill.
+The killed leapt, which took 11.5 s from their two sources. With `--no-snapshots` they replayed in 8.5 s, so a follower now does that after a short absence.
+
+Among 100 validators, each would have made 330 calls a second for stamps, and answered as many. So its stamps are now up to 750 ms apart. That gain is computed. Twelve followers stayed current at that pace.
+
 ## What is left
 
-- None of this was measured at full load, nor with 1,000 nodes.
+- None of this was measured at 30,000 transactions a second, nor with 1,000 nodes.
 - A pass cannot be revoked, and a follower does not renew it by itself.
 - Followers of chosen applications only are not built. They could run those, and fetch the others' results as a node does for an application that is down.
