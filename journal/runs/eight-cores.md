@@ -84,3 +84,9 @@ Does that hold among 100? The older build's p99 in `peak` was 855 ms on 24 machi
 `step` settled 136,000 a second, with 814,000 refusals as overloaded and a longest wait of 15.3 s. Its validators used 4.2 of their eight cores, so CPU was not the limit on the median machine.
 On the five that we looked at, most refusals were the door's, so its queue may have capped the rate once heights had slowed.
 The run took 118 core-hours. Another 56 were wasted on a cluster that we gave a start time which had already passed.
+
+## The fourth question
+
+Since then a proposer checks signatures beside its build, a passed turn costs no trip, returns are cheaper, and the door's queue is longer. Each gained in fake time or with four validators.
+Do they bring the bad day's six missed limits, and the peak's four, within reach? Only real machines have the uneven delays that set the pace with a third away, and 24 of them did not show the peak's tail.
+So the first cluster's size runs `bad-day.json` and then `peak.json`, once each.
