@@ -3,7 +3,7 @@
 ## The problem
 
 [Changes of the charter](rosters.md) had been tried with two applications, tiny states and no checker. The target is 7 validators of 3 cores at 10,000 transactions a second, with every validator and key replaced,
-and an application added, upgraded and suspended, amid crashes: no gap over 1 s, and the other applications' p99 within a tenth. **The gaps hold. The p99 rises by a quarter.**
+and an application added, upgraded and suspended, amid crashes: no gap over 1 s, and the other applications' p99 within a tenth. **The p99 rose by a quarter while nodes reopened themselves. With [changes in place](#changes-in-place) it rises by 5%.**
 
 ## The workload
 
@@ -37,7 +37,36 @@ A handover costs nothing. The miss is in the phases in which nodes open themselv
 
 Such a reopening takes 0.85 s under this load, and 0.04 s with empty stores: 0.11 to stop, 0.17 for settings and applications, 0.18 for the batch log, 0.2 for history, and 0.17 for the window of IDs.
 Adding an application, by itself, took the p99 from 171 to 235 ms, and cost each node 3.7 s of CPU (one run, on a shared machine).
-To meet the target, a node must take a new application or key without reopening, or keep its stores and its window across one. Neither is built.
+
+## Changes in place
+
+| Option | Verdict |
+|---|---|
+| Keep the stores and the window across a reopening | Not built. By the figures above 0.3 s would remain, every client would still be dropped, and two new keys beside a crash would still stop the chain. |
+| Take the applications from the book, and hold two pairs of keys | Chosen |
+
+- **Applications.** The executor starts a replica when the book gains one, 64 heights before it is needed. Each open height has its own list, so nothing grows under a build.
+  The new copy leaps over the heights before it. It used to read all of history, which is the likely cause of the 3.7 s.
+- **Keys.** Halfway through the notice the engine gets the next pair, and from then on picks by height. The mesh dials with the new key before it hangs up, and so do its peers.
+- **A node still reopens** if it was away for that half, or if a remote signer or an application over TCP knows it by its key.
+
+The same command at ad19641a, once, on the same kind of machine (82 µs): **it passed, with a ratio of 1.05 and no gap over 283 ms.** The baseline's p99 was 181 ms, and the wiped validator voted after 11 s.
+Other changes lie between the two commits. The phases show each gain by itself:
+
+| Phase | p99 before, in ms | After |
+|---|---|---|
+| An application is added | 860, 237 | 190 |
+| Two get new keys beside a crash, while two join | 288, 525; 240, 388 | 213; 205 |
+
+## A thousand amendments
+
+Seeds above a billion pass five amendments each: they add, reweigh and remove validators, replace keys and add an application. A storm strikes near each start, and adversaries go on voting with retired keys.
+They have a range of their own so that every other seed keeps its history, which we compared for the first 120.
+
+Seeds 1000000041 to 1000000240 made 1,000 amendments and 875 changes of roster. Three failed, by a fault of the test: a lemma took an unnamed application's root for zero. With that mended all passed.
+A seed costs about 7 s of CPU, so CI runs eight, and seven planted bugs. Two more were given up: reports weighed by the first roster were not caught within two minutes, and a roster that starts a height late made the run spin.
+
+Reading found that a snapshot took a record for a lie if it had an application that the node did not know yet. It now fetches those links first.
 
 ## What it found
 
@@ -71,6 +100,6 @@ but now the next program has the same rules, and can run it. A node at its halt 
 
 ## Left
 
-- The council cannot set the block interval. Clients, the length of a term and the lanes' limits all take it from the genesis.
+- The council cannot set the block interval. Clients, the length of a term and the lanes' limits all take it from the genesis. And format 2 rejects that call, so a replay would need a new format to accept it.
 - A node does not start with `[applications.NAME]` for an application that the council has yet to add.
-- The simulation's amendments only scale the powers. Keys and members change only in tests with real processes, and in `spec/handover.pml`.
+- `status --wait` never returns on a validator without power, although `amend` can tell that it has caught up.
