@@ -65,6 +65,7 @@ Each change was measured once on a crowded machine, with a yardstick of 52 to 60
 
 Lingering costs a busy gateway about 3 ms on average, and several gateways on one node about 9, by calculation. Under 1,000 transactions a second to an endpoint, a client lingers as before.
 While a lane is restricted, or after a failed round, a cut takes only checked batches, and so lacks up to 40 ms of them.
+A cut ends the gathering. Without that `TestGatewayHandsOffAndTakesBack`, whose heights take 2 ms, failed 23 times of 24. The runs above predate this.
 
 | Not kept | Why |
 |---|---|
