@@ -44,3 +44,11 @@ func (s *stopwatch) expected() (d time.Duration) {
 	}
 	return d
 }
+
+// explained is like [stopwatch.expected], but also counts a single stall that has just ended.
+func (s *stopwatch) explained() time.Duration {
+	expected := s.expected()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(expected, s.laps[0], s.laps[1])
+}
