@@ -50,6 +50,7 @@ Among 24, batches leave more often, and over a third of the tail entered at the 
 - **Going ahead was once judged unsafe,** since a recovery counts on a quorum having finished each round before the next. But its least bar already covers round 1's proposal and prevote. Only the precommit must wait, and the models now say so.
   The price is that a faulty proposer can cost its deputy a round, by passing to some while others lock. That works once in 256 heights.
 - **A build's estimate is a plain moving average.** It used to rise at once, so one long build made several cuts early. With builds of 70 ms among 16 validators, the median of six seeds went from 381 to 365 ms in p50, and from 699 to 654 in p99. Two seeds' p99 rose.
+- **An outage no longer counts as a trip.** With the later cut it had put off the builds of a backlog, and the test of draining failed about once in ten. It drained 64,000 to 90,000 a second before all this (20 runs, median 69,500), and now 73,000 to 84,000 (42 runs, median 79,800).
 - **Two savings have no figure,** since the rig charges nothing for them or charges them regardless. By the real profiles, holdings were judged for 3 ms a height where consensus waited, and votes after their quorum took 0.05 cores.
   A third, opening a height while its certificate syncs, was taken back: it would save 2 ms, and made stalls of a disk look like lag.
 

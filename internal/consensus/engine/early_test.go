@@ -69,3 +69,12 @@ func TestOneShortBuildDoesNotMakeTheNextBeginLate(t *testing.T) {
 		t.Errorf("it has %v until the decision", left)
 	}
 }
+
+func TestAnOutageDoesNotPutOffTheNextBuilds(t *testing.T) {
+	now := time.Unix(1, 0)
+	e := early{trip: rigTrip, precommit: now}
+	e.decided(wire.Turn{Height: 1}, false, now.Add(10*time.Second))
+	if wait := e.begin(now, true, 200*time.Millisecond).Sub(now); wait > 0 {
+		t.Errorf("a backlog's build waits for %v", wait)
+	}
+}
