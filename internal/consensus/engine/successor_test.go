@@ -26,37 +26,46 @@ func (a *arena) announceKeys(slot int) {
 	}
 }
 
-// Stolen keys have been replaced on a clean machine. The thief reaches the wiped validator while that is still
+// Stolen keys have been replaced on a clean machine. The thief reaches the victim while its disk is still
 // in the first era, and so does the second era's traitor. Then a laggard shows it the second era.
-func TestAReplacedKeyDoesNotVouchForItsSuccessor(t *testing.T) {
-	const wiped, robbed, laggard, traitor = 0, 1, 2, 3
-	inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
-		a.announceKeys(robbed)
-		a.seats[robbed].keys = nextKeys
-		a.start(wiped, robbed, laggard, traitor)
-		must.Get(a.seats[laggard].Await(t.Context(), keyChange+2))
-		a.stop(laggard)
-		s := a.seats[wiped]
-		must.Get(s.Await(t.Context(), keyChange+12))
-		a.stop(wiped, robbed, traitor)
-		signed := s.Status().LastSigned
-		time.Sleep(time.Second)
+func TestAReplacedKeyDoesNotSpeakForItsSuccessor(t *testing.T) {
+	const victim, robbed, laggard, traitor = 0, 1, 2, 3
+	for name, wiped := range map[string]bool{"wiped": true, "rolled back": false} {
+		t.Run(name, func(t *testing.T) {
+			inArena(t, 0, []int64{1, 1, 1, 1}, func(t *testing.T, a *arena) {
+				s, disk := a.seats[victim], vfs.NewMem()
+				if !wiped {
+					disk = s.fs.CrashClone(vfs.CrashCloneCfg{})
+				}
+				a.announceKeys(robbed)
+				a.start(robbed, laggard, traitor)
+				check(t, a.seats[robbed].Succeed(certificatetest.Key(nextKeys), certificatetest.Key(nextKeys)))
+				a.seats[robbed].keys = nextKeys
+				must.Get(a.seats[laggard].Await(t.Context(), keyChange+2))
+				a.stop(laggard)
+				a.start(victim)
+				must.Get(s.Await(t.Context(), keyChange+12))
+				a.stop(victim, robbed, traitor)
+				signed := s.Status().LastSigned
+				time.Sleep(time.Second)
 
-		s.fs = vfs.NewMem()
-		a.traitor(robbed)
-		a.traitor(traitor)
-		a.start(wiped)
-		time.Sleep(time.Second)
-		a.stop(robbed)
-		a.start(laggard)
-		restored := func() bool { return !s.voter.signer.Record().Lost }
-		if a.within(10*time.Second, restored) {
-			t.Fatalf("the key has signed at height %d, and abstains through %d", signed, s.voter.signer.Record().Abstain)
-		}
-		if a.start(robbed); !a.within(time.Minute, restored) || s.voter.signer.Record().Abstain < signed {
-			t.Errorf("once the successor has vouched, its record is %+v", s.voter.signer.Record())
-		}
-	})
+				s.fs = disk
+				a.traitor(robbed)
+				a.traitor(traitor)
+				a.start(victim)
+				time.Sleep(time.Second)
+				a.stop(robbed)
+				a.start(laggard)
+				record := s.voter.signer.Record
+				if a.within(2*witnessPatience, func() bool { return record().Abstain > 0 || s.Status().Voting }) {
+					t.Fatalf("the key has signed at height %d, and may again above %d", signed, max(record().Abstain, s.Newest()))
+				}
+				if a.start(robbed); !a.within(time.Minute, func() bool { return record().Abstain >= signed }) {
+					t.Errorf("once the successor has answered, it says: %s", s.Status().Reason)
+				}
+			})
+		})
+	}
 }
 
 // Only the victim sees the last height of its old key decided. It votes with the next, and is rolled back to just before.
