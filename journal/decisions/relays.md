@@ -48,7 +48,15 @@ and the killed were back in 6 s. The validators' p99 was 468 to 955 ms. Before t
 
 The form for many machines ran on one busy machine, with 12 followers at 10,000 transactions a second in blocks of 200 ms, each serving the 580 keys a second that it would among 900.
 A follower took 0.34 to 0.45 cores and 1.1 GiB, and up to 0.85 and 1.7 while it caught up. That run **failed**: one sample in 81 was late after the kill.
-The killed leapt, which took 11.5 s from their two sources. With `--no-snapshots` they replayed in 8.5 s, so a follower now does that after a short absence.
+The killed were also slow to return. We guessed that a leap from only two sources loses to [a replay](relays-replay.patch), and took that back after the last two runs:
+
+| After 15 s away, one run each | Threads | Yardstick | Behind for, s | Verdict |
+|---|---|---|---|---|
+| A leap, as shipped | 1 | busy | 11.5 | failed |
+| `--no-snapshots` | 1 | 78 | 8.5 | passed, without liars |
+| The node replays, and its applications leap | 1 | 77 | 14.5 | not run |
+| All replay | 2 | 37 | 2 | passed |
+| A leap, as shipped | 2 | 35 | 1.5 | passed, without liars; 0.19 cores a follower |
 
 Among 100 validators, each would have made 330 calls a second for stamps, and answered as many. So its stamps are now up to 750 ms apart. That gain is computed. Twelve followers stayed current at that pace.
 

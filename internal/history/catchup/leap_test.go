@@ -269,10 +269,6 @@ func TestANodeSkipsAShortReplayOnlyIfItsApplicationsLeap(t *testing.T) {
 			t.Errorf("beside %T it wants a snapshot: %t", app, got)
 		}
 	}
-	follower := n.restart(0, vfs.NewMem(), Config{Snapshots: true, Relayed: true, Applications: []protocol.Application{n.host("", false)}})
-	if follower.wantSnapshot(n.ctx, 1, false) {
-		t.Error("a follower with a pass wants a snapshot")
-	}
 }
 
 // Its engine follows the chain, and so holds every certificate.
