@@ -9,8 +9,11 @@ import { fileURLToPath } from "node:url";
 import { check } from "./check.mjs";
 import { doctor, doctorReturns } from "./doctor.mjs";
 import { audit, CROWD, FAR, FAULTS, RETURNS, SHORT } from "./faults.mjs";
+import { MARKET } from "./market.mjs";
+import { ordering } from "./ordering.mjs";
 import { brokenBy, PROMISES, tried } from "./promises.mjs";
 import { returns } from "./returns.mjs";
+import { service } from "./service.mjs";
 import { standing } from "./standing.mjs";
 
 const but = (pattern) => Object.keys(FAULTS).filter((f) => !pattern.test(f)), FOUR = { powers: [1, 1, 1, 1], sets: { third: [3], half: [0, 1], over: [1, 2], last: [0] } };
@@ -29,6 +32,11 @@ const NETWORKS = { // `after` names the network whose faults must have ended fir
     n[i === 4 ? "archive" : "prunes"] = true; // the second archive will have a gap, and is judged by the rule `archive`
   }) },
   crowd: { after: "short", powers: [1, 1, 1, 1, 1, 1, 1, 1, 1, 20], sets: { third: [0], over: [1, 2, 3, 4, 5, 6, 7, 8], last: [1] }, schedule: CROWD, rate: 50, configure() {} },
+  // The public quotas are those of a real genesis, the founders' are too small for the load, and the nodes have the least capacity.
+  market: { ...FOUR, followers: 1, window: 240, prices: { public_rate: 625, founder_rate: 50 }, schedule: MARKET, rate: 50, configure: (nodes) => {
+    nodes.forEach((n) => { n.cores = 4; n.configure("capacity", 10000); });
+    nodes[0].interpose("notary"); nodes[4].configure("archive", true);
+  } },
 };
 const noted = (figures) => STRICT && Object.keys(figures).some((k) => k.startsWith("note_") && !/^note_(moved|caught_up|damage)$/.test(k)); // those three only say how a fault went
 const SIGNALS = ["SIGINT", "SIGTERM", "SIGHUP"], { ONLY, KEEP, STRICT, ACCEPT = "" } = process.env, began = Number((process.env.BEGAN ??= Date.now())), LIMIT = 1500000;
@@ -41,7 +49,7 @@ async function stage(name, binary, scratch, log) {
 async function reread(file) {
   const lines = [];
   for await (const line of createInterface({ input: fs.createReadStream(file) })) lines.push(JSON.parse(line));
-  return { ...lines[0], calls: lines.slice(1) };
+  return lines[0]?.calls === lines.length - 1 && { ...lines[0], calls: lines.slice(1) }; // one that is cut short is as good as none
 }
 
 async function one(name, binary, scratch) {
@@ -51,14 +59,14 @@ async function one(name, binary, scratch) {
   await new Promise((sent) => process.send({ ended: true }, sent));
   if (!record) return {};
   record.half = NETWORKS[name].sets.half?.map((i) => Object.keys(record.nodes)[i]);
-  const save = () => { const fd = fs.openSync(file, "w"); for (const line of [{ ...record, calls: undefined }, ...record.calls]) fs.writeSync(fd, JSON.stringify(line) + "\n"); };
+  const save = () => { const fd = fs.openSync(file, "w"); for (const line of [{ ...record, calls: record.calls.length }, ...record.calls]) fs.writeSync(fd, JSON.stringify(line) + "\n"); };
   if (KEEP && !again) save();
   const of = (kind) => record.events.filter((x) => x[kind]).map((x) => x[kind]), faults = of("fault").filter((f) => !of("unstaged").includes(f));
   const { schedule = FAULTS, faults: planned = Object.keys(schedule) } = NETWORKS[name], whole = !record.cut && planned.every((f) => faults.includes(f));
   const { chain, methods, ...first } = check(record), broken = {};
   const figures = { faults: of("fault").length - 2, skipped: of("skipped").length, unstaged: of("unstaged").length, violations: 0, answers_by_a_follower: record.calls.filter((e) => e.reply && e.node.startsWith("follower")).length };
   const add = (k, n) => (figures[k] = (figures[k] ?? 0) + n);
-  for (const { violations, counts, notes } of [first, standing(record, chain), returns(record, chain)]) {
+  for (const { violations, counts, notes } of [first, standing(record, chain), returns(record, chain), ordering(record, chain), service(record, chain)]) {
     for (const [rule, all] of Object.entries(violations)) {
       const kinds = new Map(all.toReversed().map((v) => [v.replace(/ \(\w[\w-]*, during|, \d\d:.*|[0-9a-f]{64}|\d+/g, ""), v])); // the first of each kind, in each fault
       add("violations", all.length); add(`broke_${rule}`, all.length);
@@ -96,13 +104,13 @@ async function all(binary) {
     }).on("close", (status) => { if (status !== 0) trouble ??= "ERROR"; end(); done(); })));
   }));
   const accepted = (p) => ACCEPT.split(",").includes(`P${p}`), numbers = Object.keys(PROMISES), list = (ps) => ps.map((p) => `P${p}`).join(" ") || "none";
-  const failed = Object.keys(broken).some((p) => !accepted(p)) || lies.missed.length || noted(totals);
+  const failed = Object.keys(broken).some((p) => !accepted(p)) || lies.missed.length || noted(totals) || (again && !ONLY && missing.size);
   const verdict = failed ? "FAIL" : trouble ?? (totals.skipped ? "OUT_OF_TIME" : totals.unstaged ? "ERROR" : ONLY || missing.size || !lies.planted ? "PARTIAL" : "PASS");
   if (again || KEEP || failed || verdict === "OUT_OF_TIME" || verdict === "ERROR") console.log(`logs and records are in ${scratch}`); else fs.rmSync(scratch, { recursive: true, force: true, maxRetries: 10 });
   const figures = { ...(trouble && { trouble }), ...totals, methods_applied: methods.size }, kept = numbers.filter((p) => PROMISES[p] && !broken[p] && tried(p, faults, totals));
   console.log("figures:", Object.entries(figures).map((f) => f.join("=")).join(" "));
   for (const [p, where] of Object.entries(broken)) console.log(`${PROMISES[p] ? `P${p} BROKEN${accepted(p) ? ", and accepted" : ""}, ${PROMISES[p][0]}` : "BROKEN, under no number"}: ${Object.entries(where).map(([w, n]) => `${w} (${n})`).join(", ")}`);
-  console.log(`kept: ${list(kept)}\nnot tried in this run: ${list(numbers.filter((p) => PROMISES[p] && !broken[p] && !kept.includes(p)))}\nnot checkable from outside: ${list(numbers.filter((p) => !PROMISES[p]))}`);
+  console.log(`kept: ${list(kept)}\nnot tried in this run: ${list(numbers.filter((p) => PROMISES[p] && !broken[p] && !kept.includes(p)))}\nnot checked here: ${list(numbers.filter((p) => !PROMISES[p]))}`);
   console.log(`${verdict} broken=${Object.keys(broken).map((p) => (PROMISES[p] ? `P${p}` : p)).join() || "none"} kept=${kept.length}/${numbers.filter((p) => PROMISES[p]).length}${ACCEPT && ` accepted=${ACCEPT}`}${trouble ? ` trouble=${trouble}` : ""}${missing.size ? ` incomplete=${[...missing]}` : ""}`,
     `faults=${totals.faults ?? 0} skipped=${totals.skipped ?? 0} unstaged=${totals.unstaged ?? 0} violations=${totals.violations} lies_caught=${lies.planted - lies.missed.length}/${lies.planted} seconds=${Math.round((Date.now() - began) / 1000)}`);
   process.exit(verdict === "PASS" ? 0 : failed || verdict === "OUT_OF_TIME" ? 1 : 2);

@@ -44,7 +44,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     let newest = genesisHash;
     for (const c of (e.reply.links ?? []).map((b) => W.readLink(W.b64(b)))) {
       const m = certified(c.certificate, W.readCertificate(W.b64(c.certificate), genesis, genesisHash).height, e);
-      W.need(c.previous === newest && rootOf(m) === W.nodeRoot(c.head, c.hash) && c.start === m.height + 2, "a link does not follow from the charter before");
+      W.need(c.previous === newest && rootOf(m) === W.nodeRoot(c.head, c.hash) && [2, 64].includes(c.start - m.height), "a link does not follow from the charter before");
       expect(c.validators.map(({ v }) => v).join() === roster && c.validators.every(({ v, operator }) => !/[^0]/.test(operator) || operator === nodes[v.split(" ")[0]].operator), "charter", "a charter has other validators or operators than the homes", e);
       charters.set((newest = c.hash), { ...c, announced: m.height });
     }
@@ -61,7 +61,7 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
   // The chain holds only valid transactions that were sent, each once, and the model gives its outcomes and state roots.
   const sent = new Map(calls.flatMap((e) => e.batch ?? (e.call === "Submit" ? { id: e.id, bytes: e.request.transaction, invalid: e.invalid, once: e.once } : [])).map((tx) => [tx.id, tx])), settled = new Map(), model = new Model(genesis, funded);
   const counted = [[], [], [], []]; // heights at which a bundle counted object k up
-  const contents = new Map(), methods = new Set();
+  const contents = new Map(), cuts = new Map(), methods = new Set();
   const paid = new Map(calls.filter((e) => e.memo).map((e) => [e.memo, []])); // the command line's payments, by their memos
   let top = 0;
   for (const e of calls.filter((e) => e.reply?.megablock)) {
@@ -74,7 +74,8 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     expect(W.seedsFollow(h === 1 ? W.firstSeeds(genesisHash) : manifests.get(top).seeds, m, genesis), "proof", `the seeds of ${h} do not follow those before`, e);
     top = h;
     verified(e, () => {
-      const raw = W.b64(transcript), bundles = W.readTranscript(raw), cut = W.readCut(batches.map(W.b64), m);
+      const raw = W.b64(transcript), bundles = W.readTranscript(raw), cut = W.readCut(batches.map(W.b64), m).map(W.readTransaction);
+      cuts.set(h, cut);
       expect(m.transcript === W.hex(raw.length ? W.H(raw) : W.ZERO), "proof", `the transcript of ${h} is not the manifest's`, e);
       parts.forEach((part, p) => {
         const segments = W.readResults(W.b64(part.results));
@@ -82,17 +83,18 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
         segments.forEach((s, k) => s.results.forEach(({ id, outcome, outputs = "" }, index) => {
           const bundle = p === apps.length ? bundles[index - s.results.length + bundles.length] : null, ran = /APPLIED|REJECTED/.test(outcome.status);
           const ordered = p < apps.length ? s.ordered : bundle?.ordered, { transactions, timeUnixMs } = part.segments[k];
-          const own = p === apps.length && !bundle && !sent.has(id) && cut.map(W.readTransaction).find((tx) => tx.id === id && adopts(tx));
+          const own = p === apps.length && !bundle && !sent.has(id) && cut.find((tx) => tx.id === id && adopts(tx));
           if (own) sent.set(id, { id });
           const signed = ran && !sent.has(id) && W.readTransaction(W.b64(transactions[index])); // the command line signs for itself
           if (signed && paid.has(`${signed.memo}`) && W.signedBy(signed.sender, signed.signed, signed.signature)) { paid.get(`${signed.memo}`).push(id); sent.set(id, { id, bytes: transactions[index] }); }
           expect(!settled.has(id), "once", `${id} is settled at ${settled.get(id)?.height} and at ${h}`);
           expect(sent.has(id) && !sent.get(id).invalid, "once", `${id} is in the chain, and is invalid or was never sent`);
           expect(!ordered || (ordered <= W.expiryOf(id) && W.expiryOf(id) < ordered + genesis.window), "once", `${id} is ordered at ${ordered}, outside its window`);
-          settled.set(id, { height: h, ordered: ordered ?? h, text: `${outcomeText(outcome)} ${h} ${apps[p] ?? ""} ${s.ordered} ${index}`, outputs });
+          settled.set(id, { height: h, ordered: ordered ?? h, text: `${outcomeText(outcome)} ${h} ${apps[p] ?? ""} ${s.ordered} ${index}`, outputs, ordering: p === apps.length && !bundle ? outcome.code : undefined });
           if (own && !outcome.code) { expect(!adopted.has(own.sender) || ![...charters.values()].some((c) => c.announced < h && c.validators.some(({ v, operator }) => v.endsWith(own.sender) && /[^0]/.test(operator))), "charter", `a validator that has its operator adopts again at ${h}`); adopted.add(own.sender); }
           if (own) return count("adoptions");
           if (!ran) return count("never_ran");
+          if (p === apps.length && !bundle && cut.some((tx) => tx.id === id && (!tx.legs[0][0] || /^(unauthorized|duplicate)$/.test(outcome.code)))) return count("ended_by_ordering"); // ordering.mjs judges these
           const tx = W.readTransaction(W.b64(transactions[index])), { verdict, purses, outputs: said } = model.run(h, num(timeUnixMs), tx, rulesAt(bundle ? h : ordered));
           expect(tx.id === id && transactions[index] === sent.get(id)?.bytes, "once", `${id} ran with other bytes than were sent`);
           expect(tx.genesis === genesisHash, "genesis", `${id} ran, and is signed for another genesis`);
@@ -261,5 +263,5 @@ export function check({ genesis, funded, nodes, events, calls, cut }) { // cut: 
     for (const k of ["singles", "bundles_applied", "bundles_failed_at_last_leg", "receipts_proven", "reads_proven", "atomicity_reads", "conservation_sweeps", "outputs_recomputed", "node_roots_proven"]) expect(result.counts[k], "recovery", `no ${k} to check`);
     expect([...charters.values()].at(-1)?.validators.every(({ operator }) => /[^0]/.test(operator)) && adopted.size === genesis.validators.length, "charter", "not every validator has adopted the charter");
   }
-  return { ...result, methods: [...methods], chain: { settled, decided, top, sent, paid, manifests, model } };
+  return { ...result, methods: [...methods], chain: { settled, decided, top, sent, paid, manifests, model, cuts, charters: [...charters.values()] } };
 }

@@ -2,11 +2,10 @@
 // docs/reference/peers.md leaves these encodings to the packages `mesh`, `signer` and `engine/wire`.
 import { X509Certificate, createPublicKey, sign } from "node:crypto";
 import { once } from "node:events";
-import * as fs from "node:fs";
 import * as tls from "node:tls";
 import * as W from "./wire.mjs";
 
-const STEPS = ["proposal", "prevote", "precommit"], keyOf = (node, name) => W.account(W.unhex(fs.readFileSync(`${node.home}/keys/${name}.key`, "utf8").trim())).key;
+const STEPS = ["proposal", "prevote", "precommit"];
 const der = (tag, ...parts) => { const b = W.cat(...parts); return W.cat(tag, ...(b.length < 128 ? [] : [0x81]), b.length, b); }; // of under 256 bytes
 function certificate(key) { // a mere envelope for the key
   const ed25519 = der(0x30, W.unhex("06032b6570")), nobody = der(0x30), time = der(0x17, "000101000000Z");
@@ -25,7 +24,7 @@ function statement(key, chain, { kind, height, round }, block) {
 
 // Sends one statement on a connection of its own, as a second copy of the validator would, and returns that connection. If `forged`, the wrong key signs.
 export async function say(validator, witness, genesis, position, block, forged) {
-  const hash = W.genesisHash(genesis), key = keyOf(validator, "node"), body = statement(forged ? key : keyOf(validator, "consensus"), hash.slice(0, 50), position, block);
+  const hash = W.genesisHash(genesis), key = validator.account("node").key, body = statement(forged ? key : validator.account("consensus").key, hash.slice(0, 50), position, block);
   const link = tls.connect({ host: "127.0.0.1", port: witness.port - 1, ALPNProtocols: [`megablock/1/${hash}/votes`], rejectUnauthorized: false, key: key.export({ format: "pem", type: "pkcs8" }), cert: certificate(key) });
   await once(link.resume(), "secureConnect");
   link.on("error", () => {}).write(W.cat(1, position.kind === "proposal" ? 0x11 : 0x10, 0, W.u64be(body.length), body));

@@ -1,6 +1,8 @@
 // Proves that the checker can fail: each lie is planted in a record, and must add a violation of the rule that it names.
 import { check } from "./check.mjs";
+import { ordering } from "./ordering.mjs";
 import { returns } from "./returns.mjs";
+import { service } from "./service.mjs";
 import { NOTICE, ofTheNewest, standing } from "./standing.mjs";
 import * as W from "./wire.mjs";
 
@@ -104,7 +106,7 @@ export function doctor(record, chain, log) {
   return { planted: LIES.length + 1 + STANDING_LIES.length, missed };
 }
 
-// Lies for the rules of returns.mjs, each in the record of the network that has its fault. `r` is a copy of the record that may be changed:
+// Lies for the rules of the later judges, each in the record of the network that has its fault. `r` is a copy of the record that may be changed:
 // r.call(where, change) changes the last such call of the fault, r.event(where) gives a copy of its last such event, and r.chain is the verified chain.
 const prune = (e, i = 0) => (e.reply.fates[i] = { id: e.reply.fates[i].id, state: "STATE_PRUNED" }), receiptAt = (e, f) => e.reply?.fates?.findIndex((x) => x.receipt && f(Number(x.receipt.height))) ?? -1;
 const refuse = (code) => (e) => { e.error = { code: `ERROR_CODE_${code}`, backlog: code === "BACKLOG", height: e.reply.height, oldestHeight: Number(e.reply.height) + 1 }; delete e.reply; };
@@ -118,6 +120,14 @@ const dissent = (who, later) => (r) => { // these alone differ, at a height so m
   const { t } = r.events.findLast((x) => x.wrong), height = `${Math.max(...[...r.chain.decided].filter(([, at]) => at < t).map(([h]) => h)) + later}`;
   for (const node of who) r.call((e) => e.node === node && e.reply?.phase, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", application: "notary", height }]));
 }, QUARANTINE = "short: quarantine: half compute another result", TWICE = "crowd: one validator signs twice, in another way for each witness";
+const credit = (more) => (r) => r.call((e) => e.reply?.credit, (e) => (e.reply.credit = Number(e.reply.credit) + more)), retold = (kind, change) => (r) => r.events.push({ ...r.event((x) => x[kind]), ...change });
+const resettle = (r, id, change) => (r.chain.settled = new Map(r.chain.settled).set(id, { ...r.chain.settled.get(id), ...change }));
+const verdict = (was, ordering, where) => (r) => resettle(r, [...r.chain.cuts.values()].flat().findLast((tx) => r.chain.settled.has(tx.id) && r.chain.settled.get(tx.id).ordering === was && (where?.(tx) ?? true)).id, { ordering });
+const PRICES = "market: charges: the command line says each price beforehand", QUOTA = "market: charges: strangers empty a public quota, and a member its credit";
+const SPONSORS = "market: charges: sponsors, a party that has not sealed, and a replaced key", REFERENCES = "market: references: each is signed three times, around a crash of all";
+const COUNCIL = "market: council: a stranger votes, and then the operators one by one", STATUSES = "market: the command line's payment is rejected, and another is sent into a stall";
+const FLOOD = "market: shares: a flood on one application", READS = "market: shares: one host floods a node with dry runs";
+const SPLIT = "market: a split, and then a dissent that meets a new release", LAUNCH = "market: launch a network whose application does not answer";
 const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge if it is not returns.mjs
   ["a height commits over a dissent", "dissent", "equal: wrong results on a third", (r) => r.call((e) => e.reply?.ready, (e) => (e.reply.disagreements = [{ kind: "KIND_DISSENT", height: "7" }]))],
   ["a hung application holds up all", "isolation", "equal: pause an application everywhere", (r) => { const x = r.event((x) => x.without); r.chain.decided = new Map([...r.chain.decided].map(([h, t]) => [h, t > x.from + 500 ? t + 4000 : t])); }],
@@ -166,13 +176,48 @@ const RETURNS_LIES = [ // what, the rule, the fault, the change, and the judge i
   ["a node with a late peer never gains", "late_peers", "far: ever later: one peer of three", neverGains],
   ["a halt over delays of 1.4 s", "slow_links", "far: delays of 1.4 s", nothingCommits],
   ["a halt over round trips of 3.2 s", "far_links", "far: round trips of 3.2 s", nothingCommits],
+  ["a payment costs more than was said", "price", PRICES, (r) => r.call((e) => e.quote, (e) => e.quote.charge--), ordering],
+  ["a receipt shows another charge", "price", PRICES, (r) => r.call((e) => e.quote, print((out) => out.charge++)), ordering],
+  ["a charge is taken twice", "charge", REFERENCES, credit(-240), ordering],
+  ["an empty disk forgets a charge", "charge", "market: charges: rows come back to an empty disk", credit(240), ordering],
+  ["another than the sender has paid", "charge", SPONSORS, (r) => (r.chain.cuts = new Map([...r.chain.cuts].map(([h, cut]) => [h, cut.map((tx) => (r.genesis.founders.includes(tx.actors?.[0]) ? { ...tx, sender: tx.actors[0] } : tx))]))), ordering],
+  ["an empty public quota pays", "charge", QUOTA, verdict("unfunded", undefined), ordering],
+  ["credit that is not there is given away", "charge", QUOTA, verdict("no_credit", undefined), ordering],
+  ["the door calls a founder unfunded", "charge", QUOTA, (r) => r.call((e) => e.id && e.reply && r.genesis.founders.includes(W.readTransaction(W.b64(e.request.transaction)).sender), refuse("UNFUNDED")), ordering],
+  ["a stranger's seal acts for an account", "signers", SPONSORS, verdict("unauthorized", undefined, (tx) => !!tx.parties), ordering],
+  ["a replaced key still pays", "signers", SPONSORS, verdict("unauthorized", undefined, (tx) => !tx.parties && !!tx.legs[0][0]), ordering],
+  ["a crash frees a reference", "reference", REFERENCES, verdict("duplicate", undefined), ordering],
+  ["a stranger's vote counts", "council", COUNCIL, verdict("unauthorized", undefined, (tx) => tx.legs.length > 1), ordering],
+  ["an amendment holds at once", "council", COUNCIL, (r) => (r.chain.charters = r.chain.charters.map((c) => ({ ...c, start: c.announced + 2 }))), ordering],
+  ["a flood has another application refused", "share", FLOOD, (r) => r.call((e) => e.bystander && e.reply, refuse("OVERLOADED")), service],
+  ["a flood starves another application", "share", FLOOD, (r) => r.call((e) => e.bystander && e.reply, (e) => resettle(r, e.id, { text: "STATUS_EXPIRED" })), service],
+  ["the door takes all of a flood", "share", FLOOD, (r) => (r.calls = r.calls.filter((e) => !e.reply?.refusals)), service],
+  ["a stall is taken for a flood", "share", "equal: kill half", (r) => r.call((e) => e.id && e.error, (e) => (e.error.message = "more is being sent to ledger than its share of the network can carry")), service],
+  ["one host's flood has another's read refused", "budget", READS, (r) => r.call((e) => e.bystander && e.call === "Query" && e.reply, refuse("OVERLOADED")), service],
+  ["one host takes every core", "budget", READS, retold("readFlood", { chargedMs: 240000 }), service],
+  ["a host is not told when to come back", "budget", READS, retold("readFlood", { unadvised: 1 }), service],
+  ["PRUNED names a height that is pruned", "pruned", "unequal: pause a third", (r) => r.call((e) => e.call === "Query" && e.reply && e.request.height, (e) => { refuse("PRUNED")(e); e.namedBefore = e.error.oldestHeight; }), service],
+  ["an archive answers by later rules", "earlier_rules", "market: an archive gets a release with new rules", (r) => r.call((e) => e.earlierRules && e.error, answer), service],
+  ["tx succeeds with a rejection", "exit_status", STATUSES, (r) => r.call((e) => e.memo && e.exit === 1, (e) => (e.exit = 0)), service],
+  ["tx says never of what has applied", "exit_status", PRICES, (r) => r.call(shipped(true), (e) => (e.exit = 1)), service],
+  ["tx does not name its transaction", "exit_status", PRICES, (r) => r.call(shipped(true), (e) => (e.named = [])), service],
+  ["the client gives up on a network that is back", "client_returns", REFERENCES, (r) => r.call((e) => e.outlasts, (e) => (e.exit = 3)), service],
+  ["a split's work commits", "split", SPLIT, (r) => resettle(r, r.event((x) => x.split).split, { height: 5, text: "STATUS_APPLIED" }), service],
+  ["a dissent leaves no evidence", "split", SPLIT, retold("alarm", { saved: 0 }), service],
+  ["a new release ends a dissent", "dissent_stands", SPLIT, (r) => r.call((e) => e.reply?.phase === "PHASE_DISSENTING" && e.t1 < r.event((x) => x.upgradedDissenter).t, (e) => (e.reply.voting = true)), service],
+  ["a dissenter never reaches its new rules", "dissent_stands", "market: a dissent that meets a new release, whose rules begin above it", retold("upgradedDissenter", { rules: 1e6 }), service],
+  ["an equivocation's proof is forged", "conflict_proof", TWICE, (r) => r.call((e) => e.proof, (e) => (e.proof[1].signature = flip(e.proof[1].signature, 3))), service],
+  ["the first height waits for good", "first_height", LAUNCH, retold("launched", { waited: 40000 }), service],
+  ["another chain's data passes for current", "first_height", LAUNCH, retold("launched", { states: ["STATE_CURRENT"] }), service],
+  ["a history leaves payments out", "account_history", REFERENCES, (r) => r.call((e) => e.reply?.entries, (e) => e.reply.entries.splice(1, e.reply.entries.length - 2)), service],
+  ["a history moves a payment", "account_history", REFERENCES, (r) => r.call((e) => e.reply?.entries, (e) => e.reply.entries[0].receipt.height--), service],
 ];
 
 export function doctorReturns(network, record, chain, ran, log) {
   const faults = record.events.filter((x) => x.fault), lies = RETURNS_LIES.filter(([, , fault]) => ran.some((f) => `${network}: ${f}` === fault)), missed = [], found = returns(record, chain);
   for (const [what, rule, fault, change, judge] of lies) {
     const i = faults.findIndex((x) => `${network}: ${x.fault}` === fault), inside = (t) => t > faults[i].t && t < (faults[i + 1]?.t ?? Infinity);
-    const part = judge ? { ...record, cut: true, calls: record.calls.filter((e) => inside(e.t1) && (judge !== check || e.call === "GetStatus")) } : record;
+    const part = judge && judge !== ordering ? { ...record, cut: true, calls: record.calls.filter((e) => inside(e.t1) && (judge !== check || e.call === "GetStatus")) } : record;
     const r = { ...part, calls: [...part.calls], events: [...part.events], chain: { ...chain }, event: (where) => ({ ...part.events.findLast((x) => inside(x.t) && where(x)) }),
       call(where, change) { const k = r.calls.findLastIndex((e) => e.call && inside(e.t1) && where(e)); change((r.calls[k] = structuredClone(r.calls[k]))); } };
     let caught = false;

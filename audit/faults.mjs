@@ -8,15 +8,15 @@ import { create } from "./network.mjs";
 import * as W from "./wire.mjs";
 
 const LONG = 8500; // well past the 5 s within which a node must notice a stall, or being cut off
-const each = (nodes, f) => Promise.all(nodes.map(f)), pick = (a) => a[Math.floor(Math.random() * a.length)];
+export const each = (nodes, f) => Promise.all(nodes.map(f)), pick = (a) => a[Math.floor(Math.random() * a.length)];
 const eager = (nodes) => nodes.forEach((n) => (n.eagerUntil = Date.now() + 1500));
-const start = (nodes) => { nodes.forEach((n) => { n.start(); n.status = null; }); eager(nodes); };
-const down = (nodes) => each(nodes, (n) => n.kill());
-const until = async (ms, f) => { for (const end = Date.now() + ms; !f() && Date.now() < end; ) await sleep(20); return f(); };
+export const start = (nodes) => { nodes.forEach((n) => { n.start(); n.status = null; }); eager(nodes); };
+export const down = (nodes) => each(nodes, (n) => n.kill());
+export const until = async (ms, f) => { for (const end = Date.now() + ms; !f() && Date.now() < end; ) await sleep(20); return f(); };
 const signal = (nodes, name, app) => nodes.forEach((n) => { if (app && !n.pids(app).length) throw new Error(`${n.name} runs no ${app} to send ${name} to`); n.signal(name, app); });
-const paused = async (nodes, ms, app) => { signal(nodes, "SIGSTOP", app); await sleep(ms); signal(nodes, "SIGCONT", app); };
+export const paused = async (nodes, ms, app) => { signal(nodes, "SIGSTOP", app); await sleep(ms); signal(nodes, "SIGCONT", app); };
 const shoot = async (nodes, apps, ms) => { for (const end = Date.now() + ms; Date.now() < end; eager(nodes), await sleep(300 + Math.random() * 400)) for (const n of nodes) n.signal("SIGKILL", pick(apps)); };
-const oneWay = (from, to, how) => Object.fromEntries(from.flatMap((a) => to.map((b) => [`${a.name}>${b.name}`, how])));
+export const oneWay = (from, to, how) => Object.fromEntries(from.flatMap((a) => to.map((b) => [`${a.name}>${b.name}`, how])));
 const between = (a, b, how) => ({ ...oneWay(a, b, how), ...oneWay(b, a, how) }), HOLD = { hold: true }, RESET = { reset: true };
 
 // Waits through a stall, and then asks the command line about it, from the client's home and from that of each of `nodes`.
@@ -72,7 +72,8 @@ async function recover(x, lost, gone, parts, end = (n) => n.kill()) {
 }
 
 const wipe = async (nodes) => { await down(nodes); await each(nodes, (n) => n.restore()); start(nodes); };
-const lagOf = (x, n) => x.load.height - Number(n.status?.height ?? 0), caughtUp = (x, n) => n.status?.ready && (n.status.voting || !n.power) && lagOf(x, n) < 16;
+const lagOf = (x, n) => x.load.height - Number(n.status?.height ?? 0);
+export const caughtUp = (x, n) => n.status?.ready && (n.status.voting || !n.power) && lagOf(x, n) < 16;
 const words = (nodes) => nodes.map((n) => `${n.name}: ${n.status?.phase} at ${n.status?.height ?? 0}${n.status?.detail ? `, ${n.status.detail}` : ""}`).join("; ");
 // Waits up to `ms` for heights that were proposed and decided from now on. `rule` is broken if there are none.
 async function moves(x, rule, ms, what) {
@@ -192,9 +193,9 @@ async function harried(x, n, copy, phase) { // while it returns on a thin link, 
   await down([n]); await n.restore(copy);
   await x.links(oneWay(x.but([n]), [n], { shared: n.name, capacity: 3000000 }), () => (start([n]), harry(x, n, 8, (s) => s.phase === phase)));
 }
-async function damaged(x, n, pattern) {
+export async function damaged(x, n, pattern, how) {
   await x.stop(n); await n.save("sound");
-  const from = Date.now(), file = n.damage(pattern), stopped = () => !n.child || n.status?.applications.some((a) => /DOWN/.test(a.state)) && Date.now() > from + 6000;
+  const from = Date.now(), file = n.damage(pattern, how), stopped = () => !n.child || n.status?.applications.some((a) => /DOWN/.test(a.state)) && Date.now() > from + 6000;
   n.mayExit = true; start([n]);
   await until(30000, () => stopped() || caughtUp(x, n));
   const end = !n.child ? "exit" : caughtUp(x, n) ? "recovery" : stopped() ? "application down" : words([n]);
@@ -341,7 +342,7 @@ export const FAULTS = {
 };
 
 // Each of these groups has a network of its own, so that a fault which is known to do harm spoils no other.
-const FIRST = { "copy every disk": FAULTS["copy every disk"] };
+export const FIRST = { "copy every disk": FAULTS["copy every disk"] };
 export const RETURNS = { ...FIRST,
   "asked on waking: paused for 3 s": (x) => wakes(x, x.third[0], 3000, "paused"),
   "asked on waking: paused for 9 s": (x) => wakes(x, x.third[0], 9000, "paused"),
@@ -510,7 +511,8 @@ export const CROWD = { ...FIRST, // one validator has over two thirds, and nine 
       await reach(now + later);
       links.push(await say(n, witness, x.genesis, position, blocks[1], forged));
       await until(5000, () => witness.status?.equivocations);
-      await x.load.ask(witness, "GetStatus", {}, { ms: 10000, conflict: { validator: n.name, ...position, forged } });
+      const asked = await x.load.ask(witness, "GetStatus", {}, { ms: 10000, conflict: { validator: n.name, ...position, forged } });
+      if (!forged) asked.proof = await until(5000, () => witness.proof);
       links.forEach((link) => link.destroy());
     });
   },

@@ -35,3 +35,22 @@ export async function found({ binary, home: dir }, port) {
     return { founded: true, opening: OPENING, tips, supply: `${supply}`, oldest: Number((await status()).oldestHeight ?? 0) };
   } finally { await node.stop(); }
 }
+
+// Starts a network of one without `lending`, which later comes with the data that it has in `foreign`, a copy of a home of another chain.
+export async function launch({ binary, home: dir }, port, foreign) {
+  const node = new Node({ binary, name: "launched", home: `${dir}/launched/validator0`, port: port + 1, applications: [], onExit() {}, onOrphans() {} }), data = "data/applications/lending";
+  const { exit, output } = await node.command(["testnet", "--validators", "1", "--base-port", `${port}`, "--out", `${dir}/launched`], 20000), states = new Set();
+  W.need(exit === 0, `megablock testnet: ${output}`);
+  const watch = async (ms, done) => { for (const end = Date.now() + ms; Date.now() < end; await sleep(50)) { const { reply } = await node.post("GetStatus", {}, 2000); if (reply && done(reply)) return reply; } };
+  node.switchable("lending"); node.fail(true); node.start();
+  try {
+    W.need(await watch(30000, () => true), "the launched node gives no status");
+    const from = Date.now(), first = await watch(40000, (s) => s.height), waited = Date.now() - from;
+    fs.rmSync(`${node.home}/${data}`, { recursive: true, force: true }); fs.cpSync(`${foreign}/${data}`, `${node.home}/${data}`, { recursive: true });
+    const copied = `${fs.readdirSync(`${node.home}/${data}`, { recursive: true })}`;
+    node.fail(false);
+    const started = await watch(30000, () => `${fs.readdirSync(`${node.home}/${data}`, { recursive: true })}` !== copied || /another (chain|genesis|network)/.test(node.lastWords));
+    await watch(4000, (s) => void states.add(s.applications.find((a) => a.name === "lending").state));
+    return { launched: true, waited, started: !!started, states: [...states], grew: !!(await watch(10000, (s) => Number(s.height) > Number((started ?? first)?.height) + 4)) };
+  } finally { await node.stop(); }
+}

@@ -101,7 +101,7 @@ export class Load {
     await this.submit(tx, session);
   }
   // A transaction that is sent once and to one node, and by nobody again.
-  once(from, legs, memo) { const raw = W.sign(from, this.hash, this.height + this.genesis.window / 2, legs, memo); return { id: W.readTransaction(raw).id, bytes: raw.toString("base64"), once: true }; }
+  once(from, legs, memo, sections) { const raw = W.sign(from, this.hash, this.height + this.genesis.window / 2, legs, memo, sections); return { id: W.readTransaction(raw).id, bytes: raw.toString("base64"), once: true }; }
   submitOnce(node, tx) { return this.ask(node, "Submit", { transaction: tx.bytes }, { id: tx.id, once: true, ms: 10000 }); }
   async streamOnce(node, batches, ms) {
     const tags = { t0: Date.now(), node: node.name, born: node.born, call: "SubmitStream", stream: ++this.streams, request: {} };
@@ -127,9 +127,15 @@ export class Load {
   }
   // The command line, from one home: a payment with a memo of its own, or a read from one node.
   shipped(node, pay = !node && chance(0.5)) {
-    const memo = pay ? `command ${++this.commands}` : undefined, from = node ?? pick(this.nodes.filter((n) => !n.token));
-    const args = pay ? ["tx", "--from", "carol", "--memo", memo, "--timeout", "30s", "ledger", "transfer", this.accounts[1].address, "GBP", "1"] : ["query", "--node", `http://127.0.0.1:${from.port}`, "--timeout", "3s", "ledger", "supply"];
-    return this.ask(this.client, "command", { args: [...args, "--json"] }, { shipped: true, memo, ms: 35000 });
+    if (pay) return this.pay();
+    const { port } = node ?? pick(this.nodes.filter((n) => !n.token));
+    return this.ask(this.client, "command", { args: ["query", "--node", `http://127.0.0.1:${port}`, "--timeout", "3s", "ledger", "supply", "--json"] }, { shipped: true, ms: 35000 });
+  }
+  payment({ memo, timeout = 30, amount = 1, node }) {
+    return ["tx", "--from", "carol", "--memo", memo, "--timeout", `${timeout}s`, ...(node ? ["--node", `http://127.0.0.1:${node.port}`] : []), "ledger", "transfer", this.accounts[1].address, "GBP", `${amount}`, "--json"];
+  }
+  pay({ memo = `command ${++this.commands}`, timeout = 30, amount, node, ...tags } = {}) {
+    return this.ask(this.client, "command", { args: this.payment({ memo, timeout, amount, node }) }, { shipped: true, memo, ms: 1000 * timeout + 5000, ...tags });
   }
   // Somebody who is no member asks a node that serves only those.
   async stranger(node) {
@@ -178,6 +184,11 @@ export class Load {
     const at = height ? { height } : { minHeight: session?.seen };
     return this.ask(node, "Query", { application, [named ? "call" : "key"]: W.call(key).toString("base64"), ...at, proof: chance(0.6) ? {} : undefined }, { session, ...tags });
   }
+  // If a past height is pruned, asks for the one that the node names, and if that is pruned too, for the first again.
+  async readPast(session, height) {
+    const node = this.any(), key = this.key(), { error, born } = await this.read(session, ...key, { height, node }), namedBefore = Number(error?.oldestHeight ?? 0);
+    if (namedBefore && (await this.read(session, ...key, { height: namedBefore, node, namedBefore })).error?.oldestHeight && node.born === born) await this.read(session, ...key, { height, node, namedBefore });
+  }
   key() {
     const app = chance(0.6) ? pick(["ledger", "exchange", "lending"]) : pick(Object.keys(RULES)), who = ["account", this.account().address];
     return [app, pick({ ledger: [who, who, ["supply"]], exchange: [who, ["pool", below(2)]], lending: [who, ["markets"]], names: [["name", this.argument("w")], ["queue"]] }[app]
@@ -196,7 +207,7 @@ export class Load {
     if (r < 0.56) return this.submit(old, session);
     if (r < 0.64) return this.ask(this.any(), "GetReceipts", { ids: [old.id, pick(this.sent).id], minHeight: chance(0.5) ? session.seen : undefined, proof: {} }, { session });
     if (r < 0.82) return this.read(session, ...this.key());
-    if (r < 0.88) return this.read(session, ...this.key(), { height: past });
+    if (r < 0.88) return this.readPast(session, past);
     if (r < 0.885 && this.answered.length) return this.askAgain(pick(this.answered));
     if (r < 0.92) { const [app, m, kinds] = pick(METHODS.filter((m) => m[1][0] === "?")); return this.read(session, app, [m.slice(1), ...(kinds === "@r" ? this.recent(app) : [...kinds].map(this.argument, this))], { named: true, height: chance(0.5) && past }); }
     if (r < 0.93) return this.ask(this.any(), "GetRoots", { minHeight: session.seen, proof: {} }, { session });
@@ -261,6 +272,7 @@ export class Load {
     for (let tick = 1; !this.stopped; tick++, await sleep(20)) {
       const jobs = range(Math.round(rate / 50)).map(() => () => this.step(pick(this.sessions)));
       if (tick % 25 === 0) jobs.push(() => this.stream(tick % 100 ? "SubmitStream" : "StreamMegablocks"));
+      if (tick % 4 === 0) jobs.push(() => this.ask(this.any(), "GetAccount", { account: W.hex(this.account().pub) }));
       if (commands && tick % 40 === 0) jobs.push(() => this.shipped());
       if (tick % 10 === 0) for (const n of this.nodes.filter((n) => n.token)) jobs.push(() => this.stranger(n));
       if (tick % 300 === 0) jobs.push(() => this.sweep());

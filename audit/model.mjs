@@ -287,7 +287,7 @@ export class Model {
     try {
       for (const [i, [app, bytes]] of tx.legs.entries()) {
         const before = { ...leg.coins };
-        at = i; Object.assign(leg, { app, returned: [], events: [] });
+        at = i; Object.assign(leg, { app, sender: "@" + (tx.actors?.[i] ?? tx.sender), returned: [], events: [] });
         invoke(readCall(bytes));
         purses.push(Object.entries(leg.coins).filter(([, n]) => n).sort().join());
         said.push(rules[app] ? output(leg.returned, leg.events) : output([], []));

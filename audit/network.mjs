@@ -24,7 +24,7 @@ process.on("exit", () => { killEverything(); fs.rmSync(memory, { recursive: true
 
 export class Node {
   constructor(fields) { Object.assign(this, fields); }
-  get env() { const dir = `${memory}/${this.name}`; fs.mkdirSync(dir, { recursive: true, mode: 0o700 }); return { ...process.env, RUNTIME_DIRECTORY: dir }; }
+  get env() { const dir = `${memory}/${this.name}`; fs.mkdirSync(dir, { recursive: true, mode: 0o700 }); return { ...process.env, RUNTIME_DIRECTORY: dir, ...(this.cores && { GOMAXPROCS: this.cores }) }; }
   forget() { fs.rmSync(this.env.RUNTIME_DIRECTORY, { recursive: true }); } // what a reboot does to the signer's memo
   start() {
     this.born = Date.now();
@@ -78,19 +78,21 @@ export class Node {
     for (const f of fs.readdirSync(`${this.home}/signer`)) if (!fs.existsSync(`${this.home}.${name}/signer/${f}`)) fs.rmSync(`${this.home}/signer/${f}`);
     await exec("cp", ["-a", `${this.home}.${name}/signer/.`, `${this.home}/signer/`]);
   }
-  damage(pattern) { // changes 8 bytes in the middle of what is written of the largest such file. Returns its name.
+  damage(pattern, how = "changed") { // The largest such file is "removed", or "cut" or "changed" in the middle of what is written. Returns its name.
     const used = (f) => fs.readFileSync(f).findLastIndex((b) => b), [file, end] = filesIn(this.home).filter((f) => pattern.test(f.slice(this.home.length))).map((f) => [f, used(f)]).sort((a, b) => b[1] - a[1])[0];
     const b = fs.readFileSync(file), at = Math.floor(end * (0.25 + Math.random() / 2));
     for (let i = 0; i < 8; i++) b[at + i] ^= 0x55;
     this.onDisk(this);
-    fs.writeFileSync(file, b, { flag: "r+" });
-    return `${file.slice(this.home.length + 1)} at ${at} of ${end}`;
+    if (how === "removed") fs.rmSync(file); else if (how === "cut") fs.truncateSync(file, at); else fs.writeFileSync(file, b, { flag: "r+" });
+    return `${file.slice(this.home.length + 1)}, ${how} at ${at} of ${end}`;
   }
   discard() { // all but its logs, once the run is over
     const dir = this.home.slice(0, this.home.lastIndexOf("/"));
     for (const f of fs.readdirSync(dir, { withFileTypes: true })) if (f.isDirectory() && f.name.startsWith(this.name)) fs.rmSync(`${dir}/${f.name}/data`, { recursive: true, force: true });
   }
   get keys() { return hex(H(...filesIn(`${this.home}/keys`).sort().map((f) => fs.readFileSync(f)))); }
+  account(key) { return account(unhex(fs.readFileSync(`${this.home}/keys/${key}.key`, "utf8").trim())); }
+  get proof() { const file = this.lastWords.match(/ proof=(\S+)/)?.[1]; return file && fs.existsSync(file) ? JSON.parse(fs.readFileSync(file, "utf8")).proof : undefined; } // of the equivocation that it has logged
   get lastWords() { return fs.readFileSync(`${this.home}.log`, "utf8").slice(this.logged).trimEnd(); } // since its last start
   async swapApplication(app, name, from) { // behind the back of a running node
     const pids = this.pids(app);
@@ -131,6 +133,7 @@ export class Node {
     fs.appendFileSync(`${this.home}/config.toml`, `\n[api.members.auditor]\ntoken_hashes = ["${hex(H(token))}"]\n`);
   }
   upgrade(height) { fs.writeFileSync(`${this.home}/rules`, `${height}`); }
+  rulesFrom(height) { edit(`${this.home}/config.toml`, (s) => `rules_from = ${height}\n${s}`); } // the same for the built-in applications
   lie(on) { if (on) fs.writeFileSync(`${this.home}/lie`, ""); else fs.rmSync(`${this.home}/lie`); }
   get(path, ms) {
     return new Promise((done) => http.get({ host: "127.0.0.1", port: this.port, path, agent, signal: AbortSignal.timeout(ms) }, (r) => { r.on("error", () => {}).resume(); done({ http: r.statusCode }); })
@@ -152,7 +155,7 @@ export class Node {
   }
   command(args, ms) { // the command line, in this home
     return new Promise((done) => {
-      const child = execFile(this.binary, ["--home", this.home, ...args], { timeout: ms, killSignal: "SIGKILL", env: this.env }, (e, out, err) => { running.delete(job); done({ exit: e ? e.code ?? e.signal : 0, output: (out + err).slice(-2000) }); });
+      const child = execFile(this.binary, ["--home", this.home, ...args], { timeout: ms, killSignal: "SIGKILL", env: this.env }, (e, out, err) => { running.delete(job); done({ exit: e ? e.code ?? e.signal : 0, output: (out + err).slice(-2000), named: err.match(/(?<="sending":")\w+/g) ?? [] }); });
       const job = { pids: () => [child.pid] };
       running.add(job);
       child.stdin.end();
@@ -174,10 +177,10 @@ export class Node {
       s.setTimeout(1500, () => s.destroy()).on("data", (b) => (bytes += b.length)).on("error", () => {}).on("close", () => done({ bytes }));
     });
   }
-  post(call, body, ms) {
+  post(call, body, ms, localAddress) {
     return new Promise((done) => {
       const failed = (e) => done({ lost: e.code ?? e.name });
-      http.request({ host: "127.0.0.1", port: this.port, path: `/megablock.api.v1.NodeService/${call}`, method: "POST", agent,
+      http.request({ host: "127.0.0.1", port: this.port, path: `/megablock.api.v1.NodeService/${call}`, method: "POST", agent, localAddress,
         headers: { "content-type": "application/json", ...bearer(this.token) }, signal: AbortSignal.timeout(ms) }, (r) => {
         let text = "";
         r.setEncoding("utf8").on("data", (s) => (text += s)).on("error", failed).on("end", () => {
@@ -201,12 +204,13 @@ async function freePorts(n, slot) { // below the ephemeral range, so that nothin
 }
 
 // Each node's copy of the genesis gives the other validators' `mesh` as relays (relay.mjs), one for each pair.
-export async function create({ binary, dir, powers, followers = 0, window, quarantine, slot }, hooks) {
+export async function create({ binary, dir, powers, followers = 0, window, prices, quarantine, slot }, hooks) {
   const base = await freePorts(100, slot), read = (f) => fs.readFileSync(`${dir}/${f}`, "utf8"), client = new Node({ binary, name: "client", home: dir });
   const publicKey = (file) => hex(account(unhex(read(file).trim())).pub);
   await exec(binary, ["testnet", "--out", dir, "--powers", powers.join(), "--followers", followers, "--base-port", base, ...(quarantine ? ["--quarantine"] : [])], { env: client.env });
   const genesis = JSON.parse(read("genesis.json")), applications = genesis.applications.map((a) => a.name), { validators } = genesis;
   genesis.window = window ?? genesis.window;
+  Object.assign(genesis.prices, prices);
   const nodes = [...validators, ...Array.from({ length: followers }, (_, i) => ({ name: `follower${i}`, power: 0 }))].map(({ name, power }, i) =>
     new Node({ binary, applications, ...hooks, name, power, home: `${dir}/${name}`, port: base + 10 * i + 1, key: publicKey(`${name}/keys/node.key`), operator: power && publicKey(`${name}/keys/operator.key`) }));
   const relay = new Worker(new URL("relay.mjs", import.meta.url), { workerData: nodes.flatMap((n) => validators.filter((v) => v.name !== n.name).map((v) => [n.name, v.name, v.mesh])) });

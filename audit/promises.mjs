@@ -1,5 +1,5 @@
 // The promises of PROMISES.md. Each has the faults that must have run for it to be called kept, then what must have been counted, and then its rules.
-// A rule may be narrowed by a pattern, which is tried on the text of a violation; that text ends with the name of its fault. A promise that is null cannot be seen from outside.
+// A rule may be narrowed by a pattern, which is tried on the text of a violation; that text ends with the name of its fault. A promise that is null is not checked here.
 const ANY = /./, HALTS = /(committed while the chain had to move|came back in time)(?!.*during "(wrong results|quarantine))/, EVERY = "*", during = (fault) => new RegExp(`during "[^"]*(${fault})`);
 export const PROMISES = {
   1: ["a receipt has over two thirds behind it", ANY, "receipts_proven", ["proof", /precommit|certif|commit is|header/]],
@@ -80,6 +80,21 @@ export const PROMISES = {
   76: ["errors are as documented", ANY, "requests", "errors"],
   77: ["one process never goes back", ANY, "answers_for_the_newest", ["stale", /by a process/]],
   78: ["a node ends cleanly, and only with cause", /replace every disk|halt at/, "heights", ["recovery", /ended by itself|SIGTERM|outlive/]],
+  79: ["a node without a quorum says starting, and one with a quorum stalled", /kill half/, "health_checks_in_a_stall", ["healthy", /reaches no quorum|quorum at its side/]],
+  80: ["a split holds its work back, and it and a dissent leave evidence", /^a split/, "evidence_files", "split", ["quorum", /KIND_SPLIT/]],
+  81: ["a cut or missing file does no more harm than a damaged one", /cut short or missing/, "files_damaged", [EVERY, during("cut short or missing")]],
+  82: null,
+  83: null,
+  84: null,
+  85: ["a host's reads are held to its share", /floods a node/, "bystanders_of_budget", "budget"],
+  86: ["the height that PRUNED names answers", ANY, "named_heights_answered", "pruned"],
+  87: ["a node whose links are late notices", /grow ever slower/, "refused_while_behind", ["current", during("grow ever slower|delays of|round trips")]],
+  88: ["a true dissent stands after an upgrade", /meets a new release/, "dissents_that_stood", "dissent_stands", ...["query", "proof", "roots"].map((rule) => [rule, during("meets a new release")])],
+  89: ["an archive runs no named query by later rules", /new rules/, "reads_below_the_rules", "earlier_rules"],
+  90: ["an application holds up the first height for 20 s at most", /^launch/, "launches", "first_height"],
+  91: ["the client comes back when the network does", /^references/, "payments_with_status_0", "client_returns"],
+  92: ["tx names its transaction, and its status is true", /sent into a stall/, "payments_with_status_1", "exit_status"],
+  93: ["an equivocation comes with its proof", /signs twice/, "equivocations_proven", "conflict_proof"],
   94: ["outputs are the model's, and proven", ANY, "outputs_recomputed", "outputs", ["proof", /outputs/]],
   95: ["the validators adopt a charter, which is proven", ANY, "node_roots_proven", "charter", ["proof", /GetLinks/]],
   96: ["a restarted validator votes at once", /^restart a validator/, "heights", "restart"],
@@ -87,6 +102,21 @@ export const PROMISES = {
   98: ["no receipt is voided unasked", /^all lose their records/, "signers_recovered", "void"],
   99: ["no validator prunes what a listed archive lacks", /a listed archive/, "statuses_under_a_claim", "claim", ["history", during("a listed archive")]],
   100: ["a real genesis gives a stranger nothing, and a new home deletes no last copy", /^found a network/, "networks_founded", "founding"],
+  101: ["a price is known before signing", /price beforehand/, "prices_quoted", "price"],
+  102: ["a charge is taken once, and from nobody else", /^charges: sponsors/, "rows_compared", ["charge", /^(?!.*unfunded)/]],
+  103: ["only what nobody can pay for is unfunded", /empty a public quota/, "ordered_unfunded", ["charge", /unfunded/]],
+  104: ["a flood is held to its application's share", /flood on one application/, "bystanders_of_share", "share"],
+  105: ["only an account's present keys act for it", /replaced key/, "sponsored", "signers"],
+  106: ["a reference is used once", /^references/, "ordered_duplicate", "reference"],
+  107: ["only over two thirds amend, 64 heights ahead", /^council/, "motions_passed", "council"],
+  108: ["an account's history is true and whole", /^references/, "history_entries", "account_history"],
+  109: null,
+  110: null,
+  111: null,
+  112: null,
+  113: null,
+  114: null,
+  115: null,
 };
 export const brokenBy = (rule, text) => Object.keys(PROMISES).filter((p) => PROMISES[p]?.slice(3).some((r) => { const [name, pattern = ANY] = [r].flat(); return (name === rule || name === EVERY) && pattern.test(text); }));
 export const tried = (p, faults, counts) => faults.some((f) => PROMISES[p][1].test(f)) && counts[PROMISES[p][2]] > 0;

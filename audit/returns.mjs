@@ -4,7 +4,7 @@ import { NOTICE, fatesOf, lastBefore, ofTheNewest } from "./standing.mjs";
 import * as W from "./wire.mjs";
 
 const num = (x) => Number(x ?? 0), codeOf = (error) => error?.code?.replace("ERROR_CODE_", "");
-const printed = (e) => { try { return JSON.parse(e.output.split("\n")[0]); } catch { return {}; } };
+export const printed = (e) => { try { return JSON.parse(e.output.split("\n")[0]); } catch { return {}; } };
 
 export function returns({ genesis: { applications }, nodes, events, calls, half }, { settled, decided, top, sent, paid, manifests, model }) {
   const { result, expect, count, note } = verdicts(events), told = [], of = (kind) => events.filter((x) => x[kind]), at = (x, node = "all") => ({ node, t1: x.t - 1 });

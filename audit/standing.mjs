@@ -4,7 +4,7 @@ import { verdicts } from "./check.mjs";
 
 const num = (x) => Number(x ?? 0);
 export const NOTICE = 5000 + 1500; // the documents' 5 s, and the time that the last commit may take to reach a node
-const RETRY = { NEVER: "MALFORMED TOO_LARGE WRONG_NETWORK BAD_SIGNATURE UNKNOWN_APPLICATION QUERY_REJECTED EXPIRED", LATER: "EXPIRY_TOO_FAR OVERLOADED BACKLOG NOT_ADOPTED",
+const RETRY = { NEVER: "MALFORMED TOO_LARGE WRONG_NETWORK BAD_SIGNATURE UNKNOWN_APPLICATION QUERY_REJECTED EXPIRED", LATER: "EXPIRY_TOO_FAR OVERLOADED BACKLOG NOT_ADOPTED UNFUNDED",
   ELSEWHERE: "CATCHING_UP DISSENTING HEIGHT_NOT_REACHED APPLICATION_UNAVAILABLE PRUNED INTERNAL" };
 const REFUSAL = { genesis: /WRONG_NETWORK/, relabelling: /BAD_SIGNATURE/, signature: /BAD_SIGNATURE/, application: /UNKNOWN_APPLICATION/, sender: /BAD_SIGNATURE|MALFORMED/ };
 export function lastBefore(list, t) { // the index, in a list that rises by t1

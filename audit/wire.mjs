@@ -66,17 +66,22 @@ export function genesisHash(g) { // of a genesis as `testnet` writes it: whole m
     ...(g.founders?.length ? [list(g.applications, (a) => uint(a.max_growth ?? 0)), uint(g.founders.length), unhex(g.founders.join(""))] : []),
     ...(g.prices ? ["byte", "leg", "growth", "row", "public_rate", "founder_rows", "founder_rate", "founder_credit"].map((name) => uint(g.prices[name])) : [])));
 }
-export function sign(from, genesisHash, expiry, legs, memo = "") {
+// With `party`, all legs act for that account, whose policy is the one `key`.
+export function sign(from, genesisHash, expiry, legs, memo = "", { party, key = party, reference } = {}) {
   const signed = cat("T", from.pub, crypto.randomBytes(8), u64be(expiry), unhex(genesisHash), uint(legs.length),
-    ...legs.map(([app, ...c]) => cat(bytes(app), bytes(call(c)))), bytes(memo));
-  return cat(signed, crypto.sign(null, signed, from.key));
+    ...legs.map(([app, ...c]) => cat(bytes(app), bytes(call(c)))), bytes(memo), party ? cat(1, 1, party.pub, 1, 1, key.pub, Buffer.alloc(legs.length)) : NONE, reference ? cat(2, uint(reference)) : NONE);
+  return cat(signed, party ? cat(0x80, 0, 0, crypto.sign(null, cat("P", party.pub, H(signed)), key.key)) : NONE, crypto.sign(null, signed, from.key));
 }
 export function readTransaction(b) {
   const r = new Reader(b).tag("T"), sender = r.hash();
   r.take(8);
   const expiry = r.take(8), genesis = r.hash(), legs = r.list(() => [r.text(), r.bytes()]);
-  const memo = r.bytes(), signed = b.subarray(0, r.i), signature = r.take(64);
-  return r.end({ id: hex(expiry) + hex(H(signed)).slice(0, 48), sender, genesis, legs, memo, signed, signature });
+  const memo = r.bytes(), section = (tag, read) => (b.length - r.i > 64 && b[r.i] === tag ? (r.u8(), read()) : undefined); // only those that `sign` writes
+  const parties = section(1, () => r.list(() => ({ account: r.hash(), lock: r.tag("\x01").tag("\x01").hash() }))), actors = parties && legs.map(() => parties[r.u8()].account);
+  const reference = section(2, () => r.uint()), signed = b.subarray(0, r.i);
+  section(0x80, () => r.take(66 * parties.length));
+  const signature = r.take(64);
+  return r.end({ id: hex(expiry) + hex(H(signed)).slice(0, 48), sender, genesis, legs, memo, parties, actors, reference, signed, signature });
 }
 export const expiryOf = (id) => parseInt(id.slice(0, 16), 16);
 export const lapse = (genesisHash, ids) => cat("L", unhex(genesisHash), uint(ids.length), ...ids.map((id) => bytes(unhex(id))));

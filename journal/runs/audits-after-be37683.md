@@ -85,3 +85,32 @@ These ran on 26603133, under 50 or 200 payments a second, whose receipts agreed 
 | A key runs twice for 60 s, in a program that logs each signature | Most conflicts went unreported | Six runs had 5, 9, 11, 10, 0 and 8 conflicts. Each other validator counted exactly those, and its status showed the offence. |
 
 be37683's first group of known issues named 15 tests. On 0fd2a122 ten pass unmarked, three have [successors](changed-tests.md#gone) that pass, and two stand under "Limits".
+
+## Charges, shares and twelve older promises
+
+A model that wrote none of the product listed the promises anew, as P101 to P115, and added the network `market` and two judges. 94 promises now have a verdict, where 74 had.
+`ordering.mjs` was written from charter.md and signers.md, and agreed with every row and verdict at its first run. It runs on all seven networks. Each new rule has planted lies, 35 in all.
+A folder that lacks a record, or has one that is cut short, used to end in `PARTIAL` and now fails.
+
+- **P88 was broken as worded, and the code is be37683's.** A dissenter whose new program has `rules_from` above the height that it got wrong leapt over that height and voted again. With the bug still in the program, it dissented anew 20 heights later, and gave no wrong answer.
+  [That is meant](../decisions/upgrades.md), since such a program cannot run the height, but no document said so. **The promise was narrowed, and the product is unchanged.** The audit stages both cases.
+- **P91 failed by the first staging, which was wrong.** It ran `tx` when no node listened. That exits with 1 at once, says so and sends nothing. The command now starts before the last nodes die.
+- **A stranger's flood of small transfers had none refused at ordering,** since the door shut first. The first batch now costs more than the whole quota.
+
+The first whole run was on ad19641a, with P88 as it was worded, which also counted against P31: `FAIL broken=P9,P25,P31,P88 kept=89/94 accepted=P9,P25 faults=133 skipped=0 unstaged=0 violations=119 lies_caught=134/134 seconds=925`.
+It modelled 146,929 charges and 24,828 further copies in cuts, and compared 10,244 rows.
+
+### What stays unchecked
+
+| Promises | Why |
+|---|---|
+| P15, P73, P111 | They need many machines or addresses, or a faulty proposer, and their verdicts are times. |
+| P28, P47, P69, P82 | They need a file system that drops writes, fails or fills. |
+| P67, P83 | They need a shifted clock, and P67 a stalling disk. |
+| P39, P59, P65, P72, P84 | They need another program: a thieving or ABCI application, a false node, or a remote signer. |
+| P48 | One cannot choose from outside which disks hold a height. |
+| P113 | It needs the earlier release beside this one. |
+| P110 | The model knows only the trie of a small state. |
+| P109, P112, P114, P115 | They could be checked, and are not built. P112 needs the verifier to follow a changing roster. |
+
+In part: P81 compares no tables. P85 counts dry runs at their stated cost, and not CPU. P86 no longer claims the oldest height, as the documents do not. P90 does not start with another chain's data.
