@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/megablock/format"
+	"tidewater.example/megablock/internal/base/knownbug"
 	"tidewater.example/megablock/internal/lane/share"
 )
 
@@ -55,6 +56,28 @@ func TestAMixInFewLanesIsCutAtFullSpeed(t *testing.T) {
 	}
 	if got := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))); got != 140 {
 		t.Errorf("the cut has %d batches", got)
+	}
+}
+
+// Whoever floods chooses the applications, and so whether the traffic is a mix. Here a height takes its work and 50 ms more.
+func TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight(t *testing.T) {
+	bug := knownbug.Expect(t, "faulty lanes that flood several applications make each cut larger than the last")
+	const interval = 125 * time.Millisecond
+	txs := newTxs(100)
+	batch := weighBatch(&format.Batch{Txs: txs})
+	for mixed, errorf := range map[bool]func(string, ...any){false: t.Errorf, true: bug.Errorf} {
+		p := newPool(newLimits(7, interval, DefaultCapacity), 7, 0)
+		p.mixed, p.speed, p.pace, p.limits.windowWeight = mixed, 400*batch, interval, p.limits.cut
+		for lane, batches := range []int{200, 200, 2, 2, 2, 2, 2} {
+			p.addValid(newChain(lane, batches, txs)...)
+		}
+		for range 20 {
+			work := len(p.named(p.cut(0, 0, nil, testGenesis(7, interval).Roster(), epoch))) * batch
+			p.pace = max(interval, 50*time.Millisecond+time.Second*time.Duration(work)/time.Duration(p.speed))
+		}
+		if p.pace > 2*interval {
+			errorf("a height has come to take %v", p.pace)
+		}
 	}
 }
 

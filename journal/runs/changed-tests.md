@@ -181,4 +181,40 @@ Of be37683's tests, 64 names are gone. The tables above have 17. These are the o
 | `TestPollsCannotKeepAVoterFromFetching`, `TestARoundsFetchDoesNotWaitForWhatPollsHaveCost`, `TestPrefetchesLeaveARoundsFetchItsPlaceOnALink`, `TestPollsCannotTurnHandOffsAwayFromHonestValidators`, `TestAPeerThatIsLateWithAPrefetchIsAskedLastAndNoMore`, `TestANodeThatIsFarBehindPrefetchesNothing`, `TestPollsCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfOldBatchesCannotFillTheDiskWhileTheChainStandsStill`, `TestPollsOfBatchesInTheLogArePaidFor`, `TestPollsTakeAThirdOfTheCapacityToVerifyAtMost`, `TestOnlyAComingProposersPollIsFetched` | None is needed: they bounded what a poll could make a node fetch, verify, store or blame. Holdings make it do none of that. |
 | `TestAPrefetchThatAsksNoHelpfulPeerPutsOffNoOther`, `TestAFullLaneDoesNotKeepAPolledBatchFromBeingVerified`, `TestOnePollerCannotKeepAnothersBatchFromBeingPrefetched`, `TestPrefetchesOfTwoPollersDoNotAskOnePeerForTheSameBatch`, `TestPrefetchesButNotRoundsRestFromAPeerWhoseReplyWasSlow`, `TestAPollHasABatchVerifiedThatIsOnlyInTheCache`, `TestAWaveThatAsksNobodyKeepsNoOtherPrefetchFromAsking`, `TestPrefetchesKeepToAPeerThatHasHelped`, `TestBatchesThatNobodyServesKeepNoOtherFromBeingPrefetched` | None: they demanded that prefetching works, which was given up. |
 
-The race stage now runs each test of `internal/execute` in a process of its own on one thread, as it does the engine's. The race detector had crashed there in a timer of a fake clock. No test is left out. This has had no second reader.
+The race stage now runs each test of `internal/execute` in a process of its own on one thread, as it does the engine's. The race detector had crashed there in a timer of a fake clock. No test is left out. The next section has its second reading.
+
+## After 0bbd1965
+
+A model that wrote none of them read the difference of the tests, `spec/`, the workloads, `.ci` and `trial`'s checks of reads. No existing workload has changed, and no test that passed has gained a known-bug mark.
+
+### Looser than before
+
+| Test | What it no longer demands | Verdict |
+|---|---|---|
+| `TestLanesThatFloodCannotMakeACutLarge` | Its text is the same, but its bound now holds only while one application has most of the traffic. In a mix, which the flooders can choose, two of its four cases fail: 140 batches for 70 or 90. | Less strict, for a gain under honest load. `TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight` is marked: in its model each cut lengthens the next, from 125 to 675 ms. Real nodes were not measured. |
+| `TestABatchThatWasWithheldIsAwaitedOnlyForAWhile` | A wait of at most 10 s, as at be37683. Its limit was the product's constant, which is now 16 s. | Less strict, by design: two marked tests pass with that change. The limit is now a number. |
+| `greeting -DFRESH`, for `-DBUILDERS` | Two lost records. It has one, and 7 heights for 5. | Less strict in CI, where the plain search keeps two. Run once with two and 6 heights, it holds and reaches all six situations: 54.6 million states, in more memory than `spec/check` allows. |
+| `TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt`, now `TestGroupsGrowWithTheRate` | That a proposer checks small groups, and a voter at 330 transactions. All do at 410. | By design, since a cut no longer waits for the check. As exact. |
+| `TestAQuorumTakesWorkWhileAnApplicationIsAdded`, `TestAValidatorThatIsToGetPowerHasTheFirstTurn` (gone) | The turns in which nodes reopened. | None reopens, which `wantOneRun` demands of real nodes. |
+| `TestASweepErasesOnlyTheNotesAboutWhatIsGone` (gone) | That every orphaned memo is erased. | That was the bug. Its successors keep a neighbour's, and bound the rest. |
+| `trial`'s reads at a height | Heights from before the run's start. | Slightly less strict, in a run's first moments only. |
+
+### Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `race_executor`, in `.ci/run` | Each test of `internal/execute` has a process and one thread. | It lists every test, without `-short`, and the packages below stay in `race_packages`. The detector needs no second thread to see a race, though one thread tries fewer orders. |
+| `TestHoldingsAreWeighedByPower` | It replaces `TestAComplaintWeighsAsMuchAsItsPower`. | It failed for each of three planted counts of heads: in who must tell, in clearing, and in tardiness. |
+| `TestARebootedValidatorComesBackBesideOneThatChoosesTheBuilders`, `TestALiarCannotFillTypeScriptsMemory`, `TestForgeriesUseUpNoApplicationsShare`, and two tests of a late lane or a full link | Their marks are gone. | The limits are the same. The forger now has a host of its own, so one behind the payers' own gateway must only spare the other applications. |
+| `TestFewLargeCutsAreFetchedAtOnce` | A request counts toward its cut until its first reply. | The limit is the same, and a lingering second call still counts among the open ones. |
+| `TestAValidatorReplacesItsKeysWhileAnotherIsDown` | Two changes in place come first. | It then forces the reopening, with the old demand. |
+| `TestEarlyBuildEndsAtTheDecision` | Its builds are a fifth shorter. | The product allows a quarter more. The expected times are the same. |
+| `TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved` | It runs to the end of a group. | It allows fewer groups, since the gathering is longer. |
+| `TestEveryWayToAStateGivesTheSameAffairs` | It restores from a drawn earlier state. | The genesis is among the draws, and older records are unreadable. |
+| The simulation | It counts by each height's roster, and `hasWayBack` gives the serial run's root. | Only the new seeds have members without power, or lack three of the adversaries' vices. |
+
+### A lane that forges now and then
+
+A proposer now cuts batches before it has checked them. A changed copy of `trial` had one of four validators forge a batch every 5.3 s, just after its last term of distrust, at 3,000 requests a second and 60 ms between regions, on a shared machine.
+None of 12 forgeries met a cut. With the node changed to leave them unchecked until they were cut, 11 of 12 did. Each cost a first build of 2 to 17 ms, and every second build succeeded. The p99 was 370 ms, against 428 in the calm before, and the checker passed. Neither capacity nor 100 validators were tried.
+In fake time, a forged batch with 5 s of work in it delayed a height only by its check.

@@ -20,7 +20,7 @@ func TestABatchThatWasWithheldIsAwaitedOnlyForAWhile(t *testing.T) {
 	}{
 		{"the link is not full", 0, 0, 0, 0},
 		{"it was for a moment", time.Second, 0, 2*time.Second - slowRequest, 2 * time.Second},
-		{"it stays so", time.Hour, 0, maxLiveDelay, maxLiveDelay},
+		{"it stays so", time.Hour, 0, maxLiveDelay, 16 * time.Second},
 		{"the height is old", time.Hour, 1000, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
