@@ -74,6 +74,7 @@
 - [proposers](proposers.md): Who proposes, and what an absent proposer costs
 - [pull-scheduler](pull-scheduler.md): One pure scheduler chooses whom to ask for history
 - [quick-returns](quick-returns.md): A third's return, read from 100 machines
+- [rate-under-refusals](rate-under-refusals.md): Settling all that a network can while it refuses
 - [rations](rations.md): Rations: a flood of singles on one application
 - [reads](reads.md): What answers may cost, and who may ask
 - [receipt-index](receipt-index.md): Finding a receipt by its ID

@@ -7,7 +7,7 @@ A lane is first in, first out, and its credit is two seconds of a configured `ca
 
 ## The design
 
-[Scheduling](../../docs/design/scheduling.md#shares) has the rules. It is a committed rate with a best-effort excess, and has no control loop. A refusal takes 140 ns (`BenchmarkRefusal`).
+[Scheduling](../../docs/design/scheduling.md#shares) has the rules. [Later changes](rate-under-refusals.md) made the long queue vary. It is a committed rate with a best-effort excess, and has no control loop. A refusal takes 140 ns (`BenchmarkRefusal`).
 
 | Option | Why it lost, or won |
 |---|---|
