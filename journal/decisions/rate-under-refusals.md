@@ -14,7 +14,7 @@ Our first guess, that refusals burn the CPU, was wrong: reading and refusing sub
 | The ledger has 46% of the traffic, so its retries made it a flood. | In the model: `TestTheLargestApplicationsRetriesAreNoFlood`. | A flood must also be offered twice what the others have. |
 | Retries doubled only while receipts were about as quick as ever. | After the load had ended, 300 a second settled while a third was unanswered. | The bar falls by up to 0.5 s once refusals end. |
 | Every validator that was a little late took itself for starved. All then idled until the proposal, passed their turns and called themselves busy. | Sound validators took up to half of their signatures on others' word. | One that has just checked a proposal before a third did is not starved. |
-| Clients leave busy validators for a few lanes, and the bound against a flooding lane held cuts to half the speed. | Five heights' worth was unordered, and a fifth of the requests were hedged. We inferred the cause. | The whole speed, unless one application has more than all others. |
+| Clients leave busy validators for a few lanes, and the bound against a flooding lane held cuts to half the speed. | Five heights' worth was unordered, and a fifth of the requests were hedged. We inferred the cause. | Three quarters of the speed, unless one application has more than all others. |
 
 Only the fourth was measured by itself, in fake time: `-day 16 -among 100 -packet 500us -steal 1.2 -fault paused` went from 1,476, 1,469 and 1,637 ms to 1,432, 1,293 and 1,523, which is within that rig's noise.
 Real runs differed more by their host's load than by any one change.
@@ -50,5 +50,5 @@ With retries, one core settled 24,500 of 81,000 a second on a shared machine. Ne
 ## What is left
 
 - The starved core is full at 30,000 a second with few signatures: the node has half, and the applications 40%. It does lose its clients.
-- A lane that floods three applications at once counts as a mix, and so can make heights longer.
+- Those runs gave a mix the whole speed. But lanes that flood three applications count as a mix, and then made each height longer than the last. Three quarters ends that, and has had no real run.
 - After a halt of 10 s on 100 machines, heights took 650 ms. Refusals do not explain that.
