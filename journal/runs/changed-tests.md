@@ -191,7 +191,7 @@ A model that wrote none of them read the difference of the tests, `spec/`, the w
 
 | Test | What it no longer demands | Verdict |
 |---|---|---|
-| `TestLanesThatFloodCannotMakeACutLarge` | Its text is the same, but its bound now holds only while one application has most of the traffic. In a mix, which the flooders can choose, two of its four cases fail: 140 batches for 70 or 90. | Less strict, for a gain under honest load. `TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight` is marked: in its model each cut lengthens the next, from 125 to 675 ms. Real nodes were not measured. |
+| `TestLanesThatFloodCannotMakeACutLarge` | Its text is the same, but its bound now holds only while one application has most of the traffic. In a mix, which the flooders can choose, two of its four cases fail: 140 batches for 70 or 90. | Less strict, for a gain under honest load. `TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight` is marked: in its model each cut lengthens the next, from 125 to 675 ms. Real nodes were not measured. A mix then got three quarters of the speed, and that test passes unmarked. |
 | `TestABatchThatWasWithheldIsAwaitedOnlyForAWhile` | A wait of at most 10 s, as at be37683. Its limit was the product's constant, which is now 16 s. | Less strict, by design: two marked tests pass with that change. The limit is now a number. |
 | `greeting -DFRESH`, for `-DBUILDERS` | Two lost records. It has one, and 7 heights for 5. | Less strict in CI, where the plain search keeps two. Run once with two and 6 heights, it holds and reaches all six situations: 54.6 million states, in more memory than `spec/check` allows. |
 | `TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt`, now `TestGroupsGrowWithTheRate` | That a proposer checks small groups, and a voter at 330 transactions. All do at 410. | By design, since a cut no longer waits for the check. As exact. |
