@@ -185,13 +185,13 @@ The race stage now runs each test of `internal/execute` in a process of its own 
 
 ## After 0bbd1965
 
-A model that wrote none of them read the difference of the tests, `spec/`, the workloads, `.ci` and `trial`'s checks of reads. No existing workload has changed, and no test that passed has gained a known-bug mark.
+A model that wrote none of them read the difference of the tests, `spec/`, the workloads, `.ci` and `trial`'s checks of reads, up to 5ac1cce5. No existing workload has changed, and no test that passed has gained a known-bug mark.
 
 ### Looser than before
 
 | Test | What it no longer demands | Verdict |
 |---|---|---|
-| `TestLanesThatFloodCannotMakeACutLarge` | Its text is the same, but its bound now holds only while one application has most of the traffic. In a mix, which the flooders can choose, two of its four cases fail: 140 batches for 70 or 90. | Less strict, for a gain under honest load. `TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight` is marked: in its model each cut lengthens the next, from 125 to 675 ms. Real nodes were not measured. A mix then got three quarters of the speed, and that test passes unmarked. |
+| `TestLanesThatFloodCannotMakeACutLarge` | Its text is the same, but its bound of half the speed now holds only while one application has most of the traffic. A mix, which the flooders can choose, gets three quarters. | Less strict, for a gain under honest load. At first a mix got all, and in a model each cut lengthened the next, from 125 to 675 ms. `TestLanesThatFloodSeveralApplicationsCannotSlowEveryHeight` now demands 250 at most. Real nodes were not measured. |
 | `TestABatchThatWasWithheldIsAwaitedOnlyForAWhile` | A wait of at most 10 s, as at be37683. Its limit was the product's constant, which is now 16 s. | Less strict, by design: two marked tests pass with that change. The limit is now a number. |
 | `greeting -DFRESH`, for `-DBUILDERS` | Two lost records. It has one, and 7 heights for 5. | Less strict in CI, where the plain search keeps two. Run once with two and 6 heights, it holds and reaches all six situations: 54.6 million states, in more memory than `spec/check` allows. |
 | `TestAVotersGroupsGrowWithTheRateAndAProposersStayPrompt`, now `TestGroupsGrowWithTheRate` | That a proposer checks small groups, and a voter at 330 transactions. All do at 410. | By design, since a cut no longer waits for the check. As exact. |
@@ -208,6 +208,7 @@ A model that wrote none of them read the difference of the tests, `spec/`, the w
 | `TestARebootedValidatorComesBackBesideOneThatChoosesTheBuilders`, `TestALiarCannotFillTypeScriptsMemory`, `TestForgeriesUseUpNoApplicationsShare`, and two tests of a late lane or a full link | Their marks are gone. | The limits are the same. The forger now has a host of its own, so one behind the payers' own gateway must only spare the other applications. |
 | `TestFewLargeCutsAreFetchedAtOnce` | A request counts toward its cut until its first reply. | The limit is the same, and a lingering second call still counts among the open ones. |
 | `TestAValidatorReplacesItsKeysWhileAnotherIsDown` | Two changes in place come first. | It then forces the reopening, with the old demand. |
+| `TestALostCertificateIsDecidedAgain` | Its validators are kept from the second height from the start, and not only once the first is decided. | That is only its set-up. It still demands one root. |
 | `TestEarlyBuildEndsAtTheDecision` | Its builds are a fifth shorter. | The product allows a quarter more. The expected times are the same. |
 | `TestRestrictedLanesNeitherShrinkTheOthersGroupsNorMakeANodeSeemStarved` | It runs to the end of a group. | It allows fewer groups, since the gathering is longer. |
 | `TestEveryWayToAStateGivesTheSameAffairs` | It restores from a drawn earlier state. | The genesis is among the draws, and older records are unreadable. |
