@@ -44,7 +44,19 @@ These are single runs on four processors of the same machine, at a load of 75 to
 | Cold, side by side, in two runs | 19, 51; 18, 50 | 49, 121; 34, 72 |
 | Warm, side by side | | 9.2, 28 |
 
-So the median is under 20 ms only while the files are cached. A quiet machine was not measured.
+So the median is under 20 ms only while the files are cached.
+On four cores of a quiet machine, three runs had a warm p99 of 17.7 to 19.6 ms, and a cold median of 23.
+
+### A directory in each file
+
+Those postings were even, which flatters interpolation: an application alone has a third of a real run. The benchmark's filler is now uneven too.
+A file ends with 1,024 offsets by the hash's top bits, which stay in memory once read. An entry is also found without parsing the rest of its batch.
+These are single runs with `-runs 60`, at a load of 150. The account with nothing shows the directory's gain by itself.
+
+| p50, ms | An account with nothing | 18 entries from all runs |
+|---|---|---|
+| Warm, before and after | 1.8, 0.9 | 7.7, 5.0 |
+| Cold, before and after | 18, 9 | 31, 17 |
 
 ## What failed
 

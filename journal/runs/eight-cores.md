@@ -90,3 +90,41 @@ The run took 118 core-hours. Another 56 were wasted on a cluster that we gave a 
 Since then a proposer checks signatures beside its build, a passed turn costs no trip, returns are cheaper, and the door's queue is longer. Each gained in fake time or with four validators.
 Do they bring the bad day's six missed limits, and the peak's four, within reach? Only real machines have the uneven delays that set the pace with a third away, and 24 of them did not show the peak's tail.
 So the first cluster's size runs `bad-day.json` and then `peak.json`, once each.
+
+## The fourth answer
+
+**No. The machines were slower than any before, so the run cannot show what the changes gained.** It ran 5850e844, with a yardstick of 85 µs against 59 to 63.
+The median machine lost 3 to 9% of its time, and the worst three of a phase 44 to 70%. No rule was broken, and the bad day's requests were all answered. The two runs took 263 core-hours.
+
+| Phase | Limit | p50 | p99 | ms a height |
+|---|---|---|---|---|
+| `warmup` | | 360 | 550 | 161 |
+| `shared`, bystanders | 700 | | **1,015** | 167 |
+| `local` | 800 | 460 | **805** | 194 |
+| `paused` | 800 | 975 | **1,720** | 469 |
+| `waking` | 800 | 374 | **1,430** | 182 |
+| `power` | 800 | 815 | **1,530** | 387 |
+| `rebooting` | 800 | 374 | **910** | 176 |
+| `slow_links` | 1,000 | 545 | **1,750** | 272 |
+| `together` | 1,000 | 520 | 815 | 220 |
+| `backlog`, from 8 s | 800 | | 545 | 174 |
+| `equivocate` | 1,500 | 428 | 950 | 188 |
+| `withhold` | 1,500 | 905 | **1,820** | 384 |
+| `inject` | 1,500 | 426 | 610 | 168 |
+| `lie` | 1,500 | 362 | 575 | 158 |
+
+The last of a third was ready 5.5 s after its pause, 16 s after its power cut and 9.5 s after its kill. No phase but `no_quorum` took over 1.1 attempts a request.
+
+**With a third paused, both votes wait for starved machines.** These are means, in ms from a height's opening.
+
+| | Validator 99 | Validator 88, which lost 57% | 99 in calm |
+|---|---|---|---|
+| Its prevote leaves | 41 | 175 | 62 |
+| Its precommit leaves | 317 | 313 | 113 |
+| The height ends | 469 | 469 | 167 |
+
+So even the most starved machine waits for another. Each step takes the worst of several machines' stalls, and precommits, which need no execution, take 150 ms for a trip of 40.
+
+**The peak has no verdict.** One generator's machine lost two thirds of its time, fell 10 s behind and gave two phases up.
+Another generator saw p99s of 515 to 1,340 ms in the 5 s windows of `peak`, 770 to 1,160 in `region` and 1,310 to 2,140 in `step`, under somewhat less than the full load. The last killed validator needed 76 s to return.
+Four validators' records were lost, since we gave the machines back before seeing that they had not been copied. The next run should have eight generators.
