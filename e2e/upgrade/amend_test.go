@@ -62,6 +62,20 @@ func TestOperatorsAddAValidatorAndReplaceKeysWithTheCommand(t *testing.T) {
 	WantText(t, Run(t, "status", home), "north")
 }
 
+func TestStatusWaitsForAVoteOnlyOnceAValidatorIsGivenPower(t *testing.T) {
+	c := startCouncil(t, 3)
+	v, add := c.recruit("north")
+	c.awaitStart(c.pass(add))
+	Start(v)
+	WantText(t, Run(t, "status", "--wait", "--timeout", Patience.String(), "--home", string(v.Home)), "live", "no voting power")
+	charter := c.pass(power(v, 1))
+	Await(t, "north to learn of its power", func() bool { return v.Status().GetCharterStart() == uint64(charter.Start) })
+	if v.Status().GetPowerless() {
+		t.Error("its power has been announced, and nobody would wait for its vote")
+	}
+	AwaitReady(v)
+}
+
 func TestPricesAndASuspensionSpareEveryoneElse(t *testing.T) {
 	c := startCouncil(t, 1)
 	home, ctx := "--home="+c.ClientHome(), Patient(t)

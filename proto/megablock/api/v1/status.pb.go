@@ -305,7 +305,9 @@ type GetStatusResponse struct {
 	// choice should submit elsewhere.
 	Busy bool `protobuf:"varint,33,opt,name=busy,proto3" json:"busy,omitempty"`
 	// The consensus key and the node key that wait in its home to replace its own.
-	NextKeys      []string `protobuf:"bytes,44,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty"`
+	NextKeys []string `protobuf:"bytes,44,rep,name=next_keys,json=nextKeys,proto3" json:"next_keys,omitempty"`
+	// It is a validator that has no voting power, and gets none from a pending change.
+	Powerless     bool `protobuf:"varint,45,opt,name=powerless,proto3" json:"powerless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *GetStatusResponse) GetNextKeys() []string {
 		return x.NextKeys
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetPowerless() bool {
+	if x != nil {
+		return x.Powerless
+	}
+	return false
 }
 
 // A Stall is what a node knows of a height that does not commit.
@@ -1088,7 +1097,7 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dmegablock/api/v1/status.proto\x12\x10megablock.api.v1\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\asamples\x18\x01 \x03(\fR\asamples\"\xd5\a\n" +
+	"\asamples\x18\x01 \x03(\fR\asamples\"\xf3\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -1118,7 +1127,8 @@ const file_megablock_api_v1_status_proto_rawDesc = "" +
 	"\rcharter_start\x18\x1f \x01(\x04R\fcharterStart\x12\x18\n" +
 	"\apending\x18  \x03(\tR\apending\x12\x12\n" +
 	"\x04busy\x18! \x01(\bR\x04busy\x12\x1b\n" +
-	"\tnext_keys\x18, \x03(\tR\bnextKeys\"\x83\x01\n" +
+	"\tnext_keys\x18, \x03(\tR\bnextKeys\x12\x1c\n" +
+	"\tpowerless\x18- \x01(\bR\tpowerless\"\x83\x01\n" +
 	"\x05Stall\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1b\n" +
