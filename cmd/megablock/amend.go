@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -99,7 +102,7 @@ func (v amendView) writeText(w io.Writer) {
 }
 
 func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string) (view, error) {
-	motion, err := s.readMotion(words(args))
+	motion, err := s.readMotion(motionWords(args))
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +128,18 @@ func (c *cli) amend(ctx context.Context, s *session, f amendFlags, args []string
 		return v, err
 	}
 	return v, s.watch(ctx, v, next, f.wait)
+}
+
+// motionWords is [words] for a motion. An argument that is empty or a JSON object is an
+// application's config, from which the shell has taken the quotes.
+func motionWords(args []string) []string {
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if arg == "" || arg[0] == '{' && json.Valid([]byte(arg)) {
+			args[i] = strconv.Quote(arg)
+		}
+	}
+	return words(args)
 }
 
 // review describes a motion, and fails if it would be rejected, or unless forced, if the validators are not ready for it.
@@ -244,12 +259,17 @@ func (s *session) watch(ctx context.Context, v *amendView, next *genesis.Charter
 // A callView is a call for 'megablock amend'.
 type callView struct {
 	Call string `json:"call"`
+	// Replace has the calls by which a new home takes the place of a validator of the same name.
+	Replace string `json:"replace,omitempty"`
 
 	before string
 }
 
 func (v callView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "%s\n  megablock amend %s\n", v.before, printable.ShellWord(v.Call))
+	if v.Replace != "" {
+		fmt.Fprintf(w, "Or to replace a validator of that name, send this with --key and its operator's existing key:\n  megablock amend %s\n", printable.ShellWord(v.Replace))
+	}
 }
 
 func (c *cli) nextKeysCommand() *cobra.Command {
@@ -276,7 +296,7 @@ func (c *cli) nextKeysCommand() *cobra.Command {
 				keys = " @" + format.AddressOf(key).String() + keys
 			}
 			call := "rotate " + format.Text(args[0]).String() + keys
-			return c.show(callView{call, "The next keys are in " + string(c.home.Successor()) + ". Back them up, and run this with --key and the operator's key:"})
+			return c.show(callView{Call: call, before: "The next keys are in " + string(c.home.Successor()) + ". Back them up, and run this with --key and the operator's key:"})
 		},
 	}
 }

@@ -36,13 +36,24 @@ func risks(old, next *genesis.Charter, roster genesis.Roster, all networkStatus)
 	if !slices.Equal(old.Roster, next.Roster) {
 		needQuorum("is known to be ready", func(slot int) bool { return statusOf(slot).GetReady() })
 	}
+	keyed := func(slot int) bool {
+		v, status := next.Roster[slot], statusOf(slot)
+		return status.GetReady() && (v.NodeKey == roster[slot].NodeKey || slices.Equal(status.GetNextKeys(), []string{v.ConsensusKey.String(), v.NodeKey.String()}))
+	}
 	if !slices.Equal(old.Roster, next.Roster) && risks == nil {
-		needQuorum("is ready and has the keys that it will need", func(slot int) bool {
-			v, status := next.Roster[slot], statusOf(slot)
-			return status.GetReady() && (v.NodeKey == roster[slot].NodeKey || slices.Equal(status.GetNextKeys(), []string{v.ConsensusKey.String(), v.NodeKey.String()}))
+		needQuorum("is ready and has the keys that it will need", keyed)
+	}
+	if !slices.Equal(old.Roster, next.Roster) && risks == nil {
+		// A validator hears only those that dial it, and nothing shows that a new address is right before it holds.
+		needQuorum("is ready and stays at its mesh address", func(slot int) bool {
+			v := next.Roster[slot]
+			return keyed(slot) && (v.Mesh == old.Roster[slot].Mesh || v.Mesh == roster[slot].Mesh || v.Power >= next.Roster.Quorum())
 		})
 	}
 	for slot, v := range next.Roster {
+		if !v.IsVacant() && v.ConsensusKey == v.NodeKey && old.Roster.SlotOf(v.NodeKey) < 0 {
+			risks = append(risks, v.Name+" would have the same consensus key and node key, which no home has")
+		}
 		if v.Mesh == "" || slot < len(old.Roster) && v.Mesh == old.Roster[slot].Mesh && v.API == old.Roster[slot].API {
 			continue
 		}
